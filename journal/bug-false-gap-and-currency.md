@@ -13,7 +13,7 @@ Models that tested the indexer and the clients, and checked the promises, found 
 
 Repeating the comparison after each late payment was rejected: a faulty source could keep an indexer unready by releasing old records one at a
 time. It remains for one case, and leaves the indexer ready. With `accounts`, a sender outside the filter has no stored gap, so its payment starts a
-comparison if the recipient misses credits and the vote time is not after the checkpoint's. A missing payment with a later vote time stays counted until the next comparison.
+comparison if the recipient misses credits, and it comes from an export or is not dated after the checkpoint. So does each start with a gap, since `sources` may have changed.
 A store of an earlier release that has a gap is compared once more.
 
 An expired id still gets 404. The retention deletes the id, and 410 for every unknown id would be wrong for a payment that is about to arrive.

@@ -14,7 +14,7 @@ use tokio::{
 
 use crate::{
     number_set::{NumberSet, read_ranges, write_ranges},
-    store::{HistoryStore, StoreError},
+    store::{HistoryStore, RecordOrigin, StoreError},
 };
 
 /// The pause between two passes over the unread segments.
@@ -109,7 +109,9 @@ impl ExportReader {
         let find_known = move |store: &HistoryStore| store.get_log().find_known_records(&ids);
         if self.store.run_blocking(find_known).await?.len() < id_count {
             let (_, records) = self.export.read_segment(number).await?;
-            self.store.run_blocking(|store| store.commit_records(records)).await?;
+            self.store
+                .run_blocking(|store| store.commit_records(records, RecordOrigin::Export))
+                .await?;
         }
         Ok(end)
     }

@@ -8,7 +8,7 @@ use quorumpay_protocol::{
 };
 use rayon::prelude::*;
 
-use crate::store::{HistoryStore, RecordNumbers, StoreError};
+use crate::store::{HistoryStore, RecordNumbers, RecordOrigin, StoreError};
 
 /// The listed id and the unverified bytes of a record.
 type FetchedRecord = (RecordId, Vec<u8>);
@@ -50,7 +50,7 @@ impl IngestJob {
         let mut numbers = if records.is_empty() {
             RecordNumbers::default()
         } else {
-            store.commit_records(records)?
+            store.commit_records(records, RecordOrigin::Source)?
         };
         for (source, cursor) in self.cursors {
             store.get_log().save_source_cursor(source, cursor)?;

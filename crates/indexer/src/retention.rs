@@ -65,7 +65,7 @@ mod tests {
     use quorumpay_protocol::testing::TestNetwork;
 
     use super::*;
-    use crate::store::tests::open_store;
+    use crate::store::{RecordOrigin, tests::open_store};
 
     #[tokio::test(start_paused = true)]
     async fn record_expires_after_the_running_time_whatever_the_wall_clock() {
@@ -76,7 +76,12 @@ mod tests {
         for mark_time in [read_unix_time() - 365 * DAY, read_unix_time() + 365 * DAY] {
             let directory = tempfile::tempdir().unwrap();
             let store = open_store(directory.path());
-            store.commit_records(vec![record.clone().verify(&keys.network).unwrap()]).unwrap();
+            store
+                .commit_records(
+                    vec![record.clone().verify(&keys.network).unwrap()],
+                    RecordOrigin::Source,
+                )
+                .unwrap();
             store.get_log().mark_arrival(mark_time.as_millis() as u64, 1).unwrap();
             for is_expired in [false, true] {
                 let mut retention =

@@ -9,6 +9,13 @@ use super::{
     log::{GapFill, LogEntry},
 };
 
+/// Where committed records come from. Those of a source are usually newer than any checkpoint.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum RecordOrigin {
+    Source,
+    Export,
+}
+
 impl HistoryStore {
     /// Updates the gap of each account in `rows`, which are all rows of the checkpoint of `time_s`, and
     /// returns the number of accounts that miss something. No record may expire meanwhile.
@@ -75,7 +82,11 @@ impl HistoryStore {
     }
 
     /// Returns which new transfers of `entries` count as missing.
-    pub(super) fn find_gap_fill<'a>(&self, entries: &'a [LogEntry]) -> Result<GapFill<'a>> {
+    pub(super) fn find_gap_fill<'a>(
+        &self,
+        entries: &'a [LogEntry],
+        origin: RecordOrigin,
+    ) -> Result<GapFill<'a>> {
         let (mut fill, comparison) = (GapFill::default(), self.log.load_comparison()?);
         if comparison.incomplete_account_count == 0 {
             return Ok(fill);
@@ -92,7 +103,8 @@ impl HistoryStore {
                 entries.iter().flat_map(LogEntry::iter_payments)
             {
                 fill.needs_comparison |= !self.filter.contains_account(&slot.sender)
-                    && vote_time.as_second().cast_unsigned() <= comparison.time_s
+                    && (origin == RecordOrigin::Export
+                        || vote_time.as_second().cast_unsigned() <= comparison.time_s)
                     && self.log.read_gap(&output.recipient)?.missing_credit_count > 0;
             }
         }

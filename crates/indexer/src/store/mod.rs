@@ -50,6 +50,14 @@ use rayon::prelude::*;
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
+pub use self::{
+    comparison::RecordOrigin,
+    error::{CursorError, QueryError, StoreError},
+    filter::AccountFilter,
+    log::{AccountGap, Comparison, Payment},
+    lookups::TransferView,
+    options::count_store_descriptors,
+};
 use self::{
     count_cache::{CountCache, MAX_CACHED_COUNTS},
     error::Result,
@@ -60,13 +68,6 @@ use self::{
     table::Key,
     values::{read_required, read_value},
     waiters::Waiters,
-};
-pub use self::{
-    error::{CursorError, QueryError, StoreError},
-    filter::AccountFilter,
-    log::{AccountGap, Comparison, Payment},
-    lookups::TransferView,
-    options::count_store_descriptors,
 };
 use crate::Config;
 
@@ -145,6 +146,11 @@ impl HistoryStore {
             return Err(StoreError::WiderFilter);
         }
         store.log.save_metadata(FILTER_KEY, &store.filter)?;
+        let comparison = store.log.load_comparison()?;
+        if store.filter.0.is_some() && comparison.incomplete_account_count > 0 {
+            // A new source may bring missing payments that `find_gap_fill` cannot recognize.
+            store.log.save_comparison(Comparison { is_outdated: true, ..comparison })?;
+        }
         let start = *store.log.lock_start();
         let end = max_by_key(start, store.indexes.load_checkpoint()?, |cursor| cursor.position);
         if store.log.read_chain(end.get_record_count())? != Some(end.chain) {
@@ -210,7 +216,11 @@ impl HistoryStore {
 
     /// Durably adds the transfers of verified `records` whose slots the store lacks. Returns each record's
     /// number in the log, unless it is redundant.
-    pub fn commit_records(&self, records: Vec<HashedRecord>) -> Result<RecordNumbers> {
+    pub fn commit_records(
+        &self,
+        records: Vec<HashedRecord>,
+        origin: RecordOrigin,
+    ) -> Result<RecordNumbers> {
         let (start_time, mut guard) = (Instant::now(), self.writer.lock());
         let mut writer = guard.take().ok_or(StoreError::Poisoned)?;
         let ids = Vec::from_iter(records.iter().map(HashedRecord::compute_id));
@@ -229,7 +239,7 @@ impl HistoryStore {
         for id in ids {
             numbers.entry(id).or_default();
         }
-        let fill = self.find_gap_fill(&entries)?;
+        let fill = self.find_gap_fill(&entries, origin)?;
         let end = self.log.append_entries(writer.end, &numbers, &entries, &fill)?;
         self.index_entries(&mut writer, &entries, end)?;
         *guard = Some(writer);

@@ -66,3 +66,21 @@ async fn gap_is_stated_if_one_of_two_sources_hides_its_omission() {
     fixture.restart_indexer();
     fixture.wait_for_credits(3, 6).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_source_fills_a_filtered_gap_with_a_payment_dated_after_the_checkpoint() {
+    let mut fixture = Fixture::start();
+    fixture.stop_indexer().await;
+    fixture.append_everywhere(&[
+        fixture.certify_at(5000, &[fixture.keys.sign_transfer(1, 0, &[(MERCHANT, 1)])])
+    ]);
+    fixture.prune_archive(0, 1);
+    fixture.config.accounts = Some(vec![fixture.format_address(MERCHANT)]);
+    for (source, credit_count) in [(0, 0), (1, 1)] {
+        fixture.config.sources = Some([ValidatorIndex(source)].into());
+        fixture.restart_indexer();
+        fixture.wait_for_credits(credit_count, 1 - credit_count).await;
+        wait_for_value(true, async || fixture.read_feed(None).await.1.is_current).await;
+        fixture.stop_indexer().await;
+    }
+}

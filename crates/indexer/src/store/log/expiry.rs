@@ -145,7 +145,7 @@ mod tests {
     use fjall::AbstractTree;
     use quorumpay_protocol::testing::TestNetwork;
 
-    use crate::store::tests::open_store;
+    use crate::store::{RecordOrigin, tests::open_store};
 
     /// Otherwise the database would delete neither the journal with the deletion nor any later one.
     #[test]
@@ -153,7 +153,9 @@ mod tests {
         let (directory, keys) = (tempfile::tempdir().unwrap(), TestNetwork::new(4, &[1]));
         let record = keys.certify_batch(&[keys.sign_transfer(0, 0, &[(1, 1); 100])]);
         let store = open_store(directory.path());
-        store.commit_records(vec![record.verify(&keys.network).unwrap()]).unwrap();
+        store
+            .commit_records(vec![record.verify(&keys.network).unwrap()], RecordOrigin::Source)
+            .unwrap();
         let log = store.get_log();
         assert!(log.expire_records(1).unwrap());
         let expected = log.segments.tree.get_highest_seqno();
