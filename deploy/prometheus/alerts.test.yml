@@ -347,6 +347,19 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: quorumpay_exporter_discontinuities_total{instance="bad"}
+        values: 1x5 0x5
+    alert_rule_test:
+      - {alertname: QuorumPayExportDiscontinuous, eval_time: 8m}
+      - alertname: QuorumPayExportDiscontinuous
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning}
+            exp_annotations:
+              summary: The export may lack records.
+
+  - interval: 1m
+    input_series:
       - series: quorumpay_indexer_delegation_expiry_time_seconds{instance="bad"}
         values: 1209900x30
     alert_rule_test:

@@ -163,3 +163,10 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The exporter has been failing for 15 minutes.
+
+      # A discontinuity at a start precedes the first scrape, so this alert lasts until a restart.
+      - alert: QuorumPayExportDiscontinuous
+        expr: quorumpay_exporter_discontinuities_total > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The export may lack records.
