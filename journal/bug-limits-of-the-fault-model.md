@@ -23,5 +23,5 @@ vote again fails in the same way. With more than f stopped, a restarted validato
 - A marker that `init` has run would be lost with the same disk as the watermark, and a key's backup precedes it.
 - A recovery at every start would be safe. But f silent validators would block each restart, and f + 1 restarts would end the network.
 - Quorums of 41 validators share 15 members, and those of 42 share 16, with f = 13 in both. So they tolerate one and two forgetful machines beside 13 liars.
-- More than f validators can also need a recovery while all their logs exist: after duplicates, deleted watermarks, or stalled second rounds. Their logs may
+- More than f validators can also need a recovery while all their logs exist: after duplicates or deleted watermarks. Their logs may
   lack votes of another process with the key, and nothing shows whether they do.

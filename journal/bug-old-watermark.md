@@ -12,9 +12,18 @@
 
 **Cause.** The incarnation in which a recovery completed came from the watermark and from attestations. Both can be outdated.
 
-**Fix.** Every recovery has two rounds of reports. The first announces the next number, as a returning log needs. Its q compatible
-reports show that no later range is in use. The second announces the next multiple of 1,000, under a new nonce. Safety no longer depends on
-the watermark's number or on a recovery's attestations. The guarantee again covers an old watermark beside an empty disk.
+**Fix of case 2.** A recovery whose watermark has not recorded its announcement has two rounds of reports. The first announces the next number. Its q
+compatible reports show that no later range is in use. The second announces the next multiple of 1,000, under a new nonce.
+
+**Case 1 is open: its fix was undone.** A second round for every recovery removes it, in the model and in the product. But a log cannot return once others hold
+the second announcement, so a validator on a wrong path then counts as a lost disk. Beside one lost disk, that ended a network of four for good:
+
+- in the simulator's seed 881, where an early reporter had lost its disk;
+- after the second announcement was made to wait for q new attestations, in 1 of 2 runs of real processes with wrong paths, kills and lost disks. That run
+  kept no logs; its validator was recovering in a new multiple of 1,000, beside one in standby.
+
+That halt needs no liar, while case 1 needs f liars and a restored watermark, as the rollback of a machine does. A complete fix must let the log
+return during the second round. One candidate, neither modelled nor built: the returning log counts as its own reporter, and recovers with q − 1 others.
 
 **Rejected.**
 
@@ -24,10 +33,9 @@ the watermark's number or on a recovery's attestations. The guarantee again cove
 | The second round keeps the first round's reports. | Two certificates: `new_range_must_get_new_reports`. |
 | The watermark records the second announcement. | Two certificates: `announcement_outside_the_watermarks_range_must_not_be_recorded`. |
 | One round for a host without a watermark. | Case 2: `reports_must_precede_the_choice_of_a_range`. Searches with 4 switches and 1 loss, or 6 and none, missed it. |
-| The second announcement follows the last report at once. | The simulator's seed 881 halted for good: an early reporter had lost its disk, and the log could no longer return. The announcement now waits for q new attestations: `log_resumes_if_a_reporter_loses_its_disk_before_the_first_round_ends`. |
 | One rate limit for both announcements. | Two relay tests that require a recovery within 1 s failed. Each round now has its own. |
 
-**Model.** No state violates an invariant. With old watermarks, a loss may restore any incarnation that was ever announced.
+**Model.** With a second round for every recovery, no state violated an invariant. With old watermarks, a loss may restore any incarnation that was ever announced.
 
 | n | losses | misplacements | other | states |
 | --- | --- | --- | --- | --: |
@@ -39,17 +47,14 @@ the watermark's number or on a recovery's attestations. The guarantee again cove
 | 7 | 1 | 1 | old watermarks | 17,530,184 |
 | 7 | 2 | 0 | old watermarks | 212,200 |
 
-The search with n = 7, 2 losses, 1 misplacement and old watermarks has not finished. The rule that a recovery replaces the watermark has
-no counterexample any more (1 misplacement, 2 switches): the unrecorded second announcement also stops the old log. Its model test is gone, and
-`log_does_not_resume_after_the_recovery_has_completed` still covers the product.
+The search with n = 7, 2 losses, 1 misplacement and old watermarks was stopped after 37 CPU minutes. `crates/model/tests/recovery.rs` has the bounds
+that are checked for the present rules.
 
-**Tests.** `recovery_fences_a_resumed_incarnation_that_no_other_validator_has_seen` and
-`outdated_attestations_do_not_make_a_recovery_reuse_an_incarnation`. The tests of the reports' rules now pass an empty first round, so
+**Tests.** `outdated_attestations_do_not_make_a_recovery_reuse_an_incarnation` for case 2, and `known_issue_old_watermark_beside_an_empty_disk` for case 1.
+The tests of the reports' rules now pass an empty first round, so
 that they still cover the round that decides. The simulator's seed 1527 reported a lost lock where a recovery on an intact log had turned that lock into an
 abstention. Its check now accepts an abstention, in which a validator votes for nothing.
 
-**Cost.** Lock pages are fetched twice. Each recovery uses 1,000 of the 2^32 incarnations. No message or stored format changes. A log cannot
-return once others hold the second announcement: if reporters fail during that round, the validator counts as one that has lost its disk
-(`known_issue_log_that_returns_in_the_second_round`). The simulator therefore counts it among the f faults from the start of that round.
+**Cost.** A recovery without a watermark fetches the lock pages twice. No message or stored format changes.
 
 **Not fixed.** A second `validator init` is a rollback to genesis, [which has no fix](bug-limits-of-the-fault-model.md).

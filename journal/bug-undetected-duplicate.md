@@ -15,7 +15,7 @@ An old id proves nothing against its own process: a heartbeat cannot observe an 
 **Rejected.** Serving `Attest` only to delegates would keep a lone validator with a wrong clock from starting, and miss a clock that goes wrong later.
 
 **Also looked at.** The other requests of the handshake come from the own relay, or are open to anyone. Replaced hosts that attest to each other
-are [modelled and fixed with the old watermark](bug-old-watermark.md), without a change to the restart of a whole network.
+are [modelled and fixed separately](bug-old-watermark.md), without a change to the restart of a whole network.
 
 **Tests.** `expired_delegation_identifies_its_signer_for_heartbeats_only`, `clones_of_a_running_process_detect_each_other` and
 `heartbeats_with_older_ids_neither_stop_nor_accuse_their_process`. On real processes, the pair with the wrong clock now stops. No real

@@ -30,6 +30,8 @@ pub enum Rule {
     RejectHigherOwnIncarnation,
     /// A returning log is resumed only if the watermark names it.
     WatermarkNamesLog,
+    /// A recovery replaces the watermark before its first vote.
+    ReplaceWatermark,
     /// The start-up check compares attested votes with the log's incarnation, not the watermark's.
     EvidenceBeforeRaise,
     /// The start-up check fails on a higher announcement that the watermark has not recorded.
@@ -37,11 +39,9 @@ pub enum Rule {
     /// The watermark records its attempts' announcements. Only the reachability of a resumption
     /// depends on this rule.
     RecordAnnouncements,
-    /// A recovery completes at the start of a new range of incarnations.
+    /// A recovery completes in a new range of incarnations unless its watermark has the highest one.
     ExclusiveRanges,
-    /// It does so even if its watermark has recorded the first announcement.
-    NewRangeDespiteWatermark,
-    /// A round of reports precedes the choice of that range even if there is no watermark.
+    /// A round of reports precedes the choice of that range.
     ReportsBeforeRange,
     /// The announcement of that range needs new reports.
     ReportsAfterRange,

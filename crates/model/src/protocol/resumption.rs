@@ -1,10 +1,10 @@
 //! The specification of a log that returns during a recovery, and of a replacement host.
 //!
 //! Incarnations form ranges. A recovery that completes at the start of a range gives the range to
-//! its watermark, which records its later announcements in it. Every recovery has a second round of
+//! its watermark, which records its later announcements in it. Every other recovery has a second round of
 //! reports, at the start of a new range. So a recorded announcement never hides one in which a
 //! replacement host has voted, and a recovery fences a resumed incarnation that no other validator
-//! has seen, whatever its watermark says.
+//! has seen.
 
 use std::mem;
 
@@ -37,9 +37,7 @@ impl Protocol {
         let has_single_round = match self.config.removed_rule {
             _ if !self.models_resumption() => true,
             Some(Rule::ExclusiveRanges) => true,
-            Some(Rule::NewRangeDespiteWatermark) => {
-                host.recorded_incarnation == Some(incarnation - 1) && !is_range_start
-            }
+            _ if host.recorded_incarnation == Some(incarnation - 1) && !is_range_start => true,
             Some(Rule::ReportsBeforeRange) => is_range_start,
             _ => false,
         };
@@ -59,7 +57,7 @@ impl Protocol {
 
     /// Ends a recovery or a resumption: the watermark now names the log in use.
     pub(super) fn replace_watermark(&self, validator: &mut Validator, index: usize) {
-        if self.models_resumption() {
+        if self.models_resumption() && self.has_rule(Rule::ReplaceWatermark) {
             validator.host.recorded_incarnation = Some(validator.view.0[index]);
             validator.host.names_old_log = false;
         }
@@ -79,7 +77,7 @@ impl Protocol {
             if host.names_old_log || !self.has_rule(Rule::WatermarkNamesLog) {
                 actions.push(Action::ReturnLog { validator });
             } else if phase == Phase::Active
-                && compute_next_range_start(old_log.view.0[validator]) >= view.0[validator]
+                && old_log.view.0[validator] / RANGE_LENGTH == view.0[validator] / RANGE_LENGTH
             {
                 actions.push(Action::RollBackHost { validator });
             }

@@ -57,7 +57,7 @@ fn wiped_validator_recovers_records_and_locks_with_one_fetch_of_each_record() {
     wipe_validator(&mut cluster, 0);
     wait_until_active(&mut cluster, SECOND, 0);
     let status = cluster.get_status(0);
-    assert_eq!((status.applied_count, status.incarnation), (5000, Incarnation(1000)));
+    assert_eq!((status.applied_count, status.incarnation), (5000, Incarnation(1)));
     let slot = *transfer.transfer.get_slot();
     let expected = SlotStatus::Open { lock: Some(Box::new(transfer)), proof: None };
     assert_eq!(cluster.get_slot_status(0, &slot), expected);

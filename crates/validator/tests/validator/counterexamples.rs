@@ -28,7 +28,7 @@ fn forgotten_vote_is_incompatible_with_later_votes() {
     let mut cluster = Cluster::start(4, 1);
     let [a, b] = cluster.sign_equivocation();
     cluster.collect_votes(&[0], &a);
-    assert_eq!(cluster.wipe_and_recover(0, &[1, 2]), Incarnation(1000));
+    assert_eq!(cluster.wipe_and_recover(0, &[1, 2]), Incarnation(1));
     cluster.collect_votes(&[1], &a);
     cluster.collect_votes(&[0, 2], &b);
 
@@ -136,7 +136,7 @@ fn recovered_validator_adopts_the_views_of_its_reporters() {
     cluster.wipe_and_recover(1, &[0, 2]);
 
     let vote = cluster.request_vote(1, &a).unwrap();
-    assert_eq!(vote.body.view.get_incarnation(ValidatorIndex(0)), Incarnation(1000));
+    assert_eq!(vote.body.view.get_incarnation(ValidatorIndex(0)), Incarnation(1));
     assert_eq!(cluster.assemble_certificate(&a), None);
 }
 

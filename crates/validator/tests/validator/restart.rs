@@ -118,7 +118,7 @@ fn attested_announcement_reveals_a_rollback_of_the_whole_machine() {
     });
     cluster.deliver_attestations(0, &[1]);
 
-    assert_eq!(cluster.recover_node(0, &[1, 2]), Incarnation(2000));
+    assert_eq!(cluster.recover_node(0, &[1, 2]), Incarnation(1000));
 }
 
 #[test]

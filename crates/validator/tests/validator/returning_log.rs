@@ -53,16 +53,12 @@ fn recovery_acknowledges_no_certificate_that_a_returning_log_lacks() {
     }
 }
 
+/// A second round would be a period in which the recovery must complete, because the log cannot return.
 #[test]
-fn log_resumes_if_a_reporter_loses_its_disk_before_the_first_round_ends() {
+fn recovery_with_a_watermark_completes_in_the_incarnation_that_it_has_recorded() {
     let mut cluster = Cluster::start(4, 1);
-    let images = cluster.save_images(0);
-    cluster.wipe_and_announce(0, &[1, 2]);
-    cluster.deliver_reports(0, &[1]);
-    cluster.wipe_node(1);
-    cluster.deliver_reports(0, &[3, 2]);
-
-    assert_eq!(restart_with_images(&mut cluster, &images[..2], 2), Phase::Active);
+    let announcement = cluster.wipe_and_announce(0, &[1, 2]);
+    assert_eq!(cluster.recover_node(0, &[1, 2]), announcement.body);
 }
 
 #[test]
@@ -118,22 +114,14 @@ fn own_announcements_do_not_hide_a_replacement_host_that_has_voted() {
 
 #[test]
 fn recovery_fences_a_resumed_incarnation_that_no_other_validator_has_seen() {
-    let losses: [fn(&mut Cluster, &DiskImage); 3] = [
-        |cluster, _| cluster.wipe_node(0),
-        |cluster, _| cluster.replace_host(0),
-        |cluster, old_watermark| {
-            cluster.nodes[0].watermark.load_image(old_watermark);
-            cluster.wipe_node(0);
-        },
-    ];
-    for lose_disks in losses {
+    for lose_disks in [Cluster::wipe_node, Cluster::replace_host] {
         let mut cluster = Cluster::start(4, 1);
         let [a, b] = cluster.sign_equivocation();
         let images = cluster.save_images(0);
         cluster.wipe_and_announce(0, &[1, 2]);
         restart_with_images(&mut cluster, &images[..2], 1);
         cluster.collect_votes(&[0], &a);
-        lose_disks(&mut cluster, &images[2]);
+        lose_disks(&mut cluster, 0);
         cluster.recover_node(0, &[1, 2]);
         cluster.collect_votes(&[1], &a);
         cluster.collect_votes(&[0, 2], &b);

@@ -273,13 +273,14 @@ impl Cluster {
         self.get_challenge(subject).1.pop().expect("the attestations suffice")
     }
 
-    /// [`Self::wipe_and_announce`], and a first round of forged, empty reports. The outcome of the
+    /// [`Self::wipe_and_announce`] without a watermark, and a first round of empty reports. The outcome of the
     /// recovery then depends on the second round alone. Returns the announcement of that.
     pub fn wipe_and_start_second_round(
         &mut self,
         subject: usize,
         attesters: &[usize],
     ) -> Announcement {
+        self.nodes[subject].watermark.wipe();
         self.wipe_and_announce(subject, attesters);
         let (challenge, announcements) = self.get_challenge(subject);
         let request = Request::Report {

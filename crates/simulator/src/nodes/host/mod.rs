@@ -65,7 +65,6 @@ struct Process {
     snapshot_request: Option<SnapshotRequest>,
     is_snapshot_running: bool,
     was_recovering: bool,
-    has_requested_reports: bool,
     /// How many of the ledger's uncommitted records the checker has seen.
     checked_record_count: usize,
     /// The votes, reads and reports that were requested, by connection and request id. A driver uses
@@ -259,7 +258,6 @@ impl Host {
             snapshot_request: None,
             is_snapshot_running: false,
             was_recovering: false,
-            has_requested_reports: false,
             checked_record_count: 0,
             requests: HashMap::default(),
         });

@@ -22,7 +22,7 @@ impl Host {
         environment: &mut Environment,
         reply: &RoutedResponse,
     ) -> Checked {
-        let Some(process) = &mut self.process else { return Ok(()) };
+        let Some(process) = &self.process else { return Ok(()) };
         let is_fault_period = environment.is_fault_period();
         let (checker, coverage) = (&mut environment.checker, &mut environment.scheduler.coverage);
         let requests = process.requests.get(&(reply.connection, reply.response.id));
@@ -87,11 +87,6 @@ impl Host {
                     .filter(|announced| usize::from(announced.signer) == self.index);
                 self.highest_announced =
                     own.map(|announced| announced.body).fold(self.highest_announced, Ord::max);
-                process.has_requested_reports = true;
-            }
-            // Once it has asked for these attestations, a recovery on a wrong path may have to complete.
-            (_, Response::Task(RecoveryTask::Attest { .. })) => {
-                self.is_recovery_due |= self.misplaced.is_some() && process.has_requested_reports;
             }
             (_, Response::CheckpointProgress(progress)) => {
                 if let Some(vote) = &progress.vote {

@@ -1,7 +1,7 @@
 //! A validator that restarts on a wrong directory, and whose operator corrects that later.
 //!
-//! It does not count among the f faults: its intact log must return without a recovery, however many
-//! others need one, until the recovery on the wrong directory starts its second round.
+//! It does not count among the f faults: its intact log must return without a recovery, however far
+//! the recovery on the wrong directory has come, and however many others need one.
 
 use std::time::Duration;
 

@@ -1,10 +1,10 @@
 //! The incarnations that this validator's watermark has recorded, and the choice of the next one.
 //!
 //! A log that returns during a recovery resumes in the highest incarnation that the recovery has
-//! announced, which perhaps no honest validator has seen. So incarnations form ranges. Every recovery
-//! completes at the start of a new range, and thereby fences all of the previous one, even if its
-//! watermark is an old copy. It gives the range to its watermark, which records its later announcements
-//! in it. The model's `protocol/resumption.rs` is the specification.
+//! announced, which perhaps no honest validator has seen. So incarnations form ranges. A recovery that
+//! completes at the start of a range gives the range to its watermark, with which alone a validator votes
+//! in the later incarnations of it. Any other recovery completes at the start of a new range, and thereby
+//! fences all of the previous one. The model's `protocol/resumption.rs` is the specification.
 
 use quorumpay_protocol::Incarnation;
 

@@ -9,14 +9,14 @@
 //! start, disk intact --> Checking --- q - 1 attestations, none with a later own signature --> Active
 //!                           | a later own signature, here or in any other phase                ^
 //! start, disk lost ----> Attesting -- q active validators --> Reporting -- q reports ----------'
-//!                           ^----------- after the first round ---'
+//!                           ^----------- for a second round ------'
 //! ```
 //!
-//! The first round of reports brings the state, and shows that no later range of incarnations is in
-//! use. The second fences the whole current range.
+//! Without a watermark that owns a range of incarnations, there are two rounds of reports. The first shows
+//! that no later range is in use. The second fences the whole current range.
 //!
-//! The watermark names the lost log until the recovery completes. If that log returns before the second
-//! round, it takes the first path, on which the announcements of the abandoned recovery are expected.
+//! The watermark names the lost log until the recovery completes. If that log returns before then,
+//! it takes the first path, on which the announcements of the abandoned recovery are expected.
 
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
@@ -60,7 +60,7 @@ enum Stage {
     Reporting {
         challenge: Challenge,
         reports: BTreeMap<ValidatorIndex, Report>,
-        is_first_round: bool,
+        needs_second_round: bool,
     },
 }
 
@@ -367,13 +367,15 @@ impl Recovery {
         let mut reports = self.first_reports.take().unwrap_or_default();
         iter_others(context)
             .for_each(|reporter| reports.entry(reporter).or_default().restart_pages());
-        self.stage = Stage::Reporting { challenge, reports, is_first_round };
+        // An announcement that the watermark has not recorded would keep its log from returning.
+        let needs_second_round = is_first_round && self.range.recorded != Some(incarnation);
+        self.stage = Stage::Reporting { challenge, reports, needs_second_round };
     }
 
     /// Discards each report whose signer has a later incarnation, which leaves the reports
     /// pairwise compatible, restarts stalled ones, and ends the round if a quorum is complete.
     fn review_reports(&mut self, context: &mut Context) {
-        let Stage::Reporting { reports, is_first_round, .. } = &mut self.stage else {
+        let Stage::Reporting { reports, needs_second_round, .. } = &mut self.stage else {
             return;
         };
         for (reporter, report) in reports.iter_mut() {
@@ -385,10 +387,10 @@ impl Recovery {
         if complete_count < context.signer.network.get_committee().get_quorum() {
             return;
         }
-        if !*is_first_round {
+        if !*needs_second_round {
             return self.become_active(context);
         }
-        // The second announcement keeps a log from returning, so it too waits until q others are active.
+        // The second announcement forces other hosts into a recovery too, so it waits until q others are active.
         self.first_reports = Some(mem::take(reports));
         self.start_attempt(context);
     }
