@@ -12,6 +12,7 @@ preloaded library that returns `EIO`. The last three rows came from reading, and
 | Damage that a query met was repaired at one index record per 5 s | The search stopped at the first damaged entry | It continues in both directions to an intact one | `query_reveals_all_adjacent_damage` |
 | After a refetch, the next index records could not be rebuilt | The copy was shorter, and the rebuild assumed adjacent payloads | The gap is filled with 0xa5, which the rebuild skips | `index_record_after_a_shorter_replacement_is_rebuilt` |
 | A checkpoint with a damaged footer was neither noticed nor ever deleted | The scrub read only chunks, and the store forgot files that did not open | The scrub rewrites the footer from memory. A file that was damaged at the start is deleted after two newer ones | `damaged_footer_is_rewritten_or_its_file_is_removed_after_two_newer_ones` |
+| A checkpoint download that a relay had abandoned kept its rows and its file | Only the relay's next request checked the timeout | Housekeeping checks it too | `abandoned_download_is_removed_without_another_request` |
 | An unrepairable last index record of a segment stopped pruning | The new start needs that record's chain hash | The segment is deleted together with the next | `segment_with_an_unreadable_index_is_pruned_together_with_the_next` |
 | 44 unrepairable index records blocked the repair of later ones | Failed attempts counted toward the limit of one request | Only successes count | `unrepairable_records_do_not_block_later_repairs` |
 | A lock's damaged index record blocked another validator's recovery | Only records were rebuilt | A lock is rebuilt too, and the sender's signature verifies it | `index_record_of_a_lock_is_rebuilt` |

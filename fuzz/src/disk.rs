@@ -27,9 +27,6 @@ use crate::{
     },
 };
 
-/// In a snapshot's first chunk, the account count follows the version, a tag and the network id.
-const ACCOUNT_COUNT_HIGH_BYTES: std::ops::Range<usize> = 36..38;
-
 pub fn generate_storage_seeds() -> Vec<Vec<u8>> {
     generate_random_seeds().iter().map(|seed| seed[..10].to_vec()).collect()
 }
@@ -67,11 +64,7 @@ pub fn check_ledger(input: &[u8]) {
     else {
         return;
     };
-    // The ledger maps as many accounts as a snapshot's header states, which takes up to seconds.
-    if chunk.get(ACCOUNT_COUNT_HIGH_BYTES).is_some_and(|bytes| bytes != [0, 0]) {
-        return;
-    }
-    let mut loader = LedgerLoader::new(genesis);
+    let mut loader = LedgerLoader::new(genesis, chunk.len() as u64);
     if (chunk.is_empty() || loader.load_snapshot_chunk(chunk).is_ok())
         && loader.check_snapshot().is_ok()
         && (payload.is_empty() || loader.replay_payload(payload).is_ok())

@@ -80,7 +80,7 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     ledger.start_snapshot();
     let chunks: Vec<_> = std::iter::from_fn(|| ledger.continue_snapshot(0)).collect();
-    let mut loader = LedgerLoader::new(Ledger::from_genesis(network, &genesis[..])?);
+    let mut loader = LedgerLoader::new(Ledger::from_genesis(network, &genesis[..])?, u64::MAX);
     let start_time = Instant::now();
     chunks.iter().try_for_each(|chunk| loader.load_snapshot_chunk(chunk))?;
     for (name, total) in

@@ -45,6 +45,10 @@ pub enum Inconsistency {
     AddressReplaced { account: AccountIndex, address: Address },
     #[error("the snapshot's base has {row_count} rows from account {}, expected accounts {expected:?}", first.0)]
     UnexpectedBaseRows { first: AccountIndex, row_count: usize, expected: std::ops::Range<u32> },
+    #[error(
+        "the snapshot counts {account_count} accounts, which its {snapshot_bytes} bytes cannot hold"
+    )]
+    TooManyAccounts { account_count: u32, snapshot_bytes: u64 },
     #[error("the snapshot ends with {indexed_count} of its {account_count} accounts indexed")]
     AccountsIncomplete { indexed_count: u32, account_count: u32 },
     #[error("the snapshot's balances add up to {balance_sum} base units, but the supply is {}", supply.0)]

@@ -4,7 +4,8 @@ use std::{io::Read, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
     Announcement, ArchivePosition, Batch, BatchTree, CheckpointRank, HashedRecord, IndexSet,
-    Network, PrefixedBatch, SignedTransfer, Transfer, VoteList,
+    LockPosition, Network, PrefixedBatch, SignedTransfer, Transfer, VoteList,
+    compact::AccountIndex,
     message::{ApplyResult, RefusalReason},
 };
 
@@ -14,6 +15,7 @@ use crate::{
     batch::HashedBatch,
     error::LoadError,
     format::{ConflictKind, LogEntry},
+    local::locks::ArchivedTransfer,
     local::{
         LocalState,
         change_log::{ChangeLog, Changes},
@@ -145,6 +147,16 @@ impl Ledger {
     /// Moves a bounded number of old locks to the lock archive, and returns whether more are due.
     pub fn archive_old_locks(&mut self, now: Duration) -> bool {
         self.local.locks.archive_old_locks(&mut self.accounts, &mut self.local.log, now)
+    }
+
+    /// Moves the entries of `account` to the end of the lock archive, if they are still `transfers`.
+    pub fn relocate_slot(&mut self, account: AccountIndex, transfers: &[ArchivedTransfer]) {
+        self.local.locks.relocate_slot(&mut self.accounts, &mut self.local.log, account, transfers)
+    }
+
+    /// Records that a whole pass of [`LockReader::list_slots_before`] has found nothing before `end`.
+    pub fn release_lock_entries(&mut self, end: LockPosition) {
+        self.local.locks.unreferenced_end = end;
     }
 
     /// Applies the transfers of `batch` at the indexes `certified`. The caller has verified `votes`.

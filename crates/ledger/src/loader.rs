@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use borsh::BorshDeserialize;
 use quorumpay_protocol::{
-    ArchivePosition, Batch, BatchId, LogPosition, NetworkId, Record, SignedTransfer,
+    Address, ArchivePosition, Batch, BatchId, LogPosition, NetworkId, Record, SignedTransfer,
     codec::get_encoded_length, compact::AccountIndex,
 };
 
@@ -56,16 +56,19 @@ pub struct LedgerLoader {
     postponed_bytes: usize,
     /// Those of the snapshot, until its addresses are loaded.
     deferred_records: Vec<Record>,
+    snapshot_bytes: u64,
 }
 
 impl LedgerLoader {
-    /// `genesis` is the result of [`Ledger::from_genesis`].
-    pub fn new(genesis: Ledger) -> Self {
+    /// `genesis` is the result of [`Ledger::from_genesis`]. The chunks of the snapshot, if there is one,
+    /// have at most `snapshot_bytes` in total.
+    pub fn new(genesis: Ledger, snapshot_bytes: u64) -> Self {
         Self {
             ledger: genesis,
             postponed_entries: VecDeque::new(),
             postponed_bytes: 0,
             deferred_records: Vec::new(),
+            snapshot_bytes,
         }
     }
 
@@ -220,6 +223,12 @@ impl LedgerLoader {
         self.check_network_id(header.network_id)?;
         if self.ledger.accounts.get_table().is_loading() {
             return Err(std::io::Error::other("the snapshot has two headers").into());
+        }
+        // The table is allocated now, and the snapshot has an address for each account beyond the genesis.
+        let (account_count, snapshot_bytes) = (header.account_count, self.snapshot_bytes);
+        let opened_count = account_count.saturating_sub(self.ledger.accounts.get_genesis_count());
+        if u64::from(opened_count) * size_of::<Address>() as u64 > snapshot_bytes {
+            return Err(Inconsistency::TooManyAccounts { account_count, snapshot_bytes }.into());
         }
         self.ledger.accounts.load_counts(header.account_count, header.applied_count);
         self.ledger.local.log = ChangeLog::from_end_positions(header.end_positions);

@@ -74,6 +74,9 @@ pub struct BackupSource<'a> {
     pub commit_count: Option<u64>,
     /// The disk and the name of each archive.
     pub archives: Vec<(&'a Arc<dyn Disk>, &'a str)>,
+    /// The archive of which a snapshot may need any entry. The tag of its start is the number of entries
+    /// that a snapshot must count to need no pruned one.
+    pub referenced_archive: Option<&'a str>,
     pub count_entries: EntryCounter,
 }
 
@@ -196,7 +199,11 @@ fn pin_archives(
         None => vec![0; source.archives.len()],
     };
     let archives = source.archives.iter().zip(counts);
-    archives.map(|((disk, name), count)| PinnedArchive::open(disk, name, count)).collect()
+    archives
+        .map(|((disk, name), count)| {
+            PinnedArchive::open(disk, name, count, source.referenced_archive == Some(name))
+        })
+        .collect()
 }
 
 /// Adds each file that it creates to `segments`, unsynced.

@@ -55,6 +55,7 @@ fn write_files(disks: &LogDisks, backup: &dyn Disk) -> Result<()> {
         data: &disks.data,
         commit_count: Some(PAYLOADS.len() as u64),
         archives: vec![(&disks.data, ARCHIVE_NAME)],
+        referenced_archive: None,
         count_entries: |position, _| Ok(vec![position.get_commit_count()]),
     };
     create_backup(&source, backup, || Ok(())).map(drop)

@@ -247,6 +247,16 @@ impl SnapshotReader {
         self.position
     }
 
+    /// Returns an upper bound of the total size of the chunks, while no snapshot is being written.
+    pub fn count_bytes(&self) -> Result<u64> {
+        let mut byte_count = self.file.file.get_length()?;
+        for number in list_numbered_files(&*self.disk, PART_PREFIX)? {
+            byte_count +=
+                self.disk.open_file(&get_part_name(number), OpenMode::Read)?.get_length()?;
+        }
+        Ok(byte_count)
+    }
+
     /// Returns the next chunk, or `None` after the last. A damaged or truncated file gives
     /// [`StorageError::Corrupt`].
     pub fn read_chunk(&mut self) -> Result<Option<&[u8]>> {

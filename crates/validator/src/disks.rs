@@ -54,6 +54,7 @@ impl Disks {
             data: &self.data,
             commit_count: watermark.filter(|_| !is_recovering).map(|end| end.get_commit_count()),
             archives: self.get_archives().map(|(_, name)| (&self.archive, name)).into(),
+            referenced_archive: Some(LOCK_ARCHIVE),
             count_entries: |_, first_chunk| {
                 let log = LedgerLoader::read_snapshot_log(first_chunk).map_err(io::Error::other)?;
                 Ok(list_archive_ends(&log).map(|(_, length, _)| length).into())
@@ -281,7 +282,9 @@ impl Disks {
     ) -> Result<[(&'static str, u64); 2], OpenError> {
         let ends = list_archive_ends(snapshot_log);
         for (name, length, expected) in ends.into_iter().filter(|(_, length, _)| *length > 0) {
-            if self.read_archive_chain(name, length)? != Some(expected.0) {
+            if self.read_archive_chain(name, length)? != Some(expected.0)
+                || (name == LOCK_ARCHIVE && self.read_min_lock_count(length)? > length)
+            {
                 let reason = format!("archive {name} does not belong to the snapshot");
                 return Err(OpenError::Incomplete { directory: Directory::Archive, reason });
             }
@@ -309,6 +312,15 @@ impl Disks {
                 *first = first.take().or_else(|| LedgerLoader::find_first_record(payload));
             })?;
         Ok(archived != logged)
+    }
+
+    /// Returns the number of locks that a snapshot must count to refer to no pruned one.
+    fn read_min_lock_count(&self, length: u64) -> Result<u64, OpenError> {
+        let reader = Archive::open_unverified(self.archive.clone(), LOCK_ARCHIVE, length);
+        Ok(reader
+            .map_err(|error| OpenError::from_storage(Directory::Archive, error))?
+            .get_start()
+            .tag)
     }
 
     fn read_archive_chain(&self, name: &str, length: u64) -> Result<Option<[u8; 32]>, OpenError> {

@@ -27,6 +27,7 @@ const MAX_SNAPSHOT_STEP_BYTES: u64 = 4 << 20;
 pub struct SnapshotRequest {
     pub(crate) position: CommitPosition,
     pub(crate) is_installation: bool,
+    pub(crate) unreferenced_lock_count: u64,
     pub(crate) archives: [(ArchiveReader, u64); 2],
 }
 
@@ -251,7 +252,8 @@ impl Maintenance {
             if ignore_full_disk(writer.finish())?.is_some() {
                 self.attempted_free_bytes = 0;
                 self.snapshot_files = list_snapshot_files(&*self.disks.data).unwrap_or_default();
-                let [(_, record_count), _] = request.archives;
+                let [(_, record_count), (_, lock_count)] = request.archives;
+                self.retention.set_snapshot_locks(request.unreferenced_lock_count..lock_count);
                 self.retention.set_snapshot_record_count(record_count);
                 tracing::info!(
                     commit = request.position.get_commit_count(),

@@ -7,7 +7,10 @@
 //! | a consumer lacks it, or there is no consumer | history would be lost |
 //!
 //! An explicit limit permits that loss: always without consumers, and otherwise on a nearly full disk.
+//!
+//! A segment of the lock archive is deleted once the durable snapshot refers to none of its entries.
 
+use std::ops::Range;
 use std::sync::{
     Arc,
     atomic::{AtomicU64, Ordering::SeqCst},
@@ -26,6 +29,8 @@ const SEGMENTS_PER_LIMIT: u64 = 32;
 const MAX_SEGMENT_BYTES: u64 = 256 << 20;
 /// The default limit follows the free space, which may be 0 for a while.
 const MIN_DEFAULT_SEGMENT_BYTES: u64 = 1 << 20;
+/// A new segment of the lock archive is at least this fraction of the archive.
+const LOCK_SEGMENT_DIVISOR: u64 = 16;
 /// A disk is nearly full below this multiple of `min_free_bytes`. The default gives 4 GiB, which holds
 /// a checkpoint and a snapshot of 40 million accounts.
 const NEARLY_FULL_FACTOR: u64 = 16;
@@ -51,6 +56,8 @@ struct Bounds {
     covered: CoveredPrefix,
     checkpoint_bytes: u64,
     snapshot_record_count: u64,
+    /// The entries of the lock archive to which the snapshot may refer.
+    snapshot_locks: Range<u64>,
     consumers: Vec<(String, ConsumerPosition)>,
     has_warned: bool,
 }
@@ -103,6 +110,16 @@ impl Retention {
         self.bounds.lock().snapshot_record_count = record_count;
     }
 
+    pub(crate) fn set_snapshot_locks(&self, entries: Range<u64>) {
+        self.bounds.lock().snapshot_locks = entries;
+    }
+
+    /// A backup keeps all segments of the lock archive open, so they grow with it.
+    pub(crate) fn get_lock_segment_bytes(&self) -> u64 {
+        let proportional_bytes = self.locks.get_byte_count() / LOCK_SEGMENT_DIVISOR;
+        self.get_segment_bytes().max(proportional_bytes)
+    }
+
     /// Returns whether a new snapshot would let pruning advance.
     pub(crate) fn needs_snapshot(&self) -> bool {
         let bounds = self.bounds.lock();
@@ -115,6 +132,11 @@ impl Retention {
 
     /// Deletes the oldest segment if that is necessary and allowed, and returns whether it did.
     pub fn prune_segment(&self) -> Result<bool, StorageError> {
+        // The tag makes a start refuse an older snapshot, which may refer to the pruned entries.
+        let locks = self.bounds.lock().snapshot_locks.clone();
+        if self.locks.prune(locks.start, locks.end)? {
+            return Ok(true);
+        }
         let (used_bytes, free_bytes) = (self.get_used_bytes(), self.disk.get_free_bytes()?);
         let limit_bytes = self.update_limit(free_bytes);
         let mut bounds = self.bounds.lock();

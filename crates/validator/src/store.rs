@@ -12,7 +12,9 @@ use std::{
 use quorumpay_checkpoint::CheckpointStore;
 use quorumpay_ledger::{Changes, Ledger, LedgerLoader, get_loader_count};
 use quorumpay_protocol::{Incarnation, Network};
-use quorumpay_storage::{Archive, Integrity, Log, LogConfig, StorageError, get_frame_size};
+use quorumpay_storage::{
+    Archive, Integrity, Log, LogConfig, SnapshotReader, StorageError, get_frame_size,
+};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
@@ -181,8 +183,9 @@ impl LedgerStore {
         nonce: u64,
     ) -> Result<Loaded, OpenError> {
         tracing::info!("loaded the genesis");
-        let mut loader = LedgerLoader::new(genesis);
         let (snapshot, mut replay) = Log::open(&disks.get_log_disks(), settings.log, nonce)?;
+        let snapshot_bytes = snapshot.as_ref().map(SnapshotReader::count_bytes).transpose()?;
+        let mut loader = LedgerLoader::new(genesis, snapshot_bytes.unwrap_or(0));
         let has_snapshot = snapshot.is_some();
         if let Some(mut snapshot) = snapshot {
             while let Some(chunk) = snapshot.read_chunk()? {
@@ -283,12 +286,14 @@ impl LedgerStore {
             self.disks.remove_retained_files()?;
         }
         self.records.set_data_file_size(self.retention.get_segment_bytes());
+        self.locks.set_data_file_size(self.retention.get_lock_segment_bytes());
         let is_written = append_entries(&mut self.records, &mut self.locks, &commit.changes)?;
         self.status.has_unwritten_entries.store(!is_written, SeqCst);
         self.retention.record_commit(commit.prunable_prefix, commit.checkpoint_bytes);
         let snapshot = commit.starts_snapshot.then(|| SnapshotRequest {
             position: durable.get_position(),
             is_installation: commit.is_installation,
+            unreferenced_lock_count: commit.unreferenced_lock_count,
             archives: [&self.records, &self.locks].map(|a| (a.get_reader(), a.get_length())),
         });
         Ok(Committed { actions: durable.into_inner(), snapshot })

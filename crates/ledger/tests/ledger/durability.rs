@@ -29,7 +29,7 @@ fn create_sparse_network(balances: &[u64]) -> TestNetwork {
 }
 
 fn create_loader(network: &TestNetwork) -> LedgerLoader {
-    LedgerLoader::new(create_ledger(network))
+    LedgerLoader::new(create_ledger(network), u64::MAX)
 }
 
 fn rebuild_ledger(network: &TestNetwork, chunks: &[Vec<u8>], log: &[Vec<u8>]) -> Ledger {
@@ -372,4 +372,15 @@ fn snapshot_address_for_a_genesis_or_absent_account_is_an_error() {
     });
     use LoadError::Inconsistent;
     assert!(matches!(results, [Err(Inconsistent(_)), Ok(()), Err(Inconsistent(_))]), "{results:?}");
+}
+
+#[test]
+fn account_count_beyond_the_size_of_the_snapshot_is_an_error_before_any_allocation() {
+    let network = TestNetwork::new(4, &[100]);
+    let mut chunk = take_snapshot(&mut create_ledger(&network), 0).remove(0);
+    // The count follows the version, a tag and the network id.
+    chunk[34..38].copy_from_slice(&100_000u32.to_le_bytes());
+    let mut loader = LedgerLoader::new(create_ledger(&network), chunk.len() as u64);
+    let result = loader.load_snapshot_chunk(&chunk);
+    assert!(matches!(result, Err(LoadError::Inconsistent(Inconsistency::TooManyAccounts { .. }))));
 }

@@ -538,3 +538,19 @@ fn repeated_start_keeps_the_chunks_of_a_download() {
     }
     assert_eq!(get_ranks(&mut cluster, 3), (3, 3));
 }
+
+#[test]
+fn abandoned_download_is_removed_without_another_request() {
+    let mut cluster = start_cluster(4, 4);
+    cluster.stop_relay(3);
+    let state = AccountState { next_sequence: Sequence(1), ..AccountState::default() };
+    let certificate =
+        cluster.test.certify_rows(&[Row { address: TestNetwork::derive_address(0), state }]);
+    cluster.send_request(3, Role::Relay, Request::Sync(SyncInput::Start(certificate)));
+    for is_kept in [true, false] {
+        cluster.now += Duration::from_secs(70);
+        cluster.get_node(3).poll_replies();
+        let names = cluster.nodes[3].archive.save_image();
+        assert_eq!(names.contains_key("checkpoint.0.tmp"), is_kept);
+    }
+}

@@ -8,18 +8,24 @@ use super::{Archive, ArchiveStart, repeat_while_pruning};
 use crate::disk::{copy_file, open_if_present, open_required};
 use crate::{Disk, File, OpenMode, OverlayDisk, Result, replace_file};
 
-/// Holds the segment that a snapshot needs, so that the copy has it even if it is pruned meanwhile.
+/// Holds the segments that a snapshot needs, so that the copy has them even if they are pruned meanwhile.
 pub(crate) struct PinnedArchive {
     disk: Arc<dyn Disk>,
     names: ArchiveNames,
-    /// The segment's first entry and the chain before it.
+    /// Their first entry and the chain before it.
     start: ArchiveStart,
     files: BTreeMap<String, Box<dyn File>>,
+    is_complete: bool,
 }
 
 impl PinnedArchive {
-    /// Opens the files of the segment with entry `durable_count` - 1.
-    pub(crate) fn open(disk: &Arc<dyn Disk>, name: &str, durable_count: u64) -> Result<Self> {
+    /// Opens the files of the segment with entry `durable_count` - 1 and, if `is_complete`, of all before it.
+    pub(crate) fn open(
+        disk: &Arc<dyn Disk>,
+        name: &str,
+        durable_count: u64,
+        is_complete: bool,
+    ) -> Result<Self> {
         repeat_while_pruning(&**disk, name, || {
             let names = ArchiveNames::new(name);
             let (mut start, mut file_names) = (ArchiveStart::default(), vec![names.head.clone()]);
@@ -29,13 +35,22 @@ impl PinnedArchive {
                 Archive::open_unverified(view.clone(), name, durable_count)?
                     .scrub_entry(durable_count - 1)?;
                 let (reader, _) = super::open_verified(view, name, durable_count)?;
-                let segment = reader.list_segments().pop().expect("`durable_count` is positive");
-                start.number = segment.entries.start;
+                let mut segments = reader.list_segments();
+                start = reader.get_start();
+                if !is_complete {
+                    segments.drain(..segments.len() - 1);
+                } else if start.tag > durable_count {
+                    return Err(crate::StorageError::Pruned {
+                        number: start.number.saturating_sub(1),
+                    });
+                }
+                start.number = segments[0].entries.start;
                 if start.number > reader.get_start().number {
                     reader.scrub_entry(start.number - 1)?;
                 }
                 start.chain = reader.read_chain(start.number)?;
-                file_names = segment.iter_file_names(&names).collect();
+                file_names =
+                    segments.iter().flat_map(|segment| segment.iter_file_names(&names)).collect();
             }
             let mut files = BTreeMap::new();
             for name in file_names {
@@ -45,13 +60,13 @@ impl PinnedArchive {
             if ArchiveStart::read(&**disk, &names)?.number > start.number {
                 return Err(crate::StorageError::Pruned { number: start.number });
             }
-            Ok(Self { disk: disk.clone(), names, start, files })
+            Ok(Self { disk: disk.clone(), names, start, files, is_complete })
         })
     }
 
     /// The header is copied last, so it covers the segments that were pruned before their turn.
     pub(crate) fn copy_files(self, destination: &dyn Disk) -> Result<()> {
-        let Self { disk, names, start, files } = self;
+        let Self { disk, names, start, files, is_complete } = self;
         files.iter().try_for_each(|(name, file)| copy_file(&**file, destination, name))?;
         for name in disk.list_files()? {
             if name.starts_with(&names.prefix)
@@ -71,7 +86,8 @@ impl PinnedArchive {
         }
         let copied = ArchiveStart::read(destination, &names)?;
         if copied.number > start.number {
-            let header = ArchiveStart { tag: copied.tag, ..start }.encode();
+            let tag = if is_complete { start.tag } else { copied.tag };
+            let header = ArchiveStart { tag, ..start }.encode();
             return Ok(replace_file(destination, &names.head, &header)?);
         }
         // This corrects a flipped bit.

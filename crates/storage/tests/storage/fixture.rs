@@ -126,6 +126,7 @@ pub fn describe_source<'a>(data: &'a Arc<dyn Disk>, archive_names: &[&'a str]) -
         data,
         commit_count: None,
         archives: archive_names.iter().map(|name| (data, *name)).collect(),
+        referenced_archive: None,
         count_entries: |position, _| Ok(vec![position.get_commit_count()]),
     }
 }

@@ -60,6 +60,8 @@ pub struct Commit {
     /// Whether that snapshot is the only record of an installed checkpoint.
     pub(crate) is_installation: bool,
     pub(crate) prunable_prefix: CoveredPrefix,
+    /// The entries of the lock archive to which the state no longer refers.
+    pub(crate) unreferenced_lock_count: u64,
     pub(crate) checkpoint_bytes: u64,
     pub(crate) watermark: WatermarkUpdate,
 }

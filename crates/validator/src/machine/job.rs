@@ -9,6 +9,7 @@ use super::{
     admission::AdmissionPermit,
     client::{ClientId, TrafficClass},
     durable::{CommitBarrier, CommitToken, ImmediateResponse},
+    lock_compaction::SlotTransfers,
     scheduler::Task,
     work::{
         batches::{UnsignedVote, VerifiedBatch},
@@ -58,6 +59,8 @@ pub(crate) enum JobResult {
     FoundRecord(AdmissionPermit, Box<VerifiedRecord>),
     /// The ids in the validator's own archive.
     ArchivedIds(Vec<RecordId>),
+    /// The entries that a step of the lock archive's compaction copies.
+    ArchivedSlots(anyhow::Result<SlotTransfers>),
     Resume(Task),
     Checkpoint(CheckpointResult),
     Download(AdmissionPermit, DownloadResult),

@@ -27,6 +27,7 @@ mod effect;
 mod group_commit;
 mod incoming;
 mod job;
+mod lock_compaction;
 mod policy;
 mod scheduler;
 mod settings;

@@ -36,6 +36,7 @@ use super::{
     group_commit::GroupCommit,
     incoming::{IncomingBody, IncomingRequest},
     job::{Completion, JobResult},
+    lock_compaction::LockCompactor,
     policy::{Availability, RequestKind},
     scheduler::{Scheduler, Step, Task},
     settings::{Settings, SnapshotInterval},
@@ -71,6 +72,7 @@ pub struct Validator {
     archive_server: ArchiveServer,
     checkpoints: CheckpointSigner,
     checkpoint_receiver: CheckpointReceiver,
+    lock_compactor: LockCompactor,
     double_signing: Arc<DoubleSigningDetector>,
     is_disk_full: bool,
     free_bytes: u64,
@@ -107,6 +109,7 @@ impl Validator {
             certificate_pipeline: CertificatePipeline::default(),
             report_server: ReportServer::new(settings.report_page_length),
             checkpoint_receiver: CheckpointReceiver::new(archives.clone()),
+            lock_compactor: LockCompactor::new(archives.locks.clone()),
             checkpoints: CheckpointSigner::new(archives.clone(), &settings),
             archive_server: ArchiveServer::new(archives),
             double_signing: Arc::new(double_signing),
@@ -531,6 +534,7 @@ impl Validator {
             JobResult::Checkpoint(result) => {
                 self.checkpoints.handle_result(context, availability, result)
             }
+            JobResult::ArchivedSlots(result) => self.lock_compactor.handle_result(context, result),
             JobResult::Resume(task) => self.scheduler.push_back(task),
             JobResult::Query(result, connection, read_bytes) => {
                 self.archive_server.finish_query(class, connection, read_bytes);
@@ -574,6 +578,12 @@ impl Validator {
         let now = self.context.now;
         self.context.outbox.admission.expire_penalties(now);
         self.account_finder.publish_accounts(self.context.ledger.get_accounts());
+        // A complete download waits for its installation, however long the disk is full.
+        if self.checkpoint_receiver.estimate_snapshot_bytes(&self.context.ledger) == 0 {
+            self.checkpoint_receiver.drop_useless_download(&mut self.context);
+        }
+        let is_compacting =
+            self.get_availability().can_write() && self.lock_compactor.run_step(&mut self.context);
         let ledger = &mut self.context.ledger;
         if self.housekeeping_time.is_zero() {
             ledger.retry_deferred_transfers();
@@ -581,8 +591,8 @@ impl Validator {
         let has_backlog = !self.is_disk_full && ledger.archive_old_locks(now);
         self.housekeeping_time = match has_backlog {
             true if ledger.get_locks().exceeds_memory_bound() => now,
-            true => now + BACKLOG_HOUSEKEEPING_INTERVAL,
-            false => now + HOUSEKEEPING_INTERVAL,
+            false if !is_compacting => now + HOUSEKEEPING_INTERVAL,
+            _ => now + BACKLOG_HOUSEKEEPING_INTERVAL,
         };
     }
 }

@@ -11,6 +11,7 @@ mod flow_control;
 mod format;
 mod full_disk;
 mod known_issues;
+mod lock_archive;
 mod lookups;
 mod partial_votes;
 mod prefixed_votes;

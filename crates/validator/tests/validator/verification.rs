@@ -59,9 +59,9 @@ fn damage_that_a_start_repairs_passes_and_stays_unmodified() {
 
 /// Loads `images` when a file of `disk` is first opened.
 #[derive(Debug)]
-struct ChangingDisk {
-    disk: MemoryDisk,
-    images: Mutex<Vec<(MemoryDisk, DiskImage)>>,
+pub struct ChangingDisk {
+    pub disk: MemoryDisk,
+    pub images: Mutex<Vec<(MemoryDisk, DiskImage)>>,
 }
 
 impl Disk for ChangingDisk {

@@ -9,6 +9,7 @@ mod archived;
 mod packed;
 mod reader;
 mod recent;
+mod relocation;
 mod slot;
 mod table;
 
@@ -16,6 +17,7 @@ pub use self::{
     packed::{Format1Slot, PackedSlot, TruncatedSlot},
     reader::{LockReader, SlotLocation},
     recent::MAX_RECENT_LOCK_AGE,
+    relocation::ArchivedTransfer,
     slot::{FingerprintKey, LockedId, RecentLock, TransferLocation},
     table::LockTable,
 };

@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use quorumpay_protocol::{
-    LogPosition, NetworkId, SignedTransfer, TransferId, compact::AccountIndex, compute_transfer_ids,
+    LockPosition, LogPosition, NetworkId, SignedTransfer, TransferId, compact::AccountIndex,
+    compute_transfer_ids,
 };
 
 use super::{
@@ -38,6 +39,8 @@ pub struct LockTable {
     /// The number of archived slots that are not unlocked.
     archived_lock_count: u64,
     proof_count: u64,
+    /// No slot has an entry of the lock archive before this. It is not stored.
+    pub unreferenced_end: LockPosition,
 }
 
 impl LockTable {
@@ -52,6 +55,7 @@ impl LockTable {
             snapshot_copies: BTreeMap::new(),
             archived_lock_count: 0,
             proof_count: 0,
+            unreferenced_end: LockPosition::ZERO,
         }
     }
 
@@ -353,7 +357,7 @@ fn get_archived_key(accounts: &AccountStore, account: AccountIndex) -> Option<us
     annotations.get_lock_key().filter(|_| annotations.has_flag(Flag::HasArchivedSlot))
 }
 
-fn pack_slot(slot: &ArchivedSlot) -> PackedSlot {
+pub(super) fn pack_slot(slot: &ArchivedSlot) -> PackedSlot {
     PackedSlot::new(slot)
         .expect("the table archives a proof after the lock, or as consecutive entries")
 }

@@ -57,27 +57,35 @@ impl CheckpointReceiver {
         Self { archives, download: None }
     }
 
+    /// A relay that gives up or restarts sends nothing more, so this also runs periodically.
+    pub fn drop_useless_download(&mut self, context: &mut Context) {
+        if self.download.as_ref().is_some_and(|download| {
+            !self.is_useful(&context.ledger, &download.get_checkpoint())
+                || context.now >= download.chunk_time + CHUNK_TIMEOUT
+        }) {
+            drop_on_worker(context, self.download.take());
+        }
+    }
+
+    fn is_useful(&self, ledger: &Ledger, checkpoint: &Checkpoint) -> bool {
+        let newest = ledger.get_checkpoints().get_newest();
+        // A restore omits the file, which a peer's recovery then needs.
+        checkpoint.get_rank() > newest
+            || (checkpoint.get_rank() == newest
+                && self.archives.checkpoints.find_file(&checkpoint.root).is_none())
+    }
+
     pub fn handle_input(
         &mut self,
         context: &mut Context,
         permit: AdmissionPermit,
         input: SyncInput,
     ) {
-        let newest = context.ledger.get_checkpoints().get_newest();
-        // A restore omits the file, which a peer's recovery then needs.
-        let is_useful = |checkpoint: &Checkpoint| {
-            checkpoint.get_rank() > newest
-                || (checkpoint.get_rank() == newest
-                    && self.archives.checkpoints.find_file(&checkpoint.root).is_none())
-        };
-        if self.download.as_ref().is_some_and(|download| {
-            !is_useful(&download.get_checkpoint())
-                || context.now >= download.chunk_time + CHUNK_TIMEOUT
-        }) {
-            drop_on_worker(context, self.download.take());
-        }
+        self.drop_useless_download(context);
         match (input, &self.download) {
-            (SyncInput::Start(certificate), _) if is_useful(&certificate.checkpoint) => {
+            (SyncInput::Start(certificate), _)
+                if self.is_useful(&context.ledger, &certificate.checkpoint) =>
+            {
                 let (store, network) =
                     (self.archives.checkpoints.clone(), context.signer.network.clone());
                 start_job(context, permit, move || {

@@ -87,6 +87,7 @@ pub(crate) fn list_locks(
     cursor: LockPosition,
     includes_proven: bool,
 ) {
+    let cursor = cursor.max(LockPosition(server.get_archives().locks.get_start().number));
     let end = server.get_archives().get_lock_archive_end();
     if cursor >= end {
         let cursor = if cursor == end { cursor } else { LockPosition::ZERO };

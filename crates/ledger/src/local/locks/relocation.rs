@@ -1,0 +1,74 @@
+//! Moves the entries of open slots to the end of the lock archive, so that its old segments can be pruned.
+//!
+//! It needs no log entry: a restart returns to the positions in the snapshot, which are not pruned yet.
+
+use quorumpay_protocol::{LockPosition, SignedTransfer, TransferId, compact::AccountIndex};
+
+use super::{
+    reader::LockReader,
+    slot::ArchivedSlot,
+    table::{LockTable, pack_slot},
+};
+use crate::{local::change_log::ChangeLog, replicated::AccountStore};
+
+/// About a quarter of a millisecond of work, at two cache misses each.
+const MAX_SCANNED_SLOTS: usize = 2048;
+
+/// An entry of the lock archive.
+pub type ArchivedTransfer = (LockPosition, TransferId, SignedTransfer);
+
+impl ArchivedSlot {
+    /// Returns the distinct positions, ascending.
+    fn list_positions(&self) -> Vec<LockPosition> {
+        let mut positions = Vec::from_iter(self.proof.into_iter().flatten().chain(self.entry));
+        positions.sort_unstable();
+        positions.dedup();
+        positions
+    }
+}
+
+impl LockReader<'_> {
+    /// Scans one page of the accounts from `start`, and returns those with an entry before `boundary`,
+    /// each with all its positions. Also returns the `start` of the next page.
+    pub fn list_slots_before(
+        &self,
+        boundary: LockPosition,
+        start: AccountIndex,
+    ) -> (Vec<(AccountIndex, Vec<LockPosition>)>, Option<AccountIndex>) {
+        let mut accounts = self.locks.iter_archived_accounts(start);
+        let slots = accounts.by_ref().take(MAX_SCANNED_SLOTS).filter_map(|account| {
+            let positions = self.locks.get_archived_slot(self.accounts, account)?.list_positions();
+            (*positions.first()? < boundary).then_some((account, positions))
+        });
+        (slots.collect(), accounts.next())
+    }
+
+    /// Returns a position of the lock archive before which no slot has an entry.
+    pub fn get_unreferenced_end(&self) -> LockPosition {
+        self.locks.unreferenced_end
+    }
+}
+
+impl LockTable {
+    /// Archives `transfers` again, unless they are no longer exactly the entries of `account`.
+    pub fn relocate_slot(
+        &mut self,
+        accounts: &mut AccountStore,
+        log: &mut ChangeLog,
+        account: AccountIndex,
+        transfers: &[ArchivedTransfer],
+    ) {
+        let Some(mut slot) = self.get_archived_slot(accounts, account) else { return };
+        if !transfers.iter().map(|(position, ..)| *position).eq(slot.list_positions()) {
+            return;
+        }
+        for (old_position, id, signed) in transfers {
+            let new_position = log.archive_transfer(*id, signed);
+            let positions = slot.proof.iter_mut().flatten().chain(&mut slot.entry);
+            positions
+                .filter(|position| **position == *old_position)
+                .for_each(|position| *position = new_position);
+        }
+        self.set_archived_slot(accounts, account, pack_slot(&slot));
+    }
+}

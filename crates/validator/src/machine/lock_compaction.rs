@@ -1,0 +1,121 @@
+//! Frees the lock archive of the entries of settled slots.
+//!
+//! A pass copies the entries of open slots from the older segments to the archive's end. Those segments
+//! are pruned once a later snapshot is durable.
+
+use std::time::Duration;
+
+use anyhow::Context as _;
+use quorumpay_ledger::{AccountIndex, Ledger, decode_lock_entry};
+use quorumpay_protocol::{LockPosition, SignedTransfer, TransferId};
+use quorumpay_storage::ArchiveReader;
+
+use crate::machine::{
+    client::TrafficClass,
+    context::Context,
+    job::{Job, JobResult},
+};
+
+/// A step copies about 256 payments, like the archiving of old locks.
+const STEP_BYTES: usize = 40 << 10;
+/// The pause after a failed read, in which the scrub may repair the entry.
+const RETRY_INTERVAL: Duration = Duration::from_secs(10);
+
+pub(crate) type SlotTransfers =
+    Vec<(AccountIndex, Vec<(LockPosition, TransferId, SignedTransfer)>)>;
+
+struct Pass {
+    /// The first entry of the last segment, when the pass started.
+    boundary: LockPosition,
+    /// No earlier account has an entry before `boundary`.
+    next_account: AccountIndex,
+}
+
+pub(crate) struct LockCompactor {
+    archive: ArchiveReader,
+    pass: Option<Pass>,
+    /// `None` while a job reads.
+    step_time: Option<Duration>,
+}
+
+impl LockCompactor {
+    pub fn new(archive: ArchiveReader) -> Self {
+        Self { archive, pass: None, step_time: Some(Duration::ZERO) }
+    }
+
+    /// Returns whether another step is due soon.
+    pub fn run_step(&mut self, context: &mut Context) -> bool {
+        if self.step_time.is_none_or(|time| context.now < time) {
+            return self.step_time.is_none();
+        }
+        let Some(Pass { boundary, next_account }) =
+            self.pass.take().or_else(|| self.start_pass(&context.ledger))
+        else {
+            return false;
+        };
+        let (slots, next_page) =
+            context.ledger.get_locks().list_slots_before(boundary, next_account);
+        // A slot may change during the job, so the next step scans these again.
+        let Some(next_account) = slots.first().map(|(account, _)| *account).or(next_page) else {
+            context.ledger.release_lock_entries(boundary);
+            return false;
+        };
+        self.pass = Some(Pass { boundary, next_account });
+        if !slots.is_empty() {
+            let archive = self.archive.clone();
+            let work = move || JobResult::ArchivedSlots(read_slots(&archive, slots));
+            context.outbox.queue_job_after_commit(Job::new(TrafficClass::Relay, work));
+            self.step_time = None;
+        }
+        true
+    }
+
+    pub fn handle_result(&mut self, context: &mut Context, result: anyhow::Result<SlotTransfers>) {
+        self.step_time = Some(context.now);
+        match result {
+            Ok(slots) => slots
+                .iter()
+                .for_each(|(account, transfers)| context.ledger.relocate_slot(*account, transfers)),
+            Err(error) => {
+                tracing::error!(%error, "cannot compact the lock archive");
+                self.step_time = Some(context.now + RETRY_INTERVAL);
+            }
+        }
+    }
+
+    /// Returns a pass if it would copy less than half of the entries that it releases.
+    fn start_pass(&self, ledger: &Ledger) -> Option<Pass> {
+        let boundary = self.archive.list_segments().last()?.entries.start;
+        let start =
+            ledger.get_locks().get_unreferenced_end().0.max(self.archive.get_start().number);
+        let counts = ledger.get_counts();
+        let max_copied_count = counts.locks + 2 * counts.proofs;
+        (boundary > start + 2 * max_copied_count)
+            .then_some(Pass { boundary: LockPosition(boundary), next_account: AccountIndex(0) })
+    }
+}
+
+/// Reads a prefix of `slots`.
+fn read_slots(
+    archive: &ArchiveReader,
+    slots: Vec<(AccountIndex, Vec<LockPosition>)>,
+) -> anyhow::Result<SlotTransfers> {
+    let (mut result, mut byte_count) = (Vec::new(), 0);
+    for (account, positions) in slots {
+        let read_transfer = |position: LockPosition| {
+            let entry = archive.read_entry(position.0)?;
+            let entry = entry.with_context(|| format!("lock {} is not written", position.0))?;
+            byte_count += entry.payload.len();
+            let signed = decode_lock_entry(&entry.payload)?;
+            Ok((position, TransferId(entry.id), signed))
+        };
+        result.push((
+            account,
+            positions.into_iter().map(read_transfer).collect::<anyhow::Result<_>>()?,
+        ));
+        if byte_count >= STEP_BYTES {
+            break;
+        }
+    }
+    Ok(result)
+}

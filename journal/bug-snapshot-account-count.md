@@ -1,0 +1,11 @@
+# A snapshot's header could allocate 2^32 accounts
+
+Found by the fuzzer, which then [skipped such inputs](fuzzing.md). A model that read the journal listed it.
+
+The loader sized the account table from the header before it read any account. A wrong count under a valid checksum, which only a faulty
+writer or an edited file gives, could exhaust the memory instead of giving an error.
+
+A snapshot has 32 bytes of address for each account beyond the genesis. The loader now takes the size of the snapshot's files, and refuses
+a count that they cannot hold. The fuzz target no longer skips any count. The header's other counters allocate nothing.
+
+`account_count_beyond_the_size_of_the_snapshot_is_an_error_before_any_allocation` shows it. The cost is one `stat` for each file of the base.
