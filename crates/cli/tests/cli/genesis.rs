@@ -151,7 +151,7 @@ fn exported_checkpoint_may_have_addresses_that_are_no_valid_keys() {
         .replace(",1\n", ",1,0,1\n");
     shell.write_file("balances.csv", exported);
     shell.run_command(&format!(
-        "{BUILD} --amount-column balance --expected-total 2 --output-directory out 0.toml 1.toml 2.toml 3.toml"
+        "{BUILD} --amount-column balance --opening-fee 0 --expected-total 2 --output-directory out 0.toml 1.toml 2.toml 3.toml"
     ));
 }
 
