@@ -150,8 +150,9 @@ fn exported_checkpoint_may_have_addresses_that_are_no_valid_keys() {
         .replace("amount", "balance,next_sequence,credit_count")
         .replace(",1\n", ",1,0,1\n");
     shell.write_file("balances.csv", exported);
+    let fee_account = create_address(&shell, "treasury");
     shell.run_command(&format!(
-        "{BUILD} --amount-column balance --opening-fee 0 --expected-total 2 --output-directory out 0.toml 1.toml 2.toml 3.toml"
+        "{BUILD} --amount-column balance --fee-account {fee_account} --expected-total 2 --output-directory out 0.toml 1.toml 2.toml 3.toml"
     ));
 }
 
