@@ -19,7 +19,8 @@ Two readers relied on the archive being whole:
   that permitted the deletion, and a start refuses a snapshot with a lower one.
 - A backup held only the last segment open. It now holds all segments of this archive, which therefore grow with it.
 
-`validator/lock_archive.rs` has a test for the bound and for each reader.
+`validator/lock_archive.rs` has a test for the bound and for each reader. Without the compaction, its 210 settled locks leave 52,542 bytes,
+and with it under 10,000.
 
 ## Cost
 

@@ -57,7 +57,7 @@ fn damage_that_a_start_repairs_passes_and_stays_unmodified() {
     assert!(cluster.save_images(0) == expected);
 }
 
-/// Loads `images` when a file of `disk` is first opened.
+/// Loads `images` when a file of an archive is first opened.
 #[derive(Debug)]
 pub struct ChangingDisk {
     pub disk: MemoryDisk,
@@ -66,7 +66,9 @@ pub struct ChangingDisk {
 
 impl Disk for ChangingDisk {
     fn open_file(&self, name: &str, mode: OpenMode) -> io::Result<Box<dyn File>> {
-        self.images.lock().unwrap().drain(..).for_each(|(disk, image)| disk.load_image(&image));
+        if name.starts_with("archive.") {
+            self.images.lock().unwrap().drain(..).for_each(|(disk, image)| disk.load_image(&image));
+        }
         self.disk.open_file(name, mode)
     }
 
