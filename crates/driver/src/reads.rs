@@ -167,7 +167,7 @@ impl<T: Clone> OpenBatch<T> {
                 retries.push(Read { tag, retry_count, ..*read });
             } else {
                 let states = self.replies.iter().map(|(_, reply)| reply[*index]);
-                let state_count = states.filter(|state| *state != AccountState::WITHHELD).count();
+                let state_count = states.filter(|state| !state.is_withheld()).count();
                 let failure = match state_count >= context.get_quorum() {
                     true => Failure::SequenceNotReached,
                     false => Failure::NoQuorum,
@@ -184,7 +184,7 @@ impl<T: Clone> OpenBatch<T> {
 }
 
 fn is_stale(state: &AccountState, min_sequence: Sequence) -> bool {
-    state.next_sequence < min_sequence || *state == AccountState::WITHHELD
+    state.next_sequence < min_sequence || state.is_withheld()
 }
 
 fn find_stale_validators(
@@ -252,7 +252,11 @@ impl<T: Clone> Reads<T> {
             return;
         }
         match response {
-            Response::Accounts(accounts) if accounts.len() == batch.address_count + 1 => {
+            Response::Accounts(accounts)
+                if accounts.len()
+                    == batch.address_count
+                        + usize::from(!accounts.iter().any(AccountState::is_withheld)) =>
+            {
                 batch.replies.retain(|(earlier, _)| *earlier != validator);
                 batch.replies.push((validator, accounts));
                 batch.needs_evaluation = true;

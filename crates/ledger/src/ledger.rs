@@ -90,7 +90,7 @@ impl Ledger {
     }
 
     pub fn set_opening_allowance(&mut self, allowance: OpeningAllowance) {
-        self.local.opening_allowance = allowance;
+        (self.local.opening_allowance, self.local.inherited_allowance) = (allowance, allowance);
     }
 
     /// Selects the transfers of `batch` whose signatures [`Self::lock_batch`] needs verified.

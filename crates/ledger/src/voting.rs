@@ -15,6 +15,7 @@ use crate::{
     local::{
         LocalState,
         locks::{LockTable, RecentLock},
+        openings::OpeningAllowance,
     },
     replicated::{AccountStore, ResolvedAccounts, ResolvedTransfer},
     rules::{LockState, VoteDecision, decide_vote, precheck_vote},
@@ -75,7 +76,7 @@ fn precheck_resolved(
 
 pub fn lock_batch(
     accounts: &mut AccountStore,
-    LocalState { locks, log, opening_allowance, .. }: &mut LocalState,
+    LocalState { locks, log, opening_allowance, inherited_allowance, .. }: &mut LocalState,
     fee: &OpeningFee,
     hashed: &Arc<HashedBatch>,
     precheck: &PrecheckResult,
@@ -98,18 +99,20 @@ pub fn lock_batch(
             locks.get_state(accounts, sender, &hashed.ids[index])
         });
         let decision = decide_vote(resolved.transfer, &state, &lock);
+        let find_refusal = |allowance: &mut OpeningAllowance| {
+            if precheck.endorsed_indexes.contains(index) {
+                None
+            } else if precheck.small_order_indexes.contains(index) {
+                Some(RefusalReason::SmallOrderRecipient)
+            } else {
+                let is_admitted =
+                    allowance.admit_transfer(now, fee, accounts.get_table(), resolved);
+                (!is_admitted).then_some(RefusalReason::OpeningFee)
+            }
+        };
         match (precheck.refusals[index], decision) {
             (None, VoteDecision::LockAndAccept) => {
-                let refusal = if precheck.endorsed_indexes.contains(index) {
-                    None
-                } else if precheck.small_order_indexes.contains(index) {
-                    Some(RefusalReason::SmallOrderRecipient)
-                } else {
-                    let is_admitted =
-                        opening_allowance.admit_transfer(now, fee, accounts.get_table(), resolved);
-                    (!is_admitted).then_some(RefusalReason::OpeningFee)
-                };
-                if let Some(reason) = refusal {
+                if let Some(reason) = find_refusal(opening_allowance) {
                     refused.push(index);
                     reasons.push(reason);
                     continue;
@@ -128,15 +131,17 @@ pub fn lock_batch(
             }
             (None, VoteDecision::AcceptAgain) => {
                 // A recovery adopts even a liar's locks, and this vote would help to endorse them.
-                let is_inherited = sender.is_some_and(|sender| {
-                    accounts.get_annotations(sender).has_flag(Flag::MayBeStale)
-                });
-                if is_inherited
-                    && !precheck.endorsed_indexes.contains(index)
-                    && !opening_allowance.admit_transfer(now, fee, accounts.get_table(), resolved)
+                let account = sender.expect("a sender with a lock has an account");
+                let annotations = accounts.get_annotations(account);
+                if !annotations.has_flag(Flag::MayBeStale) || annotations.has_flag(Flag::IsAdmitted)
                 {
+                    continue;
+                }
+                if let Some(reason) = find_refusal(inherited_allowance) {
                     refused.push(index);
-                    reasons.push(RefusalReason::OpeningFee);
+                    reasons.push(reason);
+                } else {
+                    accounts.get_annotations_mut(account).set_flag(Flag::IsAdmitted);
                 }
             }
             // A transfer that failed the precheck has no verified signature, so it stays refused. Only

@@ -58,10 +58,15 @@ pub struct AccountState {
 }
 
 impl AccountState {
-    /// Replaces the state of an existing account that a validator withholds, in the response to a partial
-    /// read. No account can have this `credit_count`.
-    pub const WITHHELD: Self =
-        Self { balance: Amount::ZERO, next_sequence: Sequence::ZERO, credit_count: u64::MAX };
+    /// Returns what replaces the state of an existing account that a validator withholds, in the response
+    /// to a partial read. `next_sequence` is a lower bound. No account can have this `credit_count`.
+    pub const fn new_withheld(next_sequence: Sequence) -> Self {
+        Self { balance: Amount::ZERO, next_sequence, credit_count: u64::MAX }
+    }
+
+    pub fn is_withheld(&self) -> bool {
+        *self == Self::new_withheld(self.next_sequence)
+    }
 }
 
 /// Text that is not an address of this network.

@@ -30,9 +30,11 @@ use crate::{
 /// The protocol name and version that the TLS handshake negotiates.
 pub const VALIDATOR_PROTOCOL: &str = "quorumpay-validator/3";
 
-/// The last address of a [`Request::ReadUnsigned`] that accepts [`AccountState::WITHHELD`].
+/// The last address of a [`Request::ReadUnsigned`] that accepts [`AccountState::new_withheld`]. Any
+/// client can make a gateway of 0.3.0 send it. So a response with a withheld account omits this address,
+/// and that gateway discards it for its length.
 pub const PARTIAL_READ_ADDRESS: Address = Address([0xff; 32]);
-/// The start of the nonce of a [`Request::Read`] that accepts [`AccountState::WITHHELD`].
+/// The start of the nonce of a [`Request::Read`] that accepts [`AccountState::new_withheld`].
 const PARTIAL_READ_NONCE_PREFIX: [u8; 5] = *b"PART\xff";
 
 /// A message with the id that the client chose for the request.
@@ -344,10 +346,16 @@ pub struct ReadRequest {
 }
 
 impl ReadRequest {
-    /// Returns a request that accepts [`AccountState::WITHHELD`], which suffices to prove existence.
-    pub fn new_partial(mut nonce: [u8; 16], addresses: Vec<Address>) -> Self {
+    /// Returns a request that accepts [`AccountState::new_withheld`], which suffices to prove that an
+    /// account exists or that a slot is applied.
+    pub fn new_partial(nonce: [u8; 16], addresses: Vec<Address>) -> Self {
+        Self { nonce: Self::build_partial_nonce(nonce), addresses }
+    }
+
+    /// Returns `nonce` with the prefix that makes a request partial.
+    pub fn build_partial_nonce(mut nonce: [u8; 16]) -> [u8; 16] {
         nonce[..PARTIAL_READ_NONCE_PREFIX.len()].copy_from_slice(&PARTIAL_READ_NONCE_PREFIX);
-        Self { nonce, addresses }
+        nonce
     }
 
     pub fn is_partial(&self) -> bool {

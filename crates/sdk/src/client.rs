@@ -9,7 +9,9 @@ use std::{
 use futures::future::join_all;
 use parking_lot::Mutex;
 use quorumpay_http::PROTOCOL_VERSION;
-use quorumpay_protocol::{Address, Certificate, GatewayRanking, Network, Sequence, SigningKey};
+use quorumpay_protocol::{
+    Address, Certificate, GatewayRanking, Network, Sequence, SigningKey, message::ReadRequest,
+};
 use quorumpay_wallet_core::RequestError;
 use serde::Deserialize;
 
@@ -192,7 +194,8 @@ impl Client {
             ClientCall::SubmitCertificate { certificate } => {
                 let file = certificate.parse()?;
                 file.verify(&self.network)?;
-                let (sender, nonce) = (file.get_slot().sender, rand::random());
+                let sender = file.get_slot().sender;
+                let nonce = ReadRequest::build_partial_nonce(rand::random());
                 self.try_gateways(sender, |gateway| gateway.deliver_certificate(&file, nonce))
                     .await?;
                 Value::None

@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use quorumpay_protocol::{
     AccountState, Batch, Record, SignedTransfer, Slot,
     message::{Envelope, ReadRequest, Request, Response, SlotStatus, Status},
-    recovery::Phase,
+    recovery::{Phase, RecoveryInput, RecoveryTask, ReportStep},
     testing::TestNetwork,
 };
 use quorumpay_validator::{RequestSource, Role, RoutedResponse, Settings};
@@ -120,6 +120,48 @@ impl Cluster {
             let is_accepted =
                 matches!(&response, Response::Vote(reply) if reply.reasons.is_empty());
             assert!(is_accepted, "validator {index}: {response:?}");
+        }
+    }
+
+    /// Wipes the validator's disks, and completes its recovery. `records` are the archive of each other one.
+    pub fn replace_disks(&mut self, index: usize, records: &[Record]) {
+        self.nodes[index].wipe_disks();
+        let mut send_request = |index, request| self.send_request(index, Role::Relay, request);
+        let ids = Vec::from_iter(records.iter().map(|record| {
+            match send_request(index, Request::Apply(vec![record.encode()])) {
+                Response::Applied(results) => {
+                    results[0].get_applied_id().expect("the record is valid")
+                }
+                response => panic!("expected a result, got {response:?}"),
+            }
+        }));
+        let mut input = RecoveryInput::Poll;
+        loop {
+            let (peer, request) = match send_request(index, Request::Recover(input)) {
+                Response::Task(RecoveryTask::Attest { challenge, missing }) => {
+                    (missing[0], Request::Attest(challenge))
+                }
+                Response::Task(RecoveryTask::Report {
+                    challenge,
+                    announcements,
+                    steps,
+                    checkpoint,
+                }) => match steps[0] {
+                    (reporter, ReportStep::Page { start }) => {
+                        (reporter, Request::Report { challenge, announcements, start, checkpoint })
+                    }
+                    (reporter, ReportStep::Chain { start, .. }) => {
+                        input = RecoveryInput::Chain { reporter, start, ids: ids.clone() };
+                        continue;
+                    }
+                },
+                response => return assert_eq!(response, Response::Task(RecoveryTask::Idle)),
+            };
+            input = match send_request(peer.into(), request) {
+                Response::Attestation(attestation) => RecoveryInput::Attestation(attestation),
+                Response::Report(page) => RecoveryInput::Page(page),
+                response => panic!("expected an attestation or a page, got {response:?}"),
+            };
         }
     }
 

@@ -5,10 +5,9 @@ use quorumpay_protocol::{
     AccountState, Amount, Sequence,
     access::{AccessError, SlotProof},
     message::{Rejection, Request, Response, SlotState},
-    recovery::{RecoveryInput, RecoveryTask},
     testing::TestNetwork,
 };
-use quorumpay_testkit::{Role, byzantine::ReadMutation};
+use quorumpay_testkit::byzantine::ReadMutation;
 
 use crate::{behavior::Behavior, simulation::Simulation};
 
@@ -175,36 +174,11 @@ fn rejected_slot_proofs_do_not_delay_another_query() {
 }
 
 /// Lets validator 0 recover from the others, which all have a lock of account 0.
-fn withhold_first_account(simulation: &mut Simulation) {
-    simulation.lock_transfer(1..4, &simulation.sign_transfer(0, 0, &[(1, 10)]));
-    let cluster = &mut simulation.cluster;
-    cluster.nodes[0].wipe_disks();
-    let mut input = RecoveryInput::Poll;
-    loop {
-        let (peer, request) = match cluster.send_request(0, Role::Relay, Request::Recover(input)) {
-            Response::Task(RecoveryTask::Attest { challenge, missing }) => {
-                (missing[0], Request::Attest(challenge))
-            }
-            Response::Task(RecoveryTask::Report {
-                challenge,
-                announcements,
-                steps,
-                checkpoint,
-            }) => (steps[0].0, Request::Report { challenge, announcements, start: 0, checkpoint }),
-            response => return assert_eq!(response, Response::Task(RecoveryTask::Idle)),
-        };
-        input = match cluster.send_request(peer.into(), Role::Relay, request) {
-            Response::Attestation(attestation) => RecoveryInput::Attestation(attestation),
-            Response::Report(page) => RecoveryInput::Page(page),
-            response => panic!("expected an attestation or a page, got {response:?}"),
-        };
-    }
-}
-
 #[test]
 fn withheld_account_neither_fails_nor_delays_the_reads_of_others() {
     let mut simulation = Simulation::new(4);
-    withhold_first_account(&mut simulation);
+    simulation.lock_transfer(1..4, &simulation.sign_transfer(0, 0, &[(1, 10)]));
+    simulation.cluster.replace_disks(0, &[]);
     simulation.disconnect_validators(3..4);
     let (address, sequence) = (TestNetwork::derive_address(0), Sequence::ZERO);
     let tags = [(); 20].map(|()| {

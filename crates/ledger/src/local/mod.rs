@@ -22,6 +22,8 @@ pub struct LocalState {
     pub deferred: DeferredSet,
     pub decline_policy: DeclinePolicy,
     pub opening_allowance: OpeningAllowance,
+    /// For the locks that a recovery has inherited, so that new transfers cannot delay a final one.
+    pub inherited_allowance: OpeningAllowance,
     pub incarnations: IncarnationTable,
     pub checkpoints: CheckpointTable,
     pub log: ChangeLog,
@@ -34,6 +36,7 @@ impl LocalState {
             deferred: DeferredSet::default(),
             decline_policy: DeclinePolicy::default(),
             opening_allowance: OpeningAllowance::default(),
+            inherited_allowance: OpeningAllowance::default(),
             incarnations: IncarnationTable::default(),
             checkpoints: CheckpointTable::default(),
             log: ChangeLog::default(),

@@ -19,6 +19,8 @@ pub enum Flag {
     HasRecentLock = 32,
     /// `AccountStore`: the loaded snapshot and its base have different balances, so no snapshot may omit the row.
     DiffersFromBase = 64,
+    /// `lock_batch`: the inherited lock has had a vote since the start. It is cleared with `MayBeStale`.
+    IsAdmitted = 128,
 }
 
 /// Local state that shares the account's cache line, so that reading it costs no second cache miss.

@@ -3,7 +3,11 @@
 use std::time::Duration;
 
 use quorumpay_ledger::{Ledger, OpeningAllowance};
-use quorumpay_protocol::{Amount, message::RefusalReason::OpeningFee, testing::TestNetwork};
+use quorumpay_protocol::{
+    Amount, SignedTransfer,
+    message::RefusalReason::{OpeningFee, SmallOrderRecipient},
+    testing::TestNetwork,
+};
 
 use crate::support::{apply_batch, create_ledger, hash_batch, vote_on};
 
@@ -12,6 +16,12 @@ fn create_fixture(burst_count: u32, fee_account: usize) -> (TestNetwork, Ledger)
     let mut ledger = create_ledger(&network);
     ledger.set_opening_allowance(OpeningAllowance::new(burst_count, Duration::from_secs(10)));
     (network, ledger)
+}
+
+fn inherit_locks(ledger: &mut Ledger, reported: &[SignedTransfer]) {
+    ledger.set_recovering(true);
+    assert_eq!(ledger.adopt_locks(&hash_batch(ledger, reported), Duration::ZERO), []);
+    ledger.set_recovering(false);
 }
 
 #[test]
@@ -75,13 +85,54 @@ fn reported_lock_gets_no_vote_until_its_openings_are_admitted() {
     let (network, mut ledger) = create_fixture(1, 1);
     let reported = [0, 2].map(|sender| network.sign_transfer(sender, 0, &[(10 + sender, 1)]));
     let hashed = hash_batch(&ledger, &reported);
-    ledger.set_recovering(true);
-    assert_eq!(ledger.adopt_locks(&hashed, Duration::ZERO), []);
-    ledger.set_recovering(false);
+    inherit_locks(&mut ledger, &reported);
     assert_eq!(vote_on(&mut ledger, &reported), [None, Some(OpeningFee)]);
     assert_eq!(ledger.get_counts().locks, 2);
 
     let mut precheck = ledger.precheck_batch(&hashed.batch);
     precheck.endorsed_indexes = (0..2).collect();
     assert_eq!(ledger.lock_batch(&hashed, &precheck, Duration::ZERO).1, []);
+}
+
+#[test]
+fn inherited_lock_with_an_invalid_recipient_needs_an_endorsement() {
+    let (network, mut ledger) = create_fixture(1, 1);
+    let reported = [network.sign_transfer(0, 0, &[(10, 1)])];
+    inherit_locks(&mut ledger, &reported);
+    let hashed = hash_batch(&ledger, &reported);
+    let mut precheck = ledger.precheck_batch(&hashed.batch);
+    precheck.small_order_indexes.push(0);
+    assert_eq!(ledger.lock_batch(&hashed, &precheck, Duration::ZERO).1, [SmallOrderRecipient]);
+    precheck.endorsed_indexes.push(0);
+    assert_eq!(ledger.lock_batch(&hashed, &precheck, Duration::ZERO).1, []);
+}
+
+#[test]
+fn inherited_lock_is_charged_once_to_an_allowance_that_new_locks_cannot_use() {
+    let (network, mut ledger) = create_fixture(1, 1);
+    let [inherited, new, excess] =
+        [0, 2, 3].map(|sender| [network.sign_transfer(sender, 0, &[(10 + sender, 1)])]);
+    inherit_locks(&mut ledger, &inherited);
+    let reasons =
+        [&new, &excess, &inherited, &inherited].map(|batch| vote_on(&mut ledger, batch)[0]);
+    assert_eq!(reasons, [None, Some(OpeningFee), None, None]);
+
+    apply_batch(&network, &mut ledger, &inherited);
+    let next = [network.sign_transfer(0, 1, &[(20, 1)])];
+    inherit_locks(&mut ledger, &next);
+    assert_eq!(vote_on(&mut ledger, &next), [Some(OpeningFee)]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: inherited locks share one allowance")]
+fn known_issue_reported_unpaid_locks_delay_another_inherited_lock() {
+    let (network, mut ledger) = create_fixture(1, 1);
+    let reported = [0, 2].map(|sender| network.sign_transfer(sender, 0, &[(10 + sender, 1)]));
+    assert_eq!(vote_on(&mut create_fixture(1, 1).1, &reported[1..]), [None]);
+    inherit_locks(&mut ledger, &reported);
+    assert_eq!(
+        vote_on(&mut ledger, &reported)[1],
+        None,
+        "known issue: inherited locks share one allowance"
+    );
 }

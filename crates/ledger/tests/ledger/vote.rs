@@ -101,7 +101,7 @@ fn withheld_account_is_readable_once_its_slot_is_applied_but_not_once_it_is_prov
         };
         [0, 1, 2].map(|account| {
             let state = read(account)[0];
-            (state != quorumpay_protocol::AccountState::WITHHELD).then_some(state.next_sequence)
+            (!state.is_withheld()).then_some(state.next_sequence)
         })
     };
     assert_eq!(read_sequences(&ledger), [None, None, Some(Sequence::ZERO)]);

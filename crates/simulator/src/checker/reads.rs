@@ -14,10 +14,17 @@ impl Checker {
         accounts: &[AccountState],
     ) -> Checked {
         let state = &mut self.validators[validator];
+        for (address, account) in
+            addresses.iter().zip(accounts).filter(|(_, account)| account.is_withheld())
+        {
+            require!(
+                account.next_sequence <= state.history.get_maxima(address).next_sequence,
+                DurableReads,
+                "validator {validator} reported {account:?}, whose sequence it has never stored"
+            );
+        }
         let (addresses, accounts): &(Vec<Address>, Vec<AccountState>) =
-            &(addresses.iter().zip(accounts))
-                .filter(|(_, account)| **account != AccountState::WITHHELD)
-                .unzip();
+            &(addresses.iter().zip(accounts)).filter(|(_, account)| !account.is_withheld()).unzip();
         require!(
             state.history.has_durable_state(addresses, accounts),
             DurableReads,

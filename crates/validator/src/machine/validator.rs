@@ -397,7 +397,12 @@ impl Validator {
             }
             Request::ReadUnsigned(addresses) => {
                 let is_partial = addresses.last() == Some(&PARTIAL_READ_ADDRESS);
-                let accounts = read_accounts(context, &addresses, is_partial);
+                let mut accounts = read_accounts(context, &addresses, is_partial);
+                if let Ok(accounts) = &mut accounts
+                    && accounts.iter().any(AccountState::is_withheld)
+                {
+                    accounts.pop();
+                }
                 send_result(context, permit, accounts.map(Response::Accounts));
             }
             Request::QuerySlots(queries) => query_slots(context, server, permit, queries),
@@ -603,7 +608,7 @@ fn read_accounts(
     is_partial: bool,
 ) -> Result<Vec<AccountState>, Rejection> {
     let accounts = context.ledger.get_locks().read_public_accounts(addresses);
-    let is_readable = is_partial || !accounts.contains(&AccountState::WITHHELD);
+    let is_readable = is_partial || !accounts.iter().any(AccountState::is_withheld);
     is_readable.then_some(accounts).ok_or(Rejection::Unreadable)
 }
 

@@ -424,3 +424,22 @@ fn another_client_cannot_move_the_cutoff_of_a_report() {
     );
     assert_eq!(cluster.fetch_page(0, 2, 0).body.locks, []);
 }
+
+/// The validator has the same log, attestations and reported locks as if only its watermark were lost.
+#[test]
+fn logged_lock_yields_to_a_reported_lock_that_a_duplicate_has_certified() {
+    let (mut cluster, mut copies) = (Cluster::start(4, 1), Cluster::start(4, 1));
+    let [a, b] = cluster.sign_equivocation();
+    // This vote is lost in transit.
+    copies.collect_votes(&[0], &a);
+    cluster.collect_votes(&[1], &a);
+    cluster.collect_votes(&[0, 2], &b);
+    assert!(cluster.assemble_certificate(&b).is_some());
+
+    std::mem::swap(&mut cluster.nodes[0], &mut copies.nodes[0]);
+    cluster.nodes[0].watermark.wipe();
+    cluster.restart_node(0);
+    cluster.recover_node(0, &[1, 2]);
+    (0..2).for_each(|voter| _ = cluster.request_vote(voter, &a));
+    assert_eq!(cluster.assemble_certificate(&a), None);
+}

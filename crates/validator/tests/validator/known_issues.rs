@@ -153,3 +153,19 @@ fn known_issue_old_watermark_beside_an_empty_disk() {
     let is_certified_twice = certify_transfer(&mut cluster, &[1], &a);
     assert!(!is_certified_twice, "known issue: an old watermark and f liars certify twice");
 }
+
+#[test]
+#[should_panic(expected = "known issue: a recovery on an intact log withdraws its lock")]
+fn known_issue_recovery_on_an_intact_log_abstains_from_an_equivocators_transfer() {
+    let mut cluster = Cluster::start(4, 1);
+    let [a, b] = cluster.sign_equivocation();
+    cluster.collect_votes(&[0, 1], &a);
+    cluster.collect_votes(&[2], &b);
+    cluster.nodes[0].watermark.wipe();
+    cluster.restart_node(0);
+    cluster.recover_node(0, &[1, 2]);
+    assert!(
+        cluster.request_vote(0, &a).is_some(),
+        "known issue: a recovery on an intact log withdraws its lock"
+    );
+}

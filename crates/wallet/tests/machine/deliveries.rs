@@ -62,3 +62,21 @@ fn payment_finishes_while_certificates_arrive() {
         |handle, index| _ = receive_credit(handle, index).now_or_never(),
     ));
 }
+
+#[test]
+fn earlier_payment_of_a_payer_that_f_plus_1_validators_withhold_is_acknowledged() {
+    let mut model = Model::new(1000);
+    let test = &model.cluster.test;
+    let certificate = test.certify_transfer(&test.sign_transfer(FUNDER, 0, &[(0, 1)]));
+    let (records, locked) =
+        ([certificate.to_record().unwrap()], test.sign_transfer(FUNDER, 1, &[(1, 1)]));
+    model.cluster.apply_records(0..VALIDATOR_COUNT, &records);
+    model.cluster.lock_transfers(0..VALIDATOR_COUNT, &[locked]);
+    (0..3).for_each(|index| model.cluster.replace_disks(index, &records));
+
+    let mut machine = model.open_machine(create_store(KeyOrigin::Generated)).unwrap();
+    machine.receive_certificate(certificate).unwrap();
+    assert_eq!(machine.get_progress().undelivered_count, 1);
+    model.run_machine(&mut machine);
+    assert_eq!(machine.get_progress().undelivered_count, 0);
+}

@@ -33,12 +33,12 @@ pub struct LockReader<'a> {
 
 impl LockReader<'_> {
     /// Returns the states for a client's read. That of an account whose lock a recovery has inherited is
-    /// [`AccountState::WITHHELD`]. See [`crate::Ledger::set_recovering`].
+    /// [`AccountState::new_withheld`]. See [`crate::Ledger::set_recovering`].
     pub fn read_public_accounts(&self, addresses: &[Address]) -> Vec<AccountState> {
         let table = self.accounts.get_table();
         let states = table.read_many(&table.find_many(addresses), |account| {
             match account.annotations.has_flag(Flag::MayBeStale) {
-                true => AccountState::WITHHELD,
+                true => AccountState::new_withheld(account.get_next_sequence()),
                 false => account.get_state(),
             }
         });

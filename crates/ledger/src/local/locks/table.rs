@@ -165,7 +165,9 @@ impl LockTable {
     pub fn clear_slot(&mut self, accounts: &mut AccountStore, account: AccountIndex) {
         self.remove_recent_lock(accounts, account);
         if accounts.get_annotations(account).has_flag(Flag::MayBeStale) {
-            accounts.get_account_mut(account).annotations.clear_flag(Flag::MayBeStale);
+            let annotations = &mut accounts.get_account_mut(account).annotations;
+            annotations.clear_flag(Flag::MayBeStale);
+            annotations.clear_flag(Flag::IsAdmitted);
         }
         if accounts.get_annotations(account).has_flag(Flag::HasArchivedSlot) {
             self.remove_archived_slot(accounts, account);
