@@ -19,3 +19,5 @@ pub const CHECKPOINT_ORDER: &str = "one of two certified checkpoints includes th
 pub const NO_LOSS: &str = "an installation keeps every applied transfer";
 pub const COMPLETE_REPORT: &str =
     "a complete report gives its subject every transfer of the reporter";
+/// The devices of an honest owner sign at most one transfer for a slot.
+pub const ONE_SIGNED_TRANSFER: &str = "the devices sign one transfer";

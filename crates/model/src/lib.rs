@@ -1,7 +1,8 @@
 //! Explicit-state models of the protocol, checked with [`stateright`]. The crate root models voting
 //! and disk-loss recovery for one slot, [`ledger`] the apply rules, [`checkpoint`] the signing of
-//! checkpoints, and [`pruning`] their use. Releases and signer changes are designs that the product does
-//! not implement (journal/release-model.md).
+//! checkpoints, [`pruning`] their use, and [`devices`] the agreement among one account's devices.
+//! Releases and signer changes are designs that the product does not implement
+//! (journal/release-model.md).
 //!
 //! A dishonest owner has signed the transfers and releases of a [`Scenario`] for one slot. The
 //! adversary controls the owner, every client and relay, and f validators, and chooses when honest
@@ -46,6 +47,7 @@ mod action;
 mod checker;
 pub mod checkpoint;
 mod config;
+pub mod devices;
 mod index_set;
 pub mod invariant;
 pub mod ledger;
