@@ -15,6 +15,7 @@ use quorumpay_protocol::{
     SignedTransfer, Slot,
     access::SlotProof,
     message::{ReadReply, ReadRequest},
+    proposal::{AcceptorReport, SignedProposal},
 };
 use tokio::{
     sync::oneshot,
@@ -188,6 +189,18 @@ impl Client {
     ) -> Result<SlotReport, Failure> {
         match self.execute(Operation::QuerySlot { slot, proof, nonce }).await {
             Reply::Slot(report) => Ok(report),
+            reply => Err(get_failure(&reply)),
+        }
+    }
+
+    /// Returns the verified answers to [`Operation::Propose`].
+    pub async fn submit_proposal(
+        &self,
+        signed: SignedProposal,
+        awaits_all: bool,
+    ) -> Result<AcceptorReport, Failure> {
+        match self.execute(Operation::Propose { signed: signed.into(), awaits_all }).await {
+            Reply::Acceptors(report) => Ok(report),
             reply => Err(get_failure(&reply)),
         }
     }

@@ -7,9 +7,10 @@ use quorumpay_protocol::{
     Network, Sequence, Signed, Slot, SlotEvidence, Statement, ValidatorIndex,
     codec::get_encoded_length,
     message::{ReadReply, ReadRequest, Response, SlotState},
+    proposal::{AcceptorReport, Proposal},
 };
 
-use crate::{Failure, Reply, SlotReport, verifier::remove_forged_statements};
+use crate::{Failure, Reply, SlotReport, ValidatorSet, verifier::remove_forged_statements};
 
 pub enum Answers {
     /// `sequence` is awaited for the first address.
@@ -21,6 +22,13 @@ pub enum Answers {
     Slot {
         evidence: SlotEvidence,
         states: Statements<SlotState>,
+    },
+    /// The validators in `refused` have stored nothing, mostly because the slot is used.
+    Proposal {
+        proposal: Proposal,
+        awaits_all: bool,
+        report: AcceptorReport,
+        refused: ValidatorSet,
     },
 }
 
@@ -61,6 +69,24 @@ impl Answers {
         Self::Slot { evidence: SlotEvidence::new(slot), states: Statements::new((nonce, slot)) }
     }
 
+    pub fn for_proposal(proposal: Proposal, awaits_all: bool) -> Self {
+        Self::Proposal {
+            proposal,
+            awaits_all,
+            report: AcceptorReport::default(),
+            refused: ValidatorSet::default(),
+        }
+    }
+
+    /// Returns the slot whose transfers the responses may hold.
+    pub fn get_slot(&self) -> Option<Slot> {
+        match self {
+            Self::SignedRead { .. } => None,
+            Self::Slot { evidence, .. } => Some(evidence.slot),
+            Self::Proposal { proposal, .. } => Some(proposal.slot),
+        }
+    }
+
     /// Returns false if `response` does not answer the query.
     pub fn add_response(
         &mut self,
@@ -80,6 +106,20 @@ impl Answers {
                 SlotEvidence::add_statuses(network.get_id(), [(evidence, status)]);
                 states.add_statement(network, state);
             }
+            (Self::Proposal { awaits_all, refused, .. }, Response::Acceptor(answer))
+                if answer.states.is_empty() =>
+            {
+                refused.insert(validator);
+                // A validator that is about to catch up is asked again.
+                return !*awaits_all;
+            }
+            (Self::Proposal { proposal, report, refused, .. }, Response::Acceptor(answer))
+                if matches!(&answer.states[..], [state] if state.signer == validator)
+                    && answer.verify(network, proposal, 1) =>
+            {
+                refused.remove(validator);
+                report.merge_report(answer);
+            }
             _ => return false,
         }
         true
@@ -90,7 +130,14 @@ impl Answers {
         match self {
             Self::SignedRead { replies, .. } => replies.verified.len(),
             Self::Slot { states, .. } => states.verified.len(),
+            Self::Proposal { report, .. } => report.states.len(),
         }
+    }
+
+    /// Returns whether so many validators have refused a proposal that the others are no quorum.
+    pub fn is_refused(&self, network: &Network) -> bool {
+        let committee = network.get_committee();
+        matches!(self, Self::Proposal { refused, .. } if refused.len() > committee.get_size() - committee.get_quorum())
     }
 
     /// Returns whether further replies would add nothing.
@@ -112,16 +159,27 @@ impl Answers {
                     || replies.response_count == committee.get_size()
             }
             Self::Slot { states, .. } => states.response_count == committee.get_size(),
+            Self::Proposal { awaits_all, report, .. } => {
+                !awaits_all && report.states.len() >= committee.get_quorum()
+            }
         }
     }
 
     /// Returns the encoded size of the transfers that the responses held.
     pub fn count_fetched_bytes(&self) -> usize {
-        let Self::Slot { evidence, .. } = self else { return 0 };
-        evidence.transfers.iter().map(|known| get_encoded_length(&known.signed)).sum()
+        match self {
+            Self::SignedRead { .. } => 0,
+            Self::Slot { evidence, .. } => {
+                evidence.transfers.iter().map(|known| get_encoded_length(&known.signed)).sum()
+            }
+            Self::Proposal { report, .. } => report.transfer.as_ref().map_or(0, get_encoded_length),
+        }
     }
 
     pub fn into_reply(self, network: &Network) -> Reply {
+        if self.is_refused(network) {
+            return Reply::Failed(Failure::SequenceNotReached);
+        }
         let reply = match self {
             Self::SignedRead { replies, .. } => {
                 replies.into_quorum(network).map(Reply::SignedAccounts)
@@ -132,6 +190,9 @@ impl Answers {
                     .into_quorum(network)
                     .map(|states| Reply::Slot(SlotReport::new(states, transfers)))
             }
+            Self::Proposal { report, .. } => (report.states.len()
+                >= network.get_committee().get_quorum())
+            .then_some(Reply::Acceptors(report)),
         };
         reply.unwrap_or(Reply::Failed(Failure::NoQuorum))
     }

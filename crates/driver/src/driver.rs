@@ -94,6 +94,10 @@ impl<T: Clone> Driver<T> {
                     answers,
                 );
             }
+            Verified::Propose { signed, awaits_all } => {
+                let answers = Answers::for_proposal(signed.proposal.clone(), awaits_all);
+                self.queries.start_query(context, tag, class, Request::Propose(signed), answers);
+            }
             Verified::SubmitPayment(payment) => {
                 self.transfers.deliveries.deliver_payment(context, payment, tag)
             }

@@ -9,11 +9,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
     Address, Certificate, CoordinateHint, MISSING_HINT, Network, PaymentCertificate,
     SenderSignatures, Sequence, SignedTransfer, Slot, TransferId,
-    access::{SlotProof, SlotQuery},
+    access::{AccessError, SlotProof, SlotQuery},
     codec::build_decode_error,
     compute_transfer_ids,
     limits::MAX_SIGNED_READ_ADDRESSES,
     message::ReadRequest,
+    proposal::SignedProposal,
 };
 
 use crate::{CertifiedTransfer, Completion, Failure, Outcome, Reply};
@@ -40,6 +41,9 @@ pub enum Operation {
     /// Collects a quorum of signed replies for 1 to [`MAX_SIGNED_READ_ADDRESSES`] addresses. Answered by
     /// [`Reply::SignedAccounts`].
     ReadSignedBatch(#[borsh(deserialize_with = "read_bounded_request")] ReadRequest),
+    /// Sends a device's proposal to every validator that supports it. With `awaits_all`, the reply also
+    /// waits for those beyond a quorum. Answered by [`Reply::Acceptors`].
+    Propose { signed: Box<SignedProposal>, awaits_all: bool },
 }
 
 fn read_bounded_request(reader: &mut impl io::Read) -> io::Result<ReadRequest> {
@@ -65,6 +69,7 @@ impl Operation {
             Self::Submit { transfer, .. } => &transfer.transfer.get_slot().sender,
             Self::Read { address, .. } | Self::ReadSigned { address, .. } => address,
             Self::QuerySlot { slot, .. } => &slot.sender,
+            Self::Propose { signed, .. } => &signed.proposal.slot.sender,
             Self::SubmitCertificate(certificate) => &certificate.transfer.get_slot().sender,
             Self::SubmitPayment(payment) => &payment.header.slot.sender,
             Self::ReadSignedBatch(request) => {
@@ -125,6 +130,10 @@ pub(crate) enum Verified {
         query: SlotQuery,
         nonce: [u8; 16],
     },
+    Propose {
+        signed: Box<SignedProposal>,
+        awaits_all: bool,
+    },
     SubmitCertificate(CertifiedTransfer),
     SubmitPayment(Box<PaymentCertificate>),
 }
@@ -171,6 +180,10 @@ pub fn verify_operations<T>(
                     nonce,
                 })
                 .map_err(|error| Reply::Failed(Failure::InvalidProof(error))),
+            Operation::Propose { signed, awaits_all } => match signed.verify(network.get_id()) {
+                true => Ok(Verified::Propose { signed, awaits_all }),
+                false => Err(Reply::Failed(Failure::InvalidProof(AccessError::InvalidSignature))),
+            },
             Operation::SubmitPayment(payment) => match payment.verify(network) {
                 Ok(_) => Ok(Verified::SubmitPayment(payment)),
                 Err(_) => Err(Reply::Failed(Failure::InvalidCertificate)),

@@ -1,4 +1,4 @@
-//! A wallet's queries, which go to every validator unbatched: signed reads and slot queries.
+//! A wallet's queries, which go to every validator unbatched: signed reads, slot queries and proposals.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -29,6 +29,8 @@ struct Query<T> {
     tag: T,
     class: TransferClass,
     request: EncodedRequest,
+    /// [`Request::PROPOSAL_PROBE`] with the same id, if `request` is a proposal.
+    probe: Option<EncodedRequest>,
     round: Round,
     answers: Answers,
     answered: ValidatorSet,
@@ -37,8 +39,14 @@ struct Query<T> {
 
 impl<T> Query<T> {
     /// Returns whether the query has ended.
-    fn poll(&mut self, context: &mut Context<T>, timeout: Duration) -> bool {
+    fn poll(
+        &mut self,
+        context: &mut Context<T>,
+        timeout: Duration,
+        acceptors: ValidatorSet,
+    ) -> bool {
         let has_ended = context.timer.poll_deadline(self.start_time + timeout)
+            || self.answers.is_refused(&context.network)
             || (self.answered.len() >= context.get_quorum()
                 && (self.answers.is_complete(&context.network)
                     || (context.peers.get_connected() - self.answered).is_empty()
@@ -47,7 +55,12 @@ impl<T> Query<T> {
         if !has_ended {
             let missing_count = context.network.get_committee().get_size() - self.answered.len();
             let recipients = self.round.poll_recipients(context, missing_count);
-            context.send_request(recipients, &self.request);
+            let mut probed = ValidatorSet::default();
+            if let Some(probe) = &self.probe {
+                probed = recipients - acceptors;
+                context.send_request(probed, probe);
+            }
+            context.send_request(recipients - probed, &self.request);
         }
         has_ended
     }
@@ -57,11 +70,13 @@ pub struct Queries<T> {
     timeout: Duration,
     /// By request id.
     queries: BTreeMap<u64, Query<T>>,
+    /// The validators that have shown on their present connection that they decode proposals.
+    acceptors: ValidatorSet,
 }
 
 impl<T: Clone> Queries<T> {
     pub fn new(timeout: Duration) -> Self {
-        Self { timeout, queries: BTreeMap::new() }
+        Self { timeout, queries: BTreeMap::new(), acceptors: ValidatorSet::default() }
     }
 
     pub fn start_query(
@@ -72,17 +87,18 @@ impl<T: Clone> Queries<T> {
         request: Request,
         answers: Answers,
     ) {
-        if let Answers::Slot { evidence, .. } = &answers
-            && !self.can_query_slot(&evidence.slot, class)
-        {
+        if answers.get_slot().is_some_and(|slot| !self.can_query_slot(&slot, class)) {
             return context.send_reply(tag, Reply::Failed(Failure::Overloaded));
         }
         let request = context.encode_request(Component::Queries, request);
+        let probe = matches!(answers, Answers::Proposal { .. })
+            .then(|| EncodedRequest::new(request.id, Request::PROPOSAL_PROBE));
         let (round, start_time) = (Round::new(request.class), context.get_time());
         let query = Query {
             tag,
             class,
             request,
+            probe,
             round,
             answers,
             answered: ValidatorSet::default(),
@@ -101,6 +117,10 @@ impl<T: Clone> Queries<T> {
         if let Some(query) = self.queries.get_mut(&request_id)
             && query.round.record_response(validator)
         {
+            // The round then asks the validator again, with the proposal.
+            if query.probe.is_some() && response == Response::Done {
+                self.acceptors.insert(validator);
+            }
             match query.answers.add_response(&context.network, validator, response) {
                 true => query.answered.insert(validator),
                 false => query.round.record_failure(validator),
@@ -109,11 +129,14 @@ impl<T: Clone> Queries<T> {
     }
 
     pub fn handle_disconnected(&mut self, validator: ValidatorIndex) {
+        self.acceptors.remove(validator);
         self.queries.values_mut().for_each(|query| query.round.handle_disconnected(validator));
     }
 
     pub fn poll(&mut self, context: &mut Context<T>) {
-        let ended = self.queries.extract_if(.., |_, query| query.poll(context, self.timeout));
+        let ended = self
+            .queries
+            .extract_if(.., |_, query| query.poll(context, self.timeout, self.acceptors));
         for (_, query) in ended.collect::<Vec<_>>() {
             let fetched_bytes = query.answers.count_fetched_bytes();
             let reply = query.answers.into_reply(&context.network);
@@ -125,10 +148,10 @@ impl<T: Clone> Queries<T> {
     }
 
     fn can_query_slot(&self, slot: &Slot, class: TransferClass) -> bool {
-        let open = self.queries.values().filter_map(|query| match &query.answers {
-            Answers::Slot { evidence, .. } => Some((evidence.slot, query.class)),
-            Answers::SignedRead { .. } => None,
-        });
+        let open = self
+            .queries
+            .values()
+            .filter_map(|query| Some((query.answers.get_slot()?, query.class)));
         open.clone().filter(|(each, _)| each == slot).count() < MAX_QUERIES_PER_SLOT
             && (class == TransferClass::Regular
                 || open.filter(|(_, each)| *each == class).count() < MAX_RESTRICTED_SLOT_QUERIES)

@@ -9,6 +9,7 @@ use quorumpay_protocol::{
     access::AccessError,
     codec::{read_list, read_validator_list},
     message::{ReadReply, SlotState},
+    proposal::AcceptorReport,
 };
 
 /// A reply with the tag that the caller gave to the operation.
@@ -32,6 +33,8 @@ pub enum Reply<C = CertifiedTransfer> {
     /// A quorum of validators has stored the certificate durably. It is unsigned too.
     Acknowledged,
     Failed(Failure),
+    /// The valid answers of at least a quorum to a proposal.
+    Acceptors(AcceptorReport),
 }
 
 impl<C> Reply<C> {
@@ -53,6 +56,7 @@ impl<C> Reply<C> {
             Self::Account(state) => Reply::Account(state),
             Self::SignedAccounts(replies) => Reply::SignedAccounts(replies),
             Self::Slot(report) => Reply::Slot(report),
+            Self::Acceptors(report) => Reply::Acceptors(report),
             Self::Acknowledged => Reply::Acknowledged,
             Self::Failed(failure) => Reply::Failed(failure),
         })

@@ -88,6 +88,9 @@ impl Verifier {
                 remove_forged_reads(network, &operation.to_read_request()?, replies);
                 replies.len() >= quorum
             }
+            (Operation::Propose { signed, .. }, Reply::Acceptors(report)) => {
+                report.verify(network, &signed.proposal, quorum)
+            }
             (Operation::QuerySlot { slot, nonce, .. }, Reply::Slot(report)) => {
                 remove_forged_statements(network, &(*nonce, *slot), &mut report.states);
                 *report = SlotReport::new(take(&mut report.states), take(&mut report.transfers));

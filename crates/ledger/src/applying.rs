@@ -98,7 +98,7 @@ impl<'a> RecordApplier<'a> {
     #[inline]
     pub fn apply_transfer(&mut self, resolved: &ResolvedTransfer) -> ApplyDecision {
         let (accounts, transfer) = (&mut *self.accounts, resolved.transfer);
-        let LocalState { locks, deferred, log, .. } = self.local;
+        let LocalState { locks, deferred, proposals, log, .. } = self.local;
         let (sender, state) = resolved.read_sender(accounts.get_table());
         let decision = decide_apply(transfer, &state);
         if decision != ApplyDecision::Apply {
@@ -107,6 +107,7 @@ impl<'a> RecordApplier<'a> {
         let sender = sender.expect("a sender with a positive balance has an account");
         accounts.debit_account(sender, transfer, log.get_archive_cursor().position);
         locks.clear_slot(accounts, sender);
+        proposals.remove_entry(sender);
         deferred.handle_debit(accounts, sender, transfer.get_slot(), &mut self.retry_queue);
         let outputs = transfer.get_outputs().iter().zip(resolved.recipients);
         if outputs.len() > 1 {

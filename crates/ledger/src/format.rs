@@ -1,11 +1,12 @@
 //! The encodings of log payloads and archive entries.
 
-use std::{borrow::Cow, io};
+use std::{borrow::Cow, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
-    Announcement, BatchId, NetworkId, Record, Signature, SignedTransfer, codec,
-    compact::RecordHeader,
+    Announcement, BatchId, NetworkId, Record, Signature, SignedTransfer, Transfer, codec,
+    compact::{AccountIndex, RecordHeader},
+    proposal::ProposalHeader,
 };
 
 use crate::{error::LoadError, local::checkpoints::CheckpointTable};
@@ -35,6 +36,12 @@ pub enum LogEntry<'a> {
     Network(NetworkId),
     /// The new value of the table. Only a snapshot can change its installation.
     Checkpoints(CheckpointTable),
+    /// A granted proposal for the next slot of `account`.
+    Proposal {
+        account: AccountIndex,
+        header: ProposalHeader,
+        transfer: Option<Arc<Transfer>>,
+    },
 }
 
 /// New locks: compact transfers, and the signature of each.

@@ -113,6 +113,7 @@ impl Ledger {
                         corrections.get(&index).map_or(row.state, |each| each.add_to(row.state));
                     if accounts.advance_state(index, &state) {
                         local.locks.clear_slot(accounts, index);
+                        local.proposals.remove_entry(index);
                     }
                 }
             }

@@ -29,6 +29,7 @@ mod installation;
 mod ledger;
 mod loader;
 mod local;
+mod proposing;
 mod replicated;
 mod rules;
 mod snapshot;

@@ -171,6 +171,9 @@ impl LedgerLoader {
                     senders.push(check_index(sender)?);
                     locked_transfers.push(*transfer);
                 }
+                SnapshotItem::Acceptor(account, entry) => {
+                    local.proposals.insert_entry(check_index(account)?, entry)
+                }
                 SnapshotItem::Deferred(record) => self.deferred_records.push(*record),
                 SnapshotItem::Checkpoints(table) => local.checkpoints = *table,
             }
@@ -262,6 +265,13 @@ impl LedgerLoader {
             LogEntry::Recovering(is_recovering) => {
                 self.restore_postponed_entries(0)?;
                 self.ledger.set_recovering(is_recovering);
+            }
+            LogEntry::Proposal { account, header, transfer } => {
+                let account_count = self.ledger.accounts.get_table().len();
+                if account.0 >= account_count {
+                    return Err(Inconsistency::AccountOutOfRange { account, account_count }.into());
+                }
+                self.ledger.local.proposals.grant_proposal(account, header, transfer);
             }
             LogEntry::Network(id) => self.check_network_id(id)?,
             LogEntry::Checkpoints(table) => {

@@ -22,6 +22,7 @@ use crate::{
         checkpoints::CheckpointTable,
         incarnations::IncarnationTable,
         locks::{FingerprintKey, Format1Slot, LockTable, PackedSlot, RecentLock, TruncatedSlot},
+        proposals::AcceptorEntry,
     },
     replicated::{AccountStore, ROWS_PER_STEP, ScanProgress},
     table::{AccountTable, Flag},
@@ -53,6 +54,7 @@ pub enum SnapshotItem {
     /// An account with [`Flag::MayBeStale`].
     Withheld(AccountIndex),
     ArchivedSlot(AccountIndex, PackedSlot),
+    Acceptor(AccountIndex, Arc<AcceptorEntry>),
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -100,6 +102,7 @@ pub struct SnapshotWriter {
     checkpoints: CheckpointTable,
     recent_locks: Vec<RecentLock>,
     deferred_records: Vec<Arc<HashedRecord>>,
+    acceptor_entries: Vec<(AccountIndex, Arc<AcceptorEntry>)>,
     unwritten_base: Range<u32>,
 }
 
@@ -119,6 +122,7 @@ impl SnapshotWriter {
             checkpoints: local.checkpoints,
             recent_locks: local.locks.iter_recent_locks().map(RecentLock::into_owned).collect(),
             deferred_records: local.deferred.iter_records().cloned().collect(),
+            acceptor_entries: local.proposals.list_entries(),
             unwritten_base: accounts.get_genesis_count()..accounts.get_table().len(),
         }
     }
@@ -167,6 +171,9 @@ impl SnapshotWriter {
     }
 
     fn take_local_item(&mut self) -> Option<SnapshotItem> {
+        if let Some((account, entry)) = self.acceptor_entries.pop() {
+            return Some(SnapshotItem::Acceptor(account, entry));
+        }
         Some(match self.recent_locks.pop() {
             Some(lock) => {
                 SnapshotItem::RecentLock(lock.account, lock.get_transfer().clone().into())

@@ -70,6 +70,7 @@ impl Request {
             | Self::FetchChunk { .. }
             | Self::AcknowledgeRecords(_)
             | Self::Repair(_)
+            | Self::Propose(_)
             | Self::DoubleSigning(_) => RequestClass::Query,
         }
     }
@@ -99,7 +100,9 @@ fn estimate_reply_cost(request: &Request) -> usize {
         }
         Request::FetchChunk { .. } => TARGET_LIST_BYTES,
         Request::QuerySlots(slots) => slots.len() * SLOT_STATUS_BYTES,
-        Request::QuerySignedSlot { .. } | Request::ApplyPayment(_) => SLOT_STATUS_BYTES,
+        Request::QuerySignedSlot { .. } | Request::ApplyPayment(_) | Request::Propose(_) => {
+            SLOT_STATUS_BYTES
+        }
         Request::ListRecords { limit, .. } => usize::from(*limit) * 4,
         Request::Audit { .. } | Request::ListLocks { .. } => RECORD_BYTES,
         Request::Report { .. } | Request::Recover(RecoveryInput::Page(_)) => 4 * RECORD_BYTES,

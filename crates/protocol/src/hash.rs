@@ -37,6 +37,8 @@ pub enum Domain {
     Row = 26,
     RowNode = 27,
     Checkpoint = 28,
+    Proposal = 29,
+    AcceptorState = 30,
 }
 
 impl Domain {

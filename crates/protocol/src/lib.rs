@@ -28,6 +28,7 @@ mod network;
 mod opening_fee;
 mod position;
 mod prefixed_batch;
+pub mod proposal;
 mod ranking;
 mod record;
 pub mod recovery;

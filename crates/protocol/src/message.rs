@@ -21,6 +21,7 @@ use crate::{
     codec::{self, read_list, read_position, read_validator_list},
     compact::CompactRecord,
     evidence::{Accusation, DoubleSigningRequest, Evidence, Heartbeat},
+    proposal::{AcceptorReport, SignedProposal},
     recovery::{
         ArchiveCursor, Attestation, Challenge, Phase, RecoveryInput, RecoveryTask, ReportPage,
     },
@@ -142,9 +143,15 @@ pub enum Request {
     Sync(SyncInput),
     /// Accepted from the validator's own relay only. Answered by [`Response::Damage`].
     Repair(Option<Replacement>),
+    /// A device's proposal. Answered by [`Response::Acceptor`]. Release 0.3.0 closes the connection on it, so
+    /// [`Self::PROPOSAL_PROBE`] comes first.
+    Propose(Box<SignedProposal>),
 }
 
 impl Request {
+    /// Answered by [`Response::Done`] if the validator decodes [`Self::Propose`].
+    pub const PROPOSAL_PROBE: Self = Self::QuerySlots(Vec::new());
+
     /// Returns the transfers of a vote request. Those of a `PrefixedVote` may have truncated addresses.
     pub fn get_batch(&self) -> Option<&Arc<Batch>> {
         match self {
@@ -218,6 +225,9 @@ pub enum Response {
     },
     /// The claims of evidence that the client may not read.
     Accusations(#[borsh(deserialize_with = "read_list")] Vec<Accusation>),
+    /// The validator's state after a proposal. It has none if the slot is not the sender's next, the balance
+    /// does not cover the proposal, or the validator has no room for it.
+    Acceptor(AcceptorReport),
 }
 
 impl CutQuery {

@@ -7,6 +7,7 @@ use quorumpay_protocol::{
     Slot, ValidatorIndex,
     access::QueryScope,
     message::{ReadReply, ReadRequest, SlotState},
+    proposal::{AcceptorReport, SignedProposal},
 };
 use quorumpay_wallet_core::{RequestError, verify_slot_report};
 use serde::{Deserialize, de::IgnoredAny};
@@ -15,6 +16,8 @@ use crate::transport::{Signer, Transport};
 
 /// The JSON form of an account's state, with three numbers of 20 digits.
 const MAX_STATE_BYTES: usize = 128;
+/// A signed acceptor state in base64.
+const MAX_ACCEPTOR_STATE_BYTES: usize = 416;
 
 pub type SignedReads = Vec<Signed<ReadReply>>;
 
@@ -143,6 +146,25 @@ impl Server<'_> {
         let report = parse_slot_report(self.0.network, slot, nonce, body);
         let report = report.map_err(|error| self.0.report_invalid(error))?;
         self.check_quorum(report.states.len()).map(|()| report)
+    }
+
+    pub async fn submit_proposal(
+        self,
+        signed: &SignedProposal,
+        awaits_all: bool,
+    ) -> Result<AcceptorReport, RequestError> {
+        let committee = self.0.network.get_committee();
+        let max_extra_bytes =
+            self.0.max_extra_bytes + committee.get_size() * MAX_ACCEPTOR_STATE_BYTES;
+        let transport = Transport { max_extra_bytes, ..self.0 };
+        let body: schema::AcceptorReport = transport
+            .post_json("proposals", schema::ProposalRequest::new(signed, awaits_all))
+            .await?;
+        let report = body.parse().map_err(|error| self.0.report_invalid(error))?;
+        match report.verify(self.0.network, &signed.proposal, committee.get_quorum()) {
+            true => Ok(report),
+            false => Err(self.0.report_invalid("the report is not a quorum's valid answer")),
+        }
     }
 
     fn verify_certificate(

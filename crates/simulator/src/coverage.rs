@@ -78,6 +78,8 @@ pub enum Counter {
     RelayProofs,
     WalletCrashes,
     WalletPayments,
+    DevicePayments,
+    AdoptedProposals,
     WalletRefusals,
 }
 

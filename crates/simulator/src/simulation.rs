@@ -67,13 +67,24 @@ impl Simulation {
             .map(|index| GatewayNode::new(&mut environment, index, Role::Gateway))
             .collect();
         let mut wallets = Vec::new();
-        for index in 0..environment.scheduler.random.random_range(1..=WALLET_ACCOUNTS.len()) {
+        let wallet_count = environment.scheduler.random.random_range(1..=WALLET_ACCOUNTS.len());
+        let mut owners = Vec::from_iter((0..wallet_count).map(|account| (account, None)));
+        if WALLET_ACCOUNTS.contains(&wallet_count) {
+            owners.extend([0, 1].map(|device| (wallet_count, Some(device))));
+        }
+        for (index, (account, device)) in owners.into_iter().enumerate() {
             let mut route = 0..gateway_count;
             if environment.scheduler.random.random_ratio(1, 3) {
                 route = gateways.len()..gateways.len() + 1;
                 gateways.push(GatewayNode::new(&mut environment, route.start, Role::Public));
             }
-            wallets.push(WalletNode::new(&mut environment, index, route.collect()));
+            wallets.push(WalletNode::new(
+                &mut environment,
+                index,
+                account,
+                device,
+                route.collect(),
+            ));
         }
         let senders = schedule_traffic(&mut environment);
         if !is_directed {
@@ -306,7 +317,11 @@ impl Simulation {
             );
             ledgers.extend(host.get_validator().map(|validator| (index, validator.get_ledger())));
         }
-        let payment = self.wallets.iter().find_map(WalletNode::find_unfinished_payment);
+        let payment = self
+            .wallets
+            .iter()
+            .filter(|wallet| wallet.device.is_none() || !checker.have_devices_disagreed)
+            .find_map(WalletNode::find_unfinished_payment);
         require!(payment.is_none(), Liveness, "a wallet has not finished {payment:?}");
         let slot = self.senders.iter().find_map(Sender::get_unfinished_slot);
         require!(slot.is_none(), Liveness, "a sender has no certificate for {slot:?}");

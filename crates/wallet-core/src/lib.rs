@@ -25,5 +25,5 @@ pub use machine::{
 };
 pub use payment::{IdempotencyKey, Payment, PaymentStatus, Receipt, UnfinishedPayment};
 pub use pending_payment::PendingPayment;
-pub use signing::{AccountKey, SIGNER_TIMEOUT, sign_account_query};
+pub use signing::{AccountKey, SIGNER_TIMEOUT, sign_account_query, sign_proposal};
 pub use store::{Fence, MemoryStore, Store, WriteBatch};

@@ -5,6 +5,7 @@ use std::time::Duration;
 use quorumpay_protocol::{
     Address, Hash, NetworkId, Signature, SigningKey,
     access::{AccountQuery, QueryScope},
+    proposal::{Proposal, SignedProposal},
 };
 
 use crate::RequestError;
@@ -48,4 +49,15 @@ pub async fn sign_account_query<F: Future<Output = Result<Signature, String>>>(
         sign_digest(AccountQuery::compute_digest(network_id, &address, scope, expires_at));
     let signature = signature.await.map_err(|cause| RequestError::new("signer_failed", cause))?;
     Ok(AccountQuery { expires_at, signature })
+}
+
+/// Does what [`Proposal::sign`] does, with any signer of the slot's sender.
+pub async fn sign_proposal<F: Future<Output = Result<Signature, String>>>(
+    network_id: &NetworkId,
+    proposal: Proposal,
+    sign_digest: impl FnOnce(Hash) -> F,
+) -> Result<SignedProposal, RequestError> {
+    let signature = sign_digest(proposal.compute_digest(network_id)).await;
+    let signature = signature.map_err(|cause| RequestError::new("signer_failed", cause))?;
+    Ok(SignedProposal { proposal, signature })
 }

@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::{
     Action, ActionResult, Dispatcher, RouteRotation, Store, history_client::search_indexers,
-    query_client::collect_replies, signer::AccountSigner,
+    query_client::collect_replies, sign_proposal, signer::AccountSigner,
 };
 
 /// Runs until the wallet's handle is dropped or its store fails. `start` is the origin of its time.
@@ -56,6 +56,16 @@ async fn perform_action(
             result.map_or_else(ActionResult::Failed, ActionResult::FetchCertificates)
         }
         Action::Submit(transfer) => ActionResult::Submit(client.submit(transfer).await),
+        Action::Propose { proposal, awaits_all } => {
+            match sign_proposal(network.get_id(), proposal, |digest| signer.sign_digest(digest))
+                .await
+            {
+                Ok(signed) => {
+                    ActionResult::Propose(client.submit_proposal(signed, awaits_all).await)
+                }
+                Err(error) => ActionResult::Failed(error),
+            }
+        }
         Action::QueryState(state_query) => {
             collect_replies(&network, signer, &client, &state_query).await
         }

@@ -2,15 +2,16 @@
 
 use quorumpay_client::Operation;
 use quorumpay_protocol::{
-    Announcement, BatchCertificate, CheckpointRank, HintedBatch, LockPosition, PartialBatch,
-    PrefixedBatch, Signed, Slot, ValidatorIndex,
+    Address, Announcement, BatchCertificate, CheckpointRank, HintedBatch, LockPosition,
+    PartialBatch, PrefixedBatch, Signed, Slot, ValidatorIndex,
     access::{AccountQuery, DelegationBody, SlotProof, SlotQuery, TransferProof},
     limits::MAX_LIST_LENGTH,
     message::{ReadRequest, Request},
+    proposal::{Ballot, Proposal, SignedProposal},
     recovery::{Attestation, Challenge, Phase, RecoveryInput, ReportPage},
 };
 
-use super::{Generator, build_tree};
+use super::{ACCOUNT_KEYS, Generator, TEST, build_tree};
 
 impl Generator<'_> {
     fn generate_partial_batch(&mut self) -> PartialBatch {
@@ -68,6 +69,7 @@ impl Generator<'_> {
                 Request::QuerySignedSlot { query: self.generate_slot_query(), nonce: [0; 16] }
             }
             9 => Request::QuerySlots(self.generate_long_list(Self::generate_slot_query)),
+            10 if self.choose_rarely(2) => Request::Propose(self.generate_proposal()),
             10 => Request::GetCertificate(self.generate_slot_query()),
             11 => Request::SubmitProofs(self.generate_list(|this| {
                 let slot = this.generate_slot();
@@ -129,6 +131,10 @@ impl Generator<'_> {
                 addresses: vec![address; 2],
             }),
             5 => Operation::ReadSigned { address, sequence, nonce: [0; 16] },
+            6 if self.choose_rarely(2) => Operation::Propose {
+                signed: self.generate_proposal(),
+                awaits_all: self.choose_rarely(2),
+            },
             6 => {
                 Operation::QuerySlot { slot, proof: self.generate_slot_proof(slot), nonce: [0; 16] }
             }
@@ -140,6 +146,17 @@ impl Generator<'_> {
     fn generate_slot_query(&mut self) -> SlotQuery {
         let slot = self.generate_slot();
         SlotQuery { slot, proof: self.generate_option(|this| this.generate_slot_proof(slot)) }
+    }
+
+    fn generate_proposal(&mut self) -> Box<SignedProposal> {
+        let slot = self.generate_slot();
+        let transfer =
+            self.generate_option(|this| this.generate_transfer_for(slot).transfer.into());
+        let ballot = Ballot { round: self.generate_integer(), nonce: [0; 16] };
+        let key = ACCOUNT_KEYS.iter().find(|key| Address::from(*key) == slot.sender);
+        Proposal { slot, ballot, transfer }
+            .sign(TEST.network.get_id(), key.unwrap_or(&TEST.validator_keys[0]))
+            .into()
     }
 
     fn generate_slot_proof(&mut self, slot: Slot) -> SlotProof {

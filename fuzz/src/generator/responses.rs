@@ -8,10 +8,11 @@ use quorumpay_protocol::{
         ApplyResult, ReadReply, RecordIds, RefusalReason, Rejection, Request, Response, SlotStatus,
         VoteReply,
     },
+    proposal::{AcceptorReport, AcceptorState},
     recovery::{RecoveryTask, ReportStep},
 };
 
-use super::{Generator, build_partial_tree, build_tree};
+use super::{Generator, TEST, build_partial_tree, build_tree};
 
 impl Generator<'_> {
     /// Mostly returns the kind of response that `request` expects, with arbitrary contents.
@@ -45,6 +46,18 @@ impl Generator<'_> {
             Request::Read(read) => {
                 let reply = ReadReply { accounts: self.generate_list(Self::generate_state) };
                 Response::Read(Self::sign_statement(signer, &read.compute_hash(), reply))
+            }
+            Request::QuerySlots(_) if *request == Request::PROPOSAL_PROBE => Response::Done,
+            Request::Propose(signed) => {
+                let promised = signed.compute_header(TEST.network.get_id());
+                let state =
+                    AcceptorState { promised, accepted: self.generate_option(|_| promised) };
+                Response::Acceptor(AcceptorReport {
+                    states: self.generate_list(|_| {
+                        Self::sign_statement(signer, &signed.proposal.slot, state)
+                    }),
+                    transfer: signed.proposal.transfer.clone().filter(|_| self.choose_rarely(4)),
+                })
             }
             Request::QuerySlots(slots) => {
                 let mut slots = slots.iter().map(|query| query.slot);

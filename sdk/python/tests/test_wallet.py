@@ -371,6 +371,19 @@ def test_only_unsigned_payment_is_cancelled(open_wallet, payment, proxy):
         assert wallet.synchronize(TIMEOUT_S).proven_balance == BALANCE - 100
 
 
+def test_simultaneous_devices_make_each_payment_once(devnet, open_wallet, payment):
+    with (
+        open_wallet("phone", device=0) as phone,
+        open_wallet("laptop", device=1) as laptop,
+        ThreadPoolExecutor() as pool,
+    ):
+        for wallet in (phone, laptop):
+            wallet.synchronize(TIMEOUT_S)
+        calls = [pool.submit(wallet.pay, payment, TIMEOUT_S) for wallet in (phone, laptop)]
+        assert {call.result().certificate.transfer.sequence for call in calls} == {0, 1}
+    devnet.wait_for_account(payment.recipient, qp.Account(200, 0, 2))
+
+
 def test_devices_follow_each_other_but_a_backup_stops(devnet, open_wallet, payment):
     with open_wallet("backup", device=0) as backup:
         backup.synchronize(TIMEOUT_S)

@@ -402,6 +402,19 @@ test("only an unsigned payment is cancelled", async (context) => {
   assert.equal((await (await openWallet()).synchronize(WAIT)).provenBalance, BALANCE - 100n);
 });
 
+test("simultaneous devices make each payment once", async (context) => {
+  const { payment, openWallet } = await createFixture(context);
+  const wallets = [
+    await openWallet({ name: "phone", device: 0 }),
+    await openWallet({ name: "laptop", device: 1 }),
+  ];
+  await Promise.all(wallets.map((wallet) => wallet.synchronize(WAIT)));
+  const receipts = await Promise.all(wallets.map((wallet) => wallet.pay(payment, WAIT)));
+  const sequences = receipts.map(({ certificate }) => certificate.transfer.sequence);
+  assert.deepEqual(new Set(sequences), new Set([0n, 1n]));
+  await devnet.waitForCredits(payment.recipient, 200n, 2n);
+});
+
 test("devices follow each other, but a backup stops", async (context) => {
   const { payment, openWallet } = await createFixture(context);
   const openDevice = async (name: string, device: number) => {

@@ -6,6 +6,7 @@ mod audit;
 mod bench;
 mod byzantine;
 mod checkpoint;
+mod devices;
 mod devnet;
 mod exhaustion;
 mod export;

@@ -162,6 +162,9 @@ impl OpenOperation {
         let position = connection.queue_operation(now, self.tag, &self.operation);
         let reply_bytes = match &self.operation {
             Operation::QuerySlot { .. } => MAX_SLOT_REPORT_BYTES,
+            Operation::Propose { signed, .. } if signed.proposal.transfer.is_none() => {
+                MAX_SLOT_REPORT_BYTES / 2
+            }
             Operation::ReadSignedBatch(request) => {
                 validator_count * request.addresses.len() * size_of::<AccountState>()
             }

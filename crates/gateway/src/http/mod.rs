@@ -7,6 +7,7 @@
 mod api;
 mod client;
 mod parameters;
+mod proposals;
 mod reads;
 mod routes;
 mod transfers;

@@ -7,7 +7,7 @@ use quorumpay_http::{BodyReader, HttpConfig, Problem, complete_router, render_op
 use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use super::{api::Api, reads, transfers, votes::VoteCache};
+use super::{api::Api, proposals, reads, transfers, votes::VoteCache};
 
 #[derive(OpenApi)]
 #[openapi(info(title = "QuorumPay gateway", version = "1"), components(schemas(Problem)))]
@@ -24,6 +24,7 @@ fn list_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(reads::read_signed_account))
         .routes(routes!(reads::read_signed_batch))
         .routes(routes!(reads::query_slot))
+        .routes(routes!(proposals::submit_proposal))
         .routes(routes!(reads::describe_network))
 }
 

@@ -67,6 +67,7 @@ impl Class {
             Operation::Read { .. } => (Self::Read, 0),
             Operation::ReadSigned { .. }
             | Operation::ReadSignedBatch(_)
+            | Operation::Propose { .. }
             | Operation::QuerySlot { .. } => (Self::Query, BASE_REQUEST_COST),
             Operation::SubmitCertificate(_) | Operation::SubmitPayment(_) => {
                 (Self::Certificate, BASE_REQUEST_COST)

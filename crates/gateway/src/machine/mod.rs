@@ -349,6 +349,7 @@ fn count_fetched_bytes<T>(open: &OpenOperation<T>, reply: &Reply) -> usize {
         Reply::Outcome(Outcome::Superseded(other)) => get_encoded_length(other.get_transfer()),
         Reply::Outcome(Outcome::Refused(Refusal::Equivocation(other))) => get_encoded_length(other),
         Reply::Slot(report) => get_encoded_length(&report.transfers),
+        Reply::Acceptors(report) => get_encoded_length(&report.transfer),
         _ => 0,
     };
     fetched_bytes.saturating_sub(open.cost as usize)

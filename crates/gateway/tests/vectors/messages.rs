@@ -19,6 +19,7 @@ use quorumpay_protocol::{
         ApplyResult, AuditPage, Envelope, ReadReply, ReadRequest, RecordIds, RefusalReason,
         Rejection, Request, Response, SlotState, SlotStatus, Status, VoteReply,
     },
+    proposal::{AcceptorReport, AcceptorState, Ballot, Proposal, ProposalHeader, SignedProposal},
     recovery::{
         ArchiveCursor, Attestation, Challenge, Phase, RecoveryInput, RecoveryTask, ReportPage,
         ReportStep,
@@ -39,6 +40,7 @@ const HEARTBEAT: Heartbeat = Heartbeat {
         2, 0, 0, 0, 0, 0, 0, 0, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4,
     ])),
 };
+const BALLOT: Ballot = Ballot { round: 2, nonce: [3; 16] };
 const STATE: AccountState =
     AccountState { balance: Amount(300), next_sequence: Sequence(1), credit_count: 2 };
 
@@ -130,7 +132,27 @@ fn list_requests(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Requ
         Request::ApplyPayment(certificate.extract_payment(0).unwrap().into()),
         Request::ReadUnsigned(vec![slot.sender]),
         Request::PrefixedVote(truncate_sender(signed.clone())),
+        Request::Propose(build_proposal(signed)),
     ]
+}
+
+fn build_proposal(SignedTransfer { transfer, .. }: &SignedTransfer) -> Box<SignedProposal> {
+    let proposal = Proposal {
+        slot: *transfer.get_slot(),
+        ballot: BALLOT,
+        transfer: Some(transfer.clone().into()),
+    };
+    SignedProposal { proposal, signature: [9; 64] }.into()
+}
+
+fn build_acceptor_report(signed: &SignedTransfer) -> AcceptorReport {
+    let header = ProposalHeader {
+        ballot: BALLOT,
+        transfer_id: Some(TransferId([5; 32])),
+        signature: [9; 64],
+    };
+    let states = vec![wrap_statement(AcceptorState { promised: header, accepted: Some(header) })];
+    AcceptorReport { states, transfer: Some(signed.transfer.clone().into()) }
 }
 
 fn truncate_sender(mut signed: SignedTransfer) -> PrefixedBatch {
@@ -245,6 +267,7 @@ fn list_responses(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Res
             status: SlotStatus::Applied,
         },
         Response::Accounts(vec![STATE]),
+        Response::Acceptor(build_acceptor_report(signed)),
     ];
     rejections.map(Response::Rejected).into_iter().chain(others).collect()
 }
@@ -281,7 +304,11 @@ fn list_replies(
         Reply::Acknowledged,
     ];
     let outcomes = outcomes.into_iter().chain(pending).map(Reply::Outcome);
-    outcomes.chain(others).chain(failures.map(Reply::Failed)).collect()
+    outcomes
+        .chain(others)
+        .chain(failures.map(Reply::Failed))
+        .chain([Reply::Acceptors(build_acceptor_report(signed))])
+        .collect()
 }
 
 #[test]
@@ -297,6 +324,7 @@ fn message_vectors_are_unchanged() {
         Operation::SubmitCertificate(certificate.clone().into()),
         Operation::SubmitPayment(certificate.extract_payment(0).unwrap().into()),
         Operation::ReadSignedBatch(ReadRequest { nonce: [3; 16], addresses: vec![slot.sender] }),
+        Operation::Propose { signed: build_proposal(&signed), awaits_all: true },
     ];
     let finals = GatewayMessage::Final(FinalTransfers {
         tags: vec![ID],

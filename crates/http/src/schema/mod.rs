@@ -2,12 +2,14 @@
 //!
 //! The doc comments of the types are the descriptions in the OpenAPI document.
 
+mod proposals;
 mod reads;
 mod transfers;
 
 use std::{fmt::Display, sync::Arc};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
+pub use proposals::{AcceptorReport, ProposalRequest};
 use quorumpay_protocol::{self as protocol, Sequence, VoteList, codec};
 pub use reads::{
     Account, NetworkDescription, SignedAccount, SignedAccounts, SignedRead, SignedReadRequest,

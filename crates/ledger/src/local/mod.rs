@@ -8,13 +8,14 @@ pub mod deferred;
 pub mod incarnations;
 pub mod locks;
 pub mod openings;
+pub mod proposals;
 
 use quorumpay_protocol::NetworkId;
 
 use self::{
     change_log::ChangeLog, checkpoints::CheckpointTable, decline::DeclinePolicy,
     deferred::DeferredSet, incarnations::IncarnationTable, locks::LockTable,
-    openings::OpeningAllowance,
+    openings::OpeningAllowance, proposals::ProposalTable,
 };
 
 pub struct LocalState {
@@ -26,6 +27,7 @@ pub struct LocalState {
     pub inherited_allowance: OpeningAllowance,
     pub incarnations: IncarnationTable,
     pub checkpoints: CheckpointTable,
+    pub proposals: ProposalTable,
     pub log: ChangeLog,
 }
 
@@ -39,6 +41,7 @@ impl LocalState {
             inherited_allowance: OpeningAllowance::default(),
             incarnations: IncarnationTable::default(),
             checkpoints: CheckpointTable::default(),
+            proposals: ProposalTable::default(),
             log: ChangeLog::default(),
         }
     }

@@ -32,7 +32,7 @@ fn create_loader(network: &TestNetwork) -> LedgerLoader {
     LedgerLoader::new(create_ledger(network), u64::MAX)
 }
 
-fn rebuild_ledger(network: &TestNetwork, chunks: &[Vec<u8>], log: &[Vec<u8>]) -> Ledger {
+pub fn rebuild_ledger(network: &TestNetwork, chunks: &[Vec<u8>], log: &[Vec<u8>]) -> Ledger {
     let mut loader = create_loader(network);
     chunks.iter().for_each(|chunk| loader.load_snapshot_chunk(chunk).unwrap());
     for payload in log.iter().filter(|payload| !payload.is_empty()) {

@@ -4,6 +4,7 @@ mod apply;
 mod cut;
 mod durability;
 mod openings;
+mod proposals;
 mod report;
 mod support;
 mod vote;

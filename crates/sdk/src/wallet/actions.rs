@@ -9,7 +9,7 @@ use futures::{
 use parking_lot::Mutex;
 use quorumpay_driver::{Failure, Outcome};
 use quorumpay_protocol::{Certificate, Sequence, SignedTransfer};
-use quorumpay_wallet_core::{Action, ActionResult, RequestError, StateQuery};
+use quorumpay_wallet_core::{Action, ActionResult, RequestError, StateQuery, sign_proposal};
 
 use crate::{
     client::{Client, NOT_RETAINED},
@@ -28,6 +28,17 @@ pub async fn perform_action(client: &Client, signer: &Signer, action: Action) ->
     let result = match &action {
         Action::Sign(id) => Ok(ActionResult::Sign(signer.sign_digest(id.0).await)),
         Action::Submit(signed) => submit_transfer(client, signed).await,
+        Action::Propose { proposal, awaits_all } => {
+            let signed = sign_proposal(client.network.get_id(), proposal.clone(), |digest| {
+                signer.sign_digest(digest)
+            });
+            let report = signed.and_then(|signed| async move {
+                client
+                    .try_gateways(address, |gateway| gateway.submit_proposal(&signed, *awaits_all))
+                    .await
+            });
+            report.await.map(|report| ActionResult::Propose(Ok(report)))
+        }
         Action::QueryState(query) => query_state(client, signer, query).await,
         Action::ReadRecipients(request) => {
             let replies =

@@ -141,6 +141,7 @@ fn forge_response(
             record_count: random.draw_item(&[0, 1, MAX_ARCHIVE_LENGTH]),
             announcements: announcements.clone(),
         }),
+        (Request::Propose(_), _) => return Some(Response::Acceptor(Default::default())),
         (Request::GetCertificate(_), _) => return Some(Response::Certificate(None)),
         _ => return None,
     };

@@ -124,6 +124,8 @@ pub struct Checker {
     validators: Vec<ValidatorState>,
     /// The certified output of each idempotency key, which a wallet's payment has as its memo.
     payments: HashMap<Memo, (TransferId, usize)>,
+    /// Whether more than f faulty acceptors have made two devices sign different transfers.
+    pub have_devices_disagreed: bool,
     pub checkpoints: CheckpointChecker,
     pub coverage: Coverage,
 }
@@ -142,6 +144,7 @@ impl Checker {
         Self {
             network: scenario.network.clone(),
             is_compromised: validators.clone().map(|v| scenario.compromised.contains(&v)).collect(),
+            have_devices_disagreed: false,
             honest_quorum: scenario.get_honest_quorum(),
             slots: BTreeMap::new(),
             validators: validators.map(create_state).collect(),
@@ -159,6 +162,14 @@ impl Checker {
             state.signed.push(entry);
         }
         state.signed.len()
+    }
+
+    /// Counts the validators that lie, or have lost their proposals with a disk.
+    pub fn count_faulty_acceptors(&self, scenario: &Scenario) -> usize {
+        let validators = self.validators.iter().enumerate();
+        validators
+            .filter(|(index, state)| !scenario.is_honest(*index) || state.loss_count > 0)
+            .count()
     }
 
     /// Releases `validator` from what it has stored, and returns that.

@@ -69,11 +69,16 @@ impl GatewayNode {
         mut operation: Operation,
     ) -> Checked {
         // A wallet with a wrong clock signs again, for the time of the gateway's HTTP response.
-        if let (Tag::Wallet { wallet, .. }, Operation::QuerySlot { slot, proof, .. }) =
+        if let (Tag::Wallet { .. }, Operation::QuerySlot { slot, proof, .. }) =
             (&tag, &mut operation)
         {
             let Environment { scenario, scheduler, .. } = &*environment;
-            let (key, now) = (&scenario.account_keys[*wallet], self.clock.get_time(scheduler));
+            let account = scenario
+                .addresses
+                .iter()
+                .position(|address| *address == slot.sender)
+                .expect("a wallet has an account");
+            let (key, now) = (&scenario.account_keys[account], self.clock.get_time(scheduler));
             *proof = SlotProof::sign(scenario.network.get_id(), key, slot.sequence, now);
         }
         if matches!(operation, Operation::SubmitCertificate(_))

@@ -1,5 +1,6 @@
 //! Hosts for the real state machines. Each does what the product's process does around one of them.
 
+mod device_setup;
 mod disks;
 mod gateway;
 mod host;

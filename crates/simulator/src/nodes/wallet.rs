@@ -15,7 +15,7 @@ use quorumpay_wallet::{
 };
 use rand::Rng;
 
-use super::Tag;
+use super::{Tag, device_setup::set_up_device};
 use crate::{
     Counter,
     checker::{Checked, require},
@@ -81,6 +81,8 @@ struct Order {
 
 pub struct WalletNode {
     index: usize,
+    account: usize,
+    pub device: Option<u8>,
     contents: MemoryStore,
     machine: WalletMachine<FailingStore>,
     clock: Clock,
@@ -95,7 +97,13 @@ pub struct WalletNode {
 }
 
 impl WalletNode {
-    pub fn new(environment: &mut Environment, index: usize, gateways: Vec<usize>) -> Self {
+    pub fn new(
+        environment: &mut Environment,
+        index: usize,
+        account: usize,
+        device: Option<u8>,
+        gateways: Vec<usize>,
+    ) -> Self {
         let Environment { scheduler, scenario, links, .. } = environment;
         links.add_client(scheduler, ClientId::Wallet(index), Role::Public);
         let random = &mut scheduler.random;
@@ -111,20 +119,25 @@ impl WalletNode {
             let output = scenario.build_output(random.random_range(0..ACCOUNT_COUNT), amount, &key);
             let payment = Payment { key: key.parse().expect("the key is short"), output };
             let timeout = random.random::<bool>().then(|| random.draw_ms(0..500));
-            orders.push(Order {
-                time: random.draw_ms(0..end_ms),
-                payment,
-                timeout,
-                is_finished: false,
-            });
+            let mut time = random.draw_ms(0..end_ms);
+            if device.is_some() {
+                // Both devices then often pay at the same time.
+                time = Duration::from_secs(time.as_secs());
+            }
+            orders.push(Order { time, payment, timeout, is_finished: false });
         }
         orders.sort_by_key(|order| order.time);
         let mut contents = MemoryStore::default();
-        initialize_store(&mut contents, scenario.addresses[index], KeyOrigin::Generated)
+        initialize_store(&mut contents, scenario.addresses[account], KeyOrigin::Generated)
             .expect("a memory store has no fault");
-        let (machine, clock) = open_machine(environment, index, &contents);
+        if let Some(number) = device {
+            set_up_device(scenario, account, number, contents.clone());
+        }
+        let (machine, clock) = open_machine(environment, index, account, &contents);
         Self {
             index,
+            account,
+            device,
             contents,
             machine,
             clock,
@@ -143,7 +156,8 @@ impl WalletNode {
     pub fn restart_process(&mut self, environment: &mut Environment) {
         trace!(environment.scheduler, "wallet {} restarts", self.index);
         environment.scheduler.coverage.increment(Counter::WalletCrashes);
-        (self.machine, self.clock) = open_machine(environment, self.index, &self.contents);
+        (self.machine, self.clock) =
+            open_machine(environment, self.index, self.account, &self.contents);
         (self.action, self.enqueued_count) = (None, 0);
     }
 
@@ -223,6 +237,10 @@ impl WalletNode {
                     // As a command does before it exits. The gateway's own delivery may be unfinished.
                     self.machine.request_delivery();
                 }
+                environment
+                    .scheduler
+                    .coverage
+                    .add(Counter::DevicePayments, (self.device.is_some() && !*is_finished).into());
                 Counter::WalletPayments
             }
             Err(WalletError::NotSent(_)) => {
@@ -252,7 +270,7 @@ impl WalletNode {
         let mut delivery = None;
         let (result, operations) = match action {
             Action::Sign(id) => (
-                ActionResult::Sign(Ok(environment.scenario.account_keys[self.index].sign(&id.0))),
+                ActionResult::Sign(Ok(environment.scenario.account_keys[self.account].sign(&id.0))),
                 Vec::new(),
             ),
             Action::FetchCertificates(sequences) => {
@@ -287,14 +305,31 @@ impl WalletNode {
             Action::Submit(transfer) => {
                 let slot = transfer.transfer.get_slot();
                 let signed_count = environment.checker.record_signature(&transfer);
+                let Environment { checker, scenario, .. } = environment;
+                let is_beyond_fault_bound = self.device.is_some()
+                    && checker.count_faulty_acceptors(scenario) > scenario.get_max_faulty();
+                checker.have_devices_disagreed |= signed_count > 1 && is_beyond_fault_bound;
                 require!(
-                    signed_count == 1,
+                    signed_count == 1 || is_beyond_fault_bound,
                     ExactlyOnce,
                     "wallet {} signed twice for {slot:?}",
                     self.index
                 );
                 let result = ActionResult::Submit(Outcome::Pending(PendingReason::Unreachable));
                 (result, vec![Operation::Submit { transfer, notify_spendable: false }])
+            }
+            Action::Propose { proposal, awaits_all } => {
+                let Environment { scenario, scheduler, .. } = environment;
+                let is_adopted = proposal.transfer.as_ref().is_some_and(|transfer| {
+                    self.orders
+                        .iter()
+                        .all(|order| order.payment.output != transfer.get_outputs()[0])
+                });
+                scheduler.coverage.add(Counter::AdoptedProposals, is_adopted.into());
+                let signed =
+                    proposal.sign(scenario.network.get_id(), &scenario.account_keys[self.account]);
+                let result = ActionResult::Propose(Err(Failure::Unreachable));
+                (result, vec![Operation::Propose { signed: signed.into(), awaits_all }])
             }
             Action::ReadRecipients(request) => {
                 let result = ActionResult::ReadRecipients(Err(Failure::Unreachable));
@@ -344,6 +379,7 @@ impl WalletNode {
         };
         match (&mut action.result, reply) {
             (ActionResult::Submit(result), Reply::Outcome(outcome)) => *result = outcome,
+            (ActionResult::Propose(result), Reply::Acceptors(report)) => *result = Ok(report),
             (ActionResult::QueryGateway { reads, report }, Reply::SignedAccounts(replies)) => {
                 *reads = replies;
                 if report.states.is_empty() {
@@ -404,7 +440,7 @@ impl WalletNode {
         );
         SlotQuery::sign(
             scenario.network.get_id(),
-            &scenario.account_keys[self.index],
+            &scenario.account_keys[self.account],
             sequence,
             now,
         )
@@ -482,6 +518,7 @@ impl WalletNode {
 fn open_machine(
     environment: &mut Environment,
     index: usize,
+    account: usize,
     contents: &MemoryStore,
 ) -> (WalletMachine<FailingStore>, Clock) {
     let is_fault_period = environment.is_fault_period();
@@ -495,8 +532,8 @@ fn open_machine(
         is_last_applied: random.random(),
     };
     let key = match random.random() {
-        true => AccountKey::Local(scenario.account_keys[index].clone()),
-        false => AccountKey::External(scenario.addresses[index]),
+        true => AccountKey::Local(scenario.account_keys[account].clone()),
+        false => AccountKey::External(scenario.addresses[account]),
     };
     let machine = WalletMachine::open(scenario.network.clone(), key, store, random.random());
     (machine.expect("the store's contents are intact"), Clock::draw(random))

@@ -6,6 +6,7 @@ use quorumpay_protocol::{
     AccountState, Announcement, BatchId, BatchTree, CheckpointRank, Hash, HintedBatch, IndexSet,
     Network, Signed, SigningKey, Statement, ValidatorIndex, VoteBody,
     message::{ReadReply, Request, Response, SlotState, SlotStatus, VoteReply},
+    proposal::{AcceptorReport, AcceptorState},
     recovery::{Attestation, Challenge, Phase, ReportPage},
     testing::TestNetwork,
 };
@@ -148,6 +149,14 @@ impl ResponseMutator {
             }
             (Request::ReadUnsigned(addresses), _) => {
                 Response::Accounts(vec![AccountState::default(); addresses.len()])
+            }
+            _ if *request == Request::PROPOSAL_PROBE => Response::Done,
+            (Request::Propose(signed), _) => {
+                let promised = signed.compute_header(self.network.get_id());
+                let state =
+                    AcceptorState { promised, accepted: promised.transfer_id.map(|_| promised) };
+                let states = vec![self.sign_statement(&signed.proposal.slot, state)];
+                Response::Acceptor(AcceptorReport { states, transfer: None })
             }
             (Request::QuerySlots(slots), _) => {
                 Response::Slots(vec![SlotStatus::Open { lock: None, proof: None }; slots.len()])

@@ -8,6 +8,7 @@ use quorumpay_ledger::ResolvedAccounts;
 use quorumpay_protocol::{
     LockPosition, PrefixedBatch, SignedTransfer, Slot,
     message::{ApplyResult, Request},
+    proposal::{Proposal, ProposalHeader},
 };
 
 use super::{
@@ -48,6 +49,8 @@ pub(crate) enum Task {
     /// For each proof, its verified transfers other than the slot's lock.
     StoreProofs(AdmissionPermit, Vec<Vec<SignedTransfer>>),
     AdoptPage(AdmissionPermit, Option<VerifiedPage>),
+    /// A proposal whose signature is verified.
+    RecordProposal(AdmissionPermit, Box<(ProposalHeader, Proposal)>),
 }
 
 /// An `Apply` or `ApplyCompact` request. It applies one record per step.
@@ -72,6 +75,7 @@ impl Task {
             | Self::Apply(ApplyTask { permit, .. })
             | Self::FilterLocks { permit, .. }
             | Self::StoreProofs(permit, _)
+            | Self::RecordProposal(permit, _)
             | Self::AdoptPage(permit, _) => permit,
         }
     }

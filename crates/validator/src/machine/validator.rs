@@ -24,6 +24,7 @@ use super::{
             filter_locks, list_locks, query_signed_slot, query_slots, store_proofs, submit_proofs,
         },
         payment_certificates::apply_payment,
+        proposals::{record_proposal, verify_proposal},
         record_queries::{RecordFormat, fetch_records, find_certificate, list_records},
         recovery::Recovery,
         repairs::repair_damage,
@@ -359,6 +360,12 @@ impl Validator {
                     self.scheduler.push_front(rest);
                 }
             }
+            Task::RecordProposal(permit, verified) => {
+                match permit.policy.check_availability(availability) {
+                    Ok(()) => record_proposal(context, &mut self.archive_server, permit, *verified),
+                    Err(rejection) => context.outbox.reject_request(context.now, permit, rejection),
+                }
+            }
             Task::AdoptPage(permit, page) => recovery.adopt_page(context, permit, page),
         }
     }
@@ -404,6 +411,10 @@ impl Validator {
                     accounts.pop();
                 }
                 send_result(context, permit, accounts.map(Response::Accounts));
+            }
+            Request::Propose(signed) => verify_proposal(context, server, permit, *signed),
+            Request::QuerySlots(_) if request == Request::PROPOSAL_PROBE => {
+                context.outbox.send_reply_immediately(permit, ImmediateResponse::Done)
             }
             Request::QuerySlots(queries) => query_slots(context, server, permit, queries),
             Request::QuerySignedSlot { query, nonce } => {
@@ -593,7 +604,7 @@ impl Validator {
         if self.housekeeping_time.is_zero() {
             ledger.retry_deferred_transfers();
         }
-        let has_backlog = !self.is_disk_full && ledger.archive_old_locks(now);
+        let has_backlog = !self.is_disk_full && !self.is_log_lost && ledger.archive_old_locks(now);
         self.housekeeping_time = match has_backlog {
             true if ledger.get_locks().exceeds_memory_bound() => now,
             false if !is_compacting => now + HOUSEKEEPING_INTERVAL,

@@ -213,7 +213,10 @@ impl Connections {
         if frame.len() >= LONG_REPLY_BYTES
             && matches!(
                 response.body,
-                Response::SignedSlot { .. } | Response::Slots(_) | Response::Certificate(_)
+                Response::SignedSlot { .. }
+                    | Response::Acceptor(_)
+                    | Response::Slots(_)
+                    | Response::Certificate(_)
             )
             && self.senders.get_gateway_backlog(connection)
                 >= Some(RequestClass::Query.get_gateway_window())

@@ -43,10 +43,13 @@ impl<S: Store> WalletMachine<S> {
         self.state.get_device().is_some() && !self.state.header.needs_restore
     }
 
-    /// Another device may lock the slot at any time, so a device signs only right after a state query.
+    pub(super) fn is_device(&self) -> bool {
+        self.state.get_device().is_some() || self.requested_device.is_some()
+    }
+
+    /// Another device may lock the slot at any time, so a device proposes only right after a state query.
     pub(super) fn is_state_current(&self) -> bool {
-        let is_device = self.state.get_device().is_some() || self.requested_device.is_some();
-        !self.needs_state_query && (self.is_slot_unlocked || !is_device)
+        !self.needs_state_query && (self.is_slot_unlocked || !self.is_device())
     }
 
     /// For the same reason it resubmits only right after one, unless the slot is used.
@@ -54,8 +57,8 @@ impl<S: Store> WalletMachine<S> {
         self.state.get_device().is_some() && !self.is_next_slot_used()
     }
 
-    /// Chooses a device's next submission. Its pending transfer may never have left, so sending that
-    /// after another device's has a lock would split the validators.
+    /// Chooses a device's next submission. Devices of 0.3.0 sign without an agreement, and sending a
+    /// pending transfer after another has a lock would split the validators.
     pub(super) fn select_submission(
         &mut self,
         verified: &VerifiedAccountState,
@@ -75,6 +78,13 @@ impl<S: Store> WalletMachine<S> {
             self.competing_transfer = locked.first().cloned();
         }
         Ok(())
+    }
+
+    /// Returns whether `transfer` is neither known to this store nor another device's.
+    pub(super) fn is_from_other_copy(&self, transfer: &Transfer) -> bool {
+        self.state.get_pending().is_none_or(|pending| pending.transfer != *transfer)
+            && self.state.get_proposal() != Some(transfer)
+            && !self.is_from_other_device(transfer)
     }
 
     pub(super) fn is_from_other_device(&self, transfer: &Transfer) -> bool {

@@ -7,6 +7,7 @@ use quorumpay_protocol::{
     Amount, Certificate, CertificateFile, Sequence, Signature, Signed, SignedTransfer, Slot,
     TransferId, ValidatorIndex,
     message::{ReadReply, ReadRequest},
+    proposal::{AcceptorReport, Proposal},
 };
 
 use super::{StateQuery, StateReply};
@@ -30,6 +31,11 @@ pub enum Action {
     },
     /// Ask the indexers for the account's certificates with these sequences.
     FetchCertificates(Range<u64>),
+    /// Have the account's key sign `proposal`, and collect the validators' answers to it.
+    Propose {
+        proposal: Proposal,
+        awaits_all: bool,
+    },
 }
 
 #[derive(Clone, Debug)]
@@ -49,6 +55,7 @@ pub enum ActionResult {
     /// The certificates that an indexer has, ascending. It is empty only if every indexer has answered that
     /// it does not retain the first; otherwise the result is [`Self::Failed`].
     FetchCertificates(Vec<Certificate>),
+    Propose(Result<AcceptorReport, Failure>),
     /// No server had a result for the action.
     Failed(RequestError),
 }
@@ -127,6 +134,13 @@ pub enum Obstacle {
          wallet to drop that payment"
     )]
     InvalidRecipient,
+    #[error(
+        "no quorum has answered this device's proposal, which needs validators and a gateway of \
+         release 0.4.0 or later: {0}"
+    )]
+    UnansweredProposal(String),
+    #[error("another device of the account is paying")]
+    CompetingDevice,
 }
 
 /// A summary of a wallet's state.

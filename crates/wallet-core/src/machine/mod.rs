@@ -11,6 +11,7 @@
 //!   more until it is restored.
 
 mod admission;
+mod agreement;
 mod cancellation;
 mod devices;
 mod interface;
@@ -30,6 +31,7 @@ use std::{
     time::Duration,
 };
 
+use agreement::Agreement;
 pub use interface::{
     Action, ActionResult, Effects, Obstacle, Progress, RestorePolicy, RestoreState,
 };
@@ -38,7 +40,7 @@ pub use openings::{VerifiedExistence, verify_existence};
 use provisional::ProvisionalQueue;
 use quorumpay_protocol::{
     Address, Certificate, CertificateFile, Network, Sequence, SignedTransfer, Slot, Transfer,
-    message::ReadRequest,
+    message::ReadRequest, proposal::Proposal,
 };
 use quorumpay_sansio::Backoff;
 use rand::{Rng, SeedableRng};
@@ -75,6 +77,10 @@ enum InFlight {
         provisional_keys: BTreeSet<IdempotencyKey>,
     },
     Submit,
+    Propose {
+        proposal: Proposal,
+        awaits_all: bool,
+    },
     FetchCertificates,
     ReadRecipients(ReadRequest),
     QueryState {
@@ -108,6 +114,7 @@ pub struct WalletMachine<S> {
     /// Whether a state query has found no lock since the last poll.
     is_slot_unlocked: bool,
     requested_device: Option<u8>,
+    agreement: Agreement,
     /// The account has provably used every earlier sequence.
     proven_sequence: Sequence,
     search: CertificateSearch,
@@ -159,6 +166,7 @@ impl<S: Store> WalletMachine<S> {
             needs_state_query: true,
             is_slot_unlocked: false,
             requested_device: None,
+            agreement: Agreement::default(),
             proven_sequence: Sequence::ZERO,
             search: CertificateSearch::default(),
             is_submission_due: false,
@@ -208,7 +216,8 @@ impl<S: Store> WalletMachine<S> {
 
     pub fn get_progress(&self) -> Progress {
         let header = &self.state.header;
-        let is_querying_state = matches!(self.in_flight, Some(InFlight::QueryState { .. }));
+        let is_querying_state = matches!(self.in_flight, Some(InFlight::QueryState { .. }))
+            || (self.is_device() && matches!(self.restore, RestoreState::Running(_)));
         Progress {
             next_sequence: header.next_sequence,
             proven_balance: header.proven_balance,
@@ -286,6 +295,7 @@ impl<S: Store> WalletMachine<S> {
     /// the validators that `policy` requires have answered.
     pub fn request_restore(&mut self, policy: RestorePolicy) {
         self.restore = RestoreState::Running(policy);
+        self.agreement.empty_reply_count = None;
         self.request_state_query();
     }
 
@@ -301,6 +311,7 @@ impl<S: Store> WalletMachine<S> {
         while let Some(payment) = self.provisional.pop_expired(now) {
             self.results.push((payment.key, Err(WalletError::NotSent(self.get_obstacle()))));
         }
+        self.refresh_agreement();
         let is_due = self.get_next_action_time().is_some_and(|time| time <= now);
         let action = match is_due.then(|| self.start_action(now)).transpose() {
             // The action stays due, and the caller polls again when its store has the entry.
@@ -331,7 +342,9 @@ impl<S: Store> WalletMachine<S> {
     fn has_work(&self) -> bool {
         match self.restore {
             RestoreState::NotNeeded => {
-                self.needs_state_query || self.iter_next_outputs().next().is_some()
+                self.needs_state_query
+                    || self.has_agreement_step()
+                    || self.iter_next_outputs().next().is_some()
             }
             RestoreState::Running(_) => true,
             RestoreState::Needed | RestoreState::Unconfirmed { .. } => false,
@@ -370,11 +383,13 @@ impl<S: Store> WalletMachine<S> {
         self.state.get_received().len() + usize::from(self.state.header.is_last_undelivered)
     }
 
-    /// Returns how many payments of the queue are in the pending transfer, or in the one being signed.
+    /// Returns how many payments of the queue are proposed, pending or being signed.
     fn count_signed_payments(&self) -> usize {
-        match (&self.in_flight, self.state.get_pending()) {
-            (Some(InFlight::Sign { transfer, .. }), _) => self.count_payments(transfer),
-            (_, pending) => pending.map_or(0, |pending| self.count_payments(&pending.transfer)),
+        match (&self.in_flight, self.state.get_open_transfer()) {
+            (_, Some(transfer)) | (Some(InFlight::Sign { transfer, .. }), _) => {
+                self.count_payments(transfer)
+            }
+            _ => 0,
         }
     }
 
@@ -401,7 +416,8 @@ impl<S: Store> WalletMachine<S> {
             && !self.restore.is_stopped()
             && self.retry_time <= now;
         // Deliveries alternate with other actions, so that arriving certificates stop no payment.
-        let can_sign = self.is_slot_unlocked && !self.needs_state_query;
+        let can_sign =
+            (self.is_slot_unlocked && !self.needs_state_query) || self.has_agreement_step();
         let is_postponed =
             (self.follows_delivery || can_sign) && self.has_work() && self.retry_time <= now;
         let is_due = self.get_undelivered_count() > 0 && self.delivery_time <= now;
@@ -415,22 +431,19 @@ impl<S: Store> WalletMachine<S> {
                 return Ok(read);
             }
         }
-        if self.state.get_pending().is_none()
-            && self.is_state_current()
+        let action = if self.state.get_pending().is_some() {
+            None
+        } else if self.is_device() {
+            self.advance_agreement(now)?
+        } else if self.is_state_current()
             && let Some((transfer, provisional_keys)) = self.build_funded_transfer()?
         {
-            // No other code has a transfer signed.
-            let AccountKey::Local(key) = &self.key else {
-                let id = transfer.compute_id(self.network.get_id());
-                self.in_flight = Some(InFlight::Sign {
-                    transfer,
-                    deadline: now + SIGNER_TIMEOUT,
-                    provisional_keys: BTreeSet::from_iter(provisional_keys),
-                });
-                return Ok(Action::Sign(id));
-            };
-            self.state.set_pending(transfer.sign(self.network.get_id(), key));
-            self.is_submission_due = true;
+            self.sign_transfer(now, transfer, BTreeSet::from_iter(provisional_keys))
+        } else {
+            None
+        };
+        if let Some(action) = action {
+            return Ok(action);
         }
         let competing_transfer = self.competing_transfer.take();
         Ok(match self.state.get_pending().filter(|_| self.is_submission_due) {
@@ -443,6 +456,23 @@ impl<S: Store> WalletMachine<S> {
             }
             None => self.start_state_query(),
         })
+    }
+
+    /// Returns the action for an external signer. No other code has a transfer signed.
+    fn sign_transfer(
+        &mut self,
+        now: Duration,
+        transfer: Transfer,
+        provisional_keys: BTreeSet<IdempotencyKey>,
+    ) -> Option<Action> {
+        let AccountKey::Local(key) = &self.key else {
+            let (id, deadline) = (transfer.compute_id(self.network.get_id()), now + SIGNER_TIMEOUT);
+            self.in_flight = Some(InFlight::Sign { transfer, deadline, provisional_keys });
+            return Some(Action::Sign(id));
+        };
+        self.state.set_pending(transfer.sign(self.network.get_id(), key));
+        self.is_submission_due = true;
+        None
     }
 
     /// Returns a transfer of the longest prefix of the queue that the proven balance covers, and the keys

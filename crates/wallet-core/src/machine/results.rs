@@ -28,7 +28,12 @@ impl<S: Store> WalletMachine<S> {
     /// # Panics
     /// If no action of that kind is in flight.
     pub fn handle_result(&mut self, now: Duration, result: ActionResult) {
+        let is_ballot = self.is_device()
+            && matches!(self.in_flight, Some(InFlight::Propose { .. } | InFlight::Sign { .. }));
         let result = match (self.in_flight.take(), result) {
+            (Some(InFlight::Propose { proposal, awaits_all }), ActionResult::Propose(report)) => {
+                self.handle_acceptor_report(proposal, awaits_all, report)
+            }
             (
                 Some(InFlight::Sign { deadline, provisional_keys, .. }),
                 ActionResult::Sign(Err(cause)),
@@ -38,7 +43,7 @@ impl<S: Store> WalletMachine<S> {
                 Err(Obstacle::Request(RequestError::new("signer_failed", cause)))
             }
             (Some(InFlight::Sign { transfer, .. }), ActionResult::Sign(signature)) => {
-                return self.handle_signature(transfer, signature);
+                self.handle_signature(transfer, signature)
             }
             (Some(InFlight::FetchCertificates), ActionResult::FetchCertificates(certificates)) => {
                 self.handle_lookup(now, Ok(certificates))
@@ -92,6 +97,10 @@ impl<S: Store> WalletMachine<S> {
         };
         if let Err(obstacle) = result {
             self.retry_time = now + RETRY_BACKOFF.get_delay(self.failure_count);
+            if is_ballot {
+                let delay = self.draw_ballot_delay(now, &obstacle);
+                self.retry_time += delay;
+            }
             self.failure_count = self.failure_count.saturating_add(1);
             self.obstacle = Some(obstacle);
             // The validators may lack the last certificate.
@@ -107,21 +116,35 @@ impl<S: Store> WalletMachine<S> {
         self.route_failure_count += 1;
         self.is_submission_due = !is_submission && !self.needs_query_to_submit();
         self.needs_state_query |= matches!(action, InFlight::QueryState { .. });
-        Obstacle::Request(error)
+        match action {
+            InFlight::Propose { .. } if error.code != "signer_failed" => {
+                Obstacle::UnansweredProposal(error.to_string())
+            }
+            _ => Obstacle::Request(error),
+        }
     }
 
-    /// Nobody else has the transfer, so a signature that the wallet drops cannot lock the slot.
-    fn handle_signature(&mut self, transfer: Transfer, signature: Result<Signature, String>) {
+    /// Unless it is a proposal, nobody else has the transfer, so a failure can end its payments.
+    fn handle_signature(
+        &mut self,
+        transfer: Transfer,
+        signature: Result<Signature, String>,
+    ) -> Result<(), Obstacle> {
         let payment_count = self.count_payments(&transfer);
         let cause = match signature.map(|signature| SignedTransfer { transfer, signature }) {
             Ok(signed) if signed.verify(self.network.get_id()).is_some() => {
                 self.is_submission_due = !self.needs_query_to_submit();
-                return self.state.set_pending(signed);
+                self.state.set_pending(signed);
+                return Ok(());
             }
             Ok(_) => "its signature is not valid for the account's key".into(),
             Err(cause) => cause,
         };
+        if self.is_device() {
+            return Err(Obstacle::Request(RequestError::new("signer_failed", cause)));
+        }
         self.end_payments(payment_count, None, |_| WalletError::SignerFailed(cause.clone()));
+        Ok(())
     }
 
     fn handle_outcome(&mut self, now: Duration, outcome: Outcome) -> Result<(), Obstacle> {
@@ -201,7 +224,15 @@ impl<S: Store> WalletMachine<S> {
         let balance = balances[committee.get_max_faulty()].max(self.state.header.proven_balance);
         self.state.header.proven_balance = balance;
         self.refuse_unfunded_payments(balance, queue_ends);
-        (self.failure_count, self.obstacle) = (0, None);
+        self.failure_count = 0;
+        if !self.is_retrying_ballot() {
+            self.obstacle = None;
+        }
+        if self.needs_proposal_search() {
+            self.is_slot_unlocked = true;
+            return Ok(());
+        }
+        let reply_count = reply_count.min(self.agreement.empty_reply_count.unwrap_or(usize::MAX));
         match self.restore {
             // A query that began before the restore has not waited for every validator.
             _ if state_query.grace_period < Duration::MAX => {}
@@ -228,14 +259,10 @@ impl<S: Store> WalletMachine<S> {
     /// If another copy has signed for the slot, makes the transfer with the most locks the pending
     /// one: it is the likeliest to reach a quorum. A device completes that of another, unless it has its own.
     fn adopt_unknown_transfer(&mut self, transfers: &[SignedTransfer]) {
-        let pending = self.state.get_pending().map(|pending| &pending.transfer);
-        let is_from_other_copy = |SignedTransfer { transfer, .. }: &SignedTransfer| {
-            Some(transfer) != pending && !self.is_from_other_device(transfer)
-        };
-        if transfers.iter().any(is_from_other_copy) {
+        if transfers.iter().any(|signed| self.is_from_other_copy(&signed.transfer)) {
             self.mark_outdated();
             self.state.set_pending(transfers[0].clone());
-        } else if pending.is_none() && !transfers.is_empty() {
+        } else if self.state.get_pending().is_none() && !transfers.is_empty() {
             self.state.set_pending(transfers[0].clone());
         }
     }
@@ -243,7 +270,7 @@ impl<S: Store> WalletMachine<S> {
     /// Refuses the leading payments that exceed `balance`. A payment that arrived during the state query
     /// may rely on a later credit, so it waits for the next one.
     fn refuse_unfunded_payments(&mut self, balance: Amount, queue_ends: QueueEnds) {
-        while !self.is_queue_blocked() {
+        while !self.is_queue_blocked() && self.state.get_proposal().is_none() {
             let opening_fee = self.get_next_opening_fee();
             let is_unfunded =
                 |payment: &Payment| Some(payment.output.amount) > balance.checked_sub(opening_fee);
@@ -267,8 +294,7 @@ impl<S: Store> WalletMachine<S> {
         let certificate = Arc::new(certificate);
         let transfer = &certificate.transfer;
         let is_from_other_device = self.is_from_other_device(transfer);
-        let is_pending = self.state.get_pending().is_some_and(|own| own.transfer == *transfer);
-        if !is_pending && !is_from_other_device {
+        if self.is_from_other_copy(transfer) {
             self.release_superseded_payments();
             self.mark_outdated();
         }
@@ -301,6 +327,7 @@ impl<S: Store> WalletMachine<S> {
             self.restore = RestoreState::Needed;
         }
         self.finish_as_indeterminate(self.count_signed_payments());
+        self.state.set_proposal(None);
         self.end_outdated_payments(usize::MAX);
         self.refuse_provisional_payments();
     }
@@ -313,6 +340,7 @@ impl<S: Store> WalletMachine<S> {
         self.finish_as_indeterminate(loaded_count);
         self.end_payments(signed_count - loaded_count, None, WalletError::Indeterminate);
         self.state.remove_pending();
+        self.state.set_proposal(None);
     }
 
     /// Ends the first `payment_count` payments, which are unsigned. A newer copy may have made or

@@ -66,7 +66,9 @@ impl<S: Store> WalletMachine<S> {
         let has_signed = self.count_signed_payments() > 0;
         let is_restoring = matches!(self.restore, RestoreState::Running(_));
         self.search.has_failed = true;
-        self.search.failure_count = self.search.failure_count.saturating_add((!has_signed).into());
+        let is_submitting = has_signed && self.state.get_pending().is_some();
+        self.search.failure_count =
+            self.search.failure_count.saturating_add((!is_submitting).into());
         // Stored payments outlast an indexer's outage, and then need no action of the user.
         let awaits_indexer = has_signed || (!is_restoring && !self.state.get_queue().is_empty());
         if self.search.failure_count < MAX_FAILED_LOOKUPS || (result.is_err() && awaits_indexer) {

@@ -2,27 +2,32 @@
 
 use std::time::Duration;
 
+use quorumpay_protocol::{Seed, Sequence, Slot, Transfer, testing::TestNetwork};
 use quorumpay_wallet::*;
 
 use crate::model::*;
 
-type Machine = WalletMachine<MemoryStore>;
+pub type Machine = WalletMachine<MemoryStore>;
 
-fn open_device(model: &mut Model, store: MemoryStore, number: u8) -> Machine {
+pub fn open_device(model: &mut Model, store: MemoryStore, number: u8) -> Machine {
     let mut machine = model.open_machine(store).unwrap();
     machine.set_device(number).unwrap();
     model.run_machine(&mut machine);
     machine
 }
 
-fn create_devices() -> (Model, [Machine; 2]) {
+pub fn create_devices() -> (Model, [Machine; 2]) {
     let mut model = Model::new(100);
     let devices =
         [0, 1].map(|number| open_device(&mut model, create_store(KeyOrigin::Generated), number));
     (model, devices)
 }
 
-fn pay_key(model: &mut Model, machine: &mut Machine, key: &str) -> Result<Receipt, WalletError> {
+pub fn pay_key(
+    model: &mut Model,
+    machine: &mut Machine,
+    key: &str,
+) -> Result<Receipt, WalletError> {
     machine.enqueue(&[build_payment(key, 1)])?;
     model.run_machine(machine).remove(0).1
 }
@@ -53,10 +58,8 @@ fn device_completes_a_locked_transfer_of_another_before_it_signs() {
 fn payment_is_signed_again_only_after_the_certificate_of_another_transfer() {
     for has_certificate in [true, false] {
         let (mut model, [mut first, mut second]) = create_devices();
-        model.sign_payments(&mut first, &[build_payment("a", 1)]);
+        model.propose_payment(&mut first, &build_payment("a", 1), 0..0);
         pay_key(&mut model, &mut second, "b").unwrap();
-        // Both devices have signed for the slot, which the model would refuse.
-        model.sent.clear();
         (model.is_pruned, model.has_indexer) = (true, has_certificate);
         let result = pay_key(&mut model, &mut first, "a");
         if has_certificate {
@@ -156,9 +159,8 @@ fn blocked_payment_is_not_made_if_the_missing_transfer_is_that_of_a_newer_copy()
 #[test]
 fn indeterminate_key_is_free_once_its_slot_proves_to_be_that_of_another_device() {
     let (mut model, [mut first, mut second]) = create_devices();
-    model.sign_payments(&mut first, &[build_payment("a", 1)]);
+    model.propose_payment(&mut first, &build_payment("a", 1), 0..0);
     pay_key(&mut model, &mut second, "b").unwrap();
-    model.sent.clear();
     (model.is_pruned, model.has_indexer) = (true, false);
     first.request_restore(RestorePolicy::AllValidators);
     assert!(matches!(pay_key(&mut model, &mut first, "a"), Err(WalletError::Indeterminate(_))));
@@ -176,8 +178,15 @@ fn unsent_transfer_stays_unsent_once_another_device_has_a_lock() {
     let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
     let mut first = open_device(&mut model, store.clone(), 0);
     model.sign_payments(&mut first, &[build_payment("a", 1)]);
-    let mut second = open_device(&mut model, create_store(KeyOrigin::Generated), 1);
-    let signed = model.sign_payments(&mut second, &[build_payment("b", 1)]);
+    // A device of 0.3.0 signs without an agreement.
+    let slot = Slot { sender: first.get_address(), sequence: Sequence::ZERO };
+    let transfer = Transfer::new_randomized(
+        slot,
+        vec![build_payment("b", 1).output],
+        Seed::default().map(|_| 1),
+    )
+    .unwrap();
+    let signed = transfer.sign(first.get_network().get_id(), &TestNetwork::derive_account_key(0));
     model.reachable = 0..3;
     model.submit_transfer(signed);
     model.reachable = 3..VALIDATOR_COUNT;
@@ -203,23 +212,20 @@ fn balance_is_fresh_after_a_query_that_finds_the_lock_of_another_device() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: simultaneous devices lock the account")]
-fn known_issue_simultaneous_devices_lock_the_account() {
+fn simultaneous_devices_both_pay() {
     let (mut model, mut devices) = create_devices();
     let transfers =
         devices.each_mut().map(|device| model.sign_payments(device, &[build_payment("a", 1)]));
     for (signed, reachable) in transfers.into_iter().zip([0..3, 3..VALIDATOR_COUNT]) {
         model.reachable = reachable;
         model.submit_transfer(signed);
-        model.sent.clear();
     }
     model.set_down_count(0);
     for device in &mut devices {
         model.run_machine(device);
-        model.sent.clear();
     }
     let memos = model.get_paid_memos();
-    assert_eq!(memos, ["a", "a"], "known issue: simultaneous devices lock the account");
+    assert_eq!(memos, ["a", "a"]);
 }
 
 #[test]

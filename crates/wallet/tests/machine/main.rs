@@ -1,5 +1,6 @@
 //! The wallet's rules, against a model of the validators.
 
+mod agreement;
 mod cancellation;
 mod crashes;
 mod deadlines;

@@ -7,6 +7,7 @@ use quorumpay_protocol::{
     Address, Amount, Certificate, CertificateFile, Memo, Output, Signed, SignedTransfer, Slot,
     Transfer, ValidatorIndex,
     message::{ReadReply, ReadRequest, Request, Response},
+    proposal::{AcceptorReport, Proposal},
     testing::TestNetwork,
 };
 use quorumpay_testkit::{Cluster, build_vote_request};
@@ -160,6 +161,9 @@ impl Model {
                 let stored = self.certified.range(sequences).filter(|_| self.has_indexer);
                 ActionResult::FetchCertificates(stored.map(|(_, each)| each.clone()).collect())
             }
+            Action::Propose { proposal, .. } => {
+                ActionResult::Propose(Ok(self.submit_proposal(proposal)))
+            }
             Action::Submit(signed) => ActionResult::Submit(self.submit_transfer(signed)),
             Action::QueryState(state_query) => {
                 ActionResult::QueryState(self.answer_state_query(&state_query))
@@ -171,6 +175,47 @@ impl Model {
                 let results =
                     certificates.into_iter().map(|proof| self.deliver_certificate(proof, nonce));
                 ActionResult::Deliver(results.collect())
+            }
+        }
+    }
+
+    pub fn submit_proposal(&mut self, proposal: Proposal) -> AcceptorReport {
+        let signed =
+            proposal.sign(self.cluster.test.network.get_id(), &TestNetwork::derive_account_key(0));
+        let mut report = AcceptorReport::default();
+        for index in self.reachable.clone() {
+            let response = self
+                .cluster
+                .send_intercepted_request(index, Request::Propose(signed.clone().into()));
+            if let Some(Response::Acceptor(answer)) = response {
+                report.merge_report(answer);
+            }
+        }
+        report
+    }
+
+    /// Has the device `machine` propose a transfer of `payment`, which only `acceptors` receive.
+    pub fn propose_payment(
+        &mut self,
+        machine: &mut WalletMachine<impl Store>,
+        payment: &Payment,
+        acceptors: Range<usize>,
+    ) {
+        machine.enqueue_with_deadline(payment, self.now + Duration::from_secs(60)).unwrap();
+        loop {
+            self.now = self.now.max(machine.get_next_timeout().unwrap());
+            match machine.poll(self.now).unwrap().action.unwrap() {
+                Action::Propose { proposal, .. } if proposal.transfer.is_some() => {
+                    let reachable = std::mem::replace(&mut self.reachable, acceptors);
+                    self.submit_proposal(proposal);
+                    self.reachable = reachable;
+                    return machine
+                        .handle_result(self.now, ActionResult::Propose(Err(Failure::Unreachable)));
+                }
+                action => {
+                    let result = self.perform_action(action);
+                    machine.handle_result(self.now, result);
+                }
             }
         }
     }

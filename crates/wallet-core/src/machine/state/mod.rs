@@ -63,6 +63,8 @@ enum StoreKey<'a> {
     Restrictions,
     /// The generated keys of the payments whose result the application has not reported.
     Unreported,
+    /// The transfer that this device has proposed for the next sequence, if there is one.
+    Proposal,
 }
 
 /// What keeps a wallet from signing although it has not proved to be outdated.
@@ -186,6 +188,8 @@ pub(crate) struct State<S> {
     /// The unfinished payments. If `pending` exists, its outputs are the first of them.
     queue: VecDeque<Payment>,
     pending: Option<SignedTransfer>,
+    /// Its outputs are the first unfinished payments, even if `pending` is another device's transfer.
+    proposal: Option<Transfer>,
     /// `None` also if the last slot closed without one.
     last_certificate: Option<Arc<Certificate>>,
     device: Option<Device>,
@@ -224,6 +228,7 @@ impl<S: Store> State<S> {
             unreported: staged.read(&store, StoreKey::Unreported)?.unwrap_or_default(),
             queue: VecDeque::new(),
             pending: staged.read(&store, StoreKey::Pending)?,
+            proposal: staged.read(&store, StoreKey::Proposal)?,
             last_certificate: last.map(|(_, certificate)| certificate),
             device: staged.read(&store, StoreKey::Device)?,
             fencing_token: staged.read(&store, StoreKey::FencingToken)?,
@@ -454,15 +459,14 @@ impl<S: Store> State<S> {
             self.update_missing_sequences(|missing| missing.push(skipped));
         }
         self.remove_pending();
+        self.set_proposal(None);
         self.last_certificate = None;
         (self.header.next_sequence, self.header.is_last_undelivered) = (sequence, false);
     }
 
     /// Remembers that the pending transfer has the first `payment_count` payments of the queue.
     pub fn record_unresolved(&mut self, network_id: &NetworkId, payment_count: usize) {
-        let Some(SignedTransfer { transfer, .. }) =
-            self.pending.as_ref().filter(|_| payment_count > 0)
-        else {
+        let Some(transfer) = self.get_open_transfer().filter(|_| payment_count > 0) else {
             return;
         };
         let unresolved = Unresolved {
@@ -559,6 +563,24 @@ impl<S: Store> State<S> {
     pub fn remove_pending(&mut self) {
         self.staged.remove(StoreKey::Pending);
         self.pending = None;
+    }
+
+    pub fn get_proposal(&self) -> Option<&Transfer> {
+        self.proposal.as_ref()
+    }
+
+    pub fn set_proposal(&mut self, proposal: Option<Transfer>) {
+        match &proposal {
+            Some(transfer) => self.staged.write(StoreKey::Proposal, transfer),
+            None if self.proposal.is_some() => self.staged.remove(StoreKey::Proposal),
+            None => {}
+        }
+        self.proposal = proposal;
+    }
+
+    /// Returns the transfer for the next sequence that has the first queued payments, if any has.
+    pub fn get_open_transfer(&self) -> Option<&Transfer> {
+        self.proposal.as_ref().or(self.pending.as_ref().map(|pending| &pending.transfer))
     }
 
     pub fn get_received(&self) -> &[CertificateFile] {

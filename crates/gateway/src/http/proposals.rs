@@ -1,0 +1,45 @@
+//! The route with which an account's devices choose a transfer.
+
+use std::sync::Arc;
+
+use axum::{
+    Extension, Json,
+    extract::{Request, State},
+};
+use quorumpay_client::{Operation, Reply};
+use quorumpay_http::Problem;
+
+use super::{
+    api::Api,
+    client::{GatewayContext, execute_operation},
+    parameters::EmptyQuery,
+    schema::{AcceptorReport, ProposalRequest},
+};
+
+/// Send a device's proposal
+///
+/// The devices of one account choose each transfer by Paxos before they sign it. A proposal moves no
+/// money, and a wallet with one store needs none.
+#[utoipa::path(
+    post,
+    path = "/v1/proposals",
+    request_body = ProposalRequest,
+    responses((status = OK, description = "The answers of a quorum", body = AcceptorReport)),
+)]
+pub async fn submit_proposal(
+    State(api): State<Arc<Api>>,
+    Extension(client): Extension<Arc<GatewayContext>>,
+    query: EmptyQuery,
+    request: Request,
+) -> Result<Json<AcceptorReport>, Problem> {
+    client.charge_operations(1)?;
+    query?;
+    let request: ProposalRequest = api.bodies.read_json(request).await?;
+    let operation =
+        Operation::Propose { signed: request.parse()?.into(), awaits_all: request.awaits_all };
+    let report = execute_operation(&client, operation, |reply| match reply {
+        Reply::Acceptors(report) => Some(AcceptorReport::new(&report)),
+        _ => None,
+    });
+    Ok(Json(report.await?))
+}

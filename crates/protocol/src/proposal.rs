@@ -1,0 +1,169 @@
+//! Single-decree Paxos among the devices of one account, with the validators as acceptors.
+//!
+//! The devices choose the unsigned transfer of a slot, and sign only the chosen one. A proposal is
+//! signed under its own domain, so it can neither lock a slot nor move money.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use quorumpay_crypto::SignedDigest;
+
+use crate::{
+    Domain, Hash, Network, NetworkId, Signature, Signed, SigningKey, Slot, Statement, Transfer,
+    TransferId,
+    codec::{self, read_validator_list},
+};
+
+/// Ordered by `round`, and then by `nonce`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Ballot {
+    pub round: u64,
+    /// Random, so that neither a restart nor a copy of a store uses a ballot twice.
+    pub nonce: [u8; 16],
+}
+
+/// Asks a validator to promise `ballot` and, if there is a `transfer`, to accept that.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Proposal {
+    pub slot: Slot,
+    pub ballot: Ballot,
+    pub transfer: Option<Arc<Transfer>>,
+}
+
+impl Proposal {
+    /// Returns what the account signs.
+    pub fn compute_digest(&self, network_id: &NetworkId) -> Hash {
+        compute_digest(network_id, &self.slot, self.ballot, self.compute_transfer_id(network_id))
+    }
+
+    pub fn sign(self, network_id: &NetworkId, key: &SigningKey) -> SignedProposal {
+        SignedProposal { signature: key.sign(&self.compute_digest(network_id)), proposal: self }
+    }
+
+    fn compute_transfer_id(&self, network_id: &NetworkId) -> Option<TransferId> {
+        self.transfer.as_ref().map(|transfer| transfer.compute_id(network_id))
+    }
+}
+
+fn compute_digest(
+    network_id: &NetworkId,
+    slot: &Slot,
+    ballot: Ballot,
+    transfer_id: Option<TransferId>,
+) -> Hash {
+    Domain::Proposal.hash(&[&codec::encode(&(network_id, slot, ballot, transfer_id))])
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedProposal {
+    pub proposal: Proposal,
+    pub signature: Signature,
+}
+
+impl SignedProposal {
+    pub fn compute_header(&self, network_id: &NetworkId) -> ProposalHeader {
+        let transfer_id = self.proposal.compute_transfer_id(network_id);
+        ProposalHeader { ballot: self.proposal.ballot, transfer_id, signature: self.signature }
+    }
+
+    /// Returns whether the slot's sender has signed the proposal, and its transfer is for that slot.
+    pub fn verify(&self, network_id: &NetworkId) -> bool {
+        let Proposal { slot, transfer, .. } = &self.proposal;
+        transfer.as_ref().is_none_or(|transfer| transfer.get_slot() == slot)
+            && verify_headers(network_id, slot, vec![self.compute_header(network_id)])
+    }
+}
+
+/// A [`SignedProposal`], reduced to what verifying its signature needs besides the slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct ProposalHeader {
+    pub ballot: Ballot,
+    pub transfer_id: Option<TransferId>,
+    pub signature: Signature,
+}
+
+fn verify_headers(network_id: &NetworkId, slot: &Slot, mut headers: Vec<ProposalHeader>) -> bool {
+    headers.sort_unstable();
+    headers.dedup();
+    let signatures = headers.into_iter().map(|header| SignedDigest {
+        public_key: slot.sender.0,
+        digest: compute_digest(network_id, slot, header.ballot, header.transfer_id),
+        signature: header.signature,
+    });
+    quorumpay_crypto::verify_batch(&Vec::from_iter(signatures))
+}
+
+/// One slot at one validator. The account has signed both headers, so a liar can invent neither a
+/// ballot nor a transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AcceptorState {
+    /// A proposal with the highest ballot that the validator has received.
+    pub promised: ProposalHeader,
+    /// The last proposal of a transfer that no higher ballot preceded.
+    pub accepted: Option<ProposalHeader>,
+}
+
+impl Statement for AcceptorState {
+    const DOMAIN: Domain = Domain::AcceptorState;
+    type Context = Slot;
+}
+
+impl AcceptorState {
+    /// Returns whether an honest validator can have this state after it has received `proposal`.
+    fn is_answer_to(&self, proposal: &Proposal) -> bool {
+        let is_accepted = self.accepted.is_some_and(|header| header.ballot == proposal.ballot);
+        let is_granted =
+            self.promised.ballot == proposal.ballot && is_accepted == proposal.transfer.is_some();
+        (is_granted || self.promised.ballot > proposal.ballot)
+            && self.accepted.is_none_or(|header| {
+                header.transfer_id.is_some() && header.ballot <= self.promised.ballot
+            })
+    }
+}
+
+/// The answers of some validators to one proposal.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AcceptorReport {
+    #[borsh(deserialize_with = "read_validator_list")]
+    pub states: Vec<Signed<AcceptorState>>,
+    /// The accepted transfer with the highest ballot in `states`, unless the proposal had a transfer.
+    pub transfer: Option<Arc<Transfer>>,
+}
+
+impl AcceptorReport {
+    /// Returns whether the report holds only valid answers to `proposal`, of at least `min_count`
+    /// distinct validators.
+    pub fn verify(&self, network: &Network, proposal: &Proposal, min_count: usize) -> bool {
+        let signers = std::collections::BTreeSet::from_iter(self.states.iter().map(|s| s.signer));
+        let bodies = self.states.iter().map(|state| state.body);
+        let headers = bodies.flat_map(|body| body.accepted.into_iter().chain([body.promised]));
+        let expected = self.find_highest_accepted().filter(|_| proposal.transfer.is_none());
+        let transfer_id = self.transfer.as_ref().map(|each| each.compute_id(network.get_id()));
+        signers.len() == self.states.len()
+            && signers.len() >= min_count
+            && transfer_id == expected.and_then(|header| header.transfer_id)
+            && self.transfer.as_ref().is_none_or(|each| *each.get_slot() == proposal.slot)
+            && self.states.iter().all(|state| {
+                state.body.is_answer_to(proposal)
+                    && state.verify(network.get_committee(), &proposal.slot)
+            })
+            && verify_headers(network.get_id(), &proposal.slot, headers.collect())
+    }
+
+    /// Adds the answers of other validators to the same proposal.
+    pub fn merge_report(&mut self, other: Self) {
+        if other.find_highest_accepted() > self.find_highest_accepted() {
+            self.transfer = other.transfer;
+        }
+        self.states.extend(other.states);
+    }
+
+    /// In a verified report, this is the proposal's ballot only if every validator has granted it.
+    pub fn find_highest_ballot(&self) -> Option<Ballot> {
+        self.states.iter().map(|state| state.body.promised.ballot).max()
+    }
+
+    fn find_highest_accepted(&self) -> Option<ProposalHeader> {
+        self.states.iter().filter_map(|state| state.body.accepted).max()
+    }
+}

@@ -1,0 +1,52 @@
+# Two honest devices froze their account
+
+**Found by** the models that reviewed the journal, the docs and the protocol.
+
+**Symptom.** Two numbered devices that paid within one round trip both saw an unlocked slot, and signed different transfers. Each
+transfer locked half of the validators, so the balance could never move again.
+
+**Cause.** A state query leaves no trace at a validator, so no rule of the wallet alone can order two devices.
+
+## Fix
+
+The devices choose the unsigned transfer by single-decree Paxos, and sign only that ([protocol](../docs/protocol.md#proposals)). The
+vote rule, the apply rule, certificates and checkpoints are unchanged.
+
+- The owner signs each ballot, and a validator's answer repeats those signatures. So a liar can only hide a proposal, and two quorums
+  still share an honest validator.
+- A ballot has a random nonce, so a device stores only its own transfer, and a copy of its store cannot reuse a ballot.
+- A lost store's proposal could be completed after a restore, beside the user's repeat of that payment. So a device's restore completes it first.
+- A validator of 0.3.0 closes a connection on an unknown request, which would drop a gateway's other payments. So the driver probes each connection first.
+
+Rejected: signing without an agreement when validators seem too old. That answer is unsigned, so a gateway could turn the fix off.
+
+## Tests
+
+| test | result |
+| --- | --- |
+| `crates/model/tests/devices.rs` | Holds at n = 4 and 3 ballots with a liar (18,615 states) or a validator that loses its proposals (717,877), and at n = 7 and 2 ballots with both (286,772). Both at n = 4 give two signed transfers. |
+| `simultaneous_devices_both_pay` | It was the expected failure. |
+| `wallet/tests/machine/agreement.rs`, and `proposals.rs` of the ledger and the driver | Interleavings, liars, restores, backups, durability, bounds and old validators |
+| `simultaneous_devices_make_each_payment_once` | Real processes, in the CLI and both SDKs |
+| Simulator | Seeds 0 to 1,499 pass. In the last 1,000, devices made 4,074 payments, and proposed the other's transfer 196 times. |
+
+A script ran four validators, one of which refused every vote, and two devices that were each 50 ms of round trip from opposite halves.
+With 0.3.0, the account froze in the first round in the CLI, Python and TypeScript. With the fix, each made all 400 payments of 200
+rounds once, with 45 to 59 kills of a wallet and 10 of a validator. A first attempt with a validator that voted at random showed nothing
+on 0.3.0 in over 70 rounds, probably because its extra votes resolved each split.
+
+## Cost
+
+- A device's transfer takes two more round trips, each with a sync at the validators and a signature of the account's key. The first
+  phase does not ride on the state query, whose encodings 0.3.0 fixes. Other wallets send nothing more.
+- A payment cannot expire or be cancelled once it is proposed, which is one round trip before it is signed.
+- Validators and gateways must be upgraded before devices. With one of four validators on 0.3.0, devices paid. With two, a restore failed
+  and named the cause. With both gateways on 0.3.0, the CLI paid over the direct route, in a median of 16 s on an overloaded machine.
+- The log, the snapshot and the wallet's store each have a new entry.
+
+## Not fixed
+
+- A recovery does not restore proposals, so a lost disk counts as one of the f faults for the slots that were open: `lost_proposals_count_as_a_fault`.
+- Funded accounts can fill a validator's table, and delay the large transfers of other accounts' devices:
+  `known_issue_abandoned_proposals_block_a_large_proposal`.
+- A device of 0.3.0 signs without an agreement.
