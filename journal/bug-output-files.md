@@ -25,3 +25,16 @@ because swapped arguments would then destroy the input.
 
 Two syncs for each file. Output to a pipe needs its size in the temporary directory, and a killed command leaves its
 temporary file.
+
+## Regressions
+
+A model that reviewed these fixes overwrote a working `key.pem` that began with a byte order mark or a space: the key's parser
+had learned to accept those, and the guard had not. The guard now finds `-----BEGIN ` anywhere in a line.
+
+It also showed that `--results /dev/stdout` unlinked the log file behind that descriptor, and that a replaced file changed its
+owner. Links are now followed only up to a descriptor, which gets a copy; standard output and standard error are written at their
+own offset. The temporary file takes the previous user and group. If the process cannot assign them, the destination gets a synced
+copy, which is not atomic. Without a temporary directory, the contents stay in memory. A rename still drops ACLs and hard links.
+
+Tests: `key_after_a_byte_order_mark_or_a_space_is_not_overwritten`, `output_to_a_descriptor_keeps_its_file` and
+`replaced_file_keeps_its_owner`. The last can fail only for a user who may call `chown`.

@@ -6,7 +6,7 @@
 use std::{
     fs::{self, File},
     io::{self, Read, Write},
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{MetadataExt, PermissionsExt, fchown},
     path::{Path, PathBuf},
 };
 
@@ -16,6 +16,7 @@ use tempfile::NamedTempFile;
 
 pub const DEFAULT_MODE: u32 = 0o666;
 pub const PRIVATE_MODE: u32 = 0o600;
+const DESCRIPTOR_DIRECTORY: &str = "/dev/fd";
 /// The size limit of a TOML file.
 const PREFIX_BYTES: u64 = 1 << 20;
 /// Every output file is longer.
@@ -52,9 +53,12 @@ pub fn check_output_path(path: &Path) -> anyhow::Result<()> {
 
 /// A temporary file that replaces its destination once it is complete.
 pub struct OutputFile {
-    file: NamedTempFile,
+    /// `None` if no directory accepts one. The contents are then in `buffer`.
+    file: Option<NamedTempFile>,
+    buffer: Vec<u8>,
     destination: PathBuf,
-    /// False for a pipe, a device, or a file in a directory that is not writable.
+    /// False for a pipe, a device, a descriptor, a file whose owner a new file cannot have, or one in
+    /// a directory that is not writable.
     can_rename: bool,
 }
 
@@ -64,7 +68,7 @@ impl OutputFile {
             return Err(io::ErrorKind::IsADirectory.into());
         }
         let (exists, destination) = (path.try_exists()?, follow_links(path)?);
-        if !exists || destination.is_file() {
+        if !exists || (destination.is_file() && !is_descriptor(&destination)) {
             // A rename would ignore that the destination is read-only.
             let existing = exists.then(|| File::options().write(true).open(path)).transpose()?;
             let mut builder = tempfile::Builder::new();
@@ -75,10 +79,16 @@ impl OutputFile {
             }));
             match builder.tempfile_in(destination.with_file_name("")) {
                 Ok(file) => {
-                    if let Some(existing) = existing {
-                        file.as_file().set_permissions(existing.metadata()?.permissions())?;
-                    }
-                    return Ok(Self { file, destination, can_rename: true });
+                    let can_rename = match existing {
+                        Some(existing) => copy_owner_and_mode(&existing, file.as_file())?,
+                        None => true,
+                    };
+                    return Ok(Self {
+                        file: Some(file),
+                        buffer: Vec::new(),
+                        destination,
+                        can_rename,
+                    });
                 }
                 Err(error) if !exists || error.kind() == io::ErrorKind::StorageFull => {
                     return Err(error);
@@ -86,13 +96,14 @@ impl OutputFile {
                 Err(_) => {}
             }
         }
-        Ok(Self { file: NamedTempFile::new()?, destination: path.into(), can_rename: false })
+        let file = NamedTempFile::new().ok();
+        Ok(Self { file, buffer: Vec::new(), destination, can_rename: false })
     }
 
     /// Durably replaces the destination.
     pub fn commit_contents(self) -> io::Result<()> {
         let directory = self.can_rename.then(|| self.destination.with_file_name(""));
-        self.file.as_file().sync_all()?;
+        self.file.iter().try_for_each(|file| file.as_file().sync_all())?;
         self.replace_destination()?;
         // A directory can be writable without being readable.
         directory.and_then(|path| File::open(path).ok()).map_or(Ok(()), |file| file.sync_all())
@@ -100,27 +111,71 @@ impl OutputFile {
 
     /// Replaces the destination without a sync.
     pub fn replace_destination(mut self) -> io::Result<()> {
-        if self.can_rename {
-            match self.file.persist(&self.destination) {
+        if let Some(file) = self.file.take_if(|_| self.can_rename) {
+            match file.persist(&self.destination) {
                 // The destination is a mount point, as a single file in a container is.
                 Err(failure) if failure.error.kind() == io::ErrorKind::ResourceBusy => {
-                    self.file = failure.file;
+                    self.file = Some(failure.file);
                 }
                 result => return Ok(result.map(drop)?),
             }
         }
-        io::copy(&mut self.file.reopen()?, &mut File::create(&self.destination)?).map(drop)
+        let copy_contents = |writer: &mut dyn Write| {
+            match &self.file {
+                Some(file) => drop(io::copy(&mut file.reopen()?, writer)?),
+                None => writer.write_all(&self.buffer)?,
+            }
+            writer.flush()
+        };
+        // Opening a standard stream again would truncate its file, and write at a separate offset.
+        let is_own_descriptor = resolve_parent(&self.destination).is_some_and(|parent| {
+            fs::canonicalize(DESCRIPTOR_DIRECTORY).is_ok_and(|own| own == parent)
+        });
+        if is_own_descriptor && self.destination.ends_with("1") {
+            copy_contents(&mut io::stdout())
+        } else if is_own_descriptor && self.destination.ends_with("2") {
+            copy_contents(&mut io::stderr())
+        } else {
+            let mut file = File::create(&self.destination)?;
+            copy_contents(&mut file)?;
+            if file.metadata()?.is_file() { file.sync_all() } else { Ok(()) }
+        }
     }
 }
 
 impl Write for OutputFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.file.write(bytes)
+        match &mut self.file {
+            Some(file) => file.write(bytes),
+            None => self.buffer.write(bytes),
+        }
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.file.flush()
+        self.file.iter_mut().try_for_each(Write::flush)
     }
+}
+
+/// Returns false if this process cannot give `target` the user and group of `source`.
+fn copy_owner_and_mode(source: &File, target: &File) -> io::Result<bool> {
+    let (expected, actual) = (source.metadata()?, target.metadata()?);
+    let has_owner = (expected.uid(), expected.gid()) == (actual.uid(), actual.gid())
+        || fchown(target, Some(expected.uid()), Some(expected.gid())).is_ok();
+    if has_owner {
+        target.set_permissions(expected.permissions())?;
+    }
+    Ok(has_owner)
+}
+
+fn resolve_parent(path: &Path) -> Option<PathBuf> {
+    fs::canonicalize(path.parent()?).ok()
+}
+
+/// Returns whether `path` names an open file of some process, which a rename would unlink.
+fn is_descriptor(path: &Path) -> bool {
+    resolve_parent(path).is_some_and(|parent| {
+        parent.starts_with("/proc") || parent == Path::new(DESCRIPTOR_DIRECTORY)
+    })
 }
 
 /// Starts to replace `path`, unless it is protected. A new file gets `mode`, less the umask.
@@ -136,10 +191,13 @@ pub fn write_output_file(path: &Path, contents: impl AsRef<[u8]>) -> anyhow::Res
     result.with_context(|| describe_failure(path))
 }
 
-/// Unlike `fs::canonicalize`, it accepts a link whose target is absent. `path` must have no cycle.
+/// Unlike `fs::canonicalize`, it accepts a link whose target is absent, and stops at a descriptor.
+/// `path` must have no cycle.
 fn follow_links(path: &Path) -> io::Result<PathBuf> {
     let mut path = std::path::absolute(path)?;
-    while let Ok(target) = fs::read_link(&path) {
+    while let Ok(target) = fs::read_link(&path)
+        && !is_descriptor(&path)
+    {
         path = path.with_file_name("").join(target);
     }
     Ok(path)
@@ -175,7 +233,7 @@ fn read_prefix(path: &Path) -> io::Result<Vec<u8>> {
 
 fn describe_protected_contents(prefix: &[u8]) -> Option<&'static str> {
     let text = String::from_utf8_lossy(prefix);
-    let is_pem_key = |line: &str| line.starts_with("-----BEGIN ") && line.contains("PRIVATE KEY");
+    let is_pem_key = |line: &str| line.contains("-----BEGIN ") && line.contains("PRIVATE KEY");
     let table = text.parse::<toml::Table>().unwrap_or_default();
     let has_public_key = table.contains_key("public_key");
     if text.lines().any(is_pem_key) || (has_public_key && table.contains_key("seed")) {

@@ -3,7 +3,10 @@
 use std::{
     ffi::OsStr,
     fs,
-    os::unix::{ffi::OsStrExt, fs::symlink},
+    os::unix::{
+        ffi::OsStrExt,
+        fs::{MetadataExt, chown, symlink},
+    },
     process::Command,
 };
 
@@ -98,4 +101,52 @@ fn output_path_can_be_a_link_a_pipe_or_any_name() {
     for path in ["missing/statement.csv", "alice"] {
         shell.expect_error(3, &format!("{command} {path}"));
     }
+}
+
+const DESCRIBE_COMMAND: &str = "genesis describe --key-directory keys --network-name n --name v --endpoint 127.0.0.1:1 --output";
+
+fn create_validator_keys() -> Shell {
+    let shell = Shell::new();
+    shell.run_command("genesis keygen --key-directory keys");
+    shell
+}
+
+#[test]
+fn key_after_a_byte_order_mark_or_a_space_is_not_overwritten() {
+    let shell = create_validator_keys();
+    for prefix in ["\u{feff}", " ", "\u{feff}\t"] {
+        shell.write_file("key.pem", format!("{prefix}-----BEGIN PRIVATE KEY-----\nMC4CAQAw\n"));
+        let message = shell.expect_error(3, &format!("{DESCRIBE_COMMAND} key.pem"));
+        assert!(message.contains("a private key"), "{message}");
+    }
+}
+
+#[test]
+fn output_to_a_descriptor_keeps_its_file() {
+    let shell = create_validator_keys();
+    for (path, is_appended) in [("/dev/stdout", true), ("/dev/fd/2", true), ("/dev/fd/0", false)] {
+        shell.write_file("log", "earlier\n");
+        let file = fs::File::options().append(true).open(shell.get_path("log")).unwrap();
+        let clone_file = || file.try_clone().unwrap();
+        let mut command = shell.build_command(&format!("{DESCRIBE_COMMAND} {path}"));
+        command.stdin(clone_file()).stdout(clone_file()).stderr(clone_file());
+        assert!(command.env("TMPDIR", shell.get_path("absent")).status().unwrap().success());
+        assert_eq!(file.metadata().unwrap().nlink(), 1, "{path}");
+        let text = shell.read_file("log");
+        assert!(text.contains("endpoint = "), "{path}: {text}");
+        assert_eq!(text.starts_with("earlier\n"), is_appended, "{path}: {text}");
+    }
+}
+
+#[test]
+fn replaced_file_keeps_its_owner() {
+    let shell = create_validator_keys();
+    shell.write_file("output", "");
+    let path = shell.get_path("output");
+    // Without the privilege for this, the file keeps the test's own user.
+    let _ = chown(&path, Some(1234), Some(5678));
+    let read_owner = || fs::metadata(&path).map(|file| (file.uid(), file.gid())).unwrap();
+    let expected = read_owner();
+    shell.run_command(&format!("{DESCRIBE_COMMAND} output"));
+    assert_eq!(read_owner(), expected);
 }
