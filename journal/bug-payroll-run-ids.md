@@ -35,3 +35,17 @@ failure `known_issue_payroll_with_another_run_id_and_other_memos`.
 
 A payroll with unchanged rows makes one request to each validator, and waits up to 5 s if they are unreachable. Ids that
 differ only in a separator are now one run.
+
+## Second fix
+
+A model that reviewed the fix was paid twice with `payroll_2027-05` and `payroll-2027-05`, `run-007` and `run-7`, or `Straße` and
+`STRASSE`. The lookup tried one separator and one width for the whole id, and only lowercased it. The model also got the transfer of
+`2027-01` in the results of `2027/1`, which 0.3.0 had stored as two runs.
+
+A new run now hashes a canonical form after all, because 0.3.0 refuses a store of format 3. That form folds case through upper case,
+joins with `-` and pads numbers to two digits, so `2027-05` keeps its key. For older runs, the lookup varies each separator and width
+independently, up to 4,096 variants; for 0.1.0, up to 100,000 divided by the number of its rows. Rows of the exact spelling match
+first. A hash cannot be inverted, so no lookup finds every older spelling.
+
+Tests: `new_run_matches_in_every_spelling`, `rows_of_the_exact_spelling_match_first`, further cases of old keys, and the expected
+failure `known_issue_unusual_spelling_of_an_earlier_release`.

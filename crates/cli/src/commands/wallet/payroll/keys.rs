@@ -7,7 +7,8 @@
 //! | a row of release 0.1.0 | `payroll-HASH`: see [`select_legacy_rows`] |
 //!
 //! `RUN` and `ADDRESS` are hashes. A release that missed any of these keys would pay a run again.
-//! The hash hides how a stored run id was typed, so a lookup tries each usual spelling.
+//! A new run hashes the canonical form of its id. Releases up to 0.3.0 hashed the id as it was typed,
+//! so a lookup also tries each usual spelling.
 
 use std::collections::{BTreeSet, HashSet};
 
@@ -22,6 +23,10 @@ const KEY_PREFIX: &str = "payroll-";
 const HASH_BYTES: usize = 16;
 /// What people and word processors put between the parts of a run id.
 const SEPARATORS: &str = "-_/. \u{a0}\u{2010}\u{2011}\u{2012}\u{2013}\u{2014}\u{2212}";
+/// Covers every combination of separators and widths in an id such as `bonus-2027-05-01`.
+const MAX_VARIANTS: usize = 4096;
+/// Bounds the product of the variants and the rows of release 0.1.0, each of which costs two hashes.
+const MAX_LEGACY_TRIALS: usize = 100_000;
 
 /// The payments that a wallet holds for one run: final, unfinished or indeterminate.
 pub struct StoredRun {
@@ -39,7 +44,7 @@ impl StoredRun {
         run_id: &str,
     ) -> Result<Self, WalletError> {
         let format_prefix = |id: &str| format!("{KEY_PREFIX}{}-", format_hash(id.as_bytes()));
-        let key_prefix = format_prefix(&normalize_run_id(run_id));
+        let key_prefix = format_prefix(&canonicalize_run_id(run_id));
         let prefixes: HashSet<_> =
             list_spellings(run_id).iter().map(|id| format_prefix(id)).collect();
         let mut run = Self { rows: Vec::new(), differences: Vec::new(), key_prefix, next_index: 0 };
@@ -51,8 +56,15 @@ impl StoredRun {
                 _ => run.add_if_member(payment, &prefixes),
             }
         }
-        for spelling in list_legacy_spellings(run_id) {
-            run.rows.splice(..0, select_legacy_rows(&spelling, &legacy_rows));
+        // Earlier releases kept spellings apart, so a row matches one of the exact spelling first.
+        let exact_prefix = format_prefix(&run_id.trim().to_lowercase());
+        run.rows.sort_by_key(|row| !row.key.as_str().starts_with(&exact_prefix));
+        run.rows.splice(..0, select_legacy_rows(run_id, &legacy_rows));
+        let max_count = MAX_LEGACY_TRIALS.checked_div(legacy_rows.len()).unwrap_or(0);
+        for spelling in list_legacy_spellings(run_id, max_count.min(MAX_VARIANTS)) {
+            if spelling != run_id {
+                run.rows.extend(select_legacy_rows(&spelling, &legacy_rows));
+            }
         }
         Ok(run)
     }
@@ -92,6 +104,53 @@ fn normalize_run_id(run_id: &str) -> String {
     Vec::from_iter(text.to_lowercase().split_whitespace()).join(" ").nfc().collect()
 }
 
+fn is_separator(character: char) -> bool {
+    SEPARATORS.contains(character)
+}
+
+/// Splits `run_id` into sequences of digits, of separators and of other characters.
+fn split_tokens(run_id: &str) -> Vec<String> {
+    let get_class = |c: &char| (c.is_ascii_digit(), is_separator(*c));
+    let characters = Vec::from_iter(run_id.chars());
+    characters.chunk_by(|a, b| get_class(a) == get_class(b)).map(String::from_iter).collect()
+}
+
+/// Replaces a `token` of separators with `separator`, and pads a number to `width` digits.
+fn format_token(token: &str, separator: &str, width: usize) -> String {
+    match token.chars().next() {
+        Some('0'..='9') => format!("{:0>width$}", token.trim_start_matches('0')),
+        Some(first) if is_separator(first) => separator.into(),
+        _ => token.into(),
+    }
+}
+
+/// Returns the same text for all spellings. An id such as `bonus-2027-05` is its own canonical form.
+fn canonicalize_run_id(run_id: &str) -> String {
+    // Upper case equates `ß` with `ss`, and the Turkish dotless `ı` with `i`.
+    let uppercase = normalize_run_id(run_id).replace("i\u{307}", "i").to_uppercase();
+    let folded = String::from_iter(uppercase.chars().flat_map(char::to_lowercase).nfc());
+    split_tokens(&folded).iter().map(|token| format_token(token, "-", 2)).collect()
+}
+
+/// Returns `run_id`, and its forms with another separator or width at each position. Tokens that
+/// would raise their number above `max_count` stay unchanged.
+fn list_variants(run_id: &str, max_count: usize) -> Vec<String> {
+    let mut variants = vec![String::new()];
+    for token in split_tokens(run_id) {
+        let mut forms = BTreeSet::from([token.clone()]);
+        for separator in ["-", "_", "/", ".", " ", " - "] {
+            forms.extend((1..=3).map(|width| format_token(&token, separator, width)));
+        }
+        if variants.len() * forms.len() > max_count {
+            forms = [token].into();
+        }
+        variants = (variants.iter())
+            .flat_map(|prefix| forms.iter().map(move |form| format!("{prefix}{form}")))
+            .collect();
+    }
+    variants
+}
+
 /// Returns the ids under which a release since 0.2.0 may have stored the run.
 fn list_spellings(run_id: &str) -> BTreeSet<String> {
     let normalized = normalize_run_id(run_id);
@@ -99,7 +158,9 @@ fn list_spellings(run_id: &str) -> BTreeSet<String> {
     for mark in ['\u{200b}', '\u{feff}'] {
         spellings.extend([format!("{mark}{normalized}"), format!("{normalized}{mark}")]);
     }
-    let is_separator = |c| SEPARATORS.contains(c);
+    for id in [&normalized, &canonicalize_run_id(run_id)] {
+        spellings.extend(list_variants(id, MAX_VARIANTS));
+    }
     for width in [None, Some(1), Some(2)] {
         let padded = String::from_iter(normalized.split_inclusive(is_separator).map(|part| {
             let (word, separator) = part.split_at(part.trim_end_matches(is_separator).len());
@@ -117,23 +178,17 @@ fn list_spellings(run_id: &str) -> BTreeSet<String> {
     spellings.into_iter().flat_map(|id| [id.nfd().collect(), id]).collect()
 }
 
-/// Release 0.1.0 hashed the id as it was typed. Each spelling costs two hashes for each of its rows.
-fn list_legacy_spellings(run_id: &str) -> BTreeSet<String> {
+/// Release 0.1.0 hashed the id as it was typed. Returns the letter cases of `max_count` variants.
+fn list_legacy_spellings(run_id: &str, max_count: usize) -> BTreeSet<String> {
     let capitalize_text = |text: &str| match text.chars().find(|c| c.is_alphabetic()) {
         Some(letter) => text.replacen(letter, &letter.to_uppercase().to_string(), 1),
         None => text.into(),
     };
-    let normalized = normalize_run_id(run_id);
-    let words = normalized.split_inclusive(|c| SEPARATORS.contains(c));
-    let spellings = [
-        run_id.into(),
-        run_id.trim().into(),
-        run_id.trim().to_lowercase(),
-        words.map(capitalize_text).collect(),
-        capitalize_text(&normalized),
-        normalized.to_uppercase(),
-        normalized,
-    ];
+    let mut spellings = vec![run_id.into(), run_id.trim().into(), run_id.trim().to_lowercase()];
+    for variant in list_variants(&normalize_run_id(run_id), max_count) {
+        let title = variant.split_inclusive(is_separator).map(capitalize_text).collect();
+        spellings.extend([title, capitalize_text(&variant), variant.to_uppercase(), variant]);
+    }
     spellings.into_iter().flat_map(|id: String| [id.nfd().collect(), id]).collect()
 }
 
@@ -185,12 +240,69 @@ mod tests {
             (build_key("2027-05"), "2027/5", 1),
             (build_key("\u{feff}2027-05"), "2027-05", 1),
             (build_key("m\u{200b}ay"), "m\u{200b}ay", 1),
+            (build_key("payroll_2027-05"), "payroll-2027-5", 1),
+            (build_key("2027-w05"), "2027 W5", 1),
+            (build_key("run-007"), "run-7", 1),
+            (build_key("2027-5-01"), "2027-05-01", 1),
+            (build_key("2027 - 08"), "2027-08", 1),
+            (build_legacy_key("Bonus_2027-05"), "bonus 2027/5", 1),
             (build_key("2027-1-11"), "2027-11-1", 0),
         ] {
             let payment = Payment { key: key.parse().unwrap(), output: output.clone() };
             let run = StoredRun::collect_payments([Ok(payment)].into_iter(), run_id).unwrap();
             assert_eq!(run.rows.len(), row_count, "{run_id}");
         }
+    }
+
+    fn build_payment(key: &str) -> Payment {
+        let output =
+            Output { recipient: Address([1; 32]), amount: Amount(5), memo: Memo::default() };
+        Payment { key: key.parse().unwrap(), output }
+    }
+
+    /// Returns the first row of a run of release 0.3.0.
+    fn build_earlier_payment(run_id: &str) -> Payment {
+        build_payment(&format!("payroll-{}-0", format_hash(run_id.as_bytes())))
+    }
+
+    fn collect_run(payments: &[Payment], run_id: &str) -> StoredRun {
+        StoredRun::collect_payments(payments.iter().cloned().map(Ok), run_id).unwrap()
+    }
+
+    #[test]
+    fn new_run_matches_in_every_spelling() {
+        for (first, second, row_count) in [
+            ("a_b-c d.e/f_1-02", "a-b-c-d-e-f-01-2", 1),
+            ("2027-W05", "2027 - w5", 1),
+            ("run-0000007", "run-7", 1),
+            ("Straße", "STRASSE", 1),
+            ("mayıs", "MAYIS", 1),
+            ("NİSAN", "nisan", 1),
+            ("run-10", "run-1", 0),
+            ("2027-1-11", "2027-11-1", 0),
+        ] {
+            for (stored, typed) in [(first, second), (second, first)] {
+                let key = collect_run(&[], stored).iter_new_keys().next().unwrap();
+                let run = collect_run(&[build_payment(key.as_str())], typed);
+                assert_eq!(run.rows.len(), row_count, "{stored}, {typed}");
+            }
+        }
+    }
+
+    #[test]
+    fn rows_of_the_exact_spelling_match_first() {
+        let run_ids = ["2027-01", "2027/1"];
+        let payments = run_ids.map(build_earlier_payment);
+        for (run_id, expected) in run_ids.iter().zip(&payments) {
+            assert_eq!(collect_run(&payments, run_id).rows[0], *expected);
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a hash hides an unusual spelling")]
+    fn known_issue_unusual_spelling_of_an_earlier_release() {
+        let run = collect_run(&[build_earlier_payment("straße")], "STRASSE");
+        assert_eq!(run.rows.len(), 1, "known issue: a hash hides an unusual spelling");
     }
 
     /// An upgrade that changed a key would pay the row again.
