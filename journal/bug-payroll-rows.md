@@ -37,3 +37,20 @@ code. A test had required that `4,200,ADDRESS` pays 4; it now requires the error
 
 Some ambiguous files that were accepted need quotation marks or `--expected-total`. A title row with the payer's address in
 the address column is refused.
+
+## Second fix
+
+A model that reviewed the fix found four more misreadings.
+
+| input | cause | fix |
+| --- | --- | --- |
+| `4,200.50$ May` paid 4 | The whole first word had to be a number. | Three digits and their fraction count, unless they start a reference such as `001-2027`. |
+| The memo 17 under `"INV"\-General` was `INV-` | Only one quoted literal before `General` was handled. | The digits replace each `General` as a literal. |
+| A rule that refers to another sheet was ignored | Its format and ranges are elements, not attributes. | Both are read. |
+| A rule that displays `May` as `June` was ignored | Only numbers were compared. | Texts are compared too. |
+
+Tests: further cases of split numbers, `literals_around_general_are_displayed` and
+`inline_conditional_format_that_changes_a_number_or_a_text_is_an_error`.
+
+The model also noticed that `payroll_behind_an_unfinished_payment_is_not_sent` had been changed to stop the network, without a recorded
+reason. It pauses the validators again.

@@ -4,6 +4,7 @@
 use std::{
     collections::BTreeSet,
     io::{self, BufReader, Cursor, Read},
+    mem::take,
     ops::RangeInclusive,
 };
 
@@ -85,10 +86,19 @@ impl<'a> Archive<'a> {
                 || parse_attribute(element, size_name) == Some(0.0)
         };
         let (mut layout, mut is_row_hidden) = (SheetLayout::default(), false);
-        let mut follows_cell_start = false;
+        let (mut follows_cell_start, mut follows_range_start) = (false, false);
         let code_indexes = self.read_differential_formats(&mut layout.conditional_codes)?;
         let path = self.find_sheet_path(sheet_name)?;
-        visit_elements(self.open_part(&path)?, |name, element| {
+        visit_events(self.open_part(&path)?, |event| {
+            // A rule that refers to another sheet has its ranges and its format in elements.
+            if take(&mut follows_range_start)
+                && let (Event::Text(text), Some((ranges, _))) =
+                    (event, layout.conditional_ranges.last_mut())
+            {
+                *ranges = text.trim().into();
+            }
+            let (Event::Start(element) | Event::Empty(element)) = event else { return };
+            let name = element.local_name().into_inner();
             match (name, layout.cells.last_mut()) {
                 ("col", _) if is_hidden(element, "width") => {
                     let bounds =
@@ -111,10 +121,30 @@ impl<'a> Archive<'a> {
                         indexes.extend(code_indexes.get(index).copied().flatten());
                     }
                 }
+                // Validation rules have this element too.
+                ("sqref", _) => {
+                    follows_range_start = layout
+                        .conditional_ranges
+                        .last()
+                        .is_some_and(|(ranges, _)| ranges.is_empty());
+                }
+                ("numFmt", _) if layout.conditional_codes.len() <= MAX_CONDITIONAL_CODES => {
+                    if let Some((_, indexes)) = layout.conditional_ranges.last_mut()
+                        && let Some(code) = get_attribute(element, "formatCode")
+                    {
+                        let codes = &mut layout.conditional_codes;
+                        let index = codes.iter().position(|other| *other == code);
+                        indexes.insert(index.unwrap_or(codes.len()));
+                        codes.extend(index.is_none().then_some(code));
+                    }
+                }
                 _ => {}
             }
             follows_cell_start = name == "c";
         })?;
+        if layout.conditional_codes.len() > MAX_CONDITIONAL_CODES {
+            return Err(XlsxError::Unexpected("too many conditional number formats").into());
+        }
         Ok(layout)
     }
 
@@ -135,9 +165,6 @@ impl<'a> Archive<'a> {
             })?;
         }
         codes.extend(BTreeSet::from_iter(formats.iter().flatten()).into_iter().cloned());
-        if codes.len() > MAX_CONDITIONAL_CODES {
-            return Err(XlsxError::Unexpected("too many conditional number formats").into());
-        }
         Ok(formats.iter().map(|code| codes.binary_search(code.as_ref()?).ok()).collect())
     }
 
@@ -212,15 +239,20 @@ fn visit_elements(
     part: impl Read,
     mut visit: impl FnMut(&str, &BytesStart),
 ) -> Result<(), XlsxError> {
+    visit_events(part, |event| {
+        if let Event::Start(element) | Event::Empty(element) = event {
+            visit(element.local_name().as_ref(), element);
+        }
+    })
+}
+
+fn visit_events(part: impl Read, mut visit: impl FnMut(&Event)) -> Result<(), XlsxError> {
     let (mut reader, mut buffer) =
         (quick_xml::Reader::from_reader(BufReader::new(part)), Vec::new());
     loop {
         match reader.read_event_into(&mut buffer)? {
-            Event::Start(element) | Event::Empty(element) => {
-                visit(element.local_name().as_ref(), &element);
-            }
             Event::Eof => return Ok(()),
-            _ => {}
+            event => visit(&event),
         }
         buffer.clear();
     }

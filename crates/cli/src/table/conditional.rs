@@ -9,7 +9,7 @@ use super::{
     archive::SheetLayout,
     display::{CellFormat, display_amount, display_number},
     header::Header,
-    row::{CellKind, Row, format_column},
+    row::{CellKind, MAX_CELL_BYTES, Row, format_column, trim_cell},
 };
 
 pub struct ConditionalFormats {
@@ -40,20 +40,28 @@ impl ConditionalFormats {
     pub fn mark_cells(&mut self, header: &Header, row: &mut Row) {
         for (&(column, index), ranges) in &mut self.row_numbers {
             while ranges.pop_if(|range| *range.end() < row.number).is_some() {}
-            if let CellKind::Number(value) | CellKind::Date(value) = row.get_kind(column)
-                && ranges.last().is_some_and(|range| range.contains(&row.number))
-            {
-                let display_value = |format| match column == header.amount {
-                    true => {
-                        display_amount(value, format).ok().map(|(amount, _)| amount.to_string())
-                    }
-                    false => display_number(value, format).ok(),
-                };
-                if display_value(self.formats[index].as_ref())
-                    != display_value(row.get_format(column))
-                {
-                    row.metadata[column].kind = CellKind::Conditional;
+            if !ranges.last().is_some_and(|range| range.contains(&row.number)) {
+                continue;
+            }
+            let display_value = |format: Option<&CellFormat>| match row.get_kind(column) {
+                CellKind::Number(value) | CellKind::Date(value) if column == header.amount => {
+                    display_amount(value, format).ok().map(|(amount, _)| amount.to_string())
                 }
+                CellKind::Number(value) | CellKind::Date(value) => {
+                    display_number(value, format).ok()
+                }
+                CellKind::Text => {
+                    let text = str::from_utf8(row.cells.get(column)?).ok().map(trim_cell);
+                    let text = text.filter(|text| (1..=MAX_CELL_BYTES).contains(&text.len()))?;
+                    let text =
+                        format.map_or_else(|| text.into(), |format| format.format_text(text));
+                    Some(trim_cell(&text).into())
+                }
+                _ => None,
+            };
+            if display_value(self.formats[index].as_ref()) != display_value(row.get_format(column))
+            {
+                row.metadata[column].kind = CellKind::Conditional;
             }
         }
     }

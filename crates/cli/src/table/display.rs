@@ -76,11 +76,16 @@ impl CellFormat {
         }
         // A spreadsheet rounds the decimal 1.005 up; `ssfmt` rounds its binary value, 1.00499..., down.
         let value = round_to_significant_digits(value);
-        // `ssfmt` does not display `General` after a literal.
-        if let Some(literal) = self.code.strip_prefix('"').and_then(|c| c.strip_suffix("\"General"))
-            && (!literal.contains('"') && value >= 0.0)
+        // `ssfmt` misplaces or omits `General` beside a literal, so the digits become a literal too.
+        if let Some(parsed) = &self.parsed
+            && let Some(code) = replace_general(&self.code, &format!("\"{}\"", value.abs()))
         {
-            return Ok(format!("{literal}{value}"));
+            let has_sign = value < 0.0 && parsed.sections().len() == 1;
+            let (sign, value) = if has_sign { ("-", -value) } else { ("", value) };
+            return call_formatter(|| NumberFormat::parse(&code))
+                .and_then(|format| call_formatter(|| format.try_format(value, &Default::default())))
+                .map(|text| format!("{sign}{text}"))
+                .ok_or_else(|| RowError::UnsupportedFormat(self.code.clone()));
         }
         let value =
             if value.fract() == 0.0 { value } else { value.abs().next_up().copysign(value) };
@@ -90,6 +95,27 @@ impl CellFormat {
             .and_then(|format| call_formatter(|| format.try_format(value, &options)))
             .ok_or_else(|| RowError::UnsupportedFormat(self.code.clone()))
     }
+}
+
+/// Replaces each keyword `General` in `code`. Returns `None` if it has none outside of literals.
+fn replace_general(code: &str, replacement: &str) -> Option<String> {
+    const KEYWORD: &str = "general";
+    let (mut result, mut rest) = (String::new(), code);
+    while let Some(first) = rest.chars().next() {
+        let is_keyword =
+            rest.get(..KEYWORD.len()).is_some_and(|word| word.eq_ignore_ascii_case(KEYWORD));
+        let find_end = |delimiter| rest[1..].find(delimiter).map_or(rest.len(), |index| index + 2);
+        let (token, next) = rest.split_at(match first {
+            '"' => find_end('"'),
+            '[' => find_end(']'),
+            '\\' | '_' | '*' => rest.chars().take(2).map(char::len_utf8).sum(),
+            _ if is_keyword => KEYWORD.len(),
+            _ => first.len_utf8(),
+        });
+        result += if is_keyword { replacement } else { token };
+        rest = next;
+    }
+    (result != code).then_some(result)
 }
 
 /// `ssfmt` panics on some malformed codes, such as `é]General`.

@@ -56,7 +56,10 @@ pub fn find_split_number(
     };
     let is_numeric = |cells: &[&[u8]]| {
         let texts: Vec<_> = cells.iter().map(|cell| String::from_utf8_lossy(cell)).collect();
-        let texts: Vec<_> = texts.iter().map(|text| strip_memo(trim_cell(text))).collect();
+        let mut texts: Vec<_> = texts.iter().map(|text| trim_cell(text)).collect();
+        if let Some(last) = texts.last_mut() {
+            *last = strip_memo(last);
+        }
         is_number(strip_currency(&texts.join(",")), separator)
     };
     // A split in or before the amount moves digits into the next column.
@@ -75,11 +78,18 @@ pub fn find_split_number(
     })
 }
 
-/// Removes the words after a group of three digits, as in `200.50 May salary`.
+/// Removes the text after a group of three digits and its fraction, as in `200.50$ May salary`.
+/// A reference such as `001-2027` or `123.456.789` is no such group.
 fn strip_memo(text: &str) -> &str {
-    let word = text.split_whitespace().next().unwrap_or_default();
-    let is_group = word.bytes().take_while(u8::is_ascii_digit).count() == 3;
-    if is_group && is_number(word, None) { word } else { text }
+    let count_digits = |text: &str| text.bytes().take_while(u8::is_ascii_digit).count();
+    if count_digits(text) != 3 {
+        return text;
+    }
+    let decimal_count = text[3..].strip_prefix('.').map_or(0, count_digits);
+    let (number, rest) = text.split_at(if decimal_count == 0 { 3 } else { 4 + decimal_count });
+    let is_joiner = |c: char| c.is_alphabetic() || "-/._".contains(c);
+    let is_reference = decimal_count != 2 && count_digits(rest.trim_start_matches(is_joiner)) > 0;
+    if is_reference { text } else { number }
 }
 
 /// Removes what can be a currency: before the digits, a sign or a code such as `R$`, `usd` or `USDC`;

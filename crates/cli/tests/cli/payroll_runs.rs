@@ -124,7 +124,8 @@ fn repeat_with_wrong_clock(can_reach_validators: bool) -> Option<i32> {
             .for_each(|(entry, other)| entry.endpoint = other);
         shell.write_file(path, file.to_toml());
     }
-    let repeat = prepare_payroll(&shell, &[(&ana, "100,May")], "mai --dry-run");
+    let options = if can_reach_validators { "mai" } else { "mai --dry-run" };
+    let repeat = prepare_payroll(&shell, &[(&ana, "100,May")], options);
     shell.build_skewed_command("+30d", &repeat).output().unwrap().status.code()
 }
 
@@ -161,7 +162,7 @@ fn known_issue_payroll_with_another_run_id_and_other_memos() {
 
 #[test]
 fn payroll_behind_an_unfinished_payment_is_not_sent() {
-    let (mut shell, ana, ben) = start_firm();
+    let (shell, ana, ben) = start_firm();
     shell.run_command(&format!("wallet pay --wallet firm --to {ana} --amount 1"));
     let network = Network::load(&shell.get_path("devnet/network.toml")).unwrap();
     let recipient = network.parse_address(&ben).unwrap();
@@ -172,10 +173,11 @@ fn payroll_behind_an_unfinished_payment_is_not_sent() {
     machine.commit_changes().unwrap();
     drop(machine);
 
-    shell.stop_devnet(Signal::TERM);
+    shell.signal_processes("validator", Signal::STOP);
     let command = prepare_payroll(&shell, &[(&ana, "100,May")], "may");
-    shell.expect_error(14, &format!("{command} --timeout 1"));
-    shell.run_devnet();
+    let output = shell.build_command(&format!("{command} --timeout 1")).output().unwrap();
+    shell.signal_processes("validator", Signal::CONT);
+    assert_eq!(output.status.code(), Some(14), "{output:?}");
     assert_eq!(shell.run_command(&command)["paid"]["row_count"], 1);
 }
 

@@ -277,3 +277,39 @@ fn known_issue_amount_in_a_narrow_column() {
     let result = parse_sheet("$A|<c><v>4200</v></c>~<cols><col min='2' max='2' width='1'/></cols>");
     assert!(result.is_err(), "known issue: an illegible amount is paid");
 }
+
+#[test]
+fn literals_around_general_are_displayed() {
+    use crate::table::display::{CellFormat, display_number};
+    for (code, value, expected) in [
+        (r#""INV"\-General"#, 17.0, "INV-17"),
+        (r#""INV"\ General"#, 17.5, "INV 17.5"),
+        (r"\#General", 17.0, "#17"),
+        (r#""Week "General" pay""#, 17.0, "Week 17 pay"),
+        (r#""General "GENERAL"#, 0.0, "General 0"),
+        (r#"[Red]General" h""#, -17.0, "-17 h"),
+        (r#"\+General;\(General\)"#, -17.0, "(17)"),
+        (r#"General;\-General;"none""#, 0.0, "none"),
+    ] {
+        let format = CellFormat::parse(code, None, ssfmt::DateSystem::Date1900);
+        assert_eq!(display_number(value, format.as_ref()).unwrap(), expected, "{code}");
+    }
+}
+
+#[test]
+fn inline_conditional_format_that_changes_a_number_or_a_text_is_an_error() {
+    for (range, code, is_valid) in [
+        ("B2", "0.0,", false),
+        ("B3", "0.0,", true),
+        ("C2", "0;0;0;\"June\"", false),
+        ("A2:C2", "0.00;0.00;0.00;_(@_)", true),
+    ] {
+        let result = parse_sheet(&format!(
+            "$A|<c><v>4200</v></c>|May~<x14:conditionalFormatting><x14:cfRule><xm:f>B!A1</xm:f>\
+             <x14:dxf><numFmt formatCode='{code}'/></x14:dxf></x14:cfRule>\
+             <xm:sqref>{range}</xm:sqref> </x14:conditionalFormatting>"
+        ));
+        assert_eq!(result.is_ok(), is_valid, "{range} {code}: {result:?}");
+        assert!(result.err().is_none_or(|message| message.contains("conditional format")));
+    }
+}
