@@ -27,4 +27,16 @@ The three `test_child*` tests of `sdk/python/tests/test_processes.py`.
 
 ## Cost
 
-One `getpid` for each call. A child should not expect to open a store that its parent had open at the fork.
+One `getpid` for each call.
+
+## Second fix
+
+A model that reviewed the fix forked while wallets were paying, and 4 of 149 children hung in `sqlite3.connect`. By their stacks,
+another thread had held a global mutex of SQLite. Each thread now holds its own lock during a store's calls, and a `fork` takes them all.
+So a `fork` waits for commits in progress. A fork from C without Python's hooks, or the application's own use of SQLite, is not covered.
+
+A child could also never reopen a store that was open at the fork, because its inherited connection kept SQLite's record of the lock.
+It now closes that connection once it holds both file locks. Closing deletes the journal, so a second connection first rolls back any
+interrupted commit.
+
+Tests: `test_fork_waits_for_calls_into_sqlite` and `test_child_reopens_a_store_after_its_parent_has_ended`.

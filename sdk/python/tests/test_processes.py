@@ -55,6 +55,39 @@ for function in (lambda: None, store.close, write_value):
 del store, function
 print(qp.SqliteStore(path).read_value("key"))
 """
+REOPENED_STORE_SCRIPT = """
+import time
+store, parent_id = qp.SqliteStore(path), os.getpid()
+store.commit_batch({"key": "parent"})
+if os.fork():
+    end_parent(store)
+    os._exit(0)
+while os.getppid() == parent_id:
+    time.sleep(0.01)
+store.close()
+store = qp.SqliteStore(path)
+store.commit_batch({"other": "child"})
+print(store.read_value("key"), len(store.list_keys()))
+"""
+# The transaction exceeds the cache, so it changes the database file before its commit.
+PARTIAL_COMMIT = """store._connection.executescript('''
+    PRAGMA cache_size = 1; BEGIN; UPDATE entries SET value = 'partial';
+    INSERT INTO entries VALUES ('large', zeroblob(1000000));''')"""
+CONCURRENT_FORK_SCRIPT = """
+import sqlite3, threading, time
+is_inside, is_forking, connect = threading.Event(), threading.Event(), sqlite3.connect
+def connect_slowly(*arguments, **options):
+    is_inside.set()
+    is_forking.wait()
+    time.sleep(0.2)
+    is_inside.clear()
+    return connect(*arguments, **options)
+sqlite3.connect = connect_slowly
+os.register_at_fork(before=is_forking.set)
+threading.Thread(target=qp.SqliteStore, args=[path]).start()
+is_inside.wait()
+run_in_child(lambda: print(is_inside.is_set()))
+"""
 NONCE_SCRIPT = """
 def print_nonce():
     outputs = [qp.Output(key.public_key, 1)]
@@ -78,6 +111,18 @@ def test_child_can_use_an_inherited_client_but_no_wallet(devnet, key, tmp_path):
 
 def test_child_leaves_an_inherited_store_intact(devnet, key, tmp_path):
     assert run_script(INHERITED_STORE_SCRIPT, devnet, key, tmp_path) == ["in_use", "parent"]
+
+
+@pytest.mark.parametrize(
+    "ending", ["store.close()", "None", PARTIAL_COMMIT], ids=["close", "exit", "partial_commit"]
+)
+def test_child_reopens_a_store_after_its_parent_has_ended(devnet, key, tmp_path, ending):
+    script = f"end_parent = lambda store: {ending}{REOPENED_STORE_SCRIPT}"
+    assert run_script(script, devnet, key, tmp_path) == ["parent 2"]
+
+
+def test_fork_waits_for_calls_into_sqlite(devnet, key, tmp_path):
+    assert run_script(CONCURRENT_FORK_SCRIPT, devnet, key, tmp_path) == ["False"]
 
 
 def test_children_draw_distinct_nonces(devnet, key, tmp_path):

@@ -12,12 +12,15 @@ from typing import Protocol
 
 import filelock
 
+from ._fork import close_inherited_connection, get_call_lock
 from ._runtime import check_process
 from .errors import WalletError
 
 _PRIMARY_CODE_MASK = 0xFF
 # The statements are constant, so `SQLITE_ERROR` means a corrupt schema or file header.
 _CORRUPTION_CODES = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_ERROR, sqlite3.SQLITE_NOTADB
+# The open connections, with the id of the process that opened each.
+_connections: dict[Path, tuple[int, sqlite3.Connection]] = {}
 
 
 class Store(Protocol):
@@ -50,11 +53,13 @@ class SqliteStore:
     def __init__(self, path: str | PathLike[str]) -> None:
         """Opens or creates the file. Raises `WalletError("in_use")` if it is open elsewhere."""
         self._path, self._process_id = Path(path).resolve(), os.getpid()
-        with ExitStack() as resources, self._translate_errors():
+        with self._translate_errors(), ExitStack() as resources:
             # SQLite's POSIX lock ends when the process closes any descriptor of the file, as a
             # backup does. This lock belongs to its own descriptor.
             lock = filelock.FileLock(f"{self._path}.lock", timeout=0, thread_local=False)
             resources.enter_context(lock)
+            if (entry := _connections.get(self._path)) and entry[0] != self._process_id:
+                close_inherited_connection(entry[1], self._path)
             self._connection = sqlite3.connect(self._path, timeout=0, check_same_thread=False)
             resources.callback(self._connection.close)
             self._connection.text_factory = bytes.decode
@@ -71,6 +76,8 @@ class SqliteStore:
                 COMMIT;
                 """
             )
+            _connections[self._path] = self._process_id, self._connection
+            resources.callback(_connections.pop, self._path, None)
             # A child that closed the connection would delete or roll back its parent's journal.
             # This reference keeps the interpreter from closing it, even at its exit.
             self._resources = resources.pop_all()
@@ -99,7 +106,8 @@ class SqliteStore:
         resources = vars(self).pop("_resources", None)
         if resources and os.getpid() == self._process_id:
             ctypes.pythonapi.Py_DecRef(ctypes.py_object(resources))
-            resources.close()
+            with get_call_lock():
+                resources.close()
 
     def _select_column(self, statement: str, *parameters: str) -> list[str]:
         # An unfinished cursor would keep SQLite's lock after `close`.
@@ -110,7 +118,8 @@ class SqliteStore:
     def _translate_errors(self) -> Iterator[None]:
         check_process(self._process_id)
         try:
-            yield
+            with get_call_lock():
+                yield
         except (filelock.Timeout, sqlite3.DatabaseError, UnicodeDecodeError) as error:
             code = getattr(error, "sqlite_errorcode", 0) & _PRIMARY_CODE_MASK
             if code == sqlite3.SQLITE_BUSY or isinstance(error, filelock.Timeout):
