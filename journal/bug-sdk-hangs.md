@@ -42,3 +42,14 @@ usable" and the expected failure
 
 TypeScript had no limit on concurrent requests. Concurrent uploads can delay the failover from a silent gateway by up to 32
 s.
+
+## Getters that throw
+
+A model that reviewed the fix ended Node.js with 1,100 caught errors from a class instance's getter. The check covered only arrays and
+plain objects, so the getter threw inside WebAssembly, and leaked its stack. The check also refused a cycle that the core never reads.
+
+The core now reads each object through a proxy, which records an exception and returns a value that no type accepts. `callNative` throws
+that exception after the core has returned. Copying the known members instead would have repeated the core's schemas in TypeScript.
+The cost is one proxy for each object of an argument, and was not measured.
+
+Tests: "getters that throw leave the core usable" and "an unused member of an argument may be cyclic".

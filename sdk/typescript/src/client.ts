@@ -61,7 +61,7 @@ export class Client {
 
   /** Returns the URLs in the order that the account of `publicKey` prefers. */
   rankGateways(publicKey: Uint8Array): string[] {
-    return callNative(publicKey, () => this.engine.native.rankGateways(publicKey));
+    return callNative(publicKey, (_, key) => this.engine.native.rankGateways(key));
   }
 
   /** Returns the transfer's verified certificate. Submitting it again is always safe. */

@@ -21,6 +21,8 @@ export type CoreError = { readonly detail: string } & (
 
 /** Twice the depth of the most nested argument. */
 const MAX_DEPTH = 24;
+/** No type of the core deserializes from a symbol. */
+const INVALID_VALUE = Symbol("invalid");
 
 let isLoaded = false;
 
@@ -31,34 +33,66 @@ export function buildError(error: CoreError): QuorumPayError {
 }
 
 /** The module is embedded and compiled at the first call, so it needs no bundler plugin or `await`. */
-export function callNative<T>(argument: unknown, call: (module: typeof native) => T): T {
-  checkArgument(argument, 0);
+export function callNative<T>(
+  argument: unknown,
+  call: (module: typeof native, guardedArgument: unknown) => T,
+): T {
   if (!isLoaded) native.initSync({ module: base64.decode(moduleBase64) });
   isLoaded = true;
+  const errors: unknown[] = [];
   try {
-    return call(native);
+    return call(
+      native,
+      guardValue(() => argument, 0, errors),
+    );
   } catch (error) {
+    if (errors.length > 0) throw errors[0];
     throw Object.hasOwn(error as object, "detail") ? buildError(error as CoreError) : error;
   }
 }
 
-/** Refuses what makes the bindings throw, because an exception leaks the core's stack and memory. */
-function checkArgument(value: unknown, depth: number): void {
-  if (typeof value !== "object" || value === null) return;
-  if (depth > MAX_DEPTH) throw new FormatError(`argument has over ${MAX_DEPTH} levels of nesting`);
-  if (value instanceof Uint8Array || value instanceof ArrayBuffer) {
-    try {
-      if (value.byteLength === 0) value.slice(0);
-    } catch {
-      throw new FormatError("argument has a detached buffer");
+/**
+ * Returns a view of the result of `read` that never throws, because an exception inside the core
+ * leaks its stack and memory. A failure goes to `errors`, and the core gets `INVALID_VALUE`.
+ */
+function guardValue(read: () => unknown, depth: number, errors: unknown[]): unknown {
+  if (errors.length > 0) return INVALID_VALUE;
+  try {
+    const value = read();
+    if (typeof value !== "object" || value === null) return value;
+    if (depth > MAX_DEPTH)
+      throw new FormatError(`argument has over ${MAX_DEPTH} levels of nesting`);
+    if (value instanceof Uint8Array || value instanceof ArrayBuffer) return checkBuffer(value);
+    if (Symbol.iterator in value) {
+      const items = value as Iterable<unknown>;
+      return Array.from(items, (item) => guardValue(() => item, depth + 1, errors));
     }
-  } else if (Array.isArray(value) || Object.getPrototypeOf(value) === Object.prototype) {
-    for (const member of Object.values(value)) checkArgument(member, depth + 1);
+    // Only the members that the core reads are evaluated. A frozen target would forbid the views.
+    return new Proxy(
+      {},
+      {
+        get: (_, name) => guardValue(() => Reflect.get(value, name), depth + 1, errors),
+        has: (_, name) => name in value,
+        ownKeys: () => Object.keys(value),
+        getOwnPropertyDescriptor: () => ({ configurable: true, enumerable: true }),
+      },
+    );
+  } catch (error) {
+    errors.push(error);
+    return INVALID_VALUE;
+  }
+}
+
+function checkBuffer(buffer: Uint8Array | ArrayBuffer): Uint8Array | ArrayBuffer {
+  try {
+    return buffer.byteLength === 0 ? buffer.slice(0) : buffer;
+  } catch {
+    throw new FormatError("argument has a detached buffer");
   }
 }
 
 export function evaluateFunction(name: string, values: object): unknown {
-  return callNative(values, (module): unknown => module.evaluateFunction({ [name]: values }));
+  return callNative({ [name]: values }, (module, call): unknown => module.evaluateFunction(call));
 }
 
 /** The core would take a `number` too, which is more often meant as coins than as base units. */

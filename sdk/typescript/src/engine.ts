@@ -56,7 +56,7 @@ export class Engine {
   private isPollQueued = false;
 
   constructor(network: Network, options: { gatewayUrls: readonly string[]; timeoutMs: number }) {
-    this.native = callNative(options, (module) => new module.Engine(network.native, options));
+    this.native = callNative(options, (module, value) => new module.Engine(network.native, value));
   }
 
   allocateId(): number {
@@ -80,7 +80,7 @@ export class Engine {
   }
 
   private addInput(input: object): void {
-    callNative(input, () => this.native.addInput(input));
+    callNative(input, (_, value) => this.native.addInput(value));
     if (!this.isPollQueued) queueMicrotask(() => this.pollCore());
     this.isPollQueued = true;
   }

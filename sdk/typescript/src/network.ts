@@ -22,6 +22,7 @@ export class Network {
   /**
    * Takes a parsed network file, or its bytes. For the body of `/v1/network`, also compare `id`.
    * A wallet pays opening fees only with the file's bytes or text: an object may come from a gateway.
+   * `Wallet.open` refuses a parsed file that charges a fee.
    */
   constructor(description: unknown) {
     const convertValue = (_: string, value: unknown) =>
@@ -29,7 +30,7 @@ export class Network {
     const source = ArrayBuffer.isView(description)
       ? { toml: description }
       : { json: JSON.stringify(description, convertValue) };
-    this.native = callNative(source, (module) => new module.Network(source));
+    this.native = callNative(source, (module, value) => new module.Network(value));
     Object.assign(this, this.evaluateFunction("get_summary", {}));
   }
 
@@ -52,6 +53,6 @@ export class Network {
 
   /** @internal */
   evaluateFunction(name: string, values: object): unknown {
-    return callNative(values, (): unknown => this.native.evaluateFunction({ [name]: values }));
+    return callNative({ [name]: values }, (_, call): unknown => this.native.evaluateFunction(call));
   }
 }

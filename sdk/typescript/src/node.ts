@@ -133,13 +133,15 @@ async function acquireLock(directory: string): Promise<Server | undefined> {
  * the descriptor that it inherits, and so lasts until `file` is closed.
  */
 async function lockFile(file: FileHandle, directory: string): Promise<void> {
-  const child = spawn("flock", ["-n", "0"], { stdio: [file.fd, "ignore", "ignore"] });
   try {
+    const child = spawn("flock", ["-n", "0"], { stdio: [file.fd, "ignore", "ignore"] });
     await once(child, "exit");
+    if (child.exitCode === 1) throw buildInUse(directory);
   } catch (error) {
-    if ((error as NodeJS.ErrnoException).code !== "ENOENT") throw error;
+    // The permission model of Node.js can forbid child processes.
+    const { code } = error as NodeJS.ErrnoException;
+    if (code !== "ENOENT" && code !== "ERR_ACCESS_DENIED") throw error;
   }
-  if (child.exitCode === 1) throw buildInUse(directory);
 }
 
 async function verifyTables(directory: string): Promise<void> {

@@ -189,6 +189,16 @@ function buildStoreArguments(directory: string, script = ""): string[] {
   return ["--input-type=module", "--eval", preamble + script, directory];
 }
 
+test("store opens without the permission for child processes", () => {
+  const isStable = process.allowedNodeEnvironmentFlags.has("--permission");
+  const { status, stderr } = spawnSync(process.execPath, [
+    isStable ? "--permission" : "--experimental-permission",
+    ...["--allow-fs-read=*", "--allow-fs-write=*", "--allow-addons"],
+    ...buildStoreArguments(mkdtempSync(`${devnet.directory}/store-`), "await store.close();"),
+  ]);
+  assert.equal(status, 0, String(stderr));
+});
+
 /** Copies an open store, and returns the error output of a second writer, as in another container. */
 async function openAfterCopy(searchPath: string | undefined): Promise<string> {
   const [directory, { PATH }] = [mkdtempSync(`${devnet.directory}/store-`), process.env];

@@ -1,6 +1,6 @@
 //! Converts between JavaScript values and those of `quorumpay-sdk`. A function throws an `SdkError`.
 
-use std::{cell::RefCell, sync::Arc};
+use std::cell::RefCell;
 
 use quorumpay_sdk::{self as sdk, Function, NetworkFunction, NetworkSource, SdkError};
 use serde::{Serialize, de::DeserializeOwned};
@@ -25,18 +25,18 @@ pub fn evaluate_function(call: JsValue) -> Result<JsValue, JsValue> {
 }
 
 #[wasm_bindgen]
-pub struct Network(Arc<sdk::Network>);
+pub struct Network(sdk::HostNetwork);
 
 #[wasm_bindgen]
 impl Network {
     #[wasm_bindgen(constructor)]
     pub fn new(source: JsValue) -> Result<Self, JsValue> {
-        Ok(Self(parse_argument::<NetworkSource>(source)?.parse().map_err(convert_error)?.into()))
+        Ok(Self(parse_argument::<NetworkSource>(source)?.parse().map_err(convert_error)?))
     }
 
     #[wasm_bindgen(js_name = evaluateFunction)]
     pub fn evaluate_function(&self, call: JsValue) -> Result<JsValue, JsValue> {
-        let value = parse_argument::<NetworkFunction>(call)?.evaluate(&self.0);
+        let value = parse_argument::<NetworkFunction>(call)?.evaluate(&self.0.network);
         Ok(value.map_err(convert_error)?.serialize(&SERIALIZER)?)
     }
 }
