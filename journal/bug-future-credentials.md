@@ -23,3 +23,11 @@ behind is corrected.
 ## Cost
 
 A client whose clock is behind asks each gateway for the time, once a minute.
+
+## Regression
+
+A model that reviewed the fix restored a wallet whose clock was two hours behind, and imported nothing if one of two gateways stated an
+old date, or if both had been unreachable within the last minute. The lower of two times won, and a reading without an answer was cached.
+
+Such a reading is no longer cached, and the indexer's own date breaks a tie. So an indexer together with half of the answering gateways
+can obtain a future credential. Test: `test_clock_is_corrected_despite_one_gateway_or_an_earlier_outage`.

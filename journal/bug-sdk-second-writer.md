@@ -29,3 +29,11 @@ the gap. Both SDKs' tests of a second writer shared one store object, and now us
 ## Cost
 
 One read of the store in each step that does not write, and one short child process at each `FileStore.open` on Linux.
+
+## Regressions
+
+A model that reviewed the fix called `get_progress` while a custom store's database restarted, and the wallet stopped: every error of the
+new read was fatal. If a step has written nothing, an I/O error now fails only its calls. Test: `test_failed_read_fails_only_its_call`.
+
+It also saw `FileStore.open` fail under the permission model of Node.js, which forbade the child process. That now counts as a missing
+`flock`. Test: "store opens without the permission for child processes".

@@ -16,7 +16,7 @@ use quorumpay_wallet_core::RequestError;
 use serde::Deserialize;
 
 use crate::{
-    SdkError,
+    HostNetwork, SdkError,
     host::{Host, convert_milliseconds},
     link::Link,
     server::Server,
@@ -75,6 +75,7 @@ pub enum ClientCall {
 pub struct Client {
     pub host: Host,
     pub network: Arc<Network>,
+    pub has_untrusted_fee: bool,
     urls: Vec<String>,
     ranking: GatewayRanking,
     timeout: Duration,
@@ -87,7 +88,8 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn new(network: Arc<Network>, options: ClientOptions) -> Result<Self, SdkError> {
+    pub fn new(network: HostNetwork, options: ClientOptions) -> Result<Self, SdkError> {
+        let HostNetwork { network, has_untrusted_fee } = network;
         let ClientOptions { gateway_urls: urls, timeout_ms } = options;
         if urls.is_empty() {
             let cause = "no gateway: pass their URLs, or add `http_url` to the network file";
@@ -99,19 +101,34 @@ impl Client {
         let all_urls = urls.iter().chain(&network.get_file().indexers);
         let links = all_urls.map(|url| (url.clone(), Link::new())).collect();
         let (host, clock_reading) = Default::default();
-        Ok(Self { host, network, urls, ranking, timeout, demotion_end_times, links, clock_reading })
+        Ok(Self {
+            host,
+            network,
+            has_untrusted_fee,
+            urls,
+            ranking,
+            timeout,
+            demotion_end_times,
+            links,
+            clock_reading,
+        })
     }
 
-    /// Returns the latest Unix time that a majority of the answering gateways has reached, or zero.
+    /// Returns the latest Unix time that half of the answering gateways have reached, or zero. Together
+    /// with the indexer that states such a time, they are a majority.
     pub async fn fetch_gateway_time(&self) -> Duration {
+        let start_time = self.host.get_time();
         let mut reading = self.clock_reading.lock().await;
-        if reading.is_none_or(|(_, time)| self.host.get_time() > time + CLOCK_READING_LIFETIME) {
+        // A reading without an answer serves only the calls that have waited for it.
+        if reading.is_none_or(|(median, time)| {
+            start_time >= if median.is_zero() { time } else { time + CLOCK_READING_LIFETIME }
+        }) {
             let fetch_time =
                 |url| self.build_server(url, USUAL_RESPONSE_BYTES, None).0.fetch_time();
             let requests = Vec::from_iter(self.urls.iter().map(String::as_str).map(fetch_time));
             let mut times = Vec::from_iter(join_all(requests).await.into_iter().flatten());
             times.sort_unstable();
-            let median = times.iter().rev().nth(times.len() / 2).copied().unwrap_or_default();
+            let median = times.get(times.len() / 2).copied().unwrap_or_default();
             *reading = Some((median, self.host.get_time()));
         }
         reading.unwrap_or_default().0

@@ -1,5 +1,7 @@
 //! The two forms in which a host passes a network.
 
+use std::sync::Arc;
+
 use quorumpay_input::parse_toml;
 use quorumpay_protocol::{Network, NetworkError};
 use serde::{Deserialize, Serialize};
@@ -20,18 +22,33 @@ pub enum NetworkSource {
     Json(String),
 }
 
+#[derive(Clone)]
+pub struct HostNetwork {
+    pub network: Arc<Network>,
+    /// Whether a parsed network file charges a fee, which its wallets expect to pay but cannot.
+    pub(crate) has_untrusted_fee: bool,
+}
+
 impl NetworkSource {
-    pub fn parse(&self) -> Result<Network, SdkError> {
+    pub fn parse(&self) -> Result<HostNetwork, SdkError> {
+        let mut has_ignored_account = false;
         let file = match self {
             Self::Toml(bytes) if bytes.len() > MAX_FILE_BYTES => Err(SdkError::report_malformed(
                 format_args!("network file exceeds the limit of {MAX_FILE_BYTES} bytes"),
             ))?,
             Self::Toml(bytes) => parse_toml(bytes).map_err(NetworkError::Malformed)?,
             Self::Json(text) => {
-                serde_json::from_value(convert_description(serde_json::from_str(text)?))?
+                let description: Map<String, Value> = serde_json::from_str(text)?;
+                let endpoint =
+                    description.get("validators").and_then(|list| list.pointer("/0/endpoint"));
+                has_ignored_account = endpoint.is_some()
+                    && description.get("fee_account").is_some_and(Value::is_string);
+                serde_json::from_value(convert_description(description))?
             }
         };
-        Ok(Network::new(file)?)
+        let network = Arc::new(Network::new(file)?);
+        let has_untrusted_fee = has_ignored_account && network.get_opening_fee().amount.0 > 0;
+        Ok(HostNetwork { network, has_untrusted_fee })
     }
 }
 
@@ -105,8 +122,9 @@ mod tests {
         let network = Network::from_toml(vectors["network_file"].as_str().unwrap()).unwrap();
         let mut file = network.get_file().clone();
         file.fee_account = reads["address"].as_str().map(String::from);
-        let has_fee =
-            |source: NetworkSource| source.parse().unwrap().get_opening_fee().account.is_some();
+        let has_fee = |source: NetworkSource| {
+            source.parse().unwrap().network.get_opening_fee().account.is_some()
+        };
         assert!(has_fee(NetworkSource::Toml(ByteBuf::from(file.to_toml()))));
         assert!(!has_fee(NetworkSource::Json(serde_json::to_string(&file).unwrap())));
     }

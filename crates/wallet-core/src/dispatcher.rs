@@ -55,6 +55,15 @@ pub struct Step {
     effects: Result<Effects, WalletError>,
 }
 
+impl Step {
+    /// Replaces every answer and every payment's result with `error`. The wallet keeps running.
+    pub fn fail_calls(&mut self, error: &WalletError) {
+        self.answers.iter_mut().for_each(|(_, answer)| *answer = Err(error.clone()));
+        let results = self.effects.iter_mut().flat_map(|effects| &mut effects.results);
+        results.for_each(|(_, result)| *result = Err(error.clone()));
+    }
+}
+
 type Answer = Result<Vec<PendingPayment>, WalletError>;
 
 /// Its owner repeats [`Self::wait_for_input`], [`Self::execute_step`] and [`Self::publish_step`].

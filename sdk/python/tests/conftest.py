@@ -8,6 +8,7 @@ import signal
 import subprocess
 import threading
 import time
+import tomllib
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
@@ -46,6 +47,9 @@ class Devnet:
                     wait_until(lambda path=path: ") T " in path.read_text())
 
     def build_network(self, **changes):
+        return qp.Network(tomllib.loads(Path(self.network_path).read_text()) | changes)
+
+    def build_network_from_bytes(self, **changes):
         lines = Path(self.network_path).read_text().splitlines()
         changed = [f"{name} = {json.dumps(value)}" for name, value in changes.items()]
         kept = [line for line in lines if line.partition(" = ")[0] not in changes]

@@ -216,6 +216,25 @@ def test_known_issue_indexer_and_gateways_obtain_a_future_query(devnet, key, pro
     assert get_expiry_time(proxy) < time.time() + DAY_S
 
 
+@pytest.mark.parametrize("has_outage", [False, True])
+def test_clock_is_corrected_despite_one_gateway_or_an_earlier_outage(
+    monkeypatch, devnet, key, proxies, has_outage
+):
+    (indexer, gateway), start_time = proxies, time.time()
+    monkeypatch.setattr(time, "time", lambda: time.time_ns() / 1e9 - DAY_S)
+    indexer.status, indexer.intercept = 401, lambda *_: {"code": "unauthorized", "detail": ""}
+    indexer.response_headers = {"date": formatdate(start_time, usegmt=True)}
+    gateway_time = start_time if has_outage else start_time - 2 * DAY_S
+    gateway.response_headers = {"date": formatdate(gateway_time, usegmt=True)}
+    urls = [gateway.url] if has_outage else [gateway.url, devnet.network.gateway_urls[0]]
+    client = qp.Client(devnet.build_network(indexers=[indexer.url]), urls, timeout_s=TIMEOUT_S)
+    for body in (None if has_outage else {}, {}):
+        gateway.intercept = lambda *_, body=body: body
+        with pytest.raises(qp.GatewayError, match="unauthorized"):
+            client.fetch_certificate(key, 0)
+    assert get_expiry_time(indexer) > start_time
+
+
 def get_expiry_time(proxy):
     return int(proxy.request_headers[-1]["authorization"].split()[1].split(".")[0])
 
@@ -238,7 +257,7 @@ def test_read_of_many_recipients_needs_one_gateway(devnet, open_wallet, payment,
 
     for proxy in proxies:
         proxy.intercept = record_reply
-    network = devnet.build_network(fee_account=payment.recipient, opening_fee="0.000001")
+    network = devnet.build_network_from_bytes(fee_account=payment.recipient, opening_fee="0.000001")
     addresses = [devnet.create_address() for _ in range(1000)]
     payments = [qp.Payment(key=each, recipient=each, amount=1) for each in addresses]
     client = qp.Client(network, urls, timeout_s=TIMEOUT_S)

@@ -186,3 +186,22 @@ def test_format_1_is_migrated(proxy, tmp_path):
     store.commit_batch({"value/" + sha256(b"\4\5\0\0\0final").hexdigest()[:32]: None})
     with qp.Wallet(client, key, store) as wallet, expect_error("corrupt_store"):
         wallet.enqueue(payments)
+
+
+def test_failed_read_fails_only_its_call(devnet, key, payment):
+    class RemoteStore(MemoryStore):
+        is_reachable = True
+
+        def read_value(self, key):
+            if not self.is_reachable:
+                raise ConnectionError("the database restarts")
+            return self.get(key)
+
+    store = RemoteStore()
+    with qp.Wallet(devnet.client, key, store, origin="generated") as wallet:
+        wallet.synchronize(TIMEOUT_S)
+        store.is_reachable = False
+        with pytest.raises(qp.WalletError, match="the database restarts"):
+            wallet.get_progress()
+        store.is_reachable = True
+        assert wallet.pay(payment, TIMEOUT_S).output_index == 0

@@ -465,20 +465,29 @@ def test_callback_of_a_receipt_can_call_the_wallet(open_wallet, payment):
 
 
 def test_only_the_first_payment_to_an_address_has_a_fee(devnet, open_wallet, payment):
-    client = qp.Client(devnet.build_network(opening_fee="0.000007"))
+    client = qp.Client(devnet.build_network_from_bytes(opening_fee="0.000007"))
     for name, expected_fee in (("first", 7), ("second", 0)):
         with open_wallet(client=client) as wallet:
             assert wallet.pay(replace(payment, key=name), TIMEOUT_S).opening_fee == expected_fee
 
 
 def test_recipient_behind_a_full_transfer_is_read_from_the_store(devnet, open_wallet, payment):
-    client = qp.Client(devnet.build_network(opening_fee="0.000007"))
+    client = qp.Client(devnet.build_network_from_bytes(opening_fee="0.000007"))
     other = replace(payment, recipient=devnet.create_address(), amount=1)
     payments = [replace(other, key=str(index)) for index in range(4096)]
     with open_wallet(client=client, signer=devnet.create_funded_key(5000)) as wallet:
         wallet.pay(payment, TIMEOUT_S)
         wallet.enqueue([*payments, replace(payment, key="last")])
         assert wallet.synchronize(TIMEOUT_S).proven_balance == 5000 - 4096 - 2 * 107
+
+
+def test_parsed_network_file_with_a_fee_opens_no_wallet(devnet, open_wallet, payment):
+    client = qp.Client(devnet.build_network(opening_fee="0.000007"))
+    assert client.read_account(payment.recipient).balance == 0
+    with pytest.raises(qp.FormatError, match=r"Network\.load"):
+        open_wallet(client=client)
+    with open_wallet() as wallet:
+        assert wallet.list_unfinished() == []
 
 
 def test_fee_in_a_gateway_description_is_not_paid(devnet, open_wallet, payment):

@@ -165,6 +165,10 @@ impl HostStore {
         }
     }
 
+    pub fn has_unflushed_changes(&self) -> bool {
+        !self.cache.lock().unflushed.is_empty()
+    }
+
     /// Makes the buffered commits durable, in one commit of the host's store. Fails if another writer has
     /// committed, even without changes: the step has answered from the cache.
     pub async fn flush_changes(&self) -> Result<(), WalletError> {

@@ -71,6 +71,14 @@ impl Wallet {
         id: Id,
         options: WalletOptions,
     ) -> Result<Arc<Self>, SdkError> {
+        // Transfers without their fees cannot be cancelled, and can block the account for hours.
+        if client.has_untrusted_fee {
+            return Err(SdkError::report_malformed(
+                "a wallet cannot pay the opening fee of a parsed network file, because a gateway \
+                 could forge its `fee_account`; pass the file to `Network.load` in Python, or its \
+                 text to `Network.parse` in TypeScript",
+            ));
+        }
         let (host, network) = (client.host.clone(), client.network.clone());
         let (signer, key) = match options.key {
             KeySource::Seed(seed) => {
@@ -127,9 +135,13 @@ impl Wallet {
             {
                 return dispatcher.stop_with_error(error);
             }
-            let step = dispatcher.execute_step(host.get_time(), input);
-            if let Err(error) = store.flush_changes().await {
-                return dispatcher.stop_with_error(error);
+            let mut step = dispatcher.execute_step(host.get_time(), input);
+            let has_changes = store.has_unflushed_changes();
+            match store.flush_changes().await {
+                Ok(()) => {}
+                // Only the read of the fence has failed, so the answers may be outdated.
+                Err(error @ WalletError::Io(_)) if !has_changes => step.fail_calls(&error),
+                Err(error) => return dispatcher.stop_with_error(error),
             }
             let Ok(action) = dispatcher.publish_step(step) else { return };
             if dispatcher.get_machine().get_route_failure_count() > failure_count && !is_demoted {

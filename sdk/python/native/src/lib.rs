@@ -1,7 +1,5 @@
 //! `quorumpay._native`, which converts between Python values and those of `quorumpay-sdk`.
 
-use std::sync::Arc;
-
 use parking_lot::Mutex;
 use pyo3::{create_exception, exceptions::PyException, prelude::*};
 use pythonize::{Depythonizer, pythonize};
@@ -31,20 +29,20 @@ fn evaluate_function<'py>(function: Object<'py>) -> PyResult<Object<'py>> {
 }
 
 #[pyclass(frozen)]
-struct Network(Arc<sdk::Network>);
+struct Network(sdk::HostNetwork);
 
 #[pymethods]
 impl Network {
     #[new]
     fn new(source: Object) -> PyResult<Self> {
-        Ok(Self(parse_argument::<NetworkSource>(&source)?.parse().map_err(convert_error)?.into()))
+        Ok(Self(parse_argument::<NetworkSource>(&source)?.parse().map_err(convert_error)?))
     }
 
     fn evaluate_function<'py>(&self, function: Object<'py>) -> PyResult<Object<'py>> {
         let (python, function) = (function.py(), parse_argument::<NetworkFunction>(&function)?);
         Ok(pythonize(
             python,
-            &python.detach(|| function.evaluate(&self.0)).map_err(convert_error)?,
+            &python.detach(|| function.evaluate(&self.0.network)).map_err(convert_error)?,
         )?)
     }
 }
