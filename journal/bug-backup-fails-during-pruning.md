@@ -16,3 +16,18 @@ Removing the header after the failure would not have covered a kill.
 **Tests.** `backup_succeeds_when_pruning_passes_its_snapshot_at_any_step`, `archive_check_passes_when_a_segment_is_pruned_at_any_step` and `creation_that_cannot_write_the_watermark_can_be_repeated`.
 
 **Cost.** None known.
+
+## Found in a review of the fix
+
+A model that reviewed the storage fixes showed this on real processes.
+
+**Symptom.** A backup that overlapped a checkpoint's installation succeeded, and its restore loaded 0 of 560 transfers. The fix had caused this.
+
+**Cause.** A copy that reached the watermark was accepted although a newer snapshot existed. Frames after an installation do not follow from the older snapshot.
+
+**Fix.** Each copied frame passes the installation check of a start. Otherwise the attempt is repeated, or fails if there is no newer snapshot.
+
+**Tests.** `backup_has_the_snapshot_on_which_its_frames_depend` and `log_without_the_snapshot_of_its_installation_starts_a_recovery`. The two tests of a backup
+beside a writer had run only without a watermark, and now run with one too.
+
+**Cost.** A backup decodes the log that it copies.

@@ -15,3 +15,15 @@ and it prunes below twice `min_free_bytes` even if the archives are small beside
 An explicit limit still deletes the only copies, as it must: `known_issue_explicit_limit_deletes_the_only_copies_of_a_certificate`.
 
 **Cost.** Availability. A validator with neither setting, or with a stopped exporter, fills its disk and stops voting. Equal validators do so together.
+
+## Found in a review of the fix
+
+A model that reviewed the storage fixes showed this on real processes.
+
+**Symptom.** With no free block on the archive volume, setting `archive_limit_bytes` and restarting freed nothing.
+
+**Cause.** The start replayed the records into the smaller segments of the new limit, which need more blocks. Entries stayed buffered, so no snapshot finished, and pruning needs one.
+
+**Fix.** A replay divides the records where the stored segments did. The new size applies to later records.
+
+**Test.** `explicit_limit_frees_a_disk_that_unacknowledged_records_have_filled`. Its set-up had been relaxed to 4,000 free bytes, and has 0 again.

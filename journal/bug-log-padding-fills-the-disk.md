@@ -19,3 +19,10 @@ The first version failed its own test. Prepared segments count as headroom, and 
 The intervals of the simulator, the fuzzer and two tests were given in payload bytes. They were scaled so that a log still has many commits.
 
 **Cost.** More snapshots under light traffic, by the ratio of frame to payload: 11 to 22 in the runs above. A validator whose snapshot exceeds its free space still needs a larger volume.
+
+## Still open: a snapshot that exceeds the free space
+
+A model that reviewed the storage fixes let 0.3.0 fill a disk with log, leaving 512 KiB for a snapshot of 1 MB. The upgraded validator stayed full.
+
+The log and the previous snapshot are the only durable copy of the votes until the new snapshot is complete, so deleting either first would turn a crash into a lost disk.
+No fix was attempted. `/ready` now gives a snapshot's size per account. `known_issue_log_stays_while_its_snapshot_exceeds_the_free_space` shows it.

@@ -12,3 +12,15 @@ record with the log's, and discards both archives if they differ. It does not re
 **Tests.** `new_log_is_not_created_beside_existing_archives` and `archive_of_another_log_is_set_aside_although_no_snapshot_refers_to_it`.
 
 **Cost.** A start before the first snapshot reads the log once more.
+
+## Found in a review of the fix
+
+A model that reviewed the storage fixes showed this on real processes.
+
+**Symptom.** A kill while another log's archives were set aside forced a recovery.
+
+**Cause.** The index was renamed before the new one existed.
+
+**Fix.** Those archives are retained by hard links, as in a recovery, and the index is replaced atomically.
+
+**Test.** `rollback_of_the_log_and_the_watermark_keeps_later_records_after_a_kill_at_any_step`, whose second case has no snapshot.

@@ -16,3 +16,19 @@ reports to recoveries. Forgetting that announcement is the same as losing the di
 `validator_does_not_vote_after_its_log_segment_is_replaced_by_a_copy` and `deleted_snapshot_is_written_again`.
 
 **Cost.** Four directory listings per second. Votes continue for up to two seconds after a deletion; the recovery fences them like those before it.
+
+## Found in a review of the fix
+
+A model that reviewed the storage fixes showed this on real processes.
+
+| symptom | cause | fix | test |
+| --- | --- | --- | --- |
+| `rm -r data` aborted the validator. | A deleted directory takes no new file, and only `ENOSPC` was tolerated. | Archives, snapshots and the allocator treat `ENOENT` like a full disk. The log continues in its open segment. No lock is archived while the log is lost. | `validators_whose_directories_are_deleted_recover_one_after_another`, `commits_continue_in_the_open_segment_after_the_next_one_is_deleted` |
+| With several deleted archive segments, a peer's recovery never ended. | Only the last file that was read stayed open. | The newest 32 segments stay open, and are read if their names are missing. | `newest_segments_stay_readable_after_their_deletion` |
+| Votes went into a segment that was moved aside and replaced by a copy. | Its link count was still 1. | The open file's device and inode are compared with those of its name. | `file_that_is_moved_aside_and_replaced_by_a_copy_is_lost` |
+
+**Cost.** Up to 64 descriptors for each archive, within the reserve for files.
+
+**Still open.** Descriptors are bounded, so an older deleted segment is unreadable (`known_issue_older_deleted_segments_are_unreadable`). An entry that starts a segment
+in the second before a deleted directory is detected stays buffered, so that validator counts as full and signs no report
+(`known_issue_entry_that_starts_a_segment_in_a_deleted_directory_is_unreadable`). Both matter only if more than f validators lose files at once.

@@ -5,7 +5,8 @@
 //! 1. It opens the newest snapshot, and the last archive segments that it counts. The handles survive
 //!    the removal of the files.
 //! 2. It copies the intact frames after the snapshot, which must reach the watermark. Their segments are
-//!    recycled only after a newer snapshot exists; then it starts again.
+//!    recycled only after a newer snapshot exists; then it starts again, as it does if a frame depends
+//!    on that snapshot.
 //! 3. It verifies and copies the snapshot and its base.
 //! 4. It copies the archives. The entries that the snapshot counts were written before step 1 and
 //!    never change. A partial tail beyond them is truncated when the archive is opened.
@@ -66,6 +67,9 @@ impl Manifest {
 /// Returns the number of entries of each archive that a snapshot counts, given its position and first chunk.
 pub type EntryCounter = fn(CommitPosition, &[u8]) -> Result<Vec<u64>>;
 
+/// Fails if a log payload, the second argument, cannot be replayed after the snapshot with this first chunk.
+pub type PayloadChecker = fn(Option<&[u8]>, &[u8]) -> Result<()>;
+
 /// The files that [`create_backup`] copies. Their owner may be running.
 pub struct BackupSource<'a> {
     /// Holds the log and the snapshot.
@@ -78,6 +82,7 @@ pub struct BackupSource<'a> {
     /// that a snapshot must count to need no pruned one.
     pub referenced_archive: Option<&'a str>,
     pub count_entries: EntryCounter,
+    pub check_payload: PayloadChecker,
 }
 
 /// Copies `source` into the empty directory `destination`. The image contains every commit that was
@@ -170,8 +175,10 @@ fn copy_log(
     for _ in 0..MAX_ATTEMPT_COUNT {
         let (mut snapshot, start) = open_start(source.data)?;
         let mut segments = Vec::new();
-        let attempt = pin_archives(source, snapshot.as_mut()).and_then(|archives| {
-            Ok((archives, copy_frames(source, start, destination, &mut segments)?))
+        let first_chunk = snapshot.as_mut().map(SnapshotReader::read_first_chunk).transpose();
+        let attempt = first_chunk.and_then(|first_chunk| {
+            let archives = pin_archives(source, start, first_chunk)?;
+            Ok((archives, copy_frames(source, start, first_chunk, destination, &mut segments)?))
         });
         let is_complete = attempt.is_ok() && source.commit_count.is_some();
         let is_conclusive = is_complete || open_start(source.data)?.1 == start;
@@ -190,12 +197,11 @@ fn copy_log(
 
 fn pin_archives(
     source: &BackupSource,
-    snapshot: Option<&mut SnapshotReader>,
+    start: CommitPosition,
+    first_chunk: Option<&[u8]>,
 ) -> Result<Vec<PinnedArchive>> {
-    let counts = match snapshot {
-        Some(snapshot) => {
-            (source.count_entries)(snapshot.get_position(), snapshot.read_first_chunk()?)?
-        }
+    let counts = match first_chunk {
+        Some(first_chunk) => (source.count_entries)(start, first_chunk)?,
         None => vec![0; source.archives.len()],
     };
     let archives = source.archives.iter().zip(counts);
@@ -210,12 +216,14 @@ fn pin_archives(
 fn copy_frames(
     source: &BackupSource,
     start: CommitPosition,
+    first_chunk: Option<&[u8]>,
     destination: &dyn Disk,
     segments: &mut Vec<Box<dyn File>>,
 ) -> Result<CommitPosition> {
     let mut frames = FrameReader::open(source.data.clone(), start)?;
     let mut end = start;
     while let Some(frame) = frames.read_frame()? {
+        (source.check_payload)(first_chunk, frame.get_payload())?;
         if segments.is_empty() || frame.end.segment != end.segment {
             segments.push(
                 destination.open_file(&get_segment_name(frame.end.segment), OpenMode::Create)?,

@@ -83,6 +83,11 @@ impl StorageError {
         matches!(self, Self::Io(error) if matches!(error.kind(), StorageFull | QuotaExceeded))
     }
 
+    /// Whether a system call has found no such file or directory.
+    pub fn is_not_found(&self) -> bool {
+        matches!(self, Self::Io(error) if error.kind() == io::ErrorKind::NotFound)
+    }
+
     /// Converts the error of [`crate::File::read_exact_at`], counting an unreadable block as damage.
     pub fn from_read_error(error: io::Error) -> Self {
         if is_unreadable(&error) { Self::Unreadable(error) } else { Self::Io(error) }

@@ -57,6 +57,7 @@ fn write_files(disks: &LogDisks, backup: &dyn Disk) -> Result<()> {
         archives: vec![(&disks.data, ARCHIVE_NAME)],
         referenced_archive: None,
         count_entries: |position, _| Ok(vec![position.get_commit_count()]),
+        check_payload: |_, _| Ok(()),
     };
     create_backup(&source, backup, || Ok(())).map(drop)
 }

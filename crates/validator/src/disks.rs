@@ -2,11 +2,11 @@
 
 use std::{io, sync::Arc};
 
-use quorumpay_ledger::{ChangeLog, LedgerLoader, LoadError};
+use quorumpay_ledger::{ChangeLog, Changes, LedgerLoader, LoadError};
 use quorumpay_protocol::{ChainHash, NetworkId};
 use quorumpay_storage::{
     Archive, BackupSource, BackupSummary, CommitPosition, Disk, Inspection, Integrity, Log,
-    LogDisks, OverlayDisk, RetainedFiles, SnapshotReader, StorageError, repair_log,
+    LogConfig, LogDisks, OverlayDisk, RetainedFiles, SnapshotReader, StorageError, repair_log,
     repair_snapshot,
 };
 
@@ -59,6 +59,7 @@ impl Disks {
                 let log = LedgerLoader::read_snapshot_log(first_chunk).map_err(io::Error::other)?;
                 Ok(list_archive_ends(&log).map(|(_, length, _)| length).into())
             },
+            check_payload: check_installation,
         };
         quorumpay_storage::create_backup(&source, &*destination, || {
             let Err(error) = verify_copy() else { return Ok(()) };
@@ -226,7 +227,7 @@ impl Disks {
     }
 
     /// A killed process may have created or removed a marker of retained files without a sync.
-    fn sync_directories(&self) -> io::Result<()> {
+    pub(crate) fn sync_directories(&self) -> io::Result<()> {
         [&self.data, &self.archive].into_iter().try_for_each(|disk| disk.sync_directory())
     }
 
@@ -237,7 +238,7 @@ impl Disks {
         ]
     }
 
-    fn read_watermark(&self) -> Result<Option<CommitPosition>, StorageError> {
+    pub(crate) fn read_watermark(&self) -> Result<Option<CommitPosition>, StorageError> {
         match Log::read_watermark(&*self.watermark) {
             Err(error) if error.is_data_loss() => Ok(None),
             result => result.map(Some),
@@ -292,9 +293,26 @@ impl Disks {
         Ok(ends.map(|(name, length, _)| (name, length)))
     }
 
-    /// Returns whether the record archive has entries that the log, whose snapshot counts none, would
-    /// not write again.
-    pub(crate) fn has_foreign_records(&self) -> Result<bool, StorageError> {
+    /// Returns whether the record archive has entries from `snapshot_count` on that a replay of the log
+    /// would not write again.
+    pub(crate) fn has_unlogged_records(&self, snapshot_count: u64) -> Result<bool, StorageError> {
+        let (mut snapshot, mut replay) = Log::open(&self.get_log_disks(), LogConfig::default(), 0)?;
+        let first_chunk = snapshot.as_mut().map(SnapshotReader::read_chunk).transpose()?.flatten();
+        let mut logged_count = 0;
+        while let Some(payload) = replay.read_payload()? {
+            if check_installation(first_chunk, payload).is_err() {
+                return Ok(true);
+            }
+            logged_count += Changes::count_records(payload);
+        }
+        let archived_count =
+            Archive::read_segment_bounds(&*self.archive, RECORD_ARCHIVE)?.pop_last();
+        Ok(archived_count > Some(snapshot_count.saturating_add(logged_count))
+            || (snapshot_count == 0 && self.has_foreign_records()?))
+    }
+
+    /// Returns whether the first archived record differs from that of the log, whose snapshot counts none.
+    fn has_foreign_records(&self) -> Result<bool, StorageError> {
         let reader = Archive::open_unverified(self.archive.clone(), RECORD_ARCHIVE, 1);
         let archived = match reader.and_then(|reader| reader.read_entry(0)) {
             // An unreadable archive is also safer set aside than truncated.
@@ -327,6 +345,12 @@ impl Disks {
         Archive::check_files(self.archive.clone(), name, length)
             .map_err(|error| OpenError::from_storage(Directory::Archive, error))
     }
+}
+
+/// Fails if the log payload `payload` follows an installation that the snapshot with `first_chunk` lacks.
+fn check_installation(first_chunk: Option<&[u8]>, payload: &[u8]) -> Result<(), StorageError> {
+    let Some(table) = LedgerLoader::find_checkpoint_table(payload) else { return Ok(()) };
+    Ok(LedgerLoader::check_installation(first_chunk, &table).map_err(io::Error::other)?)
 }
 
 /// Returns the name, the length and the chain hash of each archive.

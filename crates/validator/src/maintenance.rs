@@ -223,7 +223,7 @@ impl Maintenance {
         let is_durable = self.write_chunk(chunk)?;
         self.is_snapshot_pending = chunk.is_some();
         if chunk.is_none() && !is_durable {
-            tracing::warn!("abandoned a snapshot because a disk is full");
+            tracing::warn!("abandoned a snapshot because a disk is full or a file was deleted");
         }
         if !self.is_installing || self.snapshot.is_some() {
             return Ok(None);
@@ -267,11 +267,13 @@ impl Maintenance {
     }
 }
 
+/// A deleted directory takes no new file either. The process must survive that, because its memory then
+/// has the only copy of the state.
 pub(crate) fn ignore_full_disk<T>(
     result: Result<T, StorageError>,
 ) -> Result<Option<T>, StorageError> {
     match result {
-        Err(error) if error.is_disk_full() => Ok(None),
+        Err(error) if error.is_disk_full() || error.is_not_found() => Ok(None),
         result => result.map(Some),
     }
 }

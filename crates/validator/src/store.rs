@@ -1,6 +1,7 @@
 //! Connects the ledger to the disks: rebuilds it at start-up, and makes each commit durable.
 
 use std::{
+    collections::BTreeSet,
     io,
     sync::{
         Arc,
@@ -19,8 +20,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 use crate::{
-    Action, Commit, Disks, Maintenance, OpenError, Retention, Scrubber, Settings, SnapshotRequest,
-    Validator,
+    Action, Commit, Directory, Disks, Maintenance, OpenError, Retention, Scrubber, Settings,
+    SnapshotRequest, Validator,
     disks::{LOCK_ARCHIVE, RECORD_ARCHIVE},
     machine::{Archives, DuplicateMarker, EvidenceStore, StoredComponents, WatermarkUpdate},
     maintenance::ignore_full_disk,
@@ -131,7 +132,11 @@ impl LedgerStore {
         match intact_files.or_else(|error| disks.repair_files(error)) {
             Ok(directories) => disks.reinstate_files(&directories)?,
             Err(OpenError::Incomplete { directory, .. }) if loss_policy == LossPolicy::Recover => {
-                disks.retain_files(directory)?
+                match disks.read_watermark()? {
+                    Some(_) => disks.retain_files(directory)?,
+                    // No log can return, so only records that this one lacks are worth a copy.
+                    None => disks.sync_directories()?,
+                }
             }
             Err(error) => return Err(error),
         }
@@ -198,27 +203,31 @@ impl LedgerStore {
         let [(_, snapshot_record_count), _] = ends;
         // This is the first modification, so both archives are checked before it.
         Log::upgrade_format(&disks.get_log_disks())?;
+        if !disks.has_retained_archives()? && disks.has_unlogged_records(snapshot_record_count)? {
+            tracing::warn!(
+                "the archives have records that the log lacks; keeping them as `discarded.*`"
+            );
+            disks.retain_files(Directory::Data)?;
+        }
         if disks.has_retained_archives()? {
             // This also syncs entries of an abandoned recovery on which a returning log now depends.
             for (name, length) in ends {
                 Archive::detach(disks.archive.clone(), name, length)?;
             }
-        } else if snapshot_record_count == 0 && disks.has_foreign_records()? {
-            tracing::warn!("the archives belong to another log; renaming them to `discarded.*`");
-            for (name, _) in ends.into_iter().rev().filter(|(_, length)| *length == 0) {
-                Archive::reset(disks.archive.clone(), name)?;
-            }
         }
+        let segment_bounds = Archive::read_segment_bounds(&*disks.archive, RECORD_ARCHIVE)?;
         let [records, locks] =
             ends.map(|(name, length)| Archive::open(disks.archive.clone(), name, length));
         let (mut records, mut locks) = (records?, locks?);
         let retention = Retention::new([&records, &locks], disks.archive.clone(), settings)?;
         records.set_data_file_size(retention.get_segment_bytes());
+        records.set_segment_bounds(segment_bounds);
         let mut log_bytes = 0;
         while let Some(payload) = replay.read_payload()? {
             log_bytes += get_frame_size(payload.len()) as u64;
             append_entries(&mut records, &mut locks, &loader.replay_payload(payload)?)?;
         }
+        records.set_segment_bounds(BTreeSet::new());
         let mut ledger = loader.finish_replay()?;
         tracing::info!(log_bytes, "replayed the log");
         let (log, integrity) = replay.finish()?;

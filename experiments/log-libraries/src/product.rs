@@ -157,6 +157,11 @@ impl File for SynchronousFile {
         Ok(self.0.metadata()?.len())
     }
 
+    fn get_id(&self) -> io::Result<(u64, u64)> {
+        use std::os::unix::fs::MetadataExt;
+        self.0.metadata().map(|metadata| (metadata.dev(), metadata.ino()))
+    }
+
     fn get_link_count(&self) -> io::Result<u64> {
         Ok(std::os::unix::fs::MetadataExt::nlink(&self.0.metadata()?))
     }

@@ -2,11 +2,14 @@
 
 use std::path::PathBuf;
 
-use quorumpay_storage::BackupSummary;
+use quorumpay_storage::{BackupSummary, StorageError};
 use quorumpay_validator::{Config, StoredState};
 use serde_json::json;
 
-use crate::{console::Console, error::CommandResult};
+use crate::{
+    console::Console,
+    error::{CommandError, CommandResult, ErrorKind},
+};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -64,7 +67,15 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
             print_summary("Copied", quorumpay_validator::create_backup(&config, &destination)?)
         }
         Command::Restore { backup } => {
-            print_summary("Restored", quorumpay_validator::restore_backup(&config, &backup)?)
+            let summary = quorumpay_validator::restore_backup(&config, &backup).map_err(
+                |error| match error.downcast_ref() {
+                    Some(StorageError::InUse(_)) => {
+                        CommandError::new(ErrorKind::WalletInUse, error)
+                    }
+                    _ => error.into(),
+                },
+            )?;
+            print_summary("Restored", summary)
         }
         Command::ClearDuplicate => {
             quorumpay_validator::clear_duplicate(&config)?;

@@ -6,7 +6,7 @@ use quorumpay_protocol::{
     recovery::ArchiveCursor,
 };
 
-use crate::format::{FORMAT_VERSION, LogEntry, encode_lock_entry};
+use crate::format::{FORMAT_VERSION, LogEntry, encode_lock_entry, strip_version};
 
 /// An entry of the record archive or of the lock archive.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,6 +28,15 @@ pub struct Changes {
 }
 
 impl Changes {
+    /// Returns the number of `records` that the replay of the log payload `log` produces.
+    pub fn count_records(log: &[u8]) -> u64 {
+        let (mut bytes, mut count) = (strip_version(log).unwrap_or_default(), 0);
+        while let Ok(entry) = LogEntry::deserialize(&mut bytes) {
+            count += u64::from(matches!(entry, LogEntry::Apply { .. }));
+        }
+        count
+    }
+
     pub fn is_empty(&self) -> bool {
         self.log.is_empty() && self.records.is_empty() && self.locks.is_empty()
     }

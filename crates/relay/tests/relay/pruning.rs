@@ -159,14 +159,14 @@ fn fill_disk_with_history(snapshot_interval_bytes: u64, limit_bytes: Option<u64>
     let settings = &mut cluster.nodes[0].settings;
     (settings.archive_limit_bytes, settings.snapshot_interval_bytes) =
         (Some(1 << 15), snapshot_interval_bytes);
-    settings.min_free_bytes = 8000;
+    settings.min_free_bytes = 4000;
     restart_validator(&mut cluster, 0);
     // Only an explicit limit gives segments this small.
     add_records(&mut cluster, 0..4, 40);
     add_checkpoints(&mut cluster, 0..4, 2);
     cluster.nodes[0].settings.archive_limit_bytes = limit_bytes;
     let disk = &cluster.nodes[0].archive;
-    disk.set_capacity(Some(disk.get_used_bytes() + 4000));
+    disk.set_capacity(Some(disk.get_used_bytes()));
     restart_validator(&mut cluster, 0);
     cluster
 }
@@ -380,6 +380,8 @@ fn log_without_the_snapshot_of_its_installation_starts_a_recovery() {
         LedgerStore::open(network, open_genesis, &disks, settings, LossPolicy::Refuse, [0; 32]);
     assert!(matches!(result, Err(OpenError::Incomplete { .. })));
     assert!(node.archive.save_image() == expected, "the standby has modified the archives");
+    let error = disks.create_backup(std::sync::Arc::new(node.machine.create_disk())).unwrap_err();
+    assert!(error.to_string().contains("whose snapshot is missing"), "{error}");
     cluster.start_validator(3);
     assert_eq!(cluster.get_status(3).phase, Phase::Recovering);
     assert_convergence(&mut cluster, 7);

@@ -10,7 +10,8 @@ mod layout;
 mod reader;
 mod repair;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -20,10 +21,13 @@ use index::{DataLocation, IndexRecord, MAGIC, RECORD_SIZE, get_record_offset};
 use layout::Layout;
 pub use layout::{ArchiveStart, Segment};
 pub use reader::{ArchiveEntry, ArchiveReader};
-use reader::{ArchiveState, SegmentFiles};
+use reader::{ArchiveState, MAX_OPEN_SEGMENTS, SegmentFiles, create_index};
 pub use repair::EntryState;
 
-use crate::disk::{copy_prefix, open_required, visit_contents};
+use crate::disk::{
+    copy_prefix, ignore_absence, list_numbered_files, open_if_present, open_required,
+    visit_contents,
+};
 use crate::format::{check_payload_size, compute_checksum, encode_envelope};
 use crate::retained::discard_unretained_files;
 use crate::{Disk, OpenMode, Result};
@@ -39,6 +43,7 @@ const COPY_NAME: &str = "archive-copy.tmp";
 pub struct Archive {
     reader: ArchiveReader,
     data_file_size: u64,
+    segment_bounds: BTreeSet<u64>,
     /// The files of the last segment that exists.
     files: Option<Arc<SegmentFiles>>,
     /// Where the next payload goes, unless it starts a new segment.
@@ -78,9 +83,17 @@ impl Archive {
             written_files.lock().push(files.insert(Arc::new(last)).clone());
         }
         layout.lock().remove_other_files(&**disk, names)?;
+        for segment in reader.list_segments().iter().rev().take(MAX_OPEN_SEGMENTS).rev() {
+            if let Some(number) = segment.data_files.clone().next_back() {
+                let files =
+                    SegmentFiles::open(&reader.0, segment.entries.start, number, OpenMode::Read)?;
+                reader.0.keep_segment_open(files.into());
+            }
+        }
         Ok(Self {
             reader,
             data_file_size: DEFAULT_DATA_FILE_SIZE,
+            segment_bounds: BTreeSet::new(),
             files,
             end,
             length: durable_count,
@@ -137,8 +150,17 @@ impl Archive {
                 disk.open_file(&name, OpenMode::Write)?.sync()?;
             }
         }
+        ignore_absence(disk.remove_file(COPY_NAME))?;
+        let required_bytes: u64 = copies.iter().map(|(_, length)| length).sum();
+        if disk.get_free_bytes()? < required_bytes {
+            let message = format!(
+                "a copy of the last segment of archive {name} needs {required_bytes} free bytes"
+            );
+            return Err(io::Error::new(io::ErrorKind::StorageFull, message).into());
+        }
         for (ref name, length) in copies {
-            copy_prefix(&*disk.open_file(name, OpenMode::Read)?, length, &*disk, COPY_NAME)?;
+            copy_prefix(&*disk.open_file(name, OpenMode::Read)?, length, &*disk, COPY_NAME)
+                .inspect_err(|_| drop(disk.remove_file(COPY_NAME)))?;
             disk.rename_file(COPY_NAME, name)?;
             disk.sync_directory()?;
         }
@@ -156,6 +178,26 @@ impl Archive {
         self.data_file_size = data_file_size;
     }
 
+    /// Returns the entry numbers at which the stored segments of the archive `name` end.
+    pub fn read_segment_bounds(disk: &dyn Disk, name: &str) -> Result<BTreeSet<u64>> {
+        let names = ArchiveNames::new(name);
+        let mut bounds = list_numbered_files(disk, &names.index_prefix)?;
+        let first_entry = bounds.last().copied().unwrap_or(0);
+        if let Some(index) =
+            open_if_present(disk, &names.get_index_name(first_entry), OpenMode::Read)?
+        {
+            let entry_count = (index.get_length()? / RECORD_SIZE as u64).saturating_sub(1);
+            bounds.insert(first_entry.saturating_add(entry_count));
+        }
+        Ok(bounds)
+    }
+
+    /// Divides the entries below the last of `bounds` at those numbers instead of by size. With the result
+    /// of [`Self::read_segment_bounds`], a replay needs only the space that [`Self::open`] has freed.
+    pub fn set_segment_bounds(&mut self, bounds: BTreeSet<u64>) {
+        self.segment_bounds = bounds;
+    }
+
     /// Returns a handle for reads and syncs.
     pub fn get_reader(&self) -> ArchiveReader {
         self.reader.clone()
@@ -170,7 +212,11 @@ impl Archive {
     pub fn append(&mut self, id: [u8; 32], chain: [u8; 32], payload: &[u8]) -> Result<u64> {
         let payload_length = check_payload_size(payload)?;
         let mut start = self.end;
-        if start.offset >= self.data_file_size.max(1) {
+        let is_segment_complete = match self.segment_bounds.range(self.length + 1..).next() {
+            Some(_) => self.segment_bounds.contains(&self.length),
+            None => start.offset >= self.data_file_size,
+        };
+        if is_segment_complete && start.offset > 0 {
             start = DataLocation { file_number: start.file_number + 1, offset: 0 };
         }
         let number = self.length;
@@ -240,7 +286,7 @@ fn repeat_while_pruning<T>(disk: &dyn Disk, name: &str, read: impl Fn() -> Resul
 /// The head's name is made durable, so that a missing one always means a missing directory or a loss.
 fn create_empty(disk: Arc<dyn Disk>, name: &str) -> Result<ArchiveReader> {
     let names = ArchiveNames::new(name);
-    disk.open_file(&names.head, OpenMode::Create)?.write_all_at(&encode_envelope(MAGIC, &()), 0)?;
+    create_index(&*disk, &names.head)?;
     disk.sync_directory()?;
     Ok(ArchiveReader::new(disk, names, Layout::default(), 0))
 }

@@ -1,5 +1,6 @@
 //! Concurrent reads, syncs and pruning of an archive.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
@@ -11,6 +12,9 @@ use crate::disk::{SYNC_STEP_SIZE, ignore_absence, open_required, try_read_at};
 use crate::error::ignore_data_loss;
 use crate::format::{compute_checksum, encode_envelope};
 use crate::{Disk, File, OpenMode, Result, StorageError};
+
+/// The newest segments, whose files stay open. Each keeps two descriptors.
+pub(super) const MAX_OPEN_SEGMENTS: usize = 32;
 
 /// One entry of an archive.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,8 +31,8 @@ pub struct ArchiveEntry {
 pub(super) struct SegmentFiles {
     pub(super) first_entry: u64,
     pub(super) file_number: u32,
-    pub(super) index: Box<dyn File>,
-    pub(super) data: Box<dyn File>,
+    pub(super) index: Arc<dyn File>,
+    pub(super) data: Arc<dyn File>,
 }
 
 impl SegmentFiles {
@@ -38,10 +42,33 @@ impl SegmentFiles {
         file_number: u32,
         mode: OpenMode,
     ) -> Result<Self> {
-        let data = disk.open_file(&names.get_data_name(file_number), mode)?;
-        let index = disk.open_file(&names.get_index_name(first_entry), mode)?;
-        Ok(Self { first_entry, file_number, index, data })
+        let data = disk.open_file(&names.get_data_name(file_number), mode)?.into();
+        let index_name = names.get_index_name(first_entry);
+        let index = match mode {
+            OpenMode::Create => create_index(&**disk, &index_name)?,
+            _ => disk.open_file(&index_name, mode)?,
+        };
+        Ok(Self { first_entry, file_number, index: index.into(), data })
     }
+}
+
+/// Creates or empties the index file `name`. An intact header stays, because a scrub or a backup may be
+/// reading it.
+pub(super) fn create_index(disk: &dyn Disk, name: &str) -> Result<Box<dyn File>> {
+    let expected = encode_envelope(MAGIC, &());
+    let mut actual = vec![0; expected.len()];
+    if let Ok(file) = disk.open_file(name, OpenMode::Write)
+        && file.read_exact_at(&mut actual, 0).is_ok()
+        && actual == expected
+    {
+        file.set_length(expected.len() as u64)?;
+        // After a failed sync, the header may be only in the page cache.
+        file.write_all_at(&expected, 0)?;
+        return Ok(file);
+    }
+    let file = disk.open_file(name, OpenMode::Create)?;
+    file.write_all_at(&expected, 0)?;
+    Ok(file)
 }
 
 /// The file of the last read, with its number. Opening it costs more than a small read, and a single
@@ -55,13 +82,17 @@ impl FileCache {
         disk: &dyn Disk,
         number: u64,
         get_name: impl FnOnce() -> String,
+        find_open_file: impl FnOnce() -> Option<Arc<dyn File>>,
     ) -> Result<Arc<dyn File>> {
         if let Some((cached_number, file)) = &*self.0.lock()
             && *cached_number == number
         {
             return Ok(file.clone());
         }
-        let file: Arc<dyn File> = open_required(disk, &get_name(), OpenMode::Read)?.into();
+        let file: Arc<dyn File> = match open_required(disk, &get_name(), OpenMode::Read) {
+            Err(error @ StorageError::Missing(_)) => find_open_file().ok_or(error)?,
+            result => result?.into(),
+        };
         *self.0.lock() = Some((number, file.clone()));
         Ok(file)
     }
@@ -76,6 +107,9 @@ pub(super) struct ArchiveState {
     /// The segments that may have unsynced writes, in order. Linux guarantees to report a write-back
     /// error only on descriptors that were open when it occurred.
     pub(super) written_files: Mutex<Vec<Arc<SegmentFiles>>>,
+    /// The newest segments stay readable if their files are deleted: no checkpoint may cover them yet, and
+    /// then a peer's recovery needs them.
+    open_segments: Mutex<VecDeque<Arc<SegmentFiles>>>,
     pub(super) unsynced_bytes: AtomicU64,
     /// The first entry of the last read that has failed.
     pub(super) failed_read: Mutex<Option<u64>>,
@@ -88,13 +122,26 @@ pub(super) struct ArchiveState {
 }
 
 impl ArchiveState {
+    pub(super) fn keep_segment_open(&self, files: Arc<SegmentFiles>) {
+        let mut segments = self.open_segments.lock();
+        segments.push_front(files);
+        segments.truncate(MAX_OPEN_SEGMENTS);
+    }
+
+    fn find_open_segment(
+        &self,
+        is_match: impl Fn(&SegmentFiles) -> bool,
+    ) -> Option<Arc<SegmentFiles>> {
+        self.open_segments.lock().iter().find(|files| is_match(files)).cloned()
+    }
+
     pub(super) fn create_segment(
         &self,
         first_entry: u64,
         file_number: u32,
     ) -> Result<Arc<SegmentFiles>> {
         let files = Arc::new(SegmentFiles::open(self, first_entry, file_number, OpenMode::Create)?);
-        files.index.write_all_at(&encode_envelope(MAGIC, &()), 0)?;
+        self.keep_segment_open(files.clone());
         self.written_files.lock().push(files.clone());
         self.layout.lock().segments.push_back(Segment {
             entries: first_entry..first_entry,
@@ -124,6 +171,7 @@ impl ArchiveReader {
             layout: layout.into(),
             length: length.into(),
             written_files: Mutex::default(),
+            open_segments: Mutex::default(),
             unsynced_bytes: 0.into(),
             failed_read: Mutex::default(),
             header_lock: Mutex::default(),
@@ -189,6 +237,7 @@ impl ArchiveReader {
         }
         // An open handle would keep the space allocated.
         let _handles = [index_cache, data_cache].map(|cache| cache.0.lock().take());
+        self.0.open_segments.lock().retain(|files| files.first_entry >= start.number);
         let file_names = segments.iter().flat_map(|segment| segment.iter_file_names(names));
         for name in file_names.filter(|name| *name != names.head) {
             ignore_absence(disk.remove_file(&name))?;
@@ -312,7 +361,11 @@ impl ArchiveReader {
         let new_corrupt = |number| {
             StorageError::new_corrupt(&get_name(), get_record_offset(number - entries.start))
         };
-        let index = index_cache.open_file(&**disk, entries.start, get_name)?;
+        let index = index_cache.open_file(&**disk, entries.start, get_name, || {
+            Some(
+                self.0.find_open_segment(|files| files.first_entry == entries.start)?.index.clone(),
+            )
+        })?;
         let mut records = vec![[0; RECORD_SIZE]; (end.min(entries.end) - start) as usize];
         let offset = get_record_offset(start - entries.start);
         if !try_read_at(&*index, records.as_flattened_mut(), offset)
@@ -344,8 +397,16 @@ impl ArchiveReader {
     fn read_adjacent_payloads(&self, records: &[IndexRecord]) -> Result<Vec<u8>> {
         let start = &records[0].start;
         let get_name = || self.0.names.get_data_name(start.file_number);
-        let file =
-            self.0.data_cache.open_file(&*self.0.disk, start.file_number.into(), get_name)?;
+        let file = self.0.data_cache.open_file(
+            &*self.0.disk,
+            start.file_number.into(),
+            get_name,
+            || {
+                let files =
+                    self.0.find_open_segment(|files| files.file_number == start.file_number);
+                Some(files?.data.clone())
+            },
+        )?;
         let new_corrupt = |offset| StorageError::new_corrupt(&get_name(), offset);
         let mut bytes = vec![0; records.iter().map(|record| record.payload_length as usize).sum()];
         if !try_read_at(&*file, &mut bytes, start.offset).map_err(StorageError::from_read_error)? {

@@ -385,6 +385,10 @@ impl File for MemoryFile {
         Ok(self.inode.lock().get_contents().len() as u64)
     }
 
+    fn get_id(&self) -> io::Result<(u64, u64)> {
+        Ok((self.disk.index as u64, Arc::as_ptr(&self.inode).addr() as u64))
+    }
+
     fn get_link_count(&self) -> io::Result<u64> {
         let state = self.start_operation(Access::Read)?;
         let inodes = state.directories[self.disk.index].cached.values();

@@ -80,6 +80,8 @@ pub trait File: Send + Sync {
     fn get_length(&self) -> io::Result<u64>;
     /// Returns the number of names that the file has.
     fn get_link_count(&self) -> io::Result<u64>;
+    /// Returns the device and the inode number, which no other open file has.
+    fn get_id(&self) -> io::Result<(u64, u64)>;
     /// Truncates the file, or extends it with zeros.
     fn set_length(&self, length: u64) -> io::Result<()>;
 }

@@ -160,6 +160,11 @@ impl File for OsFile {
         Ok(self.file.metadata().add_context("stat", &self.path)?.len())
     }
 
+    fn get_id(&self) -> io::Result<(u64, u64)> {
+        let metadata = self.file.metadata().add_context("stat", &self.path)?;
+        Ok((metadata.dev(), metadata.ino()))
+    }
+
     fn get_link_count(&self) -> io::Result<u64> {
         Ok(self.file.metadata().add_context("stat", &self.path)?.nlink())
     }

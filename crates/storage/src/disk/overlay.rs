@@ -92,6 +92,10 @@ impl File for OverlayFile {
         self.file.get_length()
     }
 
+    fn get_id(&self) -> io::Result<(u64, u64)> {
+        self.file.get_id()
+    }
+
     fn get_link_count(&self) -> io::Result<u64> {
         self.file.get_link_count()
     }

@@ -98,7 +98,7 @@ pub(crate) struct LogFrame<'a> {
 }
 
 impl<'a> LogFrame<'a> {
-    pub(super) fn get_payload(&self) -> &'a [u8] {
+    pub(crate) fn get_payload(&self) -> &'a [u8] {
         &self.bytes[HEADER_SIZE..]
     }
 }

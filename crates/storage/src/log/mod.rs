@@ -215,10 +215,16 @@ impl Log {
         let segment = match &mut self.segment {
             Some(segment) if frame.len() as u64 <= capacity.saturating_sub(start.offset) => segment,
             segment => {
-                start = start.move_to_next_segment();
-                let next = self.allocator.activate_segment(start.segment)?;
-                self.allocated_length = next.get_length()?;
-                segment.insert(next)
+                let next_start = start.move_to_next_segment();
+                match (self.allocator.activate_segment(next_start.segment), segment) {
+                    // The next segment or the directory was deleted, so the present segment grows.
+                    (Err(error), Some(segment)) if error.is_not_found() => segment,
+                    (result, segment) => {
+                        let next = result?;
+                        (start, self.allocated_length) = (next_start, next.get_length()?);
+                        segment.insert(next)
+                    }
+                }
             }
         };
         segment.write_all_at(frame, start.offset)?;
@@ -228,12 +234,9 @@ impl Log {
 
     /// Returns whether a file that commits go to has been deleted or replaced.
     pub fn has_unlinked_file(&self) -> Result<bool> {
-        for file in self.segment.as_deref().into_iter().chain(self.watermark.get_file()) {
-            if file.get_link_count()? == 0 {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+        let name = get_segment_name(self.position.segment);
+        Ok(is_file_replaced(self.segment.as_deref(), self.allocator.get_disk(), &name)?
+            || self.watermark.is_file_replaced()?)
     }
 
     /// Returns the position after the last commit.
@@ -245,6 +248,16 @@ impl Log {
     pub fn get_allocator(&self) -> SegmentAllocator {
         self.allocator.clone()
     }
+}
+
+/// Returns whether `file` is deleted, or `name` refers to another file. A failure to open `name` proves
+/// neither.
+fn is_file_replaced(file: Option<&dyn File>, disk: &dyn Disk, name: &str) -> Result<bool> {
+    let Some(file) = file else { return Ok(false) };
+    Ok(match disk.open_file(name, OpenMode::Read) {
+        Ok(named_file) => named_file.get_id()? != file.get_id()?,
+        Err(_) => file.get_link_count()? == 0,
+    })
 }
 
 /// Returns the newest snapshot and the position at which replay starts. Modifies nothing.

@@ -208,8 +208,9 @@ impl SegmentAllocator {
                 self.publish_segment(&mut numbers, number)?;
             }
         }
+        let segment = self.0.disk.open_file(&name, OpenMode::Direct)?;
         self.0.active.store(number, SeqCst);
-        Ok(self.0.disk.open_file(&name, OpenMode::Direct)?)
+        Ok(segment)
     }
 
     pub(crate) fn get_disk(&self) -> &dyn Disk {

@@ -99,8 +99,8 @@ impl WatermarkWriter {
         self.value
     }
 
-    pub(super) fn get_file(&self) -> Option<&dyn File> {
-        self.file.as_deref()
+    pub(super) fn is_file_replaced(&self) -> Result<bool> {
+        super::is_file_replaced(self.file.as_deref(), &*self.disk, WATERMARK_NAME)
     }
 
     /// Makes the next write replace both copies.

@@ -200,3 +200,69 @@ fn archive_of_an_earlier_release_with_one_index_for_several_data_files_grows_and
     assert_eq!(read_suffix(&open_archive(&fixture, 14).unwrap().get_reader()), payloads[1..3]);
     assert_eq!(fixture.data.list_files().unwrap().len(), 3);
 }
+
+#[test]
+fn header_is_intact_at_each_step_of_an_opening_and_of_the_first_entry() {
+    for operation_count in 0.. {
+        let fixture = Fixture::new(1);
+        let reader = open_archive(&fixture, 0).unwrap().get_reader();
+        fixture.machine.lose_power_after(operation_count);
+        let result = open_archive(&fixture, 0)
+            .and_then(|mut archive| append_payloads(&mut archive, &make_payloads(0..1)));
+        fixture.machine.cancel_power_loss();
+        assert!(!reader.scrub_header().unwrap(), "operation {operation_count}");
+        if result.is_ok() {
+            break;
+        }
+    }
+}
+
+/// Returns whether an archive of `segment_count` segments is readable after the deletion of its files.
+fn read_deleted_segments(segment_count: u8, is_reopened: bool) -> bool {
+    let (fixture, expected) = (Fixture::new(1), make_payloads(0..segment_count));
+    let mut archive = open_archive(&fixture, 0).unwrap();
+    archive.set_data_file_size(1);
+    append_payloads(&mut archive, &expected).unwrap();
+    if is_reopened {
+        archive = open_archive(&fixture, segment_count.into()).unwrap();
+    }
+    fixture.data.wipe();
+    read_archive(&archive.get_reader()).is_ok_and(|actual| actual == expected)
+}
+
+#[test]
+fn newest_segments_stay_readable_after_their_deletion() {
+    assert!(read_deleted_segments(32, false));
+    assert!(read_deleted_segments(32, true));
+}
+
+#[test]
+#[should_panic(expected = "known issue: only the newest deleted segments stay readable")]
+fn known_issue_older_deleted_segments_are_unreadable() {
+    assert!(
+        read_deleted_segments(33, false),
+        "known issue: only the newest deleted segments stay readable"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a deleted directory takes no new segment")]
+fn known_issue_entry_that_starts_a_segment_in_a_deleted_directory_is_unreadable() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = std::sync::Arc::new(OsDisk::new(directory.path()));
+    let mut archive = Archive::open(disk, "a", 0).unwrap();
+    directory.close().unwrap();
+    let result = append_payloads(&mut archive, &make_payloads(0..1));
+    assert!(result.is_ok(), "known issue: a deleted directory takes no new segment");
+}
+
+#[test]
+fn detach_without_room_for_its_copies_names_their_size_and_changes_nothing() {
+    let fixture = Fixture::new(1);
+    create_archive(&fixture);
+    let expected = fixture.data.save_image();
+    fixture.data.set_capacity(Some(fixture.data.get_used_bytes() + 100));
+    let error = expect_error(Archive::detach(fixture.disks.data.clone(), "a", 5));
+    assert!(error.is_disk_full() && error.to_string().contains("free bytes"), "{error}");
+    assert!(fixture.data.save_image() == expected);
+}

@@ -121,15 +121,47 @@ fn run_at_step(
 
 #[test]
 fn backup_is_complete_when_a_snapshot_finishes_at_any_step() {
+    [None, Some(26)].into_iter().for_each(check_backup_beside_a_snapshot);
+}
+
+fn check_backup_beside_a_snapshot(commit_count: Option<u64>) {
     for step in 0.. {
         let (source, writer) = create_source();
         let (data, open_count) =
             run_at_step(&source, writer, step, Writer::write_snapshot_and_commit);
         let backup = source.machine.create_disk();
-        let summary = create_backup(&describe_source(&data, &["a"]), &backup, || Ok(())).unwrap();
+        let backup_source = BackupSource { commit_count, ..describe_source(&data, &["a"]) };
+        let summary = create_backup(&backup_source, &backup, || Ok(())).unwrap();
         source.machine.power_cycle();
         assert!(summary.commit_count >= 26);
         check_restore(&backup, summary.commit_count);
+        if open_count.load(SeqCst) <= step {
+            break;
+        }
+    }
+}
+
+#[test]
+fn backup_has_the_snapshot_on_which_its_frames_depend() {
+    for step in 0.. {
+        let source = Fixture::new(1);
+        let mut writer = Writer::create(&source.disks);
+        writer.commit_payloads(6);
+        let (data, open_count) = run_at_step(&source, writer, step, |writer| {
+            write_snapshot(&writer.log, &make_payloads(0..6)).unwrap();
+            commit_payload(&mut writer.log, b"installed").unwrap();
+        });
+        let backup_source = BackupSource {
+            commit_count: Some(6),
+            check_payload: |first_chunk, payload| match (first_chunk, payload) {
+                (None, b"installed") => Err(StorageError::Missing("snapshot".into())),
+                _ => Ok(()),
+            },
+            ..describe_source(&data, &["a"])
+        };
+        let backup = source.machine.create_disk();
+        let summary = create_backup(&backup_source, &backup, || Ok(())).unwrap();
+        assert_eq!(list_snapshot_files(&backup).unwrap().is_empty(), summary.commit_count == 6);
         if open_count.load(SeqCst) <= step {
             break;
         }
@@ -185,6 +217,10 @@ fn archive_check_passes_when_a_segment_is_pruned_at_any_step() {
 
 #[test]
 fn backup_of_a_running_writer_on_real_files_is_restorable() {
+    [false, true].into_iter().for_each(check_backups_of_a_running_writer);
+}
+
+fn check_backups_of_a_running_writer(has_watermark: bool) {
     let directory = tempfile::tempdir().unwrap();
     let open_disk = |name: &str| Arc::new(OsDisk::open(directory.path().join(name)).unwrap());
     let disks = LogDisks { data: open_disk("data"), watermark: open_disk("key") };
@@ -195,9 +231,12 @@ fn backup_of_a_running_writer_on_real_files_is_restorable() {
             for index in 0.. {
                 let is_last = is_finished.load(SeqCst);
                 let backup = open_disk(&format!("backup-{index}"));
-                let summary =
-                    create_backup(&describe_source(&disks.data, &["a"]), &*backup, || Ok(()))
-                        .unwrap();
+                let commit_count = has_watermark
+                    .then(|| Log::read_watermark(&*disks.watermark).ok())
+                    .flatten()
+                    .map(|end| end.get_commit_count());
+                let source = BackupSource { commit_count, ..describe_source(&disks.data, &["a"]) };
+                let summary = create_backup(&source, &*backup, || Ok(())).unwrap();
                 check_restore(&*backup, summary.commit_count);
                 if is_last {
                     return assert_eq!(summary.commit_count, 120);

@@ -128,5 +128,6 @@ pub fn describe_source<'a>(data: &'a Arc<dyn Disk>, archive_names: &[&'a str]) -
         archives: archive_names.iter().map(|name| (data, *name)).collect(),
         referenced_archive: None,
         count_entries: |position, _| Ok(vec![position.get_commit_count()]),
+        check_payload: |_, _| Ok(()),
     }
 }

@@ -145,3 +145,14 @@ fn known_issue_commit_without_a_prepared_segment_is_fatal_on_a_full_disk() {
     let result = commit_payload(&mut log, b"lock");
     assert!(result.is_ok(), "known issue: a commit that meets a full disk is fatal");
 }
+
+#[test]
+fn commits_continue_in_the_open_segment_after_the_next_one_is_deleted() {
+    let fixture = Fixture::new(1);
+    let mut log = fixture.create_log(1);
+    prepare_segments(&log);
+    fixture.data.wipe();
+    commit_payloads(&mut log, 1..30);
+    assert_eq!(log.get_position().get_commit_count(), 30);
+    assert!(log.has_unlinked_file().unwrap());
+}

@@ -18,6 +18,8 @@ use crate::{
 
 const DISK_FULL_MESSAGE: &str =
     "a disk has less than `min_free_bytes` free, or too little to install a checkpoint";
+const SNAPSHOT_ADVICE: &str = "the log is released only by a snapshot, which needs about 13 free bytes \
+    per used account, plus 37 per account outside the genesis";
 
 /// Exports the metrics of rare events as 0. Prometheus computes no increase from a series' first
 /// sample, so an alert would otherwise miss the first event.
@@ -119,9 +121,8 @@ pub fn record_status(status: &Status, disk_fault: Option<&str>, readiness: &Read
         Phase::Recovering if status.is_disk_full => readiness.set_not_ready(format!(
             "{DISK_FULL_MESSAGE}; delete `retained.*` only if the lost log cannot return"
         )),
-        _ if status.is_disk_full => {
-            readiness.set_not_ready(format!("{DISK_FULL_MESSAGE}; {HISTORY_ADVICE}"))
-        }
+        _ if status.is_disk_full => readiness
+            .set_not_ready(format!("{DISK_FULL_MESSAGE}; {SNAPSHOT_ADVICE}; {HISTORY_ADVICE}")),
         Phase::Checking => readiness.set_not_ready("waiting for its relay to fetch attestations"),
         Phase::Recovering => readiness.set_not_ready("recovering from an old or empty disk"),
         Phase::Standby => readiness.set_not_ready("files are missing, outdated or unusable"),

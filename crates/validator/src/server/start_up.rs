@@ -1,6 +1,11 @@
 //! Loads the validator's state, after a standby if files are missing, outdated or unusable.
 
-use std::{fs::File, sync::Arc, time::Instant};
+use std::{
+    fs::File,
+    pin::pin,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result};
 use quorumpay_protocol::Network;
@@ -19,6 +24,9 @@ use crate::{
     directories::{Directories, DirectoryLocks},
 };
 
+/// The time between two attempts to start on a full disk.
+const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+
 pub struct StartUp {
     pub config: Config,
     pub network: Arc<Network>,
@@ -27,7 +35,7 @@ pub struct StartUp {
 }
 
 impl StartUp {
-    /// Returns the validator and the locks on its directories, or `None` if `shutdown` ends a standby.
+    /// Returns the validator and the locks on its directories, or `None` if `shutdown` ends a wait.
     pub fn load_state(
         self: &Arc<Self>,
         runtime: &Runtime,
@@ -40,8 +48,10 @@ impl StartUp {
             runtime
                 .block_on(runtime.spawn_blocking(move || start_up.open_store(&disks, loss_policy)))
         };
+        let mut shutdown = pin!(shutdown);
+        let mut loss_policy = LossPolicy::Refuse;
         let mut locks = directories.lock_existing()?;
-        let mut result = open_store(LossPolicy::Refuse)?;
+        let mut result = open_store(loss_policy)?;
         if let Err(OpenError::Incomplete { directory, reason }) = &result {
             check_config(&self.config)?;
             let cause = format!("{}: {reason}", directories.describe_directory(*directory));
@@ -51,7 +61,7 @@ impl StartUp {
             let standby_runtime = start_runtime("standby", 1)?;
             let standby = standby_runtime.spawn(self.clone().run_standby(cause, needs_operator));
             let wait_for_quorum = async {
-                tokio::select! { result = standby => Some(result), () = shutdown => None }
+                tokio::select! { result = standby => Some(result), () = &mut shutdown => None }
             };
             let Some(outcome) = runtime.block_on(wait_for_quorum) else { return Ok(None) };
             outcome??;
@@ -59,7 +69,21 @@ impl StartUp {
             drop((standby_runtime, locks));
             directories.create_missing()?;
             locks = directories.lock_existing()?;
-            result = open_store(LossPolicy::Recover)?;
+            loss_policy = LossPolicy::Recover;
+            result = open_store(loss_policy)?;
+        }
+        while let Err(OpenError::Storage(error)) = &result
+            && error.is_disk_full()
+        {
+            let reason = format!("waiting for free disk space: {error}");
+            tracing::error!("{reason}");
+            self.readiness.set_not_ready(reason);
+            let wait =
+                async { tokio::time::timeout(FULL_DISK_RETRY_INTERVAL, &mut shutdown).await };
+            if runtime.block_on(wait).is_ok() {
+                return Ok(None);
+            }
+            result = open_store(loss_policy)?;
         }
         let components = result.with_context(|| {
             let (data, genesis) =

@@ -234,3 +234,60 @@ fn unreadable_snapshot_block_needs_no_recovery() {
     let status = open_store(&cluster).unwrap().validator.get_status();
     assert_eq!((status.phase, status.record_count), (Phase::Checking, 1));
 }
+
+#[test]
+fn file_that_is_moved_aside_and_replaced_by_a_copy_is_lost() {
+    for name in [FIRST_SEGMENT, WATERMARK_NAME] {
+        let mut cluster = Cluster::start(4, 1);
+        let node = &mut cluster.nodes[0];
+        let disk = if name == FIRST_SEGMENT { &node.data } else { &node.watermark };
+        disk.rename_file(name, "moved").unwrap();
+        replace_file(disk, name, &disk.save_image()["moved"]).unwrap();
+        let components = node.get_components();
+        components.store.check_open_files().unwrap();
+        assert!(components.maintenance.find_lost_file().expect(name).is_log_lost);
+    }
+}
+
+#[test]
+fn start_without_a_watermark_needs_no_room_for_a_copy_of_the_archives() {
+    let mut cluster = start_with_every_file();
+    let node = &mut cluster.nodes[0];
+    node.stop();
+    node.watermark.wipe();
+    node.archive.set_capacity(Some(node.archive.get_used_bytes()));
+    node.start();
+    let status = node.get_status();
+    assert_eq!((status.phase, status.record_count), (Phase::Recovering, 1));
+}
+
+#[test]
+fn rollback_of_the_log_and_the_watermark_keeps_later_records_after_a_kill_at_any_step() {
+    for mut cluster in [start_with_every_file(), Cluster::start(4, 6)] {
+        let node = &cluster.nodes[0];
+        let (data, watermark) = (node.data.save_image(), node.watermark.save_image());
+        let transfer = cluster.sign_transfer(4, 1);
+        cluster.collect_votes(&[1, 2], &transfer);
+        cluster.apply_certificate(0, &transfer);
+        let node = &cluster.nodes[0];
+        node.data.load_image(&data);
+        node.watermark.load_image(&watermark);
+        let (images, expected) = (cluster.save_images(0), &node.archive.save_image()[RECORD_DATA]);
+        for operation_count in 0.. {
+            cluster.load_images(0, &images);
+            node.machine.lose_power_after(operation_count);
+            let is_complete = open_store(&cluster).is_ok();
+            node.machine.cancel_power_loss();
+            assert_eq!(open_store(&cluster).unwrap().validator.get_status().phase, Phase::Checking);
+            let is_kept = node
+                .archive
+                .save_image()
+                .iter()
+                .any(|(name, actual)| name.starts_with("discarded.") && actual == expected);
+            assert!(is_kept, "operation {operation_count}");
+            if is_complete {
+                break;
+            }
+        }
+    }
+}

@@ -72,8 +72,8 @@ fn validator_whose_log_has_filled_the_disk_frees_it() {
     }
 }
 
-#[test]
-fn snapshot_that_does_not_fit_is_repeated_only_with_more_space() {
+/// Returns a validator whose log leaves less free space than its snapshot needs.
+fn start_without_room_for_a_snapshot() -> Node {
     let (test, mut node) = create_node();
     node.settings.min_free_bytes = 10 * SEGMENT;
     node.start();
@@ -83,6 +83,19 @@ fn snapshot_that_does_not_fit_is_repeated_only_with_more_space() {
         node.send_request(Role::Gateway, Request::Apply(vec![record.encode()]));
     }
     node.data.set_capacity(Some(node.data.get_used_bytes() + 3 * BLOCK));
+    node
+}
+
+#[test]
+#[should_panic(expected = "known issue: a snapshot that does not fit releases no log")]
+fn known_issue_log_stays_while_its_snapshot_exceeds_the_free_space() {
+    let is_full = run_maintenance(&mut start_without_room_for_a_snapshot());
+    assert!(!is_full, "known issue: a snapshot that does not fit releases no log");
+}
+
+#[test]
+fn snapshot_that_does_not_fit_is_repeated_only_with_more_space() {
+    let mut node = start_without_room_for_a_snapshot();
     assert!(run_maintenance(&mut node));
     let expected = node.data.save_image();
     assert!(run_maintenance(&mut node) && node.data.save_image() == expected);

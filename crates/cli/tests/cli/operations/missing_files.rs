@@ -261,6 +261,36 @@ async fn validators_whose_files_are_deleted_stop_voting_and_recover_one_after_an
 }
 
 #[tokio::test]
+async fn validators_whose_directories_are_deleted_recover_one_after_another() {
+    let deployment = Deployment::install();
+    for host in HOSTS {
+        // Each record gets its own segment.
+        deployment.set_config_value(host, "validator", "archive_limit_bytes", 32);
+        deployment.set_config_value(host, "validator", "snapshot_interval_bytes", 1);
+    }
+    let mut deployment = deployment.start().await;
+    ["first", "second", "third"].into_iter().for_each(|name| pay_new_wallet(&deployment, name));
+    for host in HOSTS {
+        deployment.wait_for_metric(host, "validator", "records_total", |count| count >= 3.0).await;
+    }
+    for host in HOSTS {
+        let script = "until test -s archive/archive.records.index.*2; do sleep 0.1; done; \
+            until rm -rf data archive; do :; done";
+        deployment.run_script(&get_state_directory(host), script);
+        deployment.wait_for_reason(host, "validator", "Put it back").await;
+    }
+    deployment.wait_for_voting_count(2).await;
+
+    for host in HOSTS {
+        deployment.stop_process(host, "validator");
+        deployment.run_script(&get_state_directory(host), "mkdir data archive");
+        deployment.start_process(host, "validator");
+        deployment.wait_for_voting_count(3 + host).await;
+    }
+    pay_new_wallet(&deployment, "fourth");
+}
+
+#[tokio::test]
 async fn validator_is_not_ready_while_a_file_or_a_directory_is_moved_away() {
     let deployment = Deployment::install().start().await;
     for (path, cause) in [

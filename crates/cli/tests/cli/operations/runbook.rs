@@ -67,7 +67,7 @@ async fn online_backup_is_restored_and_the_discarded_files_are_deleted() {
     let backup = deployment.run_validator_command(0, "backup backup");
     deployment.run_script("backup", "test -e snapshot.0* && test ! -e watermark");
     payments.wait_for_progress().await;
-    let message = deployment.shell.expect_error(1, &format_validator_command(0, "restore backup"));
+    let message = deployment.shell.expect_error(8, &format_validator_command(0, "restore backup"));
     assert!(message.contains("in use by another process"), "{message}");
 
     deployment.stop_process(0, "validator");
