@@ -65,6 +65,9 @@ pub(crate) struct StoreStatus {
     pub has_unlinked_file: AtomicBool,
     /// Whether the watermark names this log.
     pub is_log_complete: AtomicBool,
+    /// Whether the last commit has reached neither the watermark nor the log that a restart would open.
+    /// A restart on copies of both would then notice no loss.
+    pub is_commit_unreachable: AtomicBool,
 }
 
 /// What a durable commit releases.
@@ -154,6 +157,7 @@ impl LedgerStore {
                 .into(),
             covered_ends: Arc::default(),
             damage: Arc::default(),
+            store_status: store.status.clone(),
         };
         let scrubber = Scrubber::new(disks.data.clone(), store.status.clone(), archives.clone())?;
         let maintenance = Maintenance::new(
@@ -276,8 +280,16 @@ impl LedgerStore {
 
     /// Lets [`Maintenance::find_lost_file`] find a file that another one of the same name has replaced.
     pub fn check_open_files(&self) -> Result<(), StorageError> {
+        self.check_reachability();
         self.status.has_unlinked_file.store(self.log.has_unlinked_file()?, SeqCst);
         Ok(())
+    }
+
+    fn check_reachability(&self) {
+        // A new segment does not make up for a commit that an earlier one lacks.
+        let is_unreachable = !self.log.is_watermark_reachable()
+            && (self.status.is_commit_unreachable.load(SeqCst) || !self.log.is_segment_reachable());
+        self.status.is_commit_unreachable.store(is_unreachable, SeqCst);
     }
 
     /// Syncs the log, appends to the archives, and releases the actions. An error is fatal.
@@ -291,6 +303,9 @@ impl LedgerStore {
         let durable = self.log.commit(&commit.changes.log, commit.actions)?;
         self.status.commit_count.store(durable.get_position().get_commit_count(), SeqCst);
         self.status.is_log_complete.store(self.log.is_complete(), SeqCst);
+        if !commit.changes.log.is_empty() {
+            self.check_reachability();
+        }
         if completes_recovery {
             self.disks.remove_retained_files()?;
         }

@@ -64,6 +64,10 @@ pub trait Disk: Debug + Send + Sync {
     fn sync_directory(&self) -> io::Result<()>;
     /// Returns the number of bytes that the file system can still allocate.
     fn get_free_bytes(&self) -> io::Result<u64>;
+    /// Returns false if the directory has a path, and a new process may find another one there.
+    fn is_reachable(&self) -> bool {
+        true
+    }
 }
 
 /// An open file.

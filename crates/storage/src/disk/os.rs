@@ -120,6 +120,14 @@ impl Disk for OsDisk {
         self.get_handle().and_then(fs::File::sync_all).add_context("fsync", &self.directory)
     }
 
+    fn is_reachable(&self) -> bool {
+        let read_id = |metadata: io::Result<fs::Metadata>| {
+            metadata.ok().map(|metadata| (metadata.dev(), metadata.ino()))
+        };
+        let named_id = read_id(self.directory.join(".").metadata());
+        named_id.is_some() && named_id == read_id(self.get_handle().and_then(fs::File::metadata))
+    }
+
     fn get_free_bytes(&self) -> io::Result<u64> {
         let usage = self.run_operation("statvfs", None, |file| rustix::fs::fstatvfs(file))?;
         // A file system without a fixed number of inodes reports 0 of them.
@@ -204,5 +212,23 @@ impl<T, E: Into<io::Error>> ErrorContext<T> for Result<T, E> {
             let error = error.into();
             io::Error::new(error.kind(), format!("cannot {operation} {}: {error}", path.display()))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn directory_is_reachable_only_at_its_path() {
+        let root = tempfile::tempdir().unwrap();
+        let [path, moved_path] = ["data", "moved"].map(|name| root.path().join(name));
+        let disk = OsDisk::open(&path).unwrap();
+        fs::rename(&path, &moved_path).unwrap();
+        assert!(!disk.is_reachable());
+        fs::create_dir(&path).unwrap();
+        assert!(!disk.is_reachable());
+        fs::rename(&moved_path, &path).unwrap();
+        assert!(disk.is_reachable());
     }
 }

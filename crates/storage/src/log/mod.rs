@@ -232,6 +232,17 @@ impl Log {
         Ok(start.move_past_frame(frame.len(), checksum))
     }
 
+    /// Returns whether a restart would open the watermark that commits go to.
+    pub fn is_watermark_reachable(&self) -> bool {
+        self.watermark.is_file_reachable()
+    }
+
+    /// Returns whether a restart would open the segment that commits go to.
+    pub fn is_segment_reachable(&self) -> bool {
+        let name = get_segment_name(self.position.segment);
+        is_file_reachable(self.segment.as_deref(), self.allocator.get_disk(), &name)
+    }
+
     /// Returns whether a file that commits go to has been deleted or replaced.
     pub fn has_unlinked_file(&self) -> Result<bool> {
         let name = get_segment_name(self.position.segment);
@@ -248,6 +259,14 @@ impl Log {
     pub fn get_allocator(&self) -> SegmentAllocator {
         self.allocator.clone()
     }
+}
+
+/// Returns whether `name` certainly refers to `file`.
+fn is_file_reachable(file: Option<&dyn File>, disk: &dyn Disk, name: &str) -> bool {
+    let named_id = disk.open_file(name, OpenMode::Read).and_then(|file| file.get_id()).ok();
+    disk.is_reachable()
+        && named_id.is_some()
+        && named_id == file.and_then(|file| file.get_id().ok())
 }
 
 /// Returns whether `file` is deleted, or `name` refers to another file. A failure to open `name` proves

@@ -103,6 +103,10 @@ impl WatermarkWriter {
         super::is_file_replaced(self.file.as_deref(), &*self.disk, WATERMARK_NAME)
     }
 
+    pub(super) fn is_file_reachable(&self) -> bool {
+        super::is_file_reachable(self.file.as_deref(), &*self.disk, WATERMARK_NAME)
+    }
+
     /// Makes the next write replace both copies.
     pub(super) fn close_file(&mut self) {
         self.file = None;

@@ -48,7 +48,8 @@ enum LedgerUse {
     /// The request may append to the log, so the disk must have room.
     Writes,
     /// It writes only another validator's announcement, which a recovery of this one learns again. So
-    /// validators whose files were deleted together can still recover one after another.
+    /// validators that have lost either the log or the watermark can still recover one after another.
+    /// The report's job refuses if both are lost, because no recovery need follow.
     Reports,
 }
 

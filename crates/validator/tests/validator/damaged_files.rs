@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use quorumpay_protocol::{message::Request, recovery::Phase};
+use quorumpay_protocol::{
+    message::{Request, Response},
+    recovery::Phase,
+};
 use quorumpay_storage::{
     BLOCK_SIZE, Disk, MemoryDisk, OpenMode, WATERMARK_NAME, list_snapshot_files, replace_file,
 };
@@ -178,6 +181,22 @@ fn validator_does_not_vote_after_its_log_segment_is_replaced_by_a_copy() {
     components.validator.handle_event(now, Event::LogLost(loss.is_log_lost));
 
     assert_eq!(cluster.request_vote(0, &cluster.sign_transfer(0, 1)), None);
+}
+
+#[test]
+fn validator_signs_a_report_unless_its_log_and_its_watermark_are_both_replaced_by_copies() {
+    for (replaced, expects_report) in [(0..1, true), (1..2, true), (0..2, false)] {
+        let mut cluster = Cluster::start(4, 1);
+        let node = &cluster.nodes[1];
+        for (disk, name) in
+            &[(&node.data, FIRST_SEGMENT), (&node.watermark, WATERMARK_NAME)][replaced]
+        {
+            replace_file(*disk, name, &disk.save_image()[*name]).unwrap();
+        }
+        cluster.wipe_and_announce(0, &[1, 2]);
+        let response = cluster.request_page(0, 1, 0);
+        assert_eq!(matches!(response, Response::Report(_)), expects_report, "{response:?}");
+    }
 }
 
 #[test]

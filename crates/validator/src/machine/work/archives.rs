@@ -19,6 +19,7 @@ use quorumpay_protocol::{
 use quorumpay_storage::{ArchiveReader, StorageError};
 
 use super::damage::DamageSet;
+use crate::store::StoreStatus;
 
 /// Entries of the lock archive that one `ListLocks` reads: a few milliseconds of a worker.
 const MAX_LISTED_ENTRIES: usize = 2048;
@@ -34,6 +35,7 @@ pub(crate) struct Archives {
     /// The prefixes of more checkpoints than the ledger stores, for a peer whose download was slow.
     pub covered_ends: Arc<Mutex<BTreeMap<CheckpointRank, ArchivePosition>>>,
     pub damage: Arc<DamageSet>,
+    pub store_status: Arc<StoreStatus>,
 }
 
 impl Archives {
