@@ -166,8 +166,19 @@ impl Shell {
     pub fn signal_processes(&self, name_prefix: &str, signal: Signal) {
         for pid in self.list_pids(name_prefix) {
             kill_process(Pid::from_raw(pid).unwrap(), signal).unwrap();
+            // A process keeps running until one of its threads has been scheduled to stop it.
+            let deadline = Instant::now() + TIMEOUT;
+            while signal == Signal::STOP && is_running(pid) {
+                assert!(Instant::now() < deadline, "process {pid} has not stopped");
+                std::thread::sleep(Duration::from_millis(1));
+            }
         }
     }
+}
+
+fn is_running(pid: i32) -> bool {
+    let status = fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
+    status.rsplit_once(") ").is_some_and(|(_, fields)| fields.starts_with(['R', 'S', 'D']))
 }
 
 /// Runs `command`, and returns the one JSON document that it prints.
