@@ -318,3 +318,26 @@ async fn wait_for_credit_count(test: &TestCluster, expected: u64) {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn missing_debit_is_reported_although_the_credits_reach_the_limit() {
+    let (test, shell) = start_cluster(None).await;
+    test.settle_transfer(test.keys.sign_transfer(0, 0, &[(1, 5); 3])).await;
+    test.assert_converges(1).await;
+    test.settle_transfer(test.keys.sign_transfer(1, 0, &[(0, 1)])).await;
+    test.assert_converges(2).await;
+    let url = start_omitting_indexer(&test.get_network().get_file().indexers[0], "0.000001");
+    let url = start_lying_indexer(url, |_, body| {
+        let mut page: Value = serde_json::from_slice(body).unwrap();
+        page["gap"] = serde_json::json!({
+            "missing_transfer_count": "1", "missing_credit_count": "0",
+            "expired_transfer_count": "0", "expired_credit_count": "0",
+        });
+        *body = page.to_string().into();
+    });
+    let command = format!("wallet history --wallet payee --limit 2 --indexer {url}");
+    let history = shell.run_command(&format!("{command} --accept-missing-history"));
+    assert_eq!(history["entries"].as_array().unwrap().len(), 2);
+    let message = shell.expect_error(7, &command);
+    assert!(message.contains("--accept-missing-history"), "{message}");
+}

@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::Context;
-use quorumpay_indexer::http::schema::Gap;
+use quorumpay_indexer::http::schema::{Gap, MAX_PAGE_LENGTH};
 use serde_json::{Value, json};
 
 use self::{
@@ -63,6 +63,9 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let limit = arguments.limit.map_or(default_limit, NonZeroUsize::get);
     let mut reader = HistoryReader::new(&session, limit)?;
     reader.accepts_gap = arguments.accept_missing_history;
+    if let count @ MAX_PAGE_LENGTH.. = reader.count_unlisted_entries() {
+        console.print_notice(format_args!("reading {count} entries beyond the limit, about 1 kB each, to verify that none is omitted"));
+    }
     let print_result = |mut document: Value, text: String, gap: Option<Gap>| {
         if let Some(gap) = gap {
             let (transfer_count, credit_count) = count_absent_payments(gap);

@@ -113,6 +113,17 @@ impl<'a> HistoryReader<'a> {
         Err(CommandError::new(ErrorKind::Unavailable, failures.join("; ")))
     }
 
+    fn get_read_limit(&self) -> usize {
+        let can_read_all = self.expected.credit_count < MAX_UNLISTED_LENGTH as u64;
+        self.limit.max(if can_read_all { MAX_UNLISTED_LENGTH } else { 0 })
+    }
+
+    /// Returns a lower bound of the entries that are read only for the comparison of the counts.
+    pub fn count_unlisted_entries(&self) -> usize {
+        let entry_count = self.expected.credit_count.saturating_add(self.expected.next_sequence.0);
+        self.get_read_limit().min(entry_count as usize).saturating_sub(self.limit)
+    }
+
     fn read_rows(
         &mut self,
         url: &str,
@@ -120,8 +131,7 @@ impl<'a> HistoryReader<'a> {
     ) -> Result<(), ReadError> {
         let (session, mut client) = (self.session, IndexerClient::new(url, REQUEST_TIMEOUT)?);
         self.wait_for_counts(&mut client)?;
-        let can_read_all = self.expected.credit_count < MAX_UNLISTED_LENGTH as u64;
-        let read_limit = self.limit.max(if can_read_all { MAX_UNLISTED_LENGTH } else { 0 });
+        let read_limit = self.get_read_limit();
         let (mut cursor, mut remaining_count, mut rows) = (None::<String>, read_limit, Vec::new());
         let mut verifier = HistoryVerifier::default();
         verifier.expected_count = self.expected.next_sequence.0;
@@ -156,6 +166,11 @@ impl<'a> HistoryReader<'a> {
                 break;
             }
         }
+        if !self.accepts_gap && self.gap.is_some_and(has_missing_payments) {
+            return Err(ReadError::Indexer(anyhow!(
+                "it has never indexed some payments of the account"
+            )));
+        }
         if let Some(sequence) = verifier.highest_sequence.filter(|_| !self.allows_gap(0)) {
             self.check_counts(sequence + 1, self.expected.credit_count)?;
         }
@@ -165,9 +180,11 @@ impl<'a> HistoryReader<'a> {
     }
 
     /// Returns whether a stated gap is accepted after `row_count` rows. A retention deletes the oldest
-    /// entries, which is harmless beyond the limit.
+    /// entries, which is harmless beyond the limit. A missing entry may have any date.
     fn allows_gap(&self, row_count: usize) -> bool {
-        self.gap.is_some() && (self.accepts_gap || row_count >= self.limit)
+        self.gap.is_some_and(|gap| {
+            self.accepts_gap || (row_count >= self.limit && !has_missing_payments(gap))
+        })
     }
 
     fn check_whole_history(&self, verifier: &HistoryVerifier) -> Result<(), ReadError> {
@@ -238,6 +255,10 @@ impl<'a> HistoryReader<'a> {
             }
         }
     }
+}
+
+fn has_missing_payments(gap: Gap) -> bool {
+    gap.missing_transfer_count.0 > 0 || gap.missing_credit_count.0 > 0
 }
 
 /// Returns the numbers of transfers and of credits that a history with `gap` does not list.
