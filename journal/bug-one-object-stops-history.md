@@ -17,3 +17,11 @@ Models that read the libraries' source and tested the indexer found these. In mo
 The last row did not show in a run of 12 million transfers. Its test forces the compaction, and checks the condition on which fjall keeps the journals.
 
 Cost: an exporter needs a second connection, and temporary space for one checkpoint. A new indexer with an unreachable export delivers its old payments after the new ones.
+
+## One checkpoint blocked all later ones
+
+A model that reviewed the fix found this regression. A bucket refused to replace objects, and one certificate's upload failed for 5 s. No checkpoint
+followed in 40 s, because the kept one was retried for ever, each time from chunk 0. An upload now continues at its next chunk, and a newer checkpoint
+replaces one that has made no progress for 10 minutes. Replacing it at once would leave an incomplete directory after each short outage.
+
+Test: `refused_checkpoint_repeats_no_chunk_and_is_replaced_by_the_next_one`. Cost: the chunks of a replaced checkpoint stay in the store.

@@ -9,7 +9,7 @@ use quorumpay_protocol::{
     checkpoint::{Checkpoint, CheckpointCertificate, Chunk},
     codec,
 };
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{
     ObjectStore, Source,
@@ -21,6 +21,8 @@ use crate::{
 
 const DIRECTORY: &str = "checkpoints";
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A newer checkpoint replaces one whose upload has stored no object for this long.
+const STALL_TIMEOUT: Duration = Duration::from_secs(600);
 /// Hides the round trip, and keeps under 3 MB in flight.
 const CONCURRENT_FETCHES: usize = 4;
 
@@ -30,6 +32,9 @@ pub(crate) struct DownloadedCheckpoint {
     certificate: CheckpointCertificate,
     file: File,
     chunk_lengths: Vec<usize>,
+    /// The chunks that are stored. A store may refuse to replace them.
+    uploaded_count: usize,
+    progress_time: Instant,
 }
 
 impl DownloadedCheckpoint {
@@ -46,18 +51,27 @@ impl DownloadedCheckpoint {
             file.write_all(&bytes).with_context(describe_failure)?;
             chunk_lengths.push(bytes.len());
         }
-        Ok(Self { certificate, file, chunk_lengths })
+        Ok(Self {
+            certificate,
+            file,
+            chunk_lengths,
+            uploaded_count: 0,
+            progress_time: Instant::now(),
+        })
     }
 
-    async fn upload_objects(&self, store: &ObjectStore, health: &Health) -> Result<()> {
-        let (transfer_count, mut offset) = (self.certificate.checkpoint.transfer_count, 0);
-        for (index, &length) in (0..).zip(&self.chunk_lengths) {
+    async fn upload_objects(&mut self, store: &ObjectStore, health: &Health) -> Result<()> {
+        let transfer_count = self.certificate.checkpoint.transfer_count;
+        let mut offset = self.chunk_lengths[..self.uploaded_count].iter().sum::<usize>() as u64;
+        for (index, &length) in (0..).zip(&self.chunk_lengths).skip(self.uploaded_count) {
             let (name, mut bytes) = (get_chunk_name(transfer_count, index), vec![0; length]);
             self.file
                 .read_exact_at(&mut bytes, offset)
                 .context("cannot read the temporary file")?;
             offset += length as u64;
             health.watch_step(CheckpointUpload, store.write_object(&name, bytes)).await?;
+            self.uploaded_count += 1;
+            self.progress_time = Instant::now();
         }
         let (name, bytes) =
             (get_certificate_name(transfer_count), codec::encode(&self.certificate));
@@ -80,13 +94,18 @@ pub(crate) async fn export_checkpoints(
     let mut last =
         health.watch_step(CheckpointDownload, find_last_checkpoint(store, &source.network)).await?;
     loop {
-        if pending.is_none()
+        if pending.as_ref().is_none_or(|old| old.progress_time.elapsed() >= STALL_TIMEOUT)
             && let Some(certificate) = source.fetch_newest_checkpoint().await?
             && let Checkpoint { transfer_count, time_s, .. } = certificate.checkpoint
+            && pending
+                .as_ref()
+                .is_none_or(|old| transfer_count > old.certificate.checkpoint.transfer_count)
             && last.is_none_or(|last| {
                 transfer_count > last.transfer_count && time_s.abs_diff(last.time_s) >= interval_s
             })
         {
+            // The temporary directory may have space for one checkpoint only.
+            drop(pending.take());
             *pending = Some(DownloadedCheckpoint::download_chunks(source, certificate).await?);
         }
         health.record_success(CheckpointDownload);

@@ -30,14 +30,18 @@ pub fn run(config: &Config) -> Result<()> {
     init_logging(&config.log)?;
     abort_on_panic();
     lower_thread_priority(NICENESS);
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(async {
         let (shutdown, readiness) = (wait_for_shutdown(), Readiness::new());
         let _admin = AdminServer::start(&config.admin, readiness.clone()).await?;
         tokio::select! {
             () = shutdown => Ok(()),
             Err(error) = run_export(config, readiness) => Err(error),
         }
-    })
+    });
+    // Dropping the runtime would wait for name lookups.
+    runtime.shutdown_background();
+    result
 }
 
 /// Exports on the current Tokio runtime. Returns only if `config` is unusable.

@@ -217,3 +217,32 @@ async fn exporter_whose_directory_disappears_acknowledges_nothing_more() {
         })
         .await;
 }
+
+#[tokio::test]
+async fn refused_checkpoint_repeats_no_chunk_and_is_replaced_by_the_next_one() {
+    let mut fixture = Fixture::start();
+    fixture.stop_indexer().await;
+    fixture.append_payments(0..9);
+    let get_path = |transfer_count: u64, name: &str| {
+        fixture.get_path(&format!("export/checkpoints/{transfer_count:020}/{name}"))
+    };
+    fs::create_dir_all(get_path(9, "certificate")).unwrap();
+    fixture
+        .run_exporter(async |readiness| {
+            wait_for_failure(&readiness, "cannot write").await;
+            fs::remove_file(get_path(9, "000000")).unwrap();
+            let request_count = fixture.archives[0].lock().checkpoint_request_count;
+            fixture.append_payments(9..10);
+            while !get_path(10, "certificate").exists() && !get_path(9, "000000").exists() {
+                // The exporter lists the checkpoints only once the upload counts as stalled.
+                if fixture.archives[0].lock().checkpoint_request_count == request_count {
+                    tokio::time::pause();
+                    tokio::time::advance(std::time::Duration::from_secs(2)).await;
+                    tokio::time::resume();
+                }
+                tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+            }
+            assert!(!get_path(9, "000000").exists());
+        })
+        .await;
+}

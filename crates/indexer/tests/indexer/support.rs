@@ -44,6 +44,8 @@ pub struct Archive {
     pub installation: (u64, CheckpointRank),
     pub checkpoint: Option<(CheckpointCertificate, Chunk)>,
     pub is_withholding_chunks: bool,
+    pub checkpoint_request_count: usize,
+    pub chunk_request_count: usize,
     pub is_rejecting: bool,
     pub unreadable_position: Option<u64>,
     pub acknowledged_count: u64,
@@ -82,9 +84,15 @@ impl Archive {
                 }
                 self.serve_records(request, response)?
             }
-            Request::ListCheckpoints => Response::Checkpoints(Vec::from_iter(certificate)),
+            Request::ListCheckpoints => {
+                self.checkpoint_request_count += 1;
+                Response::Checkpoints(Vec::from_iter(certificate))
+            }
             Request::FetchChunk { .. } if self.is_withholding_chunks => return None,
-            Request::FetchChunk { .. } => Response::Chunk(chunk),
+            Request::FetchChunk { .. } => {
+                self.chunk_request_count += 1;
+                Response::Chunk(chunk)
+            }
             Request::AcknowledgeRecords(end) => {
                 self.acknowledged_count = end.0;
                 response
