@@ -17,7 +17,19 @@ comparison if the recipient misses credits, and it comes from an export or is no
 A store of an earlier release that has a gap is compared once more.
 
 An expired id still gets 404. The retention deletes the id, and 410 for every unknown id would be wrong for a payment that is about to arrive.
+Keeping every id would make a store with a retention grow without a limit. Test: `known_issue_expired_id_is_not_told_from_an_unknown_one`.
 
 `indexer_agrees_with_the_reference` checks feeds, histories, counts, gaps and Parquet rows through seeded outages. CI runs 3 seeds, and 90 others passed once.
 
 Cost: commits wait while a comparison writes the gaps. With fewer sources than a quorum, a liar can cause comparisons for a tenth of the time.
+
+## A restart erased a gap
+
+A model that reviewed the fix found that the comparison at a start lowered `missing_credit_count` from 10 to 0. It subtracted 10 expired credits
+that were newer than the checkpoint. A checkpoint that lacks an expired transfer of any sender is now refused, and the next must have a higher rank.
+
+Waiting without a limit was rejected: a transfer that no quorum has applied is in no checkpoint, and would stop the retention for ever. The third such checkpoint
+is compared. Its transfer counts are exact, and it lowers no `missing_credit_count`, but it can understate newly missing credits.
+
+Test: `checkpoint_that_lacks_expired_payments_does_not_reduce_a_gap`. Cost: two passes over the gaps for each comparison. The retention waits for the newer
+checkpoint, and so does readiness after a new omission.

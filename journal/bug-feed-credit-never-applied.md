@@ -15,3 +15,13 @@ Tests: those of `crates/indexer/tests/indexer/resubmission.rs`, and `record_is_s
 Cost: no request while a quorum of sources lists each record within a second. Otherwise each validator gets up to 512 records and 512 KiB per second. That applies
 to records from exports, to the whole log of an earlier release, and to every record with fewer `sources` than a quorum. Such an indexer now connects to all validators,
 and falls behind above that rate. The retention does not wait for it, since an unreachable quorum would fill the disk.
+
+## A new record behind an old log
+
+A model that reviewed the fix found a credit unapplied after 60 s, behind 100 payrolls from release 0.3.0 or from an export. A new record had precedence for
+one round only, and then waited for the sweep from record 0. Now each round's first batch has the newest unconfirmed records, without those that an export has
+brought since the start. Settling in bulk what a checkpoint covers was not tried: it needs a download and a pass over the log.
+
+Test: `newest_record_of_a_source_precedes_older_and_exported_ones_in_every_round`.
+
+Cost: an old log now uses both batches, so the whole limit. A record still waits for newer unconfirmed ones from sources, and after a restart for newer exported ones.

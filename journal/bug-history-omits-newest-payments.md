@@ -16,6 +16,22 @@ Tests: `returning_source_reduces_the_gap_and_history_stays_newest_first`, `index
 Cost: a 40-byte index entry for each payment, one rebuild of the indexes, and a new form of history cursors. With a retention, an account's last page
 skips its expired entries that no compaction has removed yet. None of this was timed.
 
+## What the fix missed or broke
+
+A model that reviewed the fix found these.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| Exit code 0 without the 3 newest debits | Any stated gap was accepted beyond the limit, although missing payments have no known date | Only expired ones are | `missing_debit_is_reported_although_the_credits_reach_the_limit` |
+| With 1.5 million expired credits, a page took 0.55 s, and one client delayed another account's feed by 20 s | A page skipped them all, with one of 32 permits and the lock on the log's start | After 4,096 it sorts the retained credits if they are under 256, or else moves to a queue with one permit. It skips without the lock | `pages_that_skip_many_expired_credits_wait_in_a_separate_queue` |
+| History cursors of earlier releases got 400 | The new form replaced the old one | The old form continues in the order of arrival | `history_cursor_of_version_3_continues_in_the_order_of_arrival` |
+
+A lower bound on the dates was rejected for the second row, because one late payment with an old date defeats it. So a busy account's last page is still slow,
+and such pages can occupy one core and delay each other.
+
+That model also measured the check's cost: with 19,001 credits, `--limit 1` downloads 16 MB, and had not finished after 45 s at 1 Mbit/s. Release 0.3.0 took 0.05 s.
+The cost stays, and the command now announces it. Entries without certificates could be invented, and a time limit would let a dishonest indexer avoid the check by being slow.
+
 ## What stays open
 
 Validators keep a count of an account's credits, and no commitment to their set. So a dishonest indexer can still omit one in two cases.

@@ -20,5 +20,13 @@ form: its library created a vanished directory again. It now fails instead.
 Tests: those of `crates/indexer/tests/indexer/damage.rs`, and `exporter_whose_directory_disappears_acknowledges_nothing_more`.
 
 Cost: a second `fdatasync` and a directory listing for each commit, and a second read of the journals at a start; none was timed. A damaged
-store stops the indexer. The parser knows fjall's journal format, so those tests must pass after its upgrade. The first start on a store of an
-earlier release has no synced end, and checks only the sealed journals.
+store stops the indexer. The parser knows fjall's journal format, so those tests must pass after its upgrade.
+
+## The first start after an upgrade
+
+A model that reviewed the fix flipped one bit in a store of release 0.3.0, which has no synced end. The start cut all 10 credits, and was ready.
+The contents do tell one thing: a commit of records is synced before the next commit is written. So without a synced end, a start now refuses a journal in
+which such a commit begins at or after the damaged one, and an intact commit follows it. Damage with no such pair after it looks like a torn write, and is
+still left to fjall, which can drop the last commit of records.
+
+Test: `damage_is_told_from_a_torn_write_without_a_synced_end`.

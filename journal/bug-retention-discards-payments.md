@@ -22,4 +22,18 @@ Tests: `transfer_is_indexed_after_a_later_one_of_its_sender_has_expired`, `recor
 and `indexer_agrees_with_the_reference`.
 
 Cost: a payment outlives `retention_s` by the indexer's downtime, and by up to 60 s for each restart. The store has format version 4,
-which release 0.3.0 refuses. What that release has counted as expired stays so, because nothing records which sequences it never had.
+which release 0.3.0 refuses.
+
+## Gaps of release 0.3.0
+
+A model that reviewed the fix upgraded a store in which 10 transfers were missing, and their sender's 11th had expired. An export's 10 payments were dropped,
+and the sender's gap became 11 expired and none missing. That release does not record which sequences it never had.
+
+Trusting its `missing_transfer_count` was rejected. It did not lower that count when a source delivered late, so the sender's gap is the same whether the 10
+were never indexed, or were shown in a feed and expired. In the second case an export would put them in the feed again.
+
+Expired credits were counted exactly, though. So a transfer was never indexed if one of its recipients has no expired credit. An export now supplies
+those, and the comparison is repeated. Test: `export_fills_a_gap_of_version_3_for_a_recipient_without_expired_credits`. Cost: one more read of a gap
+for each exported transfer, and a commit from an export waits for a step of the expiry; neither was timed.
+
+The other case stays open, since a count does not say which credits have expired: `known_issue_gap_of_version_3_stays_for_a_recipient_with_expired_credits`.

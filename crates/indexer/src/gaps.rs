@@ -3,7 +3,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
 use quorumpay_protocol::{CheckpointRank, ValidatorIndex};
 use tokio::time::{Instant, sleep};
@@ -22,6 +22,8 @@ const RETRY_DELAY: Duration = Duration::from_secs(2);
 const CONFIRMATION_INTERVAL: Duration = Duration::from_secs(60);
 /// A comparison for claims that may be false is followed by a pause of this many times its duration.
 const CLAIM_PAUSE_FACTOR: u32 = 10;
+/// A transfer that no quorum has applied is in no checkpoint, so the wait for a newer one is limited.
+const MAX_STALE_CHECKPOINTS: usize = 2;
 
 /// What becomes obsolete once a quorum of sources has been followed past `time` without an omission.
 struct Confirmation {
@@ -34,6 +36,8 @@ pub struct GapTracker {
     pub validators: Vec<ValidatorIndex>,
     pub exports: Vec<Arc<ExportReader>>,
     pub retention: Option<Retention>,
+    /// The checkpoints that were refused since the last comparison, because they lack an expired transfer.
+    pub stale_ranks: Vec<CheckpointRank>,
 }
 
 impl GapTracker {
@@ -93,10 +97,20 @@ impl GapTracker {
     }
 
     /// Counts what the store lacks of a checkpoint, once it has all that the sources and exports have.
-    async fn count_missing_payments(&self, min_rank: CheckpointRank) -> Result<()> {
+    async fn count_missing_payments(&mut self, min_rank: CheckpointRank) -> Result<()> {
+        let min_rank = self
+            .stale_ranks
+            .last()
+            .map_or(min_rank, |rank| min_rank.max(CheckpointRank(rank.0 + 1)));
         let (checkpoint, rows) =
             download_checkpoint(&self.sources, &self.validators, min_rank).await?;
         let (download_time, rank) = (Instant::now(), checkpoint.get_rank());
+        let inspect_rows = |store: &HistoryStore| (store.is_checkpoint_stale(&rows), rows);
+        let (is_stale, rows) = self.sources.store.run_blocking(inspect_rows).await;
+        if is_stale? && self.stale_ranks.len() < MAX_STALE_CHECKPOINTS {
+            self.stale_ranks.push(rank);
+            bail!("the checkpoint of {rank} transfers lacks a transfer that has expired");
+        }
         while !self.sources.has_followed_past(download_time, |_| true) {
             // A comparison that leaves the indexer ready must not stop the retention unnoticed.
             ensure!(
@@ -109,6 +123,7 @@ impl GapTracker {
         let compare =
             move |store: &HistoryStore| store.compare_with_checkpoint(checkpoint.time_s, rows);
         let count = self.sources.store.run_blocking(compare).await?;
+        self.stale_ranks.clear();
         tracing::info!(%rank, incomplete_account_count = count, "compared the history with a checkpoint");
         Ok(self.sources.update_omissions(|omissions| omissions.compared_rank = rank)?)
     }

@@ -34,6 +34,8 @@ const MAX_WORKER_THREADS: usize = 8;
 const MAX_BLOCKING_THREADS: usize = 64;
 /// The time that the answers to interrupted long polls get to leave.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(200);
+/// The time that the store gets to finish its work. The next start repeats the rest.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Runs an indexer until SIGINT or SIGTERM. The paths in `config` must be resolved.
 pub fn run(config: Config) -> anyhow::Result<()> {
@@ -46,13 +48,17 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     rayon::ThreadPoolBuilder::new().num_threads(thread_count).build_global()?;
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(thread_count).max_blocking_threads(MAX_BLOCKING_THREADS);
-    builder.enable_all().build()?.block_on(async {
+    let runtime = builder.enable_all().build()?;
+    let result = runtime.block_on(async {
         let (shutdown, readiness) = (wait_for_shutdown(), Readiness::new());
         let _admin = AdminServer::start(&config.admin, readiness.clone()).await?;
         let indexer = Indexer::start(&config, network, readiness)?;
         tracing::info!(address = %indexer.get_address(), "indexer is listening");
         indexer.run_until(shutdown).await
-    })
+    });
+    // Dropping the runtime would wait for name lookups.
+    runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
+    result
 }
 
 /// A running indexer. Dropping it aborts its tasks.
@@ -155,7 +161,7 @@ fn start_tasks(
     let resubmitter = Resubmitter::new(sources.network.clone(), sources.store.clone())?;
     let follower =
         Follower::new(sources.clone(), validators.clone(), resubmitter.confirmations.clone())?;
-    let tracker = GapTracker { sources, validators, exports, retention };
+    let tracker = GapTracker { sources, validators, exports, retention, stale_ranks: Vec::new() };
     tasks.spawn(async move {
         match tracker.fill_new_store().await {
             Ok(()) => {

@@ -141,7 +141,7 @@ pub async fn read_history(
     let (limit, account) = (charge_page(&client, limit)?, api.parse_address(&address?)?);
     api.access.authorize_request(&headers, Resource::Account(account))?;
     let (network, is_current) = (api.network.clone(), api.sources.is_current());
-    let page = api.store.run_query(move |store| {
+    let page = api.store.run_scan(move |store, max_skipped_count| {
         // The page's charge counts toward its certificates, so the largest page allows any transfer.
         let (mut charged_count, mut output_total) =
             (limit.div_ceil(ENTRIES_PER_OPERATION), 0_usize);
@@ -154,7 +154,14 @@ pub async fn read_history(
             admission.is_ok()
         };
         let admit_transfer = (certificates == Some(true)).then_some(admit_transfer);
-        let history = store.read_history(&account, cursor.as_deref(), limit, admit_transfer)?;
+        let history = store.read_history(
+            &account,
+            cursor.as_deref(),
+            limit,
+            admit_transfer,
+            max_skipped_count,
+        )?;
+        let Some(history) = history else { return Ok(None) };
         if history.entries.is_empty() {
             admission?;
         }
@@ -164,12 +171,12 @@ pub async fn read_history(
             payment: Payment::new(&network, payment),
             certificate_file: files.next().flatten().map(|file| BASE64_STANDARD.encode(file)),
         });
-        Ok::<_, Problem>(HistoryPage {
+        Ok::<_, Problem>(Some(HistoryPage {
             entries: entries.collect(),
             cursor: history.cursor,
             is_current,
             gap: Gap::new(history.gap),
-        })
+        }))
     });
     Ok(Json(page.await?))
 }

@@ -72,26 +72,33 @@ impl Resubmitter {
 
     async fn run_rounds(&self) -> Result<(), StoreError> {
         let (mut saved, mut new_numbers, mut sweep_start) = (NumberSet::new(), 0..0, 0);
+        let mut exported = NumberSet::new();
         loop {
             let numbers = self.store.run_blocking(HistoryStore::get_record_numbers).await?;
             sleep(ROUND_INTERVAL).await;
             let settled =
                 self.confirmations.lock().settle_records(Instant::now(), numbers.start).clone();
+            exported.extend(self.store.take_exported_numbers());
+            settled.iter().for_each(|range| exported.remove(range.clone()));
             let unsaved = (settled != saved).then(|| Vec::from_iter(settled.clone()));
             (saved, new_numbers) = (settled, new_numbers.end..numbers.end);
             let (confirmed, new_numbers) =
                 (self.confirmations.lock().find_confirmed_records(), new_numbers.clone());
+            // A backfill would hide the sources' newest records, so it is left to the sweep.
+            let skipped = &confirmed | &exported;
             let read_batches = move |store: &HistoryStore| {
                 unsaved
                     .map(|ranges| store.get_log().save_metadata(SETTLED_KEY, &ranges))
                     .transpose()?;
-                let (mut newest, next) = read_batch(store, confirmed.gaps(&new_numbers).flatten());
-                let is_whole = next.is_none();
+                let unconfirmed = Vec::from_iter(skipped.gaps(&(0..new_numbers.end)));
+                let (mut newest, next) = read_batch(store, unconfirmed.into_iter().flatten().rev());
                 // Parts of each round would fragment the sets for as long as the sweep lags.
-                newest.retain(|_| is_whole);
-                let end = if is_whole { new_numbers.start } else { new_numbers.end };
-                let parts = [sweep_start..end, 0..sweep_start];
-                let older = parts.iter().flat_map(|part| confirmed.gaps(part).flatten());
+                newest.retain(|_| next.is_none_or(|next| next < new_numbers.start));
+                newest.reverse();
+                let mut covered = confirmed;
+                covered.extend(newest.iter().map(|(number, _)| *number..number + 1));
+                let parts = [sweep_start..new_numbers.end, 0..sweep_start];
+                let older = parts.iter().flat_map(|part| covered.gaps(part).flatten());
                 let (older, next) = read_batch(store, older);
                 Ok::<_, StoreError>(([newest, older], next.unwrap_or(0)))
             };

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use itertools::Itertools;
 use quorumpay_protocol::{Address, Sequence, checkpoint::Row};
 
 use super::{
@@ -16,10 +17,26 @@ pub enum RecordOrigin {
     Export,
 }
 
+fn find_row(rows: &[Row], address: &Address) -> Option<usize> {
+    rows.binary_search_by_key(address, |row| row.address).ok()
+}
+
 impl HistoryStore {
+    /// Returns whether the checkpoint of `rows` lacks an expired transfer. Its recipients are no longer
+    /// known, so a comparison would subtract their credits from counts that do not include them.
+    pub fn is_checkpoint_stale(&self, rows: &[Row]) -> Result<bool> {
+        let get_end = |address| {
+            find_row(rows, &address).map_or(Sequence::ZERO, |index| rows[index].state.next_sequence)
+        };
+        self.log.iter_gaps().process_results(|mut gaps| {
+            gaps.any(|(address, gap)| gap.expired_end > get_end(address))
+        })
+    }
+
     /// Updates the gap of each account in `rows`, which are all rows of the checkpoint of `time_s`, and
     /// returns the number of accounts that miss something. No record may expire meanwhile.
     pub fn compare_with_checkpoint(&self, time_s: u64, mut rows: Vec<Row>) -> Result<u64> {
+        let is_stale = self.is_checkpoint_stale(&rows)?;
         let (numbers, mut held_counts) = (self.get_record_numbers()?, vec![0_u64; rows.len()]);
         self.count_held_payments(numbers.clone(), &mut rows, &mut held_counts)?;
         // Each commit is either counted here, or finds the new gaps and reduces them.
@@ -32,9 +49,11 @@ impl HistoryStore {
                 continue;
             }
             let old = self.log.read_gap(&address)?;
-            let missing_transfer_count =
-                state.next_sequence.0.saturating_sub(old.count_expired_transfers() + held_count);
-            let missing_credit_count = state.credit_count.saturating_sub(old.expired_credit_count);
+            let indexed_count = old.count_expired_before(state.next_sequence) + held_count;
+            let missing_transfer_count = state.next_sequence.0.saturating_sub(indexed_count);
+            let min_credit_count = if is_stale { old.missing_credit_count } else { 0 };
+            let missing_credit_count =
+                state.credit_count.saturating_sub(old.expired_credit_count).max(min_credit_count);
             let missing_end =
                 if missing_transfer_count > 0 { state.next_sequence } else { Sequence::ZERO };
             let gap = AccountGap {
@@ -60,9 +79,6 @@ impl HistoryStore {
         rows: &mut [Row],
         held_counts: &mut [u64],
     ) -> Result<()> {
-        let find_row = |rows: &[Row], address: &Address| {
-            rows.binary_search_by_key(address, |row| row.address).ok()
-        };
         for number in numbers {
             for (.., transfer) in self.log.read_required_entry(number)?.iter_new_transfers() {
                 let slot = transfer.get_slot();

@@ -94,7 +94,7 @@ fn list_journals(directory: &Path) -> Result<Vec<(u64, PathBuf)>> {
 }
 
 /// Removes a torn write after `synced_end` from the active journal in `directory`, and fails if an
-/// earlier commit is damaged. Without `synced_end`, the active journal is left to the database.
+/// earlier commit is damaged. Without `synced_end`, a torn write is left to the database.
 pub fn recover_journals(directory: &Path, synced_end: Option<ArchiveCursor>) -> Result<()> {
     let journals = list_journals(directory)?;
     for (index, (_, path)) in journals.iter().enumerate() {
@@ -108,7 +108,11 @@ pub fn recover_journals(directory: &Path, synced_end: Option<ArchiveCursor>) -> 
         let Some(last_index) = rest.iter().rposition(|byte| *byte != 0) else { continue };
         // A journal is synced before the next one is created.
         let is_sealed = index + 1 < journals.len();
-        if is_sealed || synced_end.is_some_and(|end| contains_tag(&rest[..=last_index], end)) {
+        let is_synced = match synced_end {
+            Some(end) => contains_tag(&rest[..=last_index], end),
+            None => contains_synced_commit(&rest[..=last_index]),
+        };
+        if is_sealed || is_synced {
             return Err(StoreError::DamagedJournal { path: path.clone(), offset });
         } else if synced_end.is_some() {
             let file = File::options().write(true).open(path)?;
@@ -131,6 +135,18 @@ fn contains_tag(bytes: &[u8], end: ArchiveCursor) -> bool {
     let (halves, _) = tag.as_chunks::<16>();
     end.get_record_count() > 0
         && bytes.windows(16).any(|window| halves.iter().any(|half| half == window))
+}
+
+/// Returns whether an intact commit follows the start of a commit of records. The database syncs a
+/// commit of records before it writes the next one, so no interrupted write leaves that.
+fn contains_synced_commit(bytes: &[u8]) -> bool {
+    // Only a commit of records has a record id, a header and a chunk, and starts with a key of 32 bytes.
+    let starts_records = |mut bytes: &[u8]| {
+        let head = <((u8, u32, u64), [u8; 3], u64, u16)>::deserialize(&mut bytes);
+        matches!(head, Ok(((START_TAG, 3.., _), [ITEM_TAG, 0, 0], _, 32)))
+    };
+    let mut suffixes = (0..bytes.len()).map(|offset| &bytes[offset..]);
+    suffixes.any(starts_records) && suffixes.any(|suffix| skip_commit(suffix).is_some())
 }
 
 /// Returns what follows the first commit in `bytes`, if that is intact in the format of fjall 3.

@@ -69,13 +69,15 @@ use self::{
     values::{read_required, read_value},
     waiters::Waiters,
 };
-use crate::Config;
+use crate::{Config, number_set::NumberSet};
 
 /// Slots that one task looks up: enough to outweigh the cost of handing it to another thread.
 const MIN_LOOKUPS_PER_TASK: usize = 128;
 const FILTER_KEY: &str = "accounts";
 /// Each result takes at most 2 MiB until it is serialized, and then counts against the memory budget.
 const MAX_CONCURRENT_QUERIES: usize = 32;
+/// Skipping this many expired index entries takes about as long as a page of 100 entries.
+const MAX_SKIPPED_ENTRIES: usize = 4096;
 /// The databases create files that the umask alone restricts.
 const DIRECTORY_MODE: u32 = 0o700;
 
@@ -90,6 +92,9 @@ pub struct HistoryStore {
     waiters: Waiters,
     credit_counts: CountCache,
     query_permits: Semaphore,
+    /// One permit, for the queries that skip more than [`MAX_SKIPPED_ENTRIES`].
+    scan_permit: Arc<Semaphore>,
+    exported_numbers: Mutex<NumberSet>,
     /// Held while a commit updates the indexes in parallel. A lookup waits for it, and so finds
     /// every payment that a feed has shown.
     publication_lock: RwLock<()>,
@@ -137,6 +142,8 @@ impl HistoryStore {
             waiters: Waiters::default(),
             credit_counts: CountCache::new(MAX_CACHED_COUNTS),
             query_permits: Semaphore::new(MAX_CONCURRENT_QUERIES),
+            scan_permit: Semaphore::new(1).into(),
+            exported_numbers: Mutex::default(),
             publication_lock: RwLock::default(),
             max_buffered_payments: config.get_buffered_payments(),
             writer: Mutex::default(),
@@ -209,6 +216,30 @@ impl HistoryStore {
         self.run_blocking(query).await
     }
 
+    /// Like [`Self::run_query`]. `query` gets the number of expired entries that it may skip, and returns
+    /// `None` if that is too low. It is then repeated in a separate queue, where it delays no other query.
+    pub async fn run_scan<T: Send + 'static, E: Send + 'static>(
+        self: &Arc<Self>,
+        query: impl FnOnce(&Self, usize) -> Result<Option<T>, E> + Clone + Send + 'static,
+    ) -> Result<T, E> {
+        let repetition = query.clone();
+        if let Some(result) = self.run_query(|store| query(store, MAX_SKIPPED_ENTRIES)).await? {
+            return Ok(result);
+        }
+        // A scan that has started outlives a dropped request, and must keep the permit.
+        let permit = self.scan_permit.clone().acquire_owned().await;
+        let scan = move |store: &Self| {
+            let _permit = permit;
+            repetition(store, usize::MAX)
+        };
+        Ok(self.run_blocking(scan).await?.expect("no index has usize::MAX entries"))
+    }
+
+    /// Returns the numbers of the records that exports have brought since the previous call.
+    pub fn take_exported_numbers(&self) -> NumberSet {
+        std::mem::take(&mut self.exported_numbers.lock())
+    }
+
     /// Returns a future that completes once `account` has a credit that was not visible at this call.
     pub fn subscribe_to_credits(&self, account: &Address) -> impl Future<Output = ()> + use<> {
         self.waiters.subscribe(self.indexes.hash_account(account))
@@ -227,8 +258,13 @@ impl HistoryStore {
         let mut numbers = RecordNumbers::from_iter(self.log.find_known_records(&ids)?);
         let select =
             |(id, record)| Some((id, self.filter.select_transfers(&self.network_id, record)?));
-        let (selected_ids, selected): (Vec<&RecordId>, _) =
+        let (selected_ids, selected): (Vec<&RecordId>, Vec<HashedRecord>) =
             ids.par_iter().zip(records).filter_map(select).unzip();
+        if origin == RecordOrigin::Export {
+            self.log.correct_expired_sequences(
+                selected.iter().flat_map(|hashed| &hashed.record.transfers),
+            )?;
+        }
         let mut entries = Vec::new();
         for (id, entry) in selected_ids.into_iter().zip(self.mark_new_transfers(selected)?) {
             if !entry.new_transfers.is_empty() {
@@ -241,6 +277,11 @@ impl HistoryStore {
         }
         let fill = self.find_gap_fill(&entries, origin)?;
         let end = self.log.append_entries(writer.end, &numbers, &entries, &fill)?;
+        if origin == RecordOrigin::Export && !entries.is_empty() {
+            self.exported_numbers
+                .lock()
+                .insert(writer.end.get_record_count()..end.get_record_count());
+        }
         self.index_entries(&mut writer, &entries, end)?;
         *guard = Some(writer);
         let transfer_count: usize = entries.iter().map(|entry| entry.new_transfers.len()).sum();

@@ -131,22 +131,23 @@ impl<N: Number> Table<N> {
         order: Order,
         limit: usize,
     ) -> Result<Vec<(N, Position)>> {
-        self.list_retained_entries(hash, numbers, order, limit, Position::default())
+        self.list_selected_entries(hash, numbers, order, limit, |_| true)
     }
 
-    /// Like [`Self::list_entries`], without those before `start`, which stay until a compaction.
-    pub fn list_retained_entries(
+    /// Like [`Self::list_entries`], for the positions that `is_selected` accepts.
+    pub fn list_selected_entries(
         &self,
         hash: [u64; 2],
         numbers: RangeInclusive<N>,
         order: Order,
         limit: usize,
-        start: Position,
+        mut is_selected: impl FnMut(Position) -> bool,
     ) -> Result<Vec<(N, Position)>> {
         let [first, last] = [*numbers.start(), *numbers.end()].map(|number| Key { hash, number });
         let (mut entries, buffers) = (BTreeMap::new(), self.buffers.read());
         for buffer in [&buffers.active, &buffers.sealed] {
-            let retained = buffer.range(first..=last).filter(|(_, position)| **position >= start);
+            let retained =
+                buffer.range(first..=last).filter(|(_, position)| is_selected(**position));
             let found = take_in_order(retained, order, limit);
             entries.extend(found.map(|(key, position)| (key.number, *position)));
         }
@@ -157,7 +158,7 @@ impl<N: Number> Table<N> {
             let number = number.ok_or_else(|| StoreError::from_corruption("a key is short"))?;
             Result::<(N, Position)>::Ok((number, codec::decode(&value)?))
         });
-        let retained = stored.filter(|entry| !matches!(entry, Ok((_, at)) if *at < start));
+        let retained = stored.filter(|entry| !matches!(entry, Ok((_, at)) if !is_selected(*at)));
         for entry in take_in_order(retained, order, limit) {
             entries.extend([entry?]);
         }

@@ -117,3 +117,20 @@ async fn indexer_whose_files_are_removed_fails_and_acknowledges_nothing() {
         assert!(message.contains("deleted or replaced"), "{message}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damage_is_told_from_a_torn_write_without_a_synced_end() {
+    let mut fixture = Fixture::start();
+    let (path, intact, ends) = write_journal(&mut fixture).await;
+    fs::remove_file(path.with_file_name("synced_end")).unwrap();
+    for offset in [ends[0] - 1, ends[0], ends[1] - 1] {
+        let mut damaged = intact.clone();
+        damaged[offset] ^= 0x40;
+        fs::write(&path, &damaged).unwrap();
+        assert_is_refused(&fixture, "0.jnl is damaged");
+        assert!(fs::read(&path).unwrap() == damaged, "offset {offset}");
+    }
+    fs::write(&path, &intact[..ends[2] - 20]).unwrap();
+    fixture.restart_indexer();
+    assert_eq!(fixture.read_feed(None).await.0, [1, 2]);
+}

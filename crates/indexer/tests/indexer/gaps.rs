@@ -84,3 +84,34 @@ async fn new_source_fills_a_filtered_gap_with_a_payment_dated_after_the_checkpoi
         fixture.stop_indexer().await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn checkpoint_that_lacks_expired_payments_does_not_reduce_a_gap() {
+    let mut fixture = start_pruned_sources().await;
+    fixture.config.accounts =
+        Some([1, MERCHANT].map(|account| fixture.format_address(account)).into());
+    fixture.config.retention_s = 1.try_into().ok();
+    fixture.restart_indexer();
+    fixture.wait_for_credits(3, 6).await;
+    let stale_checkpoints = Vec::from_iter((9..13).map(|sequence| {
+        let checkpoint = fixture.archives[0].lock().checkpoint.clone();
+        fixture.append_payments(sequence..sequence + 1);
+        checkpoint
+    }));
+    fixture.wait_for_credits(7, 6).await;
+    wait_for_value(true, async || fixture.read_feed(None).await.0.is_empty()).await;
+    fixture.stop_indexer().await;
+    fixture.archives.iter().for_each(|archive| archive.lock().checkpoint = None);
+    fixture.restart_indexer();
+    fixture.publish_entries(0, [fixture.certify_payments([2])]).await;
+    let has_expired = async || fixture.read_feed(None).await.0.is_empty();
+    for checkpoint in stale_checkpoints.into_iter().take(3) {
+        fixture.archives[0].lock().chunk_request_count = 0;
+        fixture.archives[0].lock().checkpoint = checkpoint;
+        let is_downloaded = || fixture.archives[0].lock().chunk_request_count > 0;
+        wait_for_value(true, async || is_downloaded() || has_expired().await).await;
+    }
+    // The retention continues after the comparison.
+    wait_for_value(true, has_expired).await;
+    assert_eq!(fixture.read_feed(None).await.1.gap.unwrap().missing_credit_count.0, 6);
+}

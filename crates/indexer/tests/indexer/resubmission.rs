@@ -1,6 +1,6 @@
 //! Records that the indexer has, and a quorum of validators may lack.
 
-use crate::support::{ArchiveEntry, Fixture, wait_until};
+use crate::support::{ArchiveEntry, Fixture, wait_for_value, wait_until};
 
 fn count_submissions(fixture: &Fixture, validator: usize, (_, record): &ArchiveEntry) -> usize {
     fixture.archives[validator].lock().submitted.iter().filter(|other| *other == record).count()
@@ -34,4 +34,28 @@ async fn record_that_a_quorum_has_listed_is_not_submitted() {
     fixture.publish_entries(0, [unlisted.clone()]).await;
     let expected = vec![unlisted.1; 3];
     wait_until(|| fixture.archives[3].lock().submitted.ends_with(&expected)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn newest_record_of_a_source_precedes_older_and_exported_ones_in_every_round() {
+    let mut fixture = Fixture::start();
+    fixture.archives.iter().for_each(|archive| archive.lock().is_deferring = true);
+    // A batch holds only one of these.
+    let payrolls = Vec::from_iter((0..16).map(|sequence| {
+        fixture.certify_batch(&[fixture.keys.sign_transfer(2, sequence, &[(3, 1); 4096])])
+    }));
+    let entry = fixture.certify_payments([1]);
+    fixture.publish_entries(1, payrolls[..8].to_vec()).await;
+    fixture.publish_entries(1, [entry.clone()]).await;
+    fixture.stop_indexer().await;
+    fixture.archives[0].lock().entries = payrolls[8..].to_vec();
+    fixture.export_archive().await;
+    fixture.archives[0].lock().entries.clear();
+    fixture.config.exports = vec![fixture.build_store_config("export")];
+    fixture.restart_indexer();
+    wait_for_value(200, async || fixture.get_route(2, "transfers/15").await.0).await;
+    fixture.archives[3].lock().submitted.clear();
+    // A round has at most three records.
+    wait_until(|| fixture.archives[3].lock().submitted.len() >= 9).await;
+    assert!(count_submissions(&fixture, 3, &entry) >= 3);
 }

@@ -2,10 +2,11 @@
 
 use flate2::read::GzDecoder;
 use jiff::Timestamp;
+use quorumpay_crypto::sha256;
 use quorumpay_http::{PROTOCOL_HEADER, PROTOCOL_VERSION, schema::Votes};
 use quorumpay_protocol::{
     BatchTree, CertificateFile, Record, Transfer, VoteBody, codec, compute_transfer_ids,
-    testing::TestNetwork,
+    recovery::ArchiveCursor, testing::TestNetwork,
 };
 
 use crate::support::{Fixture, MERCHANT};
@@ -146,4 +147,27 @@ async fn open_old_store(archive: &[u8]) -> Fixture {
     let expected: Vec<u64> = (3..=71).chain([73, 75]).collect();
     assert_eq!(fixture.read_feed(Some(CURSOR_V1)).await.0, expected);
     fixture
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn history_cursor_of_version_3_continues_in_the_order_of_arrival() {
+    let (fixture, mut end) = (Fixture::start(), ArchiveCursor::default());
+    for (sender, time_ms) in [(1, 40), (2, 10), (3, 30), (4, 20)] {
+        let transfer = fixture.keys.sign_transfer(sender, 0, &[(MERCHANT, sender as u64)]);
+        let entry = fixture.certify_at(time_ms, &[transfer]);
+        end.advance(&entry.0);
+        fixture.publish_entries(0, [entry]).await;
+    }
+    // The version, the record count, no debit, and the position of the credit in record 2.
+    let state = codec::encode(&(1_u8, 4_u64, None::<(u64, u16)>, Some(2_u64 << 24)));
+    let checksum = sha256(&[&end.chain.0, &TestNetwork::derive_address(MERCHANT).0, &state]);
+    let mut cursor = Some(hex::encode([&state, &checksum[..8]].concat()));
+    let (client, address) = (fixture.create_client(), fixture.format_address(MERCHANT));
+    let mut amounts = Vec::new();
+    while let Some(text) = cursor {
+        let page = client.read_history(&address, Some(&text), 1).await.unwrap();
+        amounts.extend(page.entries.iter().map(|entry| entry.payment.amount.0.0));
+        cursor = page.cursor;
+    }
+    assert_eq!(amounts, [3, 2, 1]);
 }

@@ -39,8 +39,12 @@ impl AccountGap {
     }
 
     pub fn count_expired_transfers(&self) -> u64 {
-        let lengths = self.unexpired_sequences.iter().map(|range| range.end - range.start);
-        self.expired_end.0 - lengths.sum::<u64>()
+        self.count_expired_before(self.expired_end)
+    }
+
+    pub fn count_expired_before(&self, end: Sequence) -> u64 {
+        let sequences = 0..self.expired_end.min(end).0;
+        self.unexpired_sequences.gaps(&sequences).map(|range| range.end - range.start).sum()
     }
 
     pub fn has_missing_payments(&self) -> bool {
@@ -80,6 +84,13 @@ pub struct GapFill<'a> {
 impl RecordLog {
     pub fn read_gap(&self, account: &Address) -> Result<AccountGap> {
         Ok(read_value(&self.gaps, account.0)?.unwrap_or_default())
+    }
+
+    pub fn iter_gaps(&self) -> impl Iterator<Item = Result<(Address, AccountGap)>> {
+        self.gaps.range([0; 32]..).map(|item| {
+            let (key, value) = item.into_inner()?;
+            Ok((codec::decode(&key)?, codec::decode(&value)?))
+        })
     }
 
     pub fn write_gap(&self, account: &Address, gap: &AccountGap) -> Result<()> {
