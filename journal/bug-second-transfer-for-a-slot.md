@@ -8,8 +8,7 @@
 | A backup was restored while the validator with the newer lock was slow or down. | `restore` ignored its policy unless the copy had proved outdated. | Every restore applies it, with a query of its own, and an unconfirmed one is stored. | `backup_needs_every_validator_or_a_confirmation` |
 | One flipped bit after a kill undid the last commit. | The bit that selects redb's commit slot has no checksum. | An empty commit follows each commit, because an undone cancellation or enqueue is as wrong. | `corrupt_header_after_a_crash_repeats_no_payment` |
 
-A wallet without a device number now also queries before its first resubmission after opening. It does not insist on a quorum, which
-would make every signed transfer depend on reads and on the signer.
+A wallet without a device number was at first exempt from the quorum, [which was a mistake](bug-unnumbered-copy-resubmits.md).
 
 **Cost.** A device's resubmission takes one more round trip. `FileStore` syncs twice as often. A restore of a current wallet
 needs confirmation while a validator is down.

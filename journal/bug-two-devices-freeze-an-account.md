@@ -38,7 +38,8 @@ on 0.3.0 in over 70 rounds, probably because its extra votes resolved each split
 ## Cost
 
 - A device's transfer takes two more round trips, each with a sync at the validators and a signature of the account's key. The first
-  phase does not ride on the state query, whose encodings 0.3.0 fixes. Other wallets send nothing more.
+  phase does not ride on the state query, whose encodings 0.3.0 fixes. In that script, a lone Python device took a median of 0.30 s
+  instead of 0.16 s (20 payments, a dev build against a release build). Other wallets send nothing more.
 - A payment cannot expire or be cancelled once it is proposed, which is one round trip before it is signed.
 - Validators and gateways must be upgraded before devices. With one of four validators on 0.3.0, devices paid. With two, a restore failed
   and named the cause. With both gateways on 0.3.0, the CLI paid over the direct route, in a median of 16 s on an overloaded machine.

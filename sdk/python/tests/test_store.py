@@ -1,10 +1,10 @@
 """Corruption, locking and migration of stores."""
 
-import json
 import random
 import shutil
 import subprocess
 import sys
+from base64 import b64decode
 from contextlib import suppress
 from dataclasses import replace
 from hashlib import sha256
@@ -12,7 +12,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
-from conftest import TIMEOUT_S, expect_error, wait_until
+from conftest import TIMEOUT_S, expect_error
 
 import quorumpay as qp
 
@@ -172,15 +172,16 @@ def test_format_1_is_migrated(proxy, tmp_path):
     with pytest.raises(qp.WalletError, match="needs `list_keys`"):
         qp.Wallet(client, key, entries)
     for _ in range(2):
-        proxy.submissions.clear()
         with qp.Wallet(client, key, qp.SqliteStore(path)) as wallet:
             assert wallet.get_progress().unfinished_count == 2
             receipt = wallet.enqueue(payments)[0].result(0)
             assert receipt.certificate.verify(network) == receipt.transfer_id
             assert wallet.get_progress().unfinished_count == 2
-            wait_until(lambda: proxy.submissions)
-        assert json.loads(proxy.submissions[0])["signature"] in entries["pending"]
+            assert [each.is_signed for each in wallet.list_unfinished()] == [True, False]
     store = qp.SqliteStore(path)
+    # The pending transfer. The wallet resends it only after replies that this network cannot give.
+    pending = b64decode(store.read_value("value/" + sha256(b"\2").hexdigest()[:32]))
+    assert f'"{pending.hex()}"' == entries["pending"]
     assert not set(entries) & set(store.list_keys()) - {"header"}
     # The entry that maps the idempotency key to its payment.
     store.commit_batch({"value/" + sha256(b"\4\5\0\0\0final").hexdigest()[:32]: None})

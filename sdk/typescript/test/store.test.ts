@@ -18,7 +18,7 @@ import { fileURLToPath } from "node:url";
 import * as qp from "../src/index.js";
 import { FileStore } from "../src/node.js";
 import { createFixture, devnet, network } from "./fixture.js";
-import { MemoryStore, WAIT, waitUntil } from "./support.js";
+import { MemoryStore, WAIT } from "./support.js";
 
 const FLIPS_PER_FILE = 100;
 const GENERATED = { origin: "generated" } as const;
@@ -267,19 +267,22 @@ test("format 1 is migrated", async (context) => {
   await original.close();
   await assert.rejects(qp.Wallet.open(client, key, copy), /needs `listKeys`/);
   for (let count = 0; count < 2; count++) {
-    proxy.submissions.length = 0;
     const wallet = await qp.Wallet.open(client, key, await openStore());
     context.after(() => wallet.close());
     assert.equal((await wallet.getProgress()).unfinishedCount, 2);
     const receipt = await Promise.race(await wallet.enqueue(payments));
     assert.equal(qp.verifyCertificate(oldNetwork, receipt.certificate), receipt.transferId);
     assert.equal((await wallet.getProgress()).unfinishedCount, 2);
-    await waitUntil(() => proxy.submissions.length > 0);
+    const flags = (await wallet.listUnfinished()).map(({ isSigned }) => isSigned);
+    assert.deepEqual(flags, [true, false]);
     await wallet.close();
-    const { signature } = JSON.parse(proxy.submissions[0] ?? "") as { signature: string };
-    assert(copy.entries.get("pending")?.includes(signature));
   }
   const store = await openStore();
+  // The pending transfer. The wallet resends it only after replies that this network cannot give.
+  const pendingHash = createHash("sha256").update("\x02").digest("hex");
+  const pending = await store.readValue(`value/${pendingHash.slice(0, 32)}`);
+  assert(pending);
+  assert(copy.entries.get("pending")?.includes(Buffer.from(pending, "base64").toString("hex")));
   // The entry that maps the idempotency key to its payment.
   const hash = createHash("sha256").update("\x04\x05\0\0\0final").digest("hex");
   await store.commitBatch(new Map([[`value/${hash.slice(0, 32)}`, undefined]]));

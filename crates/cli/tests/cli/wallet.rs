@@ -25,12 +25,21 @@ fn copy_wallet(shell: &Shell, source: &str, destination: &str) {
 
 /// Stores an unsigned payment for each of `keys`.
 fn enqueue_payments(shell: &Shell, wallet: &str, recipient: &str, keys: &[&str]) {
+    enqueue_amounts(shell, wallet, recipient, keys.iter().map(|key| (*key, Amount(5))));
+}
+
+fn enqueue_amounts<'a>(
+    shell: &Shell,
+    wallet: &str,
+    recipient: &str,
+    amounts: impl IntoIterator<Item = (&'a str, Amount)>,
+) {
     let network = Arc::new(Network::load(&shell.get_path("devnet/network.toml")).unwrap());
     let recipient = network.parse_address(recipient).unwrap();
     let directory = WalletDirectory::open(shell.get_path(wallet)).unwrap();
     let mut machine = directory.open_machine(network, None).unwrap();
-    for key in keys {
-        let output = Output { recipient, amount: Amount(5), memo: Memo::default() };
+    for (key, amount) in amounts {
+        let output = Output { recipient, amount, memo: Memo::default() };
         machine.enqueue(&[Payment { key: key.parse().unwrap(), output }]).unwrap();
     }
     machine.commit_changes().unwrap();
@@ -425,6 +434,26 @@ fn command_fails_once_if_the_wallet_refuses_an_earlier_payment() {
     let payroll = "wallet payroll may.csv --run-id may --yes --wallet bob";
     assert!(shell.expect_error(1, payroll).contains("refused 1 payment(s)"));
     assert_eq!(shell.run_command(payroll)["already_paid"]["row_count"], 1);
+}
+
+#[test]
+fn refused_payment_is_printed_even_if_a_later_one_times_out() {
+    let shell = Shell::start_devnet();
+    let alice = shell.create_funded_wallet("alice", 1);
+    shell.run_command(&format!("wallet pay --wallet alice --to {alice} --amount 1"));
+    enqueue_amounts(&shell, "alice", &alice, [("large", Amount(2_000_000)), ("small", Amount(1))]);
+    shell.signal_processes("gateway", Signal::KILL);
+    let mut notices = Vec::new();
+    while shell.run_command("wallet pending --wallet alice")["unfinished"][0]["idempotency_key"]
+        == "large"
+    {
+        notices = shell
+            .build_command("wallet resume --wallet alice --timeout 3")
+            .output()
+            .unwrap()
+            .stderr;
+    }
+    assert!(String::from_utf8(notices).unwrap().contains("failed: 2.000000"));
 }
 
 #[test]

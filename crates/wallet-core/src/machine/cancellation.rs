@@ -16,7 +16,8 @@ impl<S: Store> WalletMachine<S> {
     }
 
     /// Ends the unsigned payments with `keys` as [`WalletError::Cancelled`], and frees their keys. It
-    /// ignores an unused key, and cancels nothing if one is signed or finished.
+    /// ignores an unused key, and cancels nothing if one is signed or finished. A payment of
+    /// [`Self::iter_blocked`] ends as [`WalletError::Indeterminate`].
     pub fn cancel_payments(&mut self, keys: &[IdempotencyKey]) -> Result<(), WalletError> {
         let keys = BTreeSet::from_iter(keys);
         let unsigned = self.iter_unfinished().skip(self.count_signed_payments());
@@ -27,12 +28,18 @@ impl<S: Store> WalletMachine<S> {
                 return Err(WalletError::AlreadySigned(key.clone()));
             }
         }
+        let blocked = BTreeSet::from_iter(
+            self.iter_blocked().filter_map(|payment| keys.get(&payment.key).copied()),
+        );
         self.state.remove_payments(|payment| durable.contains(&payment.key));
+        self.unblock_payments();
         if let Some(InFlight::QueryState { queue_ends, .. }) = &mut self.in_flight {
             queue_ends.durable = queue_ends.durable.saturating_sub(durable.len() as u64);
         }
         for key in keys {
-            if durable.contains(key) || self.provisional.remove_payment(key).is_some() {
+            if blocked.contains(key) {
+                self.results.push((key.clone(), Err(WalletError::Indeterminate(key.clone()))));
+            } else if durable.contains(key) || self.provisional.remove_payment(key).is_some() {
                 self.results.push((key.clone(), Err(WalletError::Cancelled(key.clone()))));
             }
         }

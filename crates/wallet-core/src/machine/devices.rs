@@ -52,12 +52,12 @@ impl<S: Store> WalletMachine<S> {
         !self.needs_state_query && (self.is_slot_unlocked || !self.is_device())
     }
 
-    /// For the same reason it resubmits only right after one, unless the slot is used.
+    /// So may another copy, so every wallet resubmits only right after one, unless the slot is used.
     pub(super) fn needs_query_to_submit(&self) -> bool {
-        self.state.get_device().is_some() && !self.is_next_slot_used()
+        !self.is_next_slot_used()
     }
 
-    /// Chooses a device's next submission. Devices of 0.3.0 sign without an agreement, and sending a
+    /// Chooses the next submission. Copies, and devices of 0.3.0, sign without an agreement, and sending a
     /// pending transfer after another has a lock would split the validators.
     pub(super) fn select_submission(
         &mut self,

@@ -409,7 +409,7 @@ impl<S: Store> WalletMachine<S> {
     }
 
     fn start_action(&mut self, now: Duration) -> Result<Action, WalletError> {
-        // A delivery would outdate the state query that has just permitted a device's submission.
+        // A delivery would outdate the state query that has just permitted a submission.
         let is_urgent = self.is_submission_due
             && self.state.get_pending().is_some()
             && self.needs_query_to_submit()

@@ -125,6 +125,7 @@ impl<S: Store> WalletMachine<S> {
     }
 
     /// Unless it is a proposal, nobody else has the transfer, so a failure can end its payments.
+    /// Those that the store had at its opening stay, because no caller may be waiting for their results.
     fn handle_signature(
         &mut self,
         transfer: Transfer,
@@ -133,18 +134,21 @@ impl<S: Store> WalletMachine<S> {
         let payment_count = self.count_payments(&transfer);
         let cause = match signature.map(|signature| SignedTransfer { transfer, signature }) {
             Ok(signed) if signed.verify(self.network.get_id()).is_some() => {
-                self.is_submission_due = !self.needs_query_to_submit();
+                self.is_submission_due = !self.is_device();
                 self.state.set_pending(signed);
                 return Ok(());
             }
             Ok(_) => "its signature is not valid for the account's key".into(),
             Err(cause) => cause,
         };
-        if self.is_device() {
-            return Err(Obstacle::Request(RequestError::new("signer_failed", cause)));
+        let kept_count = if self.is_device() { usize::MAX } else { self.state.get_loaded_count() };
+        let ended = self.iter_unfinished().take(payment_count).skip(kept_count);
+        let keys = ended.map(|payment| payment.key.clone()).collect();
+        self.refuse_payments(keys, &WalletError::SignerFailed(cause.clone()));
+        match kept_count {
+            0 => Ok(()),
+            _ => Err(Obstacle::Request(RequestError::new("signer_failed", cause))),
         }
-        self.end_payments(payment_count, None, |_| WalletError::SignerFailed(cause.clone()));
-        Ok(())
     }
 
     fn handle_outcome(&mut self, now: Duration, outcome: Outcome) -> Result<(), Obstacle> {
@@ -335,20 +339,18 @@ impl<S: Store> WalletMachine<S> {
     /// Frees the keys of the pending transfer, whose slot another copy has used, unless that copy may have
     /// found them in its store. After a restore, [`Self::check_repeats`] covers a retry.
     fn release_superseded_payments(&mut self) {
-        let signed_count = self.count_signed_payments();
-        let loaded_count = signed_count.min(self.state.get_loaded_count());
-        self.finish_as_indeterminate(loaded_count);
-        self.end_payments(signed_count - loaded_count, None, WalletError::Indeterminate);
+        self.end_outdated_payments(self.count_signed_payments());
         self.state.remove_pending();
         self.state.set_proposal(None);
     }
 
-    /// Ends the first `payment_count` payments, which are unsigned. A newer copy may have made or
-    /// cancelled those that it found in its store. The others end as if they had arrived later.
+    /// Ends the first `payment_count` payments. A newer copy may have made or
+    /// cancelled those that it found in its store. Only a snapshot of the open store can have the others, so
+    /// their keys become free.
     pub(super) fn end_outdated_payments(&mut self, payment_count: usize) {
         let loaded_count = payment_count.min(self.state.get_loaded_count());
         self.finish_as_indeterminate(loaded_count);
-        self.end_payments(payment_count - loaded_count, None, |_| WalletError::NeedsRestore);
+        self.end_payments(payment_count - loaded_count, None);
     }
 
     pub(super) fn refuse_provisional_payments(&mut self) {
@@ -364,22 +366,13 @@ impl<S: Store> WalletMachine<S> {
     }
 
     pub(super) fn finish_as_indeterminate(&mut self, payment_count: usize) {
-        self.end_payments(
-            payment_count,
-            Some(StoredStatus::Indeterminate),
-            WalletError::Indeterminate,
-        );
+        self.end_payments(payment_count, Some(StoredStatus::Indeterminate));
     }
 
-    /// Ends the first `payment_count` stored payments. Without a `status`, their keys become free.
-    fn end_payments(
-        &mut self,
-        payment_count: usize,
-        status: Option<StoredStatus>,
-        build_error: impl Fn(IdempotencyKey) -> WalletError,
-    ) {
+    /// Ends the first `payment_count` payments as indeterminate. Without a `status`, their keys become free.
+    fn end_payments(&mut self, payment_count: usize, status: Option<StoredStatus>) {
         for payment in std::iter::from_fn(|| self.state.pop_payment(status)).take(payment_count) {
-            self.results.push((payment.key.clone(), Err(build_error(payment.key))));
+            self.results.push((payment.key.clone(), Err(WalletError::Indeterminate(payment.key))));
         }
     }
 

@@ -78,6 +78,9 @@ impl<S: Store> WalletMachine<S> {
             true => self.report_unknown_outcome(),
             false => self.skip_used_slots(),
         }
+        for key in Vec::from_iter(self.iter_unresolved().map(|payment| payment.key.clone())) {
+            self.results.push((key.clone(), Err(WalletError::Indeterminate(key))));
+        }
         Ok(())
     }
 
@@ -85,16 +88,28 @@ impl<S: Store> WalletMachine<S> {
     fn report_unknown_outcome(&mut self) {
         (self.restore, self.search.failure_count, self.failure_count) =
             (RestoreState::Needed, 0, 0);
-        for key in Vec::from_iter(self.iter_unresolved().map(|payment| payment.key.clone())) {
-            self.results.push((key.clone(), Err(WalletError::Indeterminate(key))));
-        }
         self.refuse_provisional_payments();
     }
 
-    /// Returns the queued payments that [`Self::report_unknown_outcome`] has reported.
+    /// Returns the queued payments that are indeterminate until the user acts, so that their calls return:
+    /// the signed ones, and those that arrived after the opening.
     pub(super) fn iter_unresolved(&self) -> impl Iterator<Item = &Payment> {
-        let is_reported = self.restore == RestoreState::Needed && self.is_next_slot_used();
-        self.iter_unfinished().take(if is_reported { self.count_signed_payments() } else { 0 })
+        let (signed_count, end) = match self.restore {
+            RestoreState::Needed if self.is_next_slot_used() => {
+                (self.count_signed_payments(), usize::MAX)
+            }
+            RestoreState::NotNeeded => (0, self.state.restrictions.blocked_count),
+            _ => (0, 0),
+        };
+        let unreported = signed_count..self.state.get_loaded_count();
+        let payments = self.iter_unfinished().take(end).enumerate();
+        payments
+            .filter_map(move |(index, payment)| (!unreported.contains(&index)).then_some(payment))
+    }
+
+    /// Returns the queued payments that a missing transfer may have made.
+    pub fn iter_blocked(&self) -> impl Iterator<Item = &Payment> {
+        self.iter_unfinished().take(self.state.restrictions.blocked_count)
     }
 
     /// Makes the slots before the proven sequence missing transfers, which a restore can import later.
@@ -128,10 +143,9 @@ impl<S: Store> WalletMachine<S> {
     /// Unblocks the queue if no missing transfer can have made its payments, or all are confirmed.
     pub(super) fn unblock_payments(&mut self) {
         let restrictions = self.state.restrictions;
-        let mut blocked = self.state.get_queue().iter().take(restrictions.blocked_count);
         let last_missing = self.state.get_missing_sequences().last();
         if last_missing.is_none_or(|range| range.end <= restrictions.blocking_sequence.0)
-            || blocked.all(|payment| self.confirmed_keys.contains(&payment.key))
+            || self.iter_blocked().all(|payment| self.confirmed_keys.contains(&payment.key))
         {
             self.state.restrictions.blocked_count = 0;
         }

@@ -131,7 +131,7 @@ fn backup_stops_at_the_proposal_of_its_newer_copy() {
     let mut original = open_device(&mut model, store.clone(), 0);
     let mut backup = model.open_machine(store.copy_contents()).unwrap();
     model.propose_payment(&mut original, &build_payment("a", 1), 0..1);
-    assert!(matches!(pay_key(&mut model, &mut backup, "a"), Err(WalletError::NeedsRestore)));
+    assert!(matches!(pay_key(&mut model, &mut backup, "a"), Err(WalletError::Indeterminate(_))));
     backup.request_restore(RestorePolicy::AllValidators);
     model.run_machine(&mut backup);
     assert!(matches!(

@@ -173,3 +173,15 @@ fn invalid_missing_sequences_are_a_corrupt_store() {
         assert!(error.to_string().contains("missing sequences are invalid"), "{ranges:?}: {error}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a refusal is not stored")]
+fn known_issue_refusal_of_a_stored_payment_leaves_no_trace() {
+    let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+    let (mut machine, payments) =
+        (model.open_machine(store.clone()).unwrap(), [build_payment("a", 101)]);
+    machine.enqueue(&payments).unwrap();
+    assert_eq!(model.run_machine(&mut machine).len(), 1);
+    let reopened = model.open_machine(store).unwrap();
+    assert_eq!(reopened.iter_payments().count(), 1, "known issue: a refusal is not stored");
+}

@@ -1,7 +1,5 @@
 //! Several devices with one key.
 
-use std::time::Duration;
-
 use quorumpay_protocol::{Seed, Sequence, Slot, Transfer, testing::TestNetwork};
 use quorumpay_wallet::*;
 
@@ -86,10 +84,9 @@ fn backup_of_a_device_repeats_nothing() {
         for backup in [before_setup, after_setup] {
             let mut copy = model.open_machine(backup).unwrap();
             copy.set_device(0).unwrap();
-            copy.enqueue_with_deadline(&build_payment("a", 1), Duration::MAX).unwrap();
             assert!(matches!(
-                model.run_machine(&mut copy)[..],
-                [(_, Err(WalletError::NeedsRestore | WalletError::PossibleRepeat { .. }))]
+                pay_key(&mut model, &mut copy, "a"),
+                Err(WalletError::Indeterminate(_) | WalletError::PossibleRepeat { .. })
             ));
             assert!(
                 copy.enqueue(&[Payment { key: "again".parse().unwrap(), ..build_payment("a", 1) }])
@@ -240,4 +237,29 @@ fn restore_ends_after_its_own_pending_transfer_and_sets_the_device() {
     }
     assert_eq!(machine.get_progress().proven_balance.0, 60);
     assert!(machine.is_following_devices());
+}
+
+#[test]
+fn new_payment_behind_a_missing_transfer_gets_an_answer_and_is_kept() {
+    let (mut model, [mut first, mut second]) = create_devices();
+    pay_key(&mut model, &mut second, "b").unwrap();
+    (model.is_pruned, model.has_indexer) = (true, false);
+    assert!(matches!(pay_key(&mut model, &mut first, "a"), Err(WalletError::Indeterminate(_))));
+    assert_eq!(first.enqueue(&[build_payment("a", 1)]).unwrap(), [PaymentStatus::Indeterminate]);
+    first.import_certificate(&model.certified[&0]).unwrap();
+    model.run_machine(&mut first);
+    assert_eq!(model.get_paid_memos(), ["b", "a"]);
+}
+
+#[test]
+fn cancelled_blocked_payment_is_indeterminate_and_unblocks_the_confirmed_ones() {
+    let (mut model, store) = queue_behind_pruned_transfer(0);
+    model.has_indexer = false;
+    let mut machine = model.open_machine(store).unwrap();
+    machine.enqueue(&[build_payment("c", 1)]).unwrap();
+    model.run_machine(&mut machine);
+    machine.confirm_repeats(["c".parse().unwrap()]);
+    machine.cancel_payments(&["a".parse().unwrap()]).unwrap();
+    let results = model.run_machine(&mut machine);
+    assert!(matches!(results[..], [(_, Err(WalletError::Indeterminate(_))), (_, Ok(_))]));
 }

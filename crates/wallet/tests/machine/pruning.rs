@@ -31,7 +31,10 @@ fn without_an_indexer_the_payment_is_never_repeated_and_resolves_later() {
     let (mut model, mut machine) = prune_pending_transfer();
     model.has_indexer = false;
     let results = model.run_machine(&mut machine);
-    assert!(matches!(results[..], [(_, Err(WalletError::Indeterminate(_)))]));
+    assert!(matches!(
+        results[..],
+        [(_, Err(WalletError::Indeterminate(_))), (_, Err(WalletError::Indeterminate(_)))]
+    ));
     assert_eq!(machine.list_unfinished().len(), 2);
     machine.request_restore(RestorePolicy::AllValidators);
     model.run_machine(&mut machine);

@@ -202,7 +202,7 @@ fn new_payments_of_an_outdated_copy_succeed_after_its_restore() {
     copy.enqueue_with_deadline(&build_payment("c", 1), Duration::MAX).unwrap();
     assert!(matches!(
         model.run_machine(&mut copy)[..],
-        [(_, Err(WalletError::NeedsRestore)), (_, Err(WalletError::NeedsRestore))]
+        [(_, Err(WalletError::Indeterminate(_))), (_, Err(WalletError::NeedsRestore))]
     ));
     copy.request_restore(RestorePolicy::AllValidators);
     model.run_machine(&mut copy);
@@ -233,4 +233,32 @@ fn reopened_wallet_does_not_send_its_transfer_after_another_copy_has_a_lock() {
     let mut machine = model.open_machine(store).unwrap();
     model.run_machine(&mut machine);
     assert_eq!(machine.get_progress().restore, RestoreState::Needed);
+}
+
+#[test]
+fn payment_that_a_snapshot_of_the_open_store_has_made_is_indeterminate() {
+    let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+    let mut original = model.open_machine(store.clone()).unwrap();
+    original.enqueue(&[build_payment("a", 1)]).unwrap();
+    original.commit_changes().unwrap();
+    model.run_machine(&mut model.open_machine(store.copy_contents()).unwrap());
+    let results = model.run_machine(&mut original);
+    assert!(matches!(results[..], [(_, Err(WalletError::Indeterminate(_)))]));
+}
+
+/// The model asserts that no slot gets two transfers.
+#[test]
+fn unsent_transfer_is_not_resubmitted_without_the_replies_of_a_quorum() {
+    let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+    let mut first = model.open_machine(store.clone()).unwrap();
+    model.sign_payments(&mut first, &[build_payment("a", 1)]);
+    let mut reopened = model.open_machine(store.copy_contents()).unwrap();
+    leave_pending_transfer(&mut model, create_store(KeyOrigin::Generated), "b");
+    model.set_down_count(3);
+    model.run_machine(&mut first);
+    model.run_machine(&mut reopened);
+    model.set_down_count(0);
+    reopened.request_restore(RestorePolicy::AllValidators);
+    model.run_machine(&mut reopened);
+    assert_eq!(model.get_paid_memos(), ["b"]);
 }

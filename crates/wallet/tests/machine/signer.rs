@@ -49,3 +49,22 @@ fn signer_timeout_ends_only_payments_with_a_deadline() {
     assert!(matches!(results[0], (_, Err(WalletError::SignerFailed(_)))));
     assert_eq!(model.get_paid_memos(), ["a", "c"]);
 }
+
+#[test]
+fn signer_error_keeps_the_payments_of_an_earlier_opening() {
+    let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+    let mut earlier = model.open_machine(store.clone()).unwrap();
+    earlier.enqueue(&[build_payment("a", 1)]).unwrap();
+    earlier.commit_changes().unwrap();
+    let key = AccountKey::External(earlier.get_address());
+    let mut machine =
+        WalletMachine::open(earlier.get_network().clone(), key, store, [0; 32]).unwrap();
+    machine.enqueue(&[build_payment("b", 1)]).unwrap();
+    model.run_actions(&mut machine, 1).unwrap();
+    assert!(matches!(machine.poll(model.now).unwrap().action, Some(Action::Sign(_))));
+    machine.handle_result(model.now, ActionResult::Sign(Err("connection refused".into())));
+    assert!(machine.get_progress().obstacle.is_some());
+    let results = model.run_machine(&mut machine);
+    assert!(matches!(results[..], [(_, Err(WalletError::SignerFailed(_))), (_, Ok(_))]));
+    assert_eq!(model.get_paid_memos(), ["a"]);
+}

@@ -11,7 +11,7 @@ use serde::Serialize;
 
 use super::{
     repeats::confirm_repeats,
-    resume::{PaymentView, complete_payments, describe_resumed_payments, list_printed_keys},
+    resume::{PaymentView, describe_resumed_payments, list_printed_keys, run_after_payments},
     session::{Session, SessionArguments},
     unreported::mark_reported,
 };
@@ -93,8 +93,8 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     confirm_repeats(&mut machine, payments, &statuses, arguments.allow_repeat)?;
     let others = machine.iter_unfinished().filter(|other| other.key != payment.key);
     let others: Vec<Payment> = others.cloned().collect();
-    session.run_wallet(machine, async |wallet| {
-        let results = match complete_payments(&session, wallet, &others).await {
+    run_after_payments(&session, machine, console, &others, async |wallet, results| {
+        let results = match results {
             // Exit code 6 would say that the wallet holds this payment too.
             Err(error) if error.get_kind() == ErrorKind::Unfinished && !is_repeat => {
                 console.print_notice(format_args!(
@@ -121,21 +121,22 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
         session.deliver_certificates(wallet, console).await;
         let receipt = result?;
 
-    if is_repeat {
-        console.print_notice("an earlier command requested this payment; it was made only once");
-    }
-    if let Some(path) = &arguments.certificate {
-        write_certificate_file(path, &build_certificate_file(&receipt)).with_context(|| {
+        if is_repeat {
+            console
+                .print_notice("an earlier command requested this payment; it was made only once");
+        }
+        if let Some(path) = &arguments.certificate {
+            write_certificate_file(path, &build_certificate_file(&receipt)).with_context(|| {
             format!("the payment is final; repeat it with --idempotency-key {:?} to get its certificate", payment.key)
         })?;
-    }
-    let payment = PaymentView::new(&session.network, &payment, &Ok(receipt));
-    let report = Report { payment, is_repeat, resumed };
-    console.print_result(&report, &report.payment)?;
-    let mut keys = list_printed_keys(&report.resumed, console);
-    keys.extend(list_printed_keys(&[report.payment], console));
-    mark_reported(wallet, keys, console).await;
-    Ok(())
+        }
+        let payment = PaymentView::new(&session.network, &payment, &Ok(receipt));
+        let report = Report { payment, is_repeat, resumed };
+        console.print_result(&report, &report.payment)?;
+        let mut keys = list_printed_keys(&report.resumed, console);
+        keys.extend(list_printed_keys(&[report.payment], console));
+        mark_reported(wallet, keys, console).await;
+        Ok(())
     })
 }
 

@@ -67,6 +67,8 @@ pub fn cancel_payments(arguments: CancelArguments, console: Console) -> CommandR
     if arguments.all {
         keys.extend(payments.iter().map(|each| each.payment.key.clone()));
     }
+    let blocked = HashSet::<_>::from_iter(machine.iter_blocked().map(|each| &each.key));
+    let blocked_count = keys.iter().filter(|key| blocked.contains(key)).count();
     machine.cancel_payments(&keys)?;
     let mut unused_keys = HashSet::<_>::from_iter(keys);
     payments.retain(|each| unused_keys.remove(&each.payment.key));
@@ -77,6 +79,13 @@ pub fn cancel_payments(arguments: CancelArguments, console: Console) -> CommandR
         return Err(CommandError::new(ErrorKind::InvalidInput, message));
     }
     machine.commit_changes()?;
+    if blocked_count > 0 {
+        let message = format!(
+            "this wallet will not make the {} payment(s), but a missing transfer of another copy may have made {blocked_count} of them; check the account's history",
+            payments.len()
+        );
+        return Err(CommandError::new(ErrorKind::NeedsRestore, message));
+    }
     print_payments(machine.get_network(), "cancelled", payments, console)
 }
 

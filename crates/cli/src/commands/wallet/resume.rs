@@ -6,8 +6,8 @@ use anyhow::anyhow;
 use futures::FutureExt;
 use quorumpay_protocol::{Amount, Network, Sequence, TransferId};
 use quorumpay_wallet::{
-    FileStore, IdempotencyKey, Payment, PaymentStatus, Receipt, RestoreState, Wallet, WalletError,
-    WalletMachine,
+    FileStore, IdempotencyKey, Payment, PaymentStatus, PendingPayment, Receipt, RestoreState,
+    Wallet, WalletError, WalletMachine,
 };
 use serde::Serialize;
 use serde_json::json;
@@ -87,17 +87,31 @@ impl fmt::Display for PaymentView {
     }
 }
 
-/// Queues `payments` and returns their results in order.
-pub async fn complete_payments(
+/// Runs the wallet until the earlier `payments` finish or time out, and then `operation` with that
+/// result. After a timeout it prints their failures, because the store keeps no refused payment.
+pub fn run_after_payments(
     session: &Session,
-    wallet: &Wallet,
+    machine: WalletMachine<FileStore>,
+    console: Console,
     payments: &[Payment],
-) -> CommandResult<Vec<PaymentResult>> {
-    let mut results = Vec::with_capacity(payments.len());
-    for pending in wallet.enqueue(payments.to_vec()).await? {
-        results.push(session.wait_for(wallet, pending.wait_for_receipt()).await?);
-    }
-    Ok(results)
+    operation: impl AsyncFnOnce(&Wallet, CommandResult<Vec<PaymentResult>>) -> CommandResult,
+) -> CommandResult {
+    let mut unreported = Vec::new();
+    let result = session.run_wallet(machine, async |wallet| {
+        // Each payment gets a second handle, which a timeout does not consume.
+        let mut handles = wallet.enqueue([payments, payments].concat()).await?;
+        unreported = handles.split_off(payments.len());
+        let mut results = Vec::with_capacity(payments.len());
+        for pending in handles {
+            match session.wait_for(wallet, pending.wait_for_receipt()).await {
+                Ok(result) => results.push(result),
+                Err(timeout) => return operation(wallet, Err(timeout)).await,
+            }
+        }
+        unreported.clear();
+        operation(wallet, Ok(results)).await
+    });
+    report_failures(session, console, payments, unreported, result)
 }
 
 /// Returns the views of payments that an earlier command left unfinished, and their summary as text.
@@ -139,8 +153,19 @@ pub fn run_with_earlier_payments<T>(
         handles = wallet.enqueue(payments.clone()).await?;
         operation(wallet).await
     });
+    report_failures(session, console, &payments, handles, result)
+}
+
+/// Prints the failures among the `handles` of earlier `payments`, and adds them to the command's `result`.
+fn report_failures<T>(
+    session: &Session,
+    console: Console,
+    payments: &[Payment],
+    handles: Vec<PendingPayment>,
+    result: CommandResult<T>,
+) -> CommandResult<T> {
     let results = handles.into_iter().map(|handle| handle.wait_for_receipt().now_or_never());
-    let (failed, errors): (Vec<_>, Vec<_>) = (payments.into_iter().zip(results))
+    let (failed, errors): (Vec<_>, Vec<_>) = (payments.iter().cloned().zip(results))
         .filter_map(|(payment, result)| Some((payment, result?)))
         .filter(|(_, result)| {
             use WalletError::{Indeterminate, InsufficientFunds, InvalidRecipient};
@@ -187,8 +212,8 @@ pub fn run(arguments: SessionArguments, console: Console) -> CommandResult {
     );
     let payments: Vec<Payment> = finals.chain(machine.iter_unfinished()).cloned().collect();
     let last_certificate = machine.read_last_certificate()?;
-    session.run_wallet(machine, async |wallet| {
-        let results = complete_payments(&session, wallet, &payments).await?;
+    run_after_payments(&session, machine, console, &payments, async |wallet, results| {
+        let results = results?;
         session.deliver_certificates(wallet, console).await;
         // Without a payment, only a state query shows that this copy is outdated.
         let progress = match payments.is_empty() {

@@ -1,5 +1,5 @@
-//! Payments without `--idempotency-key`. An equal `pay` is a retry of one until a command has printed
-//! it as final, whichever command has completed it and however that command ended.
+//! Payments without `--idempotency-key`. An equal `pay` is a retry of one until a successful command has
+//! printed it as final, whichever command has completed it and however that command ended.
 
 use quorumpay_wallet::{FileStore, IdempotencyKey, Wallet, WalletMachine};
 
