@@ -14,7 +14,7 @@ Test: `name_lookup_does_not_count_against_the_handshake_timeout`.
 **Found by** a model that replayed other systems' incidents. With the pipe of standard error full, a validator stopped voting at its next log line, and ignored SIGTERM.
 
 Every server wrote its log lines synchronously, also from the state machine. A thread now writes them from a bounded queue. A caller waits up to
-250 ms for its line, and not at all while the reader is stalled. The panic hook aborts after 5 s if its message cannot be printed.
+250 ms for its line, and not at all while the reader is stalled. The panic hook aborts after 5 s if its message cannot be printed, and since a review, so does the exit after an error.
 
 The non-blocking writer of `tracing-appender` was rejected: it needs a flush, and a validator logs the cause of a failed sync just before it aborts.
 

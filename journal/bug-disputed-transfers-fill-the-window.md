@@ -30,8 +30,13 @@ Liars can still delay one lookup each by its timeout of about 100 ms, until the 
 
 ## Elsewhere
 
-The other hints of at most f validators end without a lookup: a relay supplies a missing predecessor or credit, and endorsements
-reverse a refused opening.
+A relay supplies a missing predecessor or credit, and endorsements reverse a refused opening. The guess that this covers all other hints was
+wrong: a model that reviewed the fix closed the window in two more ways. **Both are open,** with expected failures.
+
+- One validator answers `AppliedEarlier` after the others have accepted. That hint has no evidence, and acceptors are not asked again, so the transfer stays for 10 s.
+- The conflicting transfers have 4,096 outputs, so fetching them takes long. Lookups now continue at once after a full response, which shortens this.
+
+A share of the window for each source address would cover both, and has not been tried.
 
 ## Tests
 

@@ -1,12 +1,13 @@
 # One client excluded the others from a gateway or a validator
 
-**Found by** a model that stressed the gateway, in three forms.
+**Found by** a model that stressed the gateway.
 
 | symptom | cause | fix | test |
 | --- | --- | --- | --- |
 | With 1,000 connections from one address reading at 5,000/s, all 20 signed reads of another address got 429, and no SDK wallet could pay | A new connection joined the end of a round that outlasted the 300 ms after which it was shed, and then lost its position | Source addresses take turns first. New flows get every other turn | `query_flood_excludes_no_wallet_from_any_number_of_addresses` |
 | Queries for 150 slots with large transfers made validators disconnect the gateway about 150 times in 20 s | A query's cost assumed a reply of 256 bytes, so the window asked for over 100 MB, and the send queue overflowed. A failed query cost its client nothing | A validator sheds long replies about slots while 2 MiB are unsent. The gateway charges a failed query for what it fetched, and restricted clients share four open slot queries | `long_replies_within_its_window_do_not_disconnect_a_gateway`, `failed_queries_for_large_slots_restrict_their_client_to_a_few_at_once` |
 | Six requests of 1.5 MB closed a validator's public port, and made every relay unready | The total budget was tested before any share, and a client's first request was admitted at any size | A request that fits its client's share is admitted up to three times the budget | `large_requests_of_six_clients_leave_a_seventh_its_share` |
+| A listed gateway's lists of 4,096 records stopped the gateways that share its validator thread, as a reviewing model showed | They were verified before admission | Honest gateways send one record at a time, so a list counts as a public request | `record_lists_of_a_gateway_get_only_a_public_share` |
 
 ## Wrong guesses and rejected fixes
 
@@ -25,9 +26,8 @@ A listed gateway can get `overloaded` for a long reply within its window, where 
 
 ## Open
 
-These were known from reading. Each but the last has an expected failure, and none has had an attempt at a fix.
+These were known from reading. Each has an expected failure, and none has had an attempt at a fix.
 
 - A client that reconnects escapes its restriction. It then wastes votes, but other addresses' payments complete.
 - After a short absence, withheld certificates can keep a validator from voting for ten minutes. Deleting the refusal would fix it; its cost for catch-up is unmeasured.
 - As many busy addresses as a port has connections or handshakes exclude a newcomer.
-- A listed gateway's certificates are verified before admission.

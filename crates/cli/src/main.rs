@@ -9,7 +9,7 @@ mod commands;
 mod prompt;
 mod text;
 
-use std::process::ExitCode;
+use std::{process::ExitCode, thread, time::Duration};
 
 use clap::{Parser, error::ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand};
 use quorumpay::{console, error, output_file, table};
@@ -19,6 +19,8 @@ use crate::{
     console::Console,
     error::{CommandError, ErrorKind},
 };
+
+const ERROR_MESSAGE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A payment network whose validators settle transfers in parallel, without consensus.
 #[derive(Parser)]
@@ -49,5 +51,14 @@ fn main() -> ExitCode {
         }
         Err(error) => error.exit(),
     };
-    result.map_or_else(|error| error.report(console), |()| ExitCode::SUCCESS)
+    result.map_or_else(|error| report_error(error, console), |()| ExitCode::SUCCESS)
+}
+
+/// A server must exit although the reader of its logs is stalled.
+fn report_error(error: CommandError, console: Console) -> ExitCode {
+    _ = thread::Builder::new().spawn(|| {
+        thread::sleep(ERROR_MESSAGE_TIMEOUT);
+        std::process::exit(ErrorKind::Other as i32)
+    });
+    error.report(console)
 }

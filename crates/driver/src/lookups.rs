@@ -201,9 +201,15 @@ impl Lookups {
             }
             _ => Vec::new(),
         };
+        let has_evidence = results.iter().any(Option::is_some);
         let mut results = results.into_iter();
         for mut lookup in lookups {
             match results.next() {
+                // Long transfers have filled the response.
+                None if has_evidence => {
+                    lookup.sources = lookup.sources | lookup.last_source.into_iter().collect();
+                    self.continue_lookup(lookup);
+                }
                 Some(Some(result)) => self.results.push((lookup, result)),
                 answer => {
                     if let Some(source) = answer.and(lookup.last_source) {

@@ -19,7 +19,7 @@ use crate::status::query_validator;
 
 /// The finding if [`exceeds_fault_bound`] holds.
 pub const FAULT_BOUND_FINDING: &str =
-    "FAILED: more than f validators have voted twice, so a double-spend is not excluded";
+    "more than f validators have voted twice, so a double-spend is not excluded";
 
 /// A validator against which there is valid evidence.
 #[derive(Clone, Debug, Serialize)]

@@ -64,13 +64,13 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let double_signers = runtime.block_on(find_double_signers(&network, Some(&credential)));
 
     let (matching_count, quorum) = (report.matching.len(), network.get_committee().get_quorum());
-    if report.verdict == Verdict::Passed && matching_count < quorum {
+    if exceeds_fault_bound(&network, &double_signers) {
+        report.verdict = Verdict::Failed;
+        report.violations.push(FAULT_BOUND_FINDING.into());
+    } else if report.verdict == Verdict::Passed && matching_count < quorum {
         report.verdict = Verdict::Inconclusive;
     }
     let (summary, error_kind) = match report.verdict {
-        _ if exceeds_fault_bound(&network, &double_signers) => {
-            (FAULT_BOUND_FINDING.into(), Some(ErrorKind::VerificationFailed))
-        }
         Verdict::Passed => {
             let summary = format!(
                 "passed: {matching_count} of {} validators have identical accounts after {} \

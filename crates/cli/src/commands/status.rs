@@ -47,7 +47,7 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
         .map(|newest| CheckpointView::from(newest.certificate.checkpoint));
     let mut findings = String::from_iter(double_signers.iter().map(|signer| format!("{signer}\n")));
     let is_unsafe = exceeds_fault_bound(&network, &double_signers);
-    findings.extend(is_unsafe.then(|| format!("{FAULT_BOUND_FINDING}\n")));
+    findings.extend(is_unsafe.then(|| format!("FAILED: {FAULT_BOUND_FINDING}\n")));
     findings.extend(checkpoint.iter().map(|newest| format!("newest checkpoint, {newest}\n")));
     console.print_result(
         &Document { status: &status, double_signers, checkpoint },

@@ -127,35 +127,44 @@ async fn double_votes_of_more_than_f_validators_fail_both_commands() {
                     .await
                     .unwrap();
             connection.send_request(request.clone()).await.unwrap();
-            run_tool(&test, tool, exit_code).await;
+            let report = run_tool(&test, tool, exit_code).await;
+            assert!(exit_code == 0 || report["verdict"] != "passed", "{report}");
         }
     }
 }
 
-/// Replaces validator 3 by one that ignores `Authorize`, or else sends audit pages without end.
-async fn audit_beside_stalling_validator(ignores_authorize: bool) {
-    let test = TestCluster::start(&[100]).await;
+#[derive(Clone, Copy, PartialEq)]
+enum Stall {
+    Authorize,
+    Pages,
+    /// Only the listings of buckets are endless, and validator 3 has another state.
+    Listings,
+}
+
+async fn replace_validator(test: &TestCluster, index: usize, stall: Stall) {
     let (network, credential) =
         (test.get_network(), test.cluster.load_auditor_credential().unwrap());
-    let honest = ValidatorConnection::connect_as_delegate(network, ValidatorIndex(3), &credential)
-        .await
-        .unwrap();
+    let honest =
+        ValidatorConnection::connect_as_delegate(network, ValidatorIndex(index as u8), &credential)
+            .await
+            .unwrap();
     let status = honest.send_request(Request::GetStatus).await.unwrap();
     let page =
         honest.send_request(Request::Audit { start: 0, seed: 0, bucket: None }).await.unwrap();
-    test.get_validator(3).kill().await.unwrap();
+    test.get_validator(index).kill().await.unwrap();
     let respond = move |request| match (request, page.clone()) {
         (Request::GetStatus, _) => Some(status.clone()),
-        (Request::Authorize(_), _) if ignores_authorize => None,
-        (Request::Audit { start, .. }, Response::Audit(mut page)) => {
-            page.next = Some(start + 1);
+        (Request::Authorize(_), _) if stall == Stall::Authorize => None,
+        (Request::Audit { start, bucket, .. }, Response::Audit(mut page)) => {
+            page.next = (stall == Stall::Pages || bucket.is_some()).then_some(start + 1);
+            page.checksums.rotate_left(index / 3);
             Some(Response::Audit(page))
         }
         _ => Some(Response::Done),
     };
-    let address = test.get_network().get_file().validators[3].endpoint.parse().unwrap();
+    let address = test.get_network().get_file().validators[index].endpoint.parse().unwrap();
     let options = ListenerOptions::new(VALIDATOR_OPTIONS);
-    let mut listener = Listener::bind(address, &test.keys.validator_keys[3], options).unwrap();
+    let mut listener = Listener::bind(address, &test.keys.validator_keys[index], options).unwrap();
     tokio::spawn(async move {
         loop {
             let (mut connection, respond) = (listener.accept().await, respond.clone());
@@ -173,16 +182,32 @@ async fn audit_beside_stalling_validator(ignores_authorize: bool) {
             });
         }
     });
+}
+
+#[tokio::test]
+async fn audit_ends_if_both_validators_of_a_difference_have_endless_listings() {
+    let test = TestCluster::start(&[100]).await;
+    for index in 0..4 {
+        replace_validator(&test, index, Stall::Listings).await;
+    }
+    let report =
+        tokio::time::timeout(TIMEOUT, run_tool(&test, "audit --timeout 3", 4)).await.unwrap();
+    assert_eq!(report["matching"], json!([0, 1, 2]));
+}
+
+async fn audit_beside_stalling_validator(stall: Stall) {
+    let test = TestCluster::start(&[100]).await;
+    replace_validator(&test, 3, stall).await;
     let report = tokio::time::timeout(TIMEOUT, run_tool(&test, "audit", 0)).await.unwrap();
     assert_eq!(report["unreachable"][0][0], 3);
 }
 
 #[tokio::test]
 async fn audit_ends_beside_a_validator_that_ignores_its_delegation() {
-    audit_beside_stalling_validator(true).await;
+    audit_beside_stalling_validator(Stall::Authorize).await;
 }
 
 #[tokio::test]
 async fn audit_ends_beside_a_validator_with_endless_pages() {
-    audit_beside_stalling_validator(false).await;
+    audit_beside_stalling_validator(Stall::Pages).await;
 }

@@ -330,14 +330,22 @@ fn update_refuses_the_endpoint_of_another_operator() {
 }
 
 #[test]
-fn recent_descriptor_replaces_an_entry_from_the_future() {
+fn entry_that_is_ahead_of_the_clock_yields_to_no_older_descriptor() {
     let shell = Shell::new();
-    let keys = build_with_gateways(&shell);
+    build_with_gateways(&shell);
     let text = shell.read_file("a/network.toml").replace("signed_at_ms = ", "signed_at_ms = 1");
     shell.write_file("a/network.toml", text);
     describe_operator(&shell, 0, "0.example:1");
-    let result = shell.run_command(&format!("{UPDATE} 0.toml"));
-    assert_eq!(result["removed_gateways"][0]["public_key"], keys[0]);
+    assert!(shell.expect_error(4, &format!("{UPDATE} 0.toml")).contains("delete that line"));
+}
+
+#[test]
+fn verify_refuses_a_gateway_with_another_owner() {
+    let shell = Shell::new();
+    build_with_gateways(&shell);
+    let text = shell.read_file("a/network.toml").replace("\nvalidator = 0", "\nvalidator = 4");
+    shell.write_file("a/network.toml", text);
+    assert!(shell.expect_error(4, &format!("{VERIFY} {DESCRIPTORS}")).contains("alters"));
 }
 
 #[test]

@@ -180,6 +180,7 @@ pub async fn read_signed_batch(
         ("address" = String, Path, description = "A bech32m address"),
         ("sequence" = Integer, Path, description = "The sequence of a transfer"),
         ("Authorization" = String, Header, description = "The account's signed query for this slot"),
+        SlotParameters,
     ),
     responses((status = OK, description = "The slot", body = SlotReport)),
 )]

@@ -42,7 +42,7 @@ const QUEUE_CAPACITY: usize = 16 << 20;
 const FORGERY_WEIGHT: usize = 4;
 /// A reply is large if other transfers make it this much longer than its request.
 const LARGE_REPLY_BYTES: usize = 4 << 10;
-/// The large replies to all restricted clients: ten of the largest transfers at once, and per second.
+/// The large replies to restricted clients, and again to all others: ten of the largest transfers at once, and per second.
 const LARGE_REPLY_BUDGET: Budget = Budget::new(4 << 20, 4 << 20);
 
 /// An operation from its arrival to its last reply.
@@ -64,7 +64,8 @@ pub struct GatewayMachine<T> {
     queues: [FairQueue<(OpenOperation<T>, Operation)>; Class::ALL.len()],
     admission: Admission,
     clients: Clients,
-    large_reply_budget: Budget,
+    /// Indexed by whether the client is restricted.
+    large_reply_budgets: [Budget; 2],
     verifier_threads: Option<ThreadPool>,
     /// Replies that did not come from the driver.
     completions: Vec<Completion<OpenOperation<T>>>,
@@ -95,7 +96,7 @@ impl<T: Clone + Send> GatewayMachine<T> {
             queues: Class::ALL.map(|_| FairQueue::new(QUEUE_CAPACITY)),
             admission: Admission::new(max_in_flight.saturating_mul(PAYMENT_BYTES)),
             clients: Clients::default(),
-            large_reply_budget: LARGE_REPLY_BUDGET,
+            large_reply_budgets: [LARGE_REPLY_BUDGET; 2],
             verifier_threads,
             completions: Vec::new(),
             deferred_frames: Vec::new(),
@@ -307,8 +308,8 @@ impl<T: Clone + Send> GatewayMachine<T> {
     fn shed_large_reply(&mut self, now: Duration, open: &OpenOperation<T>, reply: &mut Reply) {
         let byte_count = count_fetched_bytes(open, reply);
         if byte_count >= LARGE_REPLY_BYTES
-            && self.clients.is_restricted(now, open.client)
-            && !self.large_reply_budget.try_withdraw_cost(now, byte_count)
+            && !self.large_reply_budgets[usize::from(self.clients.is_restricted(now, open.client))]
+                .try_withdraw_cost(now, byte_count)
         {
             *reply = match reply {
                 Reply::Outcome(_) => Reply::Outcome(Outcome::Overloaded),

@@ -70,3 +70,54 @@ fn false_hints_do_not_hide_the_conflict_of_a_maximum_transfer() {
     simulation.run_until_idle();
     assert!(simulation.get_max_final_latency(&tags) <= Duration::from_millis(100));
 }
+
+/// Fills the window with transfers whose slots one validator has locked for the longest ones.
+/// Returns their tags, and those of the payments beside them.
+fn run_large_conflicts(simulation: &mut Simulation) -> [Vec<usize>; 2] {
+    disconnect_validators(simulation, 3..4);
+    let tags = Vec::from_iter((0..60).map(|sender| {
+        let [large, short] = [MAX_OUTPUTS, 20]
+            .map(|count| simulation.cluster.test.sign_transfer(sender, 0, &vec![(1, 1); count]));
+        simulation.cluster.lock_transfers(0..1, &[large]);
+        simulation.submit_operation(ClientId(1 + sender as u64), build_submission(short))
+    }));
+    let payment_tags = simulation.run_load(200, |_, _| {});
+    simulation.run_until_idle();
+    [tags, payment_tags]
+}
+
+#[test]
+fn lookups_continue_after_a_full_response() {
+    let mut simulation = Simulation::new();
+    let [tags, _] = run_large_conflicts(&mut simulation);
+    for (latency, reply) in tags.iter().map(|tag| &simulation.replies[tag]) {
+        assert!(*latency < Duration::from_secs(1), "{latency:?}");
+        assert!(!matches!(reply, Reply::Outcome(Outcome::Pending(_))));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a payment")]
+fn known_issue_large_conflicts_hold_the_window_while_they_are_fetched() {
+    let mut simulation = Simulation::new();
+    let [_, tags] = run_large_conflicts(&mut simulation);
+    let latency = tags.iter().map(|tag| simulation.replies[tag].0).max().unwrap();
+    assert!(latency <= Duration::from_millis(100), "known issue: a payment takes {latency:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the transfer")]
+fn known_issue_transfer_that_one_validator_has_passed_holds_the_window() {
+    let mut simulation = Simulation::new();
+    disconnect_validators(&mut simulation, 3..4);
+    let test = &simulation.cluster.test;
+    let transfers = [0, 1].map(|sequence| test.sign_transfer(0, sequence, &[(1, 1); 2000]));
+    let records = transfers.clone().map(|signed| test.certify_batch(&[signed]));
+    simulation.cluster.apply_records(0..1, &records);
+    simulation.submit_operation(ClientId(1), build_submission(transfers[0].clone()));
+    simulation.run_for(50);
+    simulation.cluster.apply_records(1..3, &records);
+    simulation.run_for(3000);
+    let open_bytes = simulation.machine.get_driver().get_open_bytes(TransferClass::Regular);
+    assert_eq!(open_bytes, 0, "known issue: the transfer is in the payment window");
+}

@@ -289,3 +289,19 @@ fn known_issue_new_connections_escape_the_restricted_share() {
     let refused_count = simulation.count_requested_votes(0) - tags.len();
     assert!(refused_count <= 10_000, "known issue: votes on {refused_count} future sequences");
 }
+
+#[test]
+fn large_replies_to_new_connections_are_bounded_by_bytes() {
+    let mut simulation = Simulation::new();
+    let test = &simulation.cluster.test;
+    let [large, short] =
+        [MAX_OUTPUTS, 1].map(|count| test.sign_transfer(0, 0, &vec![(1, 1); count]));
+    simulation.cluster.apply_records(0..4, &[test.certify_batch(&[large])]);
+    for client in 0..200 {
+        simulation.submit_operation(ClientId(client), build_submission(short.clone()));
+    }
+    simulation.run_until_idle();
+    let byte_count: usize =
+        simulation.replies.values().map(|(_, reply)| get_encoded_length(reply)).sum();
+    assert!((1 << 20..5 << 20).contains(&byte_count), "{byte_count} bytes of replies");
+}

@@ -2,13 +2,12 @@
 
 use std::{collections::BTreeSet, fmt};
 
-use futures::future::{Either, join_all, select};
+use futures::future::join_all;
 use quorumpay_client::DelegateCredential;
 use quorumpay_protocol::{AccountState, Network, ValidatorIndex};
 use serde::Serialize;
-use tokio::time::{Instant, timeout};
 
-use super::{compute_straggler_timeout, scan::scan_validator};
+use super::scan::scan_validator;
 use crate::expectation::LedgerSummary;
 
 /// Listing one bucket takes a full scan of two validators, so only the first few are listed.
@@ -69,15 +68,8 @@ async fn compare_bucket(
     validator: ValidatorIndex,
     bucket: u8,
 ) -> Option<Vec<AccountDifference>> {
-    let scan = async |validator| {
-        (validator, scan_validator(network, credential, validator, 0, Some(bucket)).await)
-    };
-    let start_time = Instant::now();
-    let (Either::Left((first, other)) | Either::Right((first, other))) =
-        select(Box::pin(scan(reference)), Box::pin(scan(validator))).await;
-    let second = timeout(compute_straggler_timeout(start_time.elapsed()), other).await.ok()?;
-    let (expected, actual) = if first.0 == reference { (first, second) } else { (second, first) };
-    let (expected, actual) = (expected.1.ok()?, actual.1.ok()?);
+    let scan = |validator| scan_validator(network, credential, validator, 0, Some(bucket));
+    let (expected, actual) = tokio::try_join!(scan(reference), scan(validator)).ok()?;
     let (expected, actual) = (expected?.accounts, actual?.accounts);
     let addresses: BTreeSet<_> = expected.keys().chain(actual.keys()).collect();
     let differences = addresses.into_iter().filter_map(|address| {

@@ -127,12 +127,14 @@ impl Audit<'_> {
             let is_late = Instant::now() >= deadline;
             if is_late || (!is_scanned && self.has_converged(&counts)) {
                 let was_at_rest = change_time.elapsed() >= REST_DURATION;
+                let scan_start_time = Instant::now();
                 let (report, summaries) = self.compare_validators().await;
                 if report.verdict == Verdict::Passed && (is_late || self.is_complete(&report)) {
                     return report;
                 } else if is_late {
                     let is_at_rest = was_at_rest && self.fetch_applied_counts().await == counts;
-                    return self.explain_failure(report, &summaries, is_at_rest).await;
+                    let limit = compute_straggler_timeout(scan_start_time.elapsed());
+                    return self.explain_failure(report, &summaries, is_at_rest, limit).await;
                 }
                 is_scanned = report.verdict == Verdict::Failed;
             }
@@ -230,6 +232,7 @@ impl Audit<'_> {
         mut report: AuditReport,
         summaries: &[(ValidatorIndex, LedgerSummary)],
         is_at_rest: bool,
+        listing_timeout: Duration,
     ) -> AuditReport {
         if !is_at_rest {
             let verdict =
@@ -254,8 +257,9 @@ impl Audit<'_> {
             |validator| format!("validator {validator} changes while the others are at rest");
         report.violations.extend(unstable.map(describe));
         if let Some(reference) = matching.first() {
+            let listing = find_differences(self.network, self.credential, reference, &differing);
             report.differences =
-                find_differences(self.network, self.credential, reference, &differing).await;
+                tokio::time::timeout(listing_timeout, listing).await.unwrap_or_default();
         }
         report
     }

@@ -35,11 +35,17 @@ impl IncomingRequest {
     /// Does the work that needs no state. `frame_bytes` is the length of the request's encoding.
     pub fn new(
         network: &Network,
-        client: RequestSource,
+        mut client: RequestSource,
         Envelope { id, body }: Envelope<Request>,
         frame_bytes: usize,
     ) -> Self {
         let cost = RequestCost::new(&body, frame_bytes);
+        // A gateway sends one record at a time. A list could occupy a thread that it shares for seconds.
+        if client.role == Role::Gateway
+            && matches!(&body, Request::Apply(records) if records.len() > 1)
+        {
+            client.role = Role::Public;
+        }
         let is_listed = client.role == Role::Gateway;
         let body = match body {
             Request::Certify(certificate) if is_listed => {

@@ -75,3 +75,11 @@ fn large_requests_of_six_clients_leave_a_seventh_its_share() {
         .map(|signed| (RequestSource::new(7, Role::Public), build_vote_request(vec![signed])));
     assert_eq!(list_overloaded(&mut cluster, flood.chain(honest)), [0; 0]);
 }
+
+#[test]
+fn record_lists_of_a_gateway_get_only_a_public_share() {
+    let mut cluster = Cluster::start(4, 1);
+    let record = cluster.test.certify_batch(&[cluster.test.sign_transfer(0, 5, &[(0, 1); 4096])]);
+    let request = (RequestSource::new(1, Role::Gateway), Request::Apply(vec![record.encode(); 11]));
+    assert_eq!(list_overloaded(&mut cluster, vec![request; 4].into_iter()), [1]);
+}

@@ -22,8 +22,6 @@ const FORMAT_VERSION: u32 = 2;
 const MAX_TEXT_BYTES: usize = 300;
 /// The largest difference between the clocks of a descriptor's signer and its reader.
 const MAX_CLOCK_SKEW: Duration = Duration::from_mins(10);
-/// Only a descriptor of at most this age replaces an entry whose time is in the future.
-const RECENT_DURATION: Duration = Duration::from_hours(24);
 
 fn is_from_future(entry: &ValidatorEntry) -> bool {
     entry.signed_at_ms.map(Duration::from_millis) > Some(read_unix_time() + MAX_CLOCK_SKEW)
@@ -106,14 +104,6 @@ impl Descriptor {
         Ok(())
     }
 
-    pub fn is_newer_than(&self, entry: &ValidatorEntry) -> bool {
-        let entry_time = match is_from_future(entry) {
-            true => read_unix_time().checked_sub(RECENT_DURATION),
-            false => entry.signed_at_ms.map(Duration::from_millis),
-        };
-        self.validator.signed_at_ms.map(Duration::from_millis) > entry_time
-    }
-
     /// Returns whether `file` has these keys, names and endpoints, whenever they were signed, and no
     /// other gateway of this operator.
     pub fn is_contained_in(&self, file: &NetworkFile) -> bool {
@@ -123,8 +113,10 @@ impl Descriptor {
         };
         let Some(index) = file.validators.iter().position(is_equal) else { return false };
         let mut owned = file.gateways.iter().filter(|entry| entry.validator == Some(index));
+        let mut matching = file.gateways.iter().filter(|entry| self.has_gateway(entry)).peekable();
         owned.all(|entry| self.has_gateway(entry))
-            && (self.gateway.is_none() || file.gateways.iter().any(|entry| self.has_gateway(entry)))
+            && (self.gateway.is_none() || matching.peek().is_some())
+            && matching.all(|entry| entry.validator.is_none_or(|owner| owner == index))
     }
 
     /// Returns whether `entry` has the key and the endpoints of this descriptor's gateway.

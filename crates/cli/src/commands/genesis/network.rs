@@ -230,7 +230,7 @@ pub fn update_network(arguments: UpdateArguments, console: Console) -> CommandRe
     let mut file = network.get_file().clone();
     let descriptor = Descriptor::load(&arguments.descriptor, &file.name)?;
     let is_applied = descriptor.is_contained_in(&file);
-    let Descriptor { validator, gateway, .. } = descriptor.clone();
+    let Descriptor { validator, gateway, .. } = descriptor;
     let index = network.get_committee().find_index(&validator.public_key).ok_or_else(|| {
         let message =
             format!("the key of {} is not in the committee", arguments.descriptor.display());
@@ -244,14 +244,14 @@ pub fn update_network(arguments: UpdateArguments, console: Console) -> CommandRe
         return Err(CommandError::new(ErrorKind::InvalidInput, message));
     }
     let entry = &mut file.validators[usize::from(index)];
-    let is_newer = descriptor.is_newer_than(entry);
-    let is_latest = is_newer || validator.signed_at_ms == entry.signed_at_ms;
-    if is_newer {
+    let is_latest = validator.signed_at_ms >= entry.signed_at_ms;
+    if validator.signed_at_ms > entry.signed_at_ms {
         *entry = validator;
     } else if !is_applied {
         let message = format!(
             "descriptor {} is not newer than the network file's entry for {:?} at {:?}; to change that, \
-             its operator runs `genesis describe` again",
+             its operator runs `genesis describe` again. If the entry's signed_at_ms is in the future, \
+             delete that line",
             arguments.descriptor.display(),
             entry.name,
             entry.endpoint

@@ -1,5 +1,10 @@
 //! Requests that arrive faster than a server takes them, and replies that leave more slowly.
 
+use std::{
+    io::Write,
+    os::{fd::OwnedFd, unix::net::UnixStream},
+};
+
 use futures::future::join_all;
 use quorumpay_client::{Operation, stream::PROBE_FRAME};
 use quorumpay_harness::accounts::derive_key;
@@ -53,4 +58,18 @@ async fn long_replies_within_its_window_do_not_disconnect_a_gateway() {
         }
     }
     assert!(certificate_count > 0);
+}
+
+#[tokio::test]
+async fn failing_server_exits_although_its_log_pipe_is_full() {
+    let (_reader, mut writer) = UnixStream::pair().unwrap();
+    writer.set_nonblocking(true).unwrap();
+    while writer.write(&[0]).is_ok() {}
+    writer.set_nonblocking(false).unwrap();
+    let mut command = tokio::process::Command::new(crate::shell::EXECUTABLE);
+    command
+        .args(["gateway", "--config", "absent.toml"])
+        .stderr(OwnedFd::from(writer))
+        .kill_on_drop(true);
+    assert!(!timeout(TIMEOUT, command.status()).await.unwrap().unwrap().success());
 }
