@@ -32,8 +32,11 @@ fn known_issue_liar_that_helps_and_refuses_in_turn_cuts_the_goodput() {
     let runs: Vec<_> = (0..24u64).into_par_iter().map(run_seed).collect();
     let mean_ratio = runs.iter().map(|run| run.goodput_ratio).sum::<f64>() / runs.len() as f64;
     let pass_count = runs.iter().filter(|run| run.is_within_limits()).count();
-    assert!(runs.iter().all(|run| run.vote_amplification <= 1.2), "{runs:?}");
-    assert!(mean_ratio >= 0.86 && pass_count >= 4, "mean {mean_ratio}, {pass_count} seeds pass");
+    assert!(
+        runs.iter().all(|run| run.vote_amplification <= 1.2 && run.goodput_ratio >= 0.78),
+        "{runs:?}"
+    );
+    assert!(mean_ratio >= 0.88 && pass_count >= 10, "mean {mean_ratio}, {pass_count} seeds pass");
     assert_eq!(pass_count, runs.len(), "known issue: goodput is below 90% in some seeds");
 }
 
@@ -99,7 +102,7 @@ fn window_follows_a_tenfold_step_and_equal_scenarios_give_equal_results() {
 #[should_panic(expected = "known issue: seed")]
 fn known_issue_some_drawn_scenarios_miss_a_limit() {
     let is_failing = |seed: &u64| !run_scenario(&Scenario::draw(*seed)).is_within_limits();
-    let seed = [21, 31, 128, 136, 155, 179, 188].into_par_iter().find_any(is_failing);
+    let seed = [21, 31, 108, 128, 136, 155, 179, 188].into_par_iter().find_any(is_failing);
     assert!(seed.is_none(), "known issue: seed {seed:?} misses a limit");
 }
 

@@ -477,3 +477,21 @@ fn false_hints_cause_a_bounded_number_of_lookups() {
     simulation.run_for(1000);
     assert!((1..=612).contains(&simulation.count_requests(is_lookup)));
 }
+
+#[test]
+fn conflict_lookups_continue_after_a_full_response() {
+    let mut simulation = Simulation::new(4);
+    (0..4).for_each(|index| simulation.cluster.set_mutation(index, ReadMutation::TruncateSlots(1)));
+    let tags = Vec::from_iter((0..10).map(|sender| {
+        let [locked, other] = [1, 2].map(|n| simulation.sign_transfer(sender, 0, &[(1, n)]));
+        simulation.lock_transfer(0..4, &locked);
+        simulation.submit_transfer(&other)
+    }));
+    simulation.run_until_idle();
+    for tag in tags {
+        assert!(
+            matches!(simulation.get_reply(tag), Reply::Outcome(Outcome::Refused(_))),
+            "tag {tag}"
+        );
+    }
+}

@@ -87,7 +87,7 @@ fn run_large_conflicts(simulation: &mut Simulation) -> [Vec<usize>; 2] {
 }
 
 #[test]
-fn lookups_continue_after_a_full_response() {
+fn large_conflicts_are_decided_within_a_second() {
     let mut simulation = Simulation::new();
     let [tags, _] = run_large_conflicts(&mut simulation);
     for (latency, reply) in tags.iter().map(|tag| &simulation.replies[tag]) {
