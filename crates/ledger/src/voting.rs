@@ -174,9 +174,14 @@ pub fn select_new_locks(
     let PrecheckResult { resolved_accounts, refusals, .. } =
         precheck_batch(accounts, &reported.batch);
     let resolved = resolved_accounts.attach_transfers(reported.iter_transfers());
+    // The precheck also passes the following slot, about which the lock table says nothing.
+    let is_next = |resolved: &ResolvedTransfer| {
+        resolved.transfer.get_slot().sequence
+            == resolved.read_sender(accounts.get_table()).1.next_sequence
+    };
     let is_new = |index: &usize| match (refusals[*index], resolved[*index].sender) {
         (Some(RefusalReason::Applied | RefusalReason::AppliedEarlier), _) => false,
-        (None, Some(sender)) => matches!(
+        (None, Some(sender)) if is_next(&resolved[*index]) => matches!(
             locks.get_state(accounts, sender, &reported.ids[*index]),
             LockState::Unlocked | LockState::LockedOnOther
         ),

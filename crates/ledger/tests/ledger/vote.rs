@@ -128,6 +128,17 @@ fn conflicting_reports_make_the_validator_abstain() {
 }
 
 #[test]
+fn abstention_does_not_hide_a_reported_lock_of_the_following_slot() {
+    let network = TestNetwork::new(4, &[100]);
+    let mut ledger = create_ledger(&network);
+    let conflicting = [1, 2].map(|amount| network.sign_transfer(0, 0, &[(9, amount)]));
+    ledger.adopt_locks(&hash_batch(&ledger, &conflicting), Duration::ZERO);
+    let following = [network.sign_transfer(0, 1, &[(9, 1)])];
+    let selected = ledger.select_new_locks(&hash_batch(&ledger, &following));
+    assert_eq!(selected.batch.transfers, following);
+}
+
+#[test]
 fn only_reported_locks_that_can_change_the_state_are_new() {
     let network = TestNetwork::new(4, &[100; 4]);
     let mut ledger = create_ledger(&network);
