@@ -42,7 +42,9 @@ impl Archive {
         name: &str,
         durable_count: u64,
     ) -> Result<ArchiveReader> {
-        let layout = Layout::find_indexes(&*disk, name, durable_count)?;
+        let layout = repeat_while_pruning(&*disk, name, || {
+            Layout::find_indexes(&*disk, name, durable_count)
+        })?;
         Ok(ArchiveReader::new(disk, ArchiveNames::new(name), layout, durable_count))
     }
 

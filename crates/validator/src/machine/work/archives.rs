@@ -70,6 +70,9 @@ impl Archives {
 }
 
 pub(crate) fn report_read_error(error: &anyhow::Error) {
+    if matches!(error.downcast_ref(), Some(StorageError::Pruned { .. })) {
+        return;
+    }
     tracing::error!(%error, "cannot read the archive");
     metrics::counter!("quorumpay_validator_archive_read_errors_total").increment(1);
 }
