@@ -337,6 +337,14 @@ fn turn_keeps_its_length_when_accounts_are_opened_during_it() {
 }
 
 #[test]
+fn computation_that_outlasts_a_short_turn_at_every_validator_is_certified() {
+    let mut cluster = start_cluster(4);
+    cluster.step_intervals.extend((0..4).map(|index| (index, TURN / 6)));
+    cluster.run_for(16 * TURN);
+    assert_eq!([0, 1, 2, 3].map(|index| get_newest_count(&mut cluster, index)), [1; 4]);
+}
+
+#[test]
 #[should_panic(expected = "known issue: lying publishers delay a checkpoint beyond its interval")]
 fn known_issue_lying_publishers_delay_a_checkpoint_beyond_its_interval() {
     let mut cluster = start_cluster(7);

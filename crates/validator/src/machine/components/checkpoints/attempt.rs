@@ -52,6 +52,10 @@ impl Attempt {
         self.transfer_count
     }
 
+    pub fn get_turn(&self) -> Turn {
+        self.turn
+    }
+
     pub fn get_publisher(&self) -> ValidatorIndex {
         self.turn.get_publisher(self.skipped_count)
     }

@@ -49,12 +49,15 @@ pub(crate) struct CheckpointSigner {
     start_time: Option<Duration>,
     /// Since when the newest stored checkpoint has needed a successor.
     outdated_since: Option<Duration>,
-    /// The last turn in which the validator took a base, and its incarnation then.
+    /// The last turn in which the validator took or kept a base, and its incarnation then.
     joined: Option<(Turn, Incarnation)>,
     /// The last turn that it joined before the publishing time. New accounts do not change its length.
     fixed_turn: Option<Turn>,
     attempt: Option<Attempt>,
     attempt_serial: u64,
+    /// The computations that the end of a turn has stopped, less f + 1 for each certificate. At each
+    /// f + 1, which f lying publishers do not reach, an attempt may last twice as many turns.
+    timeout_count: u32,
     /// The rows of `progress.vote`.
     signed_rows: Option<Box<ComputedRows>>,
     progress: CheckpointProgress,
@@ -73,6 +76,7 @@ impl CheckpointSigner {
             fixed_turn: None,
             attempt: None,
             attempt_serial: 0,
+            timeout_count: 0,
             signed_rows: None,
             progress: CheckpointProgress::default(),
         }
@@ -181,7 +185,15 @@ impl CheckpointSigner {
         // A validator that is slower than the quorum finishes, so that it holds the checkpoint too.
         let is_certified = self.attempt.as_ref().and_then(Attempt::get_transfer_count)
             == Some(self.get_certified_count());
-        if !has_joined && (is_due || !is_certified) && self.attempt.is_some() {
+        let keeps_attempt =
+            if is_due { self.can_extend_attempt(context, turn) } else { is_certified };
+        if !has_joined
+            && !keeps_attempt
+            && let Some(attempt) = &self.attempt
+        {
+            let is_timeout = is_due && attempt.get_transfer_count().is_some();
+            let max_count = turn.get_max_extension_level() * get_timeouts_per_level(context);
+            self.timeout_count = (self.timeout_count + u32::from(is_timeout)).min(max_count);
             self.abandon_attempt(context, anyhow!("the turn has ended"));
         }
         if !has_joined {
@@ -191,8 +203,10 @@ impl CheckpointSigner {
             if !has_joined {
                 self.joined = Some((turn, get_own_incarnation(context)));
                 self.fixed_turn = (unix_time < turn.publishing_time).then_some(turn);
-                self.attempt = Some(Attempt::new(turn, &context.ledger));
-                self.attempt_serial += 1;
+                if self.attempt.is_none() {
+                    self.attempt = Some(Attempt::new(turn, &context.ledger));
+                    self.attempt_serial += 1;
+                }
             }
             if unix_time >= turn.publishing_time && !availability.is_catching_up {
                 self.progress.cut.get_or_insert(Cut {
@@ -204,6 +218,16 @@ impl CheckpointSigner {
         }
         self.step_time =
             context.now + turn.get_time_to_next_event(unix_time).min(MAX_STEP_INTERVAL);
+    }
+
+    /// Returns whether the computation of an earlier turn continues in `turn`. Groups of turns are
+    /// aligned, so validators start together again even if their levels differ.
+    fn can_extend_attempt(&self, context: &Context, turn: Turn) -> bool {
+        let level = self.timeout_count / get_timeouts_per_level(context);
+        self.attempt.as_ref().is_some_and(|attempt| {
+            attempt.get_transfer_count() >= Some(self.get_certified_count())
+                && attempt.get_turn().shares_group_with(turn, level)
+        })
     }
 
     /// Keeps what a peer needs to finish a download that has outlasted two checkpoints, unless the disk is full.
@@ -293,6 +317,7 @@ impl CheckpointSigner {
             .is_none_or(|newest| certificate.checkpoint.is_newer_than(&newest.checkpoint))
         {
             self.progress.certificate = Some(certificate.clone());
+            self.timeout_count = self.timeout_count.saturating_sub(get_timeouts_per_level(context));
             self.store_certified_rows(context);
         }
     }
@@ -334,6 +359,10 @@ impl CheckpointSigner {
                 .and_then(|attempt| Some((attempt.get_publisher(), attempt.get_query(unix_time)?))),
         }
     }
+}
+
+fn get_timeouts_per_level(context: &Context) -> u32 {
+    context.signer.network.get_committee().get_max_faulty() as u32 + 1
 }
 
 fn get_own_incarnation(context: &Context) -> Incarnation {

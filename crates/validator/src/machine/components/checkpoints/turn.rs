@@ -76,6 +76,17 @@ impl Turn {
         event_time.saturating_sub(unix_time)
     }
 
+    /// Returns the highest level at which 2^level such turns fit in [`MAX_MARGIN`], or 0.
+    pub fn get_max_extension_level(&self) -> u32 {
+        let turn_count = MAX_MARGIN.as_millis() / (self.end - self.start).as_millis();
+        turn_count.max(1).ilog2()
+    }
+
+    /// Returns whether `later` follows this turn in the same aligned group of 2^`level` turns.
+    pub fn shares_group_with(&self, later: Turn, level: u32) -> bool {
+        self.number < later.number && self.number >> level == later.number >> level
+    }
+
     pub fn get_start_ms(&self) -> u64 {
         self.start.as_millis() as u64
     }
