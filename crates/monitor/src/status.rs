@@ -65,7 +65,7 @@ pub async fn fetch_status(network: &Network, validator: ValidatorIndex) -> Resul
 
 /// Returns whether a validator with this status signs votes.
 pub fn is_voting(status: &Status) -> bool {
-    status.phase == Phase::Active && !status.is_disk_full && !status.is_catching_up
+    status.phase == Phase::Active && !status.is_disk_full
 }
 
 /// Returns the highest count that at least one honest validator has reached: the `max_faulty`

@@ -453,7 +453,7 @@ pub struct Status {
     pub phase: Phase,
     pub incarnation: Incarnation,
     pub is_disk_full: bool,
-    /// Whether votes and reads get [`Rejection::CatchingUp`].
+    /// Whether the validator is applying a backlog after an absence.
     pub is_catching_up: bool,
     pub account_count: u64,
     pub record_count: u64,

@@ -71,9 +71,7 @@ impl StatusProbe {
         self.round_trip = Some(previous.map_or(sample, |(_, previous)| previous.min(sample)));
         self.is_outstanding = false;
         let is_active = match response {
-            Response::Status(status) => {
-                status.phase == Phase::Active && !status.is_disk_full && !status.is_catching_up
-            }
+            Response::Status(status) => status.phase == Phase::Active && !status.is_disk_full,
             Response::Rejected(Rejection::Overloaded) => return,
             _ => false,
         };

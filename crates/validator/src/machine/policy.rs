@@ -38,8 +38,6 @@ enum RequiredState {
     AnyPhase,
     /// It has forgotten no vote.
     Active,
-    /// It is not far behind.
-    Current,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,8 +65,8 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
         Request::Vote(_)
         | Request::HintedVote(_)
         | Request::PartialVote(_)
-        | Request::PrefixedVote(_) => (Anyone, Payment, Current, Writes),
-        Request::Read(_) | Request::ReadUnsigned(_) => (Anyone, Payment, Current, Reads),
+        | Request::PrefixedVote(_) => (Anyone, Payment, Active, Writes),
+        Request::Read(_) | Request::ReadUnsigned(_) => (Anyone, Payment, Active, Reads),
         Request::Certify(_) | Request::Apply(_) => (Anyone, Certificate, AnyPhase, Writes),
         Request::ApplyCompact(_) => (OwnRelay, Certificate, AnyPhase, Writes),
         Request::GetStatus => (Anyone, Status, AnyPhase, Reads),
@@ -168,12 +166,10 @@ impl RequestPolicy {
     }
 
     pub fn check_availability(self, availability: Availability) -> Result<(), Rejection> {
-        let Availability { phase, is_catching_up, is_disk_full, is_log_lost } = availability;
-        if self.required_state >= RequiredState::Active && phase != Phase::Active {
-            Err(Rejection::NotActive)
-        } else if self.required_state == RequiredState::Current && is_catching_up {
-            Err(Rejection::CatchingUp)
-        } else if self.ledger_use == LedgerUse::Writes && is_log_lost {
+        let Availability { phase, is_disk_full, is_log_lost, .. } = availability;
+        if (self.required_state >= RequiredState::Active && phase != Phase::Active)
+            || (self.ledger_use == LedgerUse::Writes && is_log_lost)
+        {
             Err(Rejection::NotActive)
         } else if self.ledger_use != LedgerUse::Reads && is_disk_full {
             Err(Rejection::DiskFull)

@@ -126,9 +126,6 @@ pub fn record_status(status: &Status, disk_fault: Option<&str>, readiness: &Read
         Phase::Checking => readiness.set_not_ready("waiting for its relay to fetch attestations"),
         Phase::Recovering => readiness.set_not_ready("recovering from an old or empty disk"),
         Phase::Standby => readiness.set_not_ready("files are missing, outdated or unusable"),
-        Phase::Active if status.is_catching_up => {
-            readiness.set_not_ready("catching up with the other validators")
-        }
         Phase::Active => readiness.set_ready(),
     }
     gauge!("quorumpay_validator_active").set(u8::from(status.phase == Phase::Active));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quorumpay_protocol::{
     BatchCertificate, LockPosition, SignedTransfer,
-    message::{ApplyResult, Envelope, Rejection, Request, Response},
+    message::{ApplyResult, Envelope, Request, Response},
 };
 use quorumpay_validator::{MAX_RECENT_LOCK_AGE, RequestSource, Role};
 
@@ -68,7 +68,7 @@ fn slow_state_machine_shares_its_steps_between_a_lock_backlog_and_a_gateway() {
 }
 
 #[test]
-fn old_records_stop_votes_and_single_certificates_only_from_the_own_relay_and_after_an_absence() {
+fn old_records_stop_no_vote_and_single_certificates_only_from_the_own_relay_and_after_an_absence() {
     const ACCOUNT_COUNT: usize = 4096;
     let cases = [(Role::Relay, 120, true), (Role::Relay, 3, false), (Role::Gateway, 120, false)];
     for (supplier, silent_seconds, expects_refusal) in cases {
@@ -94,7 +94,12 @@ fn old_records_stop_votes_and_single_certificates_only_from_the_own_relay_and_af
 
         assert_eq!(node.get_status().is_catching_up, expects_refusal);
         let response = node.send_request(Role::Gateway, vote.clone());
-        assert_eq!(response == Response::Rejected(Rejection::CatchingUp), expects_refusal);
+        assert!(
+            matches!(&response, Response::Vote(reply) if reply.reasons.is_empty()),
+            "{response:?}"
+        );
+        let response = node.send_request(Role::Gateway, Request::ReadUnsigned(Vec::new()));
+        assert_eq!(response, Response::Accounts(Vec::new()));
         let response = node.send_request(Role::Gateway, apply.clone());
         assert_eq!(response == Response::Applied(vec![ApplyResult::Declined]), expects_refusal);
         node.advance_clock_to(node.get_time() + SECOND);

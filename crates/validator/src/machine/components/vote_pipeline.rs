@@ -144,8 +144,6 @@ impl VotePipeline {
         serial: u64,
         batches: Vec<VerifiedBatch>,
     ) {
-        // The verification is done, so refusing the batch would leave no more time to catch-up.
-        let availability = Availability { is_catching_up: false, ..availability };
         let lock_batch = |batch| self.lock_batch(context, availability, batch);
         let votes = batches.into_iter().filter_map(lock_batch).collect();
         self.sign_votes(context, votes);
