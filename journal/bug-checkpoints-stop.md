@@ -28,6 +28,21 @@ and would keep the validator from the next.
 
 Test: `turn_keeps_its_length_when_accounts_are_opened_during_it`. Its first version passed without the fix, because turns of both lengths started together.
 
+## With a short interval on a saturated CPU
+
+**Found by** the process tests of pruning, which failed at a load average of 300 to 400 on 32 cores. With `checkpoint_interval_s = 1`, a turn lasts 500 ms, and the
+computation is a series of jobs at the lowest priority. Beside 24 busy loops on three cores, 142 of 188 attempts had their cut when the turn ended them, and none succeeded.
+
+An attempt that has its cut now continues to the end of an aligned group of 2^level turns. The level rises after f + 1 such timeouts, and falls with each certificate.
+Validators need not agree on it, because a larger group ends together with every smaller one. Turns, cuts and signing rules are those of 0.3.0.
+
+In two alternating pairs of that load (4 validators, 10,000 accounts, 15 s), the validators stored 4 and 0 checkpoints in all without the fix, and 13 and 15 with it.
+Only the latter pruned the attacked slots. A third run with the fix stored 11, but did not prune those slots in time.
+
+The cost is that a lying publisher can hold a group, which lasts at most 30 s. For that reason turns of the default length are never grouped.
+
+Test: `computation_that_outlasts_a_short_turn_at_every_validator_is_certified`. Its first version, with ten steps in each turn, passed without the fix.
+
 ## Still open
 
 | cause | expected failure |
@@ -37,7 +52,7 @@ Test: `turn_keeps_its_length_when_accounts_are_opened_during_it`. Its first vers
 | More than f clocks are wrong | `known_issue_more_than_f_wrong_clocks_stop_checkpoints` |
 
 Validators pick one cut from their clocks alone, and compute one at a time. Turns that grow after each failure would help a slow signer, but would
-multiply what liars cost, and would differ from the turns of release 0.3.0 during an upgrade. No fix was attempted. None of the three loses data.
+multiply what liars cost, and would differ from the turns of release 0.3.0 during an upgrade. Groups of turns do not help a single slow signer: the others sign a newer cut meanwhile. None of the three loses data.
 
 ## Still open: liars that imitate a slow link
 
