@@ -6,7 +6,11 @@ mod history;
 mod reads;
 mod votes;
 
-use std::{collections::BTreeMap, mem, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+};
 
 use foldhash::HashMap;
 use quorumpay_driver::CertifiedTransfer;
@@ -98,6 +102,8 @@ struct ValidatorState {
     stored_count: u64,
     /// For each account, the highest sequence that it has reported since its last disk loss.
     reported_sequences: HashMap<Address, Sequence>,
+    /// The slots that had a lock or a proof at the end of one of its recoveries.
+    inherited_slots: BTreeSet<Slot>,
 }
 
 /// The state of a validator at the start of a commit.
@@ -140,6 +146,7 @@ impl Checker {
             reported_view: IncarnationVector::default(),
             stored_count: 0,
             reported_sequences: HashMap::default(),
+            inherited_slots: BTreeSet::new(),
         };
         Self {
             network: scenario.network.clone(),
@@ -379,8 +386,11 @@ impl Checker {
             );
             let is_known = match &ledger.get_locks().locate_slots(&[*slot])[0] {
                 SlotLocation::Applied => true,
-                SlotLocation::SequenceGap => false,
-                SlotLocation::Open { lock, proof } => lock.is_some() || proof.is_some(),
+                SlotLocation::SequenceGap | SlotLocation::Open { lock: None, proof: None } => false,
+                SlotLocation::Open { .. } => {
+                    self.validators[usize::from(validator)].inherited_slots.insert(*slot);
+                    true
+                }
             };
             require!(
                 is_known || unfenced.is_none(),

@@ -22,6 +22,12 @@ impl Checker {
                 DurableReads,
                 "validator {validator} reported {account:?}, whose sequence it has never stored"
             );
+            let slot = Slot { sender: *address, sequence: account.next_sequence };
+            require!(
+                state.inherited_slots.contains(&slot),
+                DurableReads,
+                "validator {validator} withholds {slot:?}, which it has not inherited"
+            );
         }
         let (addresses, accounts): &(Vec<Address>, Vec<AccountState>) =
             &(addresses.iter().zip(accounts)).filter(|(_, account)| !account.is_withheld()).unzip();
