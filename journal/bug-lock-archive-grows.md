@@ -30,3 +30,6 @@ At most one copied entry for each deleted one. An open slot whose entry is damag
 
 A recovery still verifies the lock of every account that has ever equivocated without settling: `known_issue_recovery_reads_every_earlier_equivocation`.
 No reporter can know that such a slot has no withheld certificate with the forgotten vote, so none may omit it.
+
+**After a review on real processes,** which lost no lock: two readers still took the pruning of the lock archive for damage. `validator check` asked for a recovery in 2 of
+about 13,000 runs, and lists of locks counted read errors. Tests: `unverified_reader_opens_when_a_segment_is_pruned_at_any_step` and `pruned_entry_is_no_read_error`.

@@ -202,6 +202,20 @@ fn backup_succeeds_when_pruning_passes_its_snapshot_at_any_step() {
 }
 
 #[test]
+fn unverified_reader_opens_when_a_segment_is_pruned_at_any_step() {
+    for step in 0.. {
+        let (source, writer) = create_source();
+        let (data, open_count) = run_at_step(&source, writer, step, |writer| {
+            while writer.archive.get_reader().prune(25, 1).unwrap() {}
+        });
+        assert_eq!(Archive::open_unverified(data, "a", 26).unwrap().get_length(), 26);
+        if open_count.load(SeqCst) <= step {
+            break;
+        }
+    }
+}
+
+#[test]
 fn archive_check_passes_when_a_segment_is_pruned_at_any_step() {
     for step in 0.. {
         let (source, writer) = create_source();

@@ -217,3 +217,18 @@ impl MeteredArchives {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pruned_entry_is_no_read_error() {
+        let recorder = metrics_exporter_prometheus::PrometheusBuilder::new().build_recorder();
+        metrics::with_local_recorder(&recorder, || {
+            report_read_error(&StorageError::Pruned { number: 0 }.into());
+            report_read_error(&anyhow::anyhow!("checksum mismatch"));
+        });
+        assert!(recorder.handle().render().contains("archive_read_errors_total 1\n"));
+    }
+}
