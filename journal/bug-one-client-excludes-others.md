@@ -29,5 +29,4 @@ A listed gateway can get `overloaded` for a long reply within its window, where 
 These were known from reading. Each has an expected failure, and none has had an attempt at a fix.
 
 - A client that reconnects escapes its restriction. It then wastes votes, but other addresses' payments complete.
-- After a short absence, withheld certificates can keep a validator from voting for ten minutes. Deleting the refusal would fix it; its cost for catch-up is unmeasured.
 - As many busy addresses as a port has connections or handshakes exclude a newcomer.
