@@ -11,8 +11,8 @@ pub struct DriverConfig {
     pub batch_delay: Duration,
     /// The time after which an operation is answered with `pending` or a failure.
     pub timeout: Duration,
-    /// The time that one output can take to reach all validators, by which it extends its batch's
-    /// lifetime. It is zero on a server's link.
+    /// The time that one output can take to reach all validators, by which it extends the lifetime
+    /// of its batch or proposal. It is zero on a server's link.
     pub output_upload_time: Duration,
     /// The outputs of recent final transfers that are kept for resubmissions, at about 270 bytes
     /// each.
@@ -44,6 +44,13 @@ impl Default for DriverConfig {
             monitors_activity: false,
         }
     }
+}
+
+/// A connection closes if one frame takes longer.
+const MAX_UPLOAD_TIME: Duration = Duration::from_secs(60);
+
+pub(crate) fn estimate_upload_time(output_upload_time: Duration, output_count: usize) -> Duration {
+    MAX_UPLOAD_TIME.min(output_upload_time * output_count as u32)
 }
 
 /// How many validators beyond a quorum are asked at first. In a file it is a number or `"all"`.

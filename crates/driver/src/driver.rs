@@ -45,7 +45,7 @@ impl<T: Clone> Driver<T> {
             monitors_activity: config.monitors_activity,
             transfers: Transfers::new(&network, &config),
             reads: Reads::new(&config),
-            queries: Queries::new(config.timeout),
+            queries: Queries::new(&config),
             context: Context::new(
                 network,
                 peers,

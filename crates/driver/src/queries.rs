@@ -8,8 +8,9 @@ use quorumpay_protocol::{
 };
 
 use crate::{
-    Failure, Reply, TransferClass, ValidatorSet,
+    DriverConfig, Failure, Reply, TransferClass, ValidatorSet,
     answers::Answers,
+    config::estimate_upload_time,
     context::Context,
     request::{Component, EncodedRequest},
     round::Round,
@@ -35,17 +36,13 @@ struct Query<T> {
     answers: Answers,
     answered: ValidatorSet,
     start_time: Duration,
+    deadline: Duration,
 }
 
 impl<T> Query<T> {
     /// Returns whether the query has ended.
-    fn poll(
-        &mut self,
-        context: &mut Context<T>,
-        timeout: Duration,
-        acceptors: ValidatorSet,
-    ) -> bool {
-        let has_ended = context.timer.poll_deadline(self.start_time + timeout)
+    fn poll(&mut self, context: &mut Context<T>, acceptors: ValidatorSet) -> bool {
+        let has_ended = context.timer.poll_deadline(self.deadline)
             || self.answers.is_refused(&context.network)
             || (self.answered.len() >= context.get_quorum()
                 && (self.answers.is_complete(&context.network)
@@ -68,6 +65,7 @@ impl<T> Query<T> {
 
 pub struct Queries<T> {
     timeout: Duration,
+    output_upload_time: Duration,
     /// By request id.
     queries: BTreeMap<u64, Query<T>>,
     /// The validators that have shown on their present connection that they decode proposals.
@@ -75,8 +73,13 @@ pub struct Queries<T> {
 }
 
 impl<T: Clone> Queries<T> {
-    pub fn new(timeout: Duration) -> Self {
-        Self { timeout, queries: BTreeMap::new(), acceptors: ValidatorSet::default() }
+    pub fn new(&DriverConfig { timeout, output_upload_time, .. }: &DriverConfig) -> Self {
+        Self {
+            timeout,
+            output_upload_time,
+            queries: BTreeMap::new(),
+            acceptors: ValidatorSet::default(),
+        }
     }
 
     pub fn start_query(
@@ -90,6 +93,13 @@ impl<T: Clone> Queries<T> {
         if answers.get_slot().is_some_and(|slot| !self.can_query_slot(&slot, class)) {
             return context.send_reply(tag, Reply::Failed(Failure::Overloaded));
         }
+        let output_count = match &request {
+            Request::Propose(signed) => {
+                signed.proposal.transfer.as_ref().map_or(0, |each| each.get_outputs().len())
+            }
+            _ => 0,
+        };
+        let upload_time = estimate_upload_time(self.output_upload_time, output_count);
         let request = context.encode_request(Component::Queries, request);
         let probe = matches!(answers, Answers::Proposal { .. })
             .then(|| EncodedRequest::new(request.id, Request::PROPOSAL_PROBE));
@@ -103,6 +113,7 @@ impl<T: Clone> Queries<T> {
             answers,
             answered: ValidatorSet::default(),
             start_time,
+            deadline: start_time + upload_time + self.timeout,
         };
         self.queries.insert(query.request.id, query);
     }
@@ -134,9 +145,7 @@ impl<T: Clone> Queries<T> {
     }
 
     pub fn poll(&mut self, context: &mut Context<T>) {
-        let ended = self
-            .queries
-            .extract_if(.., |_, query| query.poll(context, self.timeout, self.acceptors));
+        let ended = self.queries.extract_if(.., |_, query| query.poll(context, self.acceptors));
         for (_, query) in ended.collect::<Vec<_>>() {
             let fetched_bytes = query.answers.count_fetched_bytes();
             let reply = query.answers.into_reply(&context.network);

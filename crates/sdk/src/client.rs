@@ -156,6 +156,8 @@ impl Client {
             indexes.map(|index| (index, USUAL_RESPONSE_BYTES)).collect();
         let mut errors = Vec::new();
         while let Some((index, limit)) = attempts.pop_front() {
+            // The last gateway would be asked again at once, and may shed a second large reply.
+            let limit = if attempts.is_empty() { MAX_RESPONSE_BYTES } else { limit };
             match operation(self.build_server(&self.urls[index], limit, Some(PROTOCOL_VERSION)))
                 .await
             {

@@ -185,6 +185,13 @@ def test_large_reply_is_read_if_no_gateway_has_a_smaller_one(devnet, payment, pr
     assert qp.Client(devnet.network, [proxy.url]).read_account(payment.recipient).balance == 1
 
 
+def test_large_reply_of_the_only_gateway_is_fetched_once(devnet, payment, proxy):
+    proxy.status, proxy.intercept = 400, lambda *_: {"code": "invalid", "detail": " " * 200_000}
+    with pytest.raises(qp.GatewayError):
+        qp.Client(devnet.network, [proxy.url], timeout_s=TIMEOUT_S).read_account(payment.recipient)
+    assert len(proxy.request_headers) == 1
+
+
 @pytest.mark.parametrize("offset_s", [-31 * 60, 31 * 60])
 def test_wallet_with_a_wrong_clock_pays(monkeypatch, open_wallet, payment, offset_s):
     monkeypatch.setattr(time, "time", lambda: time.time_ns() / 1e9 + offset_s)

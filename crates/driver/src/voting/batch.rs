@@ -23,6 +23,7 @@ use super::{
 use crate::{
     RecordStatistics, ValidatorSet,
     candidate::{Candidate, OpenBytes},
+    config::estimate_upload_time,
     context::Context,
     peers::{REQUEST_COST_IN_TRANSFERS, REQUEST_LIFETIME},
     prefixes::Form,
@@ -35,8 +36,6 @@ use crate::{
 const LEAVES_PER_REMAINDER: usize = 8;
 /// It allows a batch at most eight such records.
 const RECORD_BACKOFF: Backoff = Backoff::new(Duration::from_millis(32), REQUEST_LIFETIME);
-/// A connection closes if one frame takes longer.
-const MAX_UPLOAD_TIME: Duration = Duration::from_secs(60);
 
 /// An open transfer of which at most f validators say that its slot is applied, and at most f that it
 /// is locked.
@@ -99,7 +98,7 @@ impl OpenBatch {
     ) -> Self {
         let output_count: usize =
             candidates.iter().map(|each| each.transfer.transfer.get_outputs().len()).sum();
-        let upload_time = MAX_UPLOAD_TIME.min(output_upload_time * output_count as u32);
+        let upload_time = estimate_upload_time(output_upload_time, output_count);
         context.peers.deposit_retries(candidates.len());
         let (request, leaves) = WholeRequest::new(context, candidates, sends_hints);
         let mut batch = Self {

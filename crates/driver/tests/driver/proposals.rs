@@ -1,6 +1,8 @@
 //! The proposals of an account's devices.
 
-use quorumpay_driver::{Failure, Operation, Reply};
+use std::time::Duration;
+
+use quorumpay_driver::{DriverConfig, Failure, Operation, Reply};
 use quorumpay_protocol::{
     access::AccessError,
     message::{Rejection, Request, Response},
@@ -80,4 +82,41 @@ fn validator_rejects_the_proposal_of_another_key() {
         simulation.cluster.send_intercepted_request(0, request),
         Some(Response::Rejected(rejection))
     );
+}
+
+/// Returns whether the last of `phases` succeeds on a link where a transfer of 100 outputs takes 5 s.
+/// Each phase has the next round, and is `true` if the proposal has the transfer.
+fn propose_on_slow_link(phases: &[bool]) -> bool {
+    let output_upload_time = Duration::from_millis(200);
+    let config = DriverConfig { output_upload_time, ..DriverConfig::default() };
+    let mut simulation = Simulation::with_config(4, config);
+    assert_eq!(count_acceptors(&mut simulation), Ok(4));
+    simulation.set_queueing_delay(0..4, 5000);
+    let transfer = simulation.sign_transfer(0, 0, &[(1, 1); 100]).transfer;
+    let mut is_granted = false;
+    for (round, has_transfer) in (2..).zip(phases) {
+        let proposal = Proposal {
+            slot: *transfer.get_slot(),
+            ballot: Ballot { round, nonce: [0; 16] },
+            transfer: has_transfer.then(|| transfer.clone().into()),
+        };
+        let network_id = simulation.cluster.test.network.get_id();
+        let signed = proposal.sign(network_id, &TestNetwork::derive_account_key(0)).into();
+        let tag = simulation.submit_operation(Operation::Propose { signed, awaits_all: false });
+        simulation.run_for(30_000);
+        is_granted = matches!(simulation.get_reply(tag), Reply::Acceptors(_));
+    }
+    is_granted
+}
+
+#[test]
+fn upload_time_extends_the_timeout_of_a_proposal() {
+    assert!(propose_on_slow_link(&[true]));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the download of an accepted transfer times out")]
+fn known_issue_download_of_an_accepted_transfer_times_out() {
+    let is_granted = propose_on_slow_link(&[true, false]);
+    assert!(is_granted, "known issue: the download of an accepted transfer times out");
 }

@@ -14,7 +14,10 @@ use quorumpay_protocol::{
 use quorumpay_sansio::Backoff;
 use rand::Rng;
 
-use super::{Action, InFlight, Obstacle, RestoreState, WalletMachine};
+use super::{
+    Action, ActionResult, InFlight, Obstacle, RestoreState, WalletMachine,
+    state_query::VerifiedAccountState,
+};
 use crate::{Store, WalletError};
 
 /// Bounds the random delay after a failed ballot, within which another device can finish its own.
@@ -69,6 +72,40 @@ impl<S: Store> WalletMachine<S> {
             && matches!(self.restore, RestoreState::Running(_))
             && self.state.header.proven_balance > Amount::ZERO
             && self.agreement.empty_reply_count.is_none()
+    }
+
+    /// A device's own pending transfer without a proposal was signed by 0.3.0, so no ballot chose it.
+    /// While a quorum shows no lock, it becomes the device's proposal, and is sent only if it is chosen.
+    pub(super) fn convert_unproposed_transfer(&mut self, verified: &VerifiedAccountState) {
+        if self.is_following_devices()
+            && self.state.get_proposal().is_none()
+            && verified.transfers.is_empty()
+            && verified.disclosed_count >= self.network.get_committee().get_quorum()
+            && let Some(pending) = self.state.get_pending()
+            && self.count_payments(&pending.transfer) > 0
+            && !pending.transfer.has_invalid_recipient()
+        {
+            self.state.set_proposal(Some(pending.transfer.clone()));
+            self.state.remove_pending();
+        }
+    }
+
+    /// Repeats a second phase that a gateway has shed. A new first phase would download the accepted
+    /// transfer again, and exhaust the client's budget at that gateway before each second phase.
+    pub(super) fn retry_shed_proposal(&mut self, result: &ActionResult) {
+        let is_shed = match result {
+            ActionResult::Propose(report) => matches!(report, Err(Failure::Overloaded)),
+            ActionResult::Failed(error) => error.code == "overloaded",
+            _ => false,
+        };
+        if let Some(InFlight::Propose { proposal, .. }) = &self.in_flight
+            && is_shed
+            && proposal.transfer.is_some()
+            && proposal.slot == self.get_next_slot()
+        {
+            self.agreement.next_step =
+                Some(Step::Accept(proposal.ballot, proposal.transfer.clone()));
+        }
     }
 
     /// Takes the next step of a device without a pending transfer, and returns its action, if any.

@@ -135,8 +135,8 @@ pub enum Obstacle {
     )]
     InvalidRecipient,
     #[error(
-        "no quorum has answered this device's proposal, which needs validators and a gateway of \
-         release 0.4.0 or later: {0}"
+        "no quorum has answered this device's proposal: {0} (if this persists, check that the \
+         validators and the gateway run release 0.4.0 or later)"
     )]
     UnansweredProposal(String),
     #[error("another device of the account is paying")]

@@ -30,6 +30,7 @@ impl<S: Store> WalletMachine<S> {
     pub fn handle_result(&mut self, now: Duration, result: ActionResult) {
         let is_ballot = self.is_device()
             && matches!(self.in_flight, Some(InFlight::Propose { .. } | InFlight::Sign { .. }));
+        self.retry_shed_proposal(&result);
         let result = match (self.in_flight.take(), result) {
             (Some(InFlight::Propose { proposal, awaits_all }), ActionResult::Propose(report)) => {
                 self.handle_acceptor_report(proposal, awaits_all, report)
@@ -207,6 +208,7 @@ impl<S: Store> WalletMachine<S> {
         }
         self.drop_refused_transfers(&mut verified);
         self.adopt_unknown_transfer(&verified.transfers);
+        self.convert_unproposed_transfer(&verified);
         // The balance is unknown until the slot is closed.
         self.needs_state_query |= self.state.get_pending().is_some();
         self.select_submission(&verified)?;

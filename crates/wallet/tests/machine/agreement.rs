@@ -3,12 +3,21 @@
 use std::time::Duration;
 
 use quorumpay_client::Failure;
-use quorumpay_protocol::{message::Request, testing::TestNetwork};
+use quorumpay_protocol::{
+    Seed, Sequence, Slot, Transfer,
+    message::Request,
+    proposal::{Ballot, Proposal},
+    testing::TestNetwork,
+};
 use quorumpay_testkit::byzantine::ResponseMutator;
 use quorumpay_wallet::*;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
-use crate::{devices::*, model::*};
+use crate::{
+    devices::*,
+    model::*,
+    openings::{build_payment_to, open_wallet},
+};
 
 #[test]
 fn interleaved_devices_pay_once_despite_liars_restarts_and_lost_messages() {
@@ -193,4 +202,107 @@ fn gateway_cannot_alter_a_report() {
     }
     model.run_machine(&mut second);
     assert_eq!(model.get_paid_memos(), ["a", "b"]);
+}
+
+#[test]
+fn pending_transfer_of_0_3_is_sent_only_if_it_is_chosen() {
+    const PROPOSAL_KEY: u8 = 16;
+    for has_competitor in [true, false] {
+        // The acceptors of another model leave no state in this one, and 0.3.0 stores no proposal.
+        let (mut old_model, mut store) = (Model::new(100), create_store(KeyOrigin::Generated));
+        let mut old = open_device(&mut old_model, store.clone(), 0);
+        let pending = old_model.sign_payments(&mut old, &[build_payment("a", 1)]);
+        assert!(store.read_value(&[PROPOSAL_KEY]).unwrap().is_some());
+        store.commit_batch(&WriteBatch::from_iter([(vec![PROPOSAL_KEY], None)])).unwrap();
+
+        let (mut model, [_, mut second]) = create_devices();
+        if has_competitor {
+            let in_transit = model.sign_payments(&mut second, &[build_payment("b", 1)]);
+            model.sent.insert(0, in_transit.transfer);
+        }
+        let mut upgraded = model.open_machine(store).unwrap();
+        let receipt = model.run_machine(&mut upgraded).remove(0).1.unwrap();
+        assert_eq!(receipt.certificate.transfer == pending.transfer, !has_competitor);
+        assert_eq!(model.get_paid_memos(), ["b", "a"][usize::from(!has_competitor)..]);
+    }
+}
+
+#[test]
+fn shed_second_phase_is_repeated_without_a_first_phase() {
+    let rejections: [fn() -> ActionResult; 2] = [
+        || ActionResult::Propose(Err(Failure::Overloaded)),
+        || ActionResult::Failed(RequestError::new("overloaded", "the budget is exhausted")),
+    ];
+    for build_rejection in rejections {
+        let (mut model, [mut first, mut second]) = create_devices();
+        model.propose_payment(&mut first, &build_payment("a", 1), 0..VALIDATOR_COUNT);
+        second.enqueue(&[build_payment("b", 1)]).unwrap();
+        // The gateway sheds the proposal that follows each first phase.
+        let mut is_overloaded = false;
+        for _ in 0..40 {
+            model.now = model.now.max(second.get_next_timeout().unwrap_or_default());
+            let Some(action) = second.poll(model.now).unwrap().action else { break };
+            let is_first_phase =
+                matches!(&action, Action::Propose { proposal, .. } if proposal.transfer.is_none());
+            let result = if is_overloaded && matches!(action, Action::Propose { .. }) {
+                build_rejection()
+            } else {
+                model.perform_action(action)
+            };
+            is_overloaded = is_first_phase;
+            second.handle_result(model.now, result);
+        }
+        assert_eq!(model.get_paid_memos(), ["a", "b"]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a refused proposal blocks every device")]
+fn known_issue_refused_proposal_blocks_every_device() {
+    let (mut model, store, _) = open_wallet(100);
+    let mut device = open_device(&mut model, store, 1);
+    // Device 0 has a network file without the opening fee.
+    let slot = Slot { sender: device.get_address(), sequence: Sequence::ZERO };
+    let outputs = vec![build_payment_to(10, "a", 1).output];
+    let transfer = Transfer::new_randomized(slot, outputs, Seed::default()).unwrap();
+    let ballot = Ballot { round: 1, nonce: [0; 16] };
+    model.submit_proposal(Proposal { slot, ballot, transfer: Some(transfer.into()) });
+    device.enqueue(&[build_payment("b", 1)]).unwrap();
+    model.run_actions(&mut device, 100).unwrap();
+    let is_paid = model.get_paid_memos().contains(&"b");
+    assert!(is_paid, "known issue: a refused proposal blocks every device");
+}
+
+/// Runs 40 actions of `slow`, while `busy` pays before each of its proposals arrives.
+fn run_beside_busy_device(model: &mut Model, slow: &mut Machine, busy: &mut Machine) {
+    for index in 0..40 {
+        model.now = model.now.max(slow.get_next_timeout().unwrap_or_default());
+        let Some(action) = slow.poll(model.now).unwrap().action else { break };
+        if matches!(action, Action::Propose { .. }) {
+            pay_key(model, busy, &format!("busy{index}")).unwrap();
+        }
+        let result = model.perform_action(action);
+        slow.handle_result(model.now, result);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a busy device starves a restore")]
+fn known_issue_busy_device_starves_a_restore() {
+    let (mut model, [mut busy, _]) = create_devices();
+    let mut slow = model.open_machine(create_store(KeyOrigin::Imported)).unwrap();
+    slow.set_device(2).unwrap();
+    slow.request_restore(RestorePolicy::AllValidators);
+    run_beside_busy_device(&mut model, &mut slow, &mut busy);
+    let restore = slow.get_progress().restore;
+    assert_eq!(restore, RestoreState::NotNeeded, "known issue: a busy device starves a restore");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a busy device starves a payment")]
+fn known_issue_busy_device_starves_a_payment() {
+    let (mut model, [mut busy, mut slow]) = create_devices();
+    slow.enqueue(&[build_payment("a", 1)]).unwrap();
+    run_beside_busy_device(&mut model, &mut slow, &mut busy);
+    assert!(model.get_paid_memos().contains(&"a"), "known issue: a busy device starves a payment");
 }

@@ -1,6 +1,6 @@
 //! Several devices with one key.
 
-use quorumpay_protocol::{Seed, Sequence, Slot, Transfer, testing::TestNetwork};
+use quorumpay_protocol::{Seed, Sequence, SignedTransfer, Slot, Transfer, testing::TestNetwork};
 use quorumpay_wallet::*;
 
 use crate::model::*;
@@ -30,6 +30,29 @@ pub fn pay_key(
     model.run_machine(machine).remove(0).1
 }
 
+/// Returns the payment "b" of device 1 for the first slot, as release 0.3.0 signs it.
+fn sign_without_agreement(machine: &Machine) -> SignedTransfer {
+    let slot = Slot { sender: machine.get_address(), sequence: Sequence::ZERO };
+    let outputs = vec![build_payment("b", 1).output];
+    let transfer = Transfer::new_randomized(slot, outputs, Seed::default().map(|_| 1)).unwrap();
+    transfer.sign(machine.get_network().get_id(), &TestNetwork::derive_account_key(0))
+}
+
+/// Returns device 0, whose unsent payment "a" is signed or only proposed for the slot that "b" has used.
+fn create_superseded_device(is_signed: bool) -> (Model, Machine) {
+    let (mut model, [mut first, mut second]) = create_devices();
+    if is_signed {
+        model.sign_payments(&mut first, &[build_payment("a", 1)]);
+        model.submit_transfer(sign_without_agreement(&second));
+        // Both devices have signed for the slot, which the model would refuse.
+        model.sent.clear();
+    } else {
+        model.propose_payment(&mut first, &build_payment("a", 1), 0..0);
+        pay_key(&mut model, &mut second, "b").unwrap();
+    }
+    (model, first)
+}
+
 #[test]
 fn devices_follow_each_other_and_have_their_own_keys() {
     let (mut model, mut devices) = create_devices();
@@ -54,10 +77,9 @@ fn device_completes_a_locked_transfer_of_another_before_it_signs() {
 
 #[test]
 fn payment_is_signed_again_only_after_the_certificate_of_another_transfer() {
-    for has_certificate in [true, false] {
-        let (mut model, [mut first, mut second]) = create_devices();
-        model.propose_payment(&mut first, &build_payment("a", 1), 0..0);
-        pay_key(&mut model, &mut second, "b").unwrap();
+    for (is_signed, has_certificate) in [(true, true), (true, false), (false, true), (false, false)]
+    {
+        let (mut model, mut first) = create_superseded_device(is_signed);
         (model.is_pruned, model.has_indexer) = (true, has_certificate);
         let result = pay_key(&mut model, &mut first, "a");
         if has_certificate {
@@ -155,17 +177,17 @@ fn blocked_payment_is_not_made_if_the_missing_transfer_is_that_of_a_newer_copy()
 
 #[test]
 fn indeterminate_key_is_free_once_its_slot_proves_to_be_that_of_another_device() {
-    let (mut model, [mut first, mut second]) = create_devices();
-    model.propose_payment(&mut first, &build_payment("a", 1), 0..0);
-    pay_key(&mut model, &mut second, "b").unwrap();
-    (model.is_pruned, model.has_indexer) = (true, false);
-    first.request_restore(RestorePolicy::AllValidators);
-    assert!(matches!(pay_key(&mut model, &mut first, "a"), Err(WalletError::Indeterminate(_))));
-    for _ in 0..2 {
-        first.import_certificate(&model.certified[&0]).unwrap();
-        first.enqueue(&[build_payment("a", 1)]).unwrap();
-        model.run_machine(&mut first);
-        assert_eq!(model.get_paid_memos(), ["b", "a"]);
+    for is_signed in [true, false] {
+        let (mut model, mut first) = create_superseded_device(is_signed);
+        (model.is_pruned, model.has_indexer) = (true, false);
+        first.request_restore(RestorePolicy::AllValidators);
+        assert!(matches!(pay_key(&mut model, &mut first, "a"), Err(WalletError::Indeterminate(_))));
+        for _ in 0..2 {
+            first.import_certificate(&model.certified[&0]).unwrap();
+            first.enqueue(&[build_payment("a", 1)]).unwrap();
+            model.run_machine(&mut first);
+            assert_eq!(model.get_paid_memos(), ["b", "a"]);
+        }
     }
 }
 
@@ -175,15 +197,7 @@ fn unsent_transfer_stays_unsent_once_another_device_has_a_lock() {
     let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
     let mut first = open_device(&mut model, store.clone(), 0);
     model.sign_payments(&mut first, &[build_payment("a", 1)]);
-    // A device of 0.3.0 signs without an agreement.
-    let slot = Slot { sender: first.get_address(), sequence: Sequence::ZERO };
-    let transfer = Transfer::new_randomized(
-        slot,
-        vec![build_payment("b", 1).output],
-        Seed::default().map(|_| 1),
-    )
-    .unwrap();
-    let signed = transfer.sign(first.get_network().get_id(), &TestNetwork::derive_account_key(0));
+    let signed = sign_without_agreement(&first);
     model.reachable = 0..3;
     model.submit_transfer(signed);
     model.reachable = 3..VALIDATOR_COUNT;
