@@ -45,9 +45,34 @@ on 0.3.0 in over 70 rounds, probably because its extra votes resolved each split
   and named the cause. With both gateways on 0.3.0, the CLI paid over the direct route, in a median of 16 s on an overloaded machine.
 - The log, the snapshot and the wallet's store each have a new entry.
 
+## Review
+
+A model that tested the fix on real processes found five faults. Two are under "Not fixed". Each test below fails without its fix.
+
+| symptom | cause | fix | test |
+| --- | --- | --- | --- |
+| Upgraded devices froze the account | A transfer that 0.3.0 had signed was sent without an agreement. | While a quorum shows no lock, it becomes the device's proposal. | `pending_transfer_of_0_3_is_sent_only_if_it_is_chosen` |
+| An accepted proposal of 4,096 outputs blocked the devices behind one gateway | Its download exhausted the client's budget, the gateway shed the second phase, and the retry downloaded it again. | A shed second phase is repeated in its ballot. | `shed_second_phase_is_repeated_without_a_first_phase` |
+| With that fix alone, the reopened proposer still timed out in 2 of 4 runs | The SDKs fetched a large reply twice, and the gateway shed the second request. | The last gateway of an operation gets the full size limit at once. | Python's `test_large_reply_of_the_only_gateway_is_fetched_once` |
+| A payroll of 2,000 rows with `--direct` never finished at 256 kbit/s | A proposal's timeout ignored its upload time. | It is extended like that of a vote request. | `upload_time_extends_the_timeout_of_a_proposal` |
+
+On real processes, both upgraded devices now pay, the large proposal completes in 5 of 5 runs, and the payroll takes 37 s.
+Simulator seeds 0 to 999 pass. The review also found that two tests no longer covered a signed transfer that loses its slot. They now run
+with a signed and a proposed one.
+
+The cost: a transfer of 0.3.0 without a lock now needs upgraded validators and a new signature. If validators refuse it for its
+opening fee, it blocks the other devices like any chosen transfer. A large proposal on the direct route takes up to 60 s longer to fail.
+
 ## Not fixed
 
 - A recovery does not restore proposals, so a lost disk counts as one of the f faults for the slots that were open: `lost_proposals_count_as_a_fault`.
 - Funded accounts can fill a validator's table, and delay the large transfers of other accounts' devices:
   `known_issue_abandoned_proposals_block_a_large_proposal`.
 - A device of 0.3.0 signs without an agreement.
+- A transfer that 0.3.0 sent is not in any ballot, so devices that hear none of its locks can choose another.
+- Acceptors do not check the opening fee, so a transfer that validators refuse can be chosen, and blocks every device:
+  `known_issue_refused_proposal_blocks_every_device`. In 0.3.0 the others went on. No fix was attempted.
+- A payment or a restore needs three round trips within one slot, and nothing gives a slow device a turn:
+  `known_issue_busy_device_starves_a_payment` and `known_issue_busy_device_starves_a_restore`. The restore finished in 0.3.0. No fix was attempted.
+- The timeout of a first phase ignores the download of an accepted transfer, whose size the request does not show:
+  `known_issue_download_of_an_accepted_transfer_times_out`. It was not run on real processes.
