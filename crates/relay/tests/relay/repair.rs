@@ -170,6 +170,27 @@ fn recover_after_lock_damage(damage: impl FnOnce(&Cluster)) -> bool {
 }
 
 #[test]
+fn stale_lock_is_never_reported() {
+    let mut other = Cluster::start(4);
+    other.stop_relay(0);
+    other.lock_transfers(0..1, &[other.test.sign_transfer(1, 0, &[(2, 3)])]);
+    other.run_for(Duration::from_secs(20));
+    let stale = other.nodes[0].archive.save_image();
+    let names = ["archive.locks.data.000000000000", "archive.locks.index"];
+    for names in [&names[..1], &names] {
+        assert!(
+            !recover_after_lock_damage(|cluster| {
+                for name in names {
+                    let file = cluster.nodes[0].archive.open_file(name, OpenMode::Write).unwrap();
+                    file.write_all_at(&stale[*name], 0).unwrap();
+                }
+            }),
+            "{names:?}"
+        );
+    }
+}
+
+#[test]
 fn index_record_of_a_lock_is_rebuilt() {
     assert!(recover_after_lock_damage(|_| ()));
     assert!(recover_after_lock_damage(|cluster| {

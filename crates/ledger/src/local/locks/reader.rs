@@ -50,6 +50,17 @@ impl LockReader<'_> {
         self.locks.recent.exceeds_memory_bound()
     }
 
+    /// Returns what identifies the transfers that [`Self::list_locks`] locates for `account`. An abstention
+    /// has no id.
+    pub fn identify_lock(&self, account: AccountIndex) -> (Slot, Option<LockedId>) {
+        let table = self.accounts.get_table();
+        let slot = Slot {
+            sender: *table.get_address(account),
+            sequence: table[account].get_next_sequence(),
+        };
+        (slot, self.locks.get_locked_id(self.accounts, account))
+    }
+
     pub fn locate_slots(&self, slots: &[Slot]) -> Vec<SlotLocation> {
         let senders = self.find_senders(slots);
         slots.iter().zip(senders).map(|(slot, sender)| self.locate_slot(slot, sender)).collect()

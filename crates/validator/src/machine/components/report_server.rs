@@ -79,6 +79,9 @@ impl ReportServer {
             (self.choose_cutoff(context, permit.connection, challenge), &context.ledger);
         let (accounts, next) =
             ledger.get_locks().list_locks(AccountIndex(start), self.page_length, cutoff);
+        let identities = Vec::from_iter(
+            accounts.iter().map(|(account, _)| ledger.get_locks().identify_lock(*account)),
+        );
         let announcements = ledger.get_incarnations().get_announcements();
         let (archive, checkpoints) =
             (ledger.get_log().get_archive_cursor(), *ledger.get_checkpoints());
@@ -110,7 +113,7 @@ impl ReportServer {
                 checkpoint: checkpoint.max(checkpoints.get_last_installation().checkpoint),
             };
             let mut byte_count = 0;
-            for (account, locations) in accounts {
+            for ((account, locations), (slot, locked_id)) in accounts.into_iter().zip(identities) {
                 let lock_count = page.locks.len() + locations.len();
                 if byte_count >= TARGET_LIST_BYTES || lock_count > MAX_LIST_LENGTH {
                     page.next = Some(account.0);
@@ -118,6 +121,13 @@ impl ReportServer {
                 }
                 for location in locations {
                     let transfer = archives.read_transfer(location)?;
+                    // A stale entry of the archive has a valid checksum and signature.
+                    let compute_id = || transfer.transfer.compute_id(signer.network.get_id());
+                    anyhow::ensure!(
+                        *transfer.transfer.get_slot() == slot
+                            && locked_id.is_none_or(|id| id.matches(&compute_id())),
+                        "the lock archive has another transfer than the lock of {slot:?}"
+                    );
                     byte_count += get_encoded_length(&transfer);
                     page.locks.push(transfer);
                 }

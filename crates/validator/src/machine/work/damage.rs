@@ -101,7 +101,9 @@ impl Archives {
             self.damage
                 .remove_repaired(Damage::Record { position: ArchivePosition(number), id: None });
         }
-        let locks = self.damage.locks.lock().clone();
+        let mut locks = self.damage.locks.lock().clone();
+        // Beside an intact index record, a validly signed payload is a stale one.
+        locks.retain(|number| self.locks.read_index(*number, 1).is_err());
         let identify_lock = |payload: &mut Vec<u8>| {
             payload.truncate(measure_lock_entry(payload)?);
             let id = decode_lock_entry(payload)?.verify(network.get_id());

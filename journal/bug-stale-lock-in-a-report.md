@@ -1,0 +1,11 @@
+# A report had a stale transfer in place of a lock
+
+**Found by** a model that reviewed all changes for safety. With one liar and one recovery, two certificates for one slot were applied.
+
+**Cause.** A restart reuses offsets of the lock archive, so after a lost write, or with a file from a backup, a lock's bytes can be another validly signed transfer.
+Reports never compared them with the slot. An intact index record used to catch that, but the new repair of index records overwrote it to fit the payload.
+
+**Fix.** The repair leaves an intact index record alone, as it does for records. A report fails unless each transfer has its account's next slot and, without an abstention, its
+fingerprint. Slot queries can still return such a transfer, but nothing that relies on them casts a vote.
+
+**Test:** `stale_lock_is_never_reported`. **Cost:** hashing each reported transfer.
