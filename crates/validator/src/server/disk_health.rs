@@ -68,8 +68,9 @@ impl DiskHealth {
         }
         self.loss.lock().as_ref().map(|FileLoss { cause, .. }| {
             format!(
-                "{cause}. Put it back, or else restart the validator, which starts a recovery unless \
-                 it then finds its files. Restart only one such validator at a time"
+                "{cause}. Put it back (only the original, never a copy or a backup), or else restart \
+                 the validator, which starts a recovery unless it then finds its files. Delete a \
+                 copied watermark first. Restart only one such validator at a time"
             )
         })
     }

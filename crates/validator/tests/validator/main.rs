@@ -4,6 +4,7 @@ mod admission;
 mod catch_up;
 mod certificates;
 mod clock;
+mod copied_files;
 mod counterexamples;
 mod damaged_files;
 mod double_signing;
