@@ -7,4 +7,14 @@ deleted files, and snapshots counted them. After a restart, both needed a recove
 
 **Cause.** Only the log and the watermark were compared with their open files. For the archives, a file of the right name sufficed.
 
-**Open.** `/ready` and the runbook now ask for the original file. `known_issue_archive_file_that_a_copy_replaces_is_not_detected` shows it.
+**Fix.** Every second, and before a snapshot completes, the open files of each archive's newest 32 segments are compared with their names. A mismatch fails `/ready`
+and abandons the snapshot, until the original is back or the validator restarts. The restart replays the missing entries from the log.
+
+**Limits, by reading.** A copy that lacks entries of the last snapshot still costs a recovery, as a deleted file does. That includes a snapshot that completed while the file
+was missing. Older segments are not compared. So `/ready` and the runbook ask for the original file.
+
+**A mistake on the way.** Pruning itself replaces the first index file, so pruned segments must be left out.
+
+**Test.** `archive_file_that_a_copy_replaces_is_reported_and_a_restart_restores_its_entries`.
+
+**Cost.** Up to 128 `open` and 256 `stat` calls a second, off the commit path. While a file is replaced, the log grows, and installing a checkpoint ends the process.

@@ -144,10 +144,18 @@ impl Maintenance {
             (&self.disks.data, self.allocator.list_required_files(), true),
             (&self.disks.archive, archive_files.collect(), false),
         ];
-        groups.into_iter().find_map(|(disk, names, is_log_lost)| {
+        let missing = groups.into_iter().find_map(|(disk, names, is_log_lost)| {
             let cause = StorageError::Missing(find_missing_file(&**disk, names)?).to_string();
             Some(FileLoss { cause, is_log_lost })
+        });
+        missing.or_else(|| {
+            let cause = format!("file {} was replaced", self.find_replaced_archive_file()?);
+            Some(FileLoss { cause, is_log_lost: false })
         })
+    }
+
+    fn find_replaced_archive_file(&self) -> Option<String> {
+        self.archives.iter().find_map(ArchiveReader::find_replaced_file)
     }
 
     /// Returns the event that replaces the snapshot, once, if one of its files is missing.
@@ -223,13 +231,16 @@ impl Maintenance {
         let is_durable = self.write_chunk(chunk)?;
         self.is_snapshot_pending = chunk.is_some();
         if chunk.is_none() && !is_durable {
-            tracing::warn!("abandoned a snapshot because a disk is full or a file was deleted");
+            tracing::warn!(
+                "abandoned a snapshot because a disk is full or a file was deleted or replaced"
+            );
         }
         if !self.is_installing || self.snapshot.is_some() {
             return Ok(None);
         }
         if !is_durable {
-            let message = "the disk has no space for the snapshot of an installed checkpoint";
+            let message = "the disk has no space for the snapshot of an installed checkpoint, \
+                           or a file was deleted or replaced";
             return Err(io::Error::new(io::ErrorKind::StorageFull, message).into());
         }
         self.is_installing = false;
@@ -249,7 +260,10 @@ impl Maintenance {
             self.snapshot = ignore_full_disk(result)?.map(|()| (writer, request));
         } else if request.archives.iter().all(|(archive, length)| archive.get_length() >= *length) {
             request.archives.iter().try_for_each(|(archive, _)| archive.sync())?;
-            if ignore_full_disk(writer.finish())?.is_some() {
+            // A restart must replay the entries that a replaced file lacks.
+            if self.find_replaced_archive_file().is_none()
+                && ignore_full_disk(writer.finish())?.is_some()
+            {
                 self.attempted_free_bytes = 0;
                 self.snapshot_files = list_snapshot_files(&*self.disks.data).unwrap_or_default();
                 let [(_, record_count), (_, lock_count)] = request.archives;

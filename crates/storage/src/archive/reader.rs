@@ -110,6 +110,8 @@ pub(super) struct ArchiveState {
     /// The newest segments stay readable if their files are deleted: no checkpoint may cover them yet, and
     /// then a peer's recovery needs them.
     open_segments: Mutex<VecDeque<Arc<SegmentFiles>>>,
+    /// The last find of [`ArchiveReader::find_replaced_file`], which may have left `open_segments`.
+    replaced_segment: Mutex<Option<Arc<SegmentFiles>>>,
     pub(super) unsynced_bytes: AtomicU64,
     /// The first entry of the last read that has failed.
     pub(super) failed_read: Mutex<Option<u64>>,
@@ -172,6 +174,7 @@ impl ArchiveReader {
             length: length.into(),
             written_files: Mutex::default(),
             open_segments: Mutex::default(),
+            replaced_segment: Mutex::default(),
             unsynced_bytes: 0.into(),
             failed_read: Mutex::default(),
             header_lock: Mutex::default(),
@@ -202,6 +205,33 @@ impl ArchiveReader {
         let (names, segments) = (&self.0.names, self.list_segments());
         let files = segments.iter().flat_map(|segment| segment.iter_file_names(names));
         [names.head.clone()].into_iter().chain(files).collect()
+    }
+
+    /// Returns a name that refers to another file than the one that this archive has open. Such a file
+    /// lacks all writes since it was copied. A file that cannot be opened does not count.
+    pub fn find_replaced_file(&self) -> Option<String> {
+        let ArchiveState { disk, names, open_segments, replaced_segment, .. } = &*self.0;
+        // Pruning replaces the index of the first segment.
+        let _header_guard = self.0.header_lock.lock();
+        let start = self.get_start().number;
+        let segments = open_segments.lock().clone();
+        let mut replaced_segment = replaced_segment.lock();
+        let segments = replaced_segment.take().into_iter().chain(segments);
+        for segment in segments.filter(|segment| segment.first_entry >= start) {
+            for (file, name) in [
+                (&segment.index, names.get_index_name(segment.first_entry)),
+                (&segment.data, names.get_data_name(segment.file_number)),
+            ] {
+                if let Ok(named_file) = disk.open_file(&name, OpenMode::Read)
+                    && let (Ok(actual), Ok(expected)) = (named_file.get_id(), file.get_id())
+                    && actual != expected
+                {
+                    *replaced_segment = Some(segment.clone());
+                    return Some(name);
+                }
+            }
+        }
+        None
     }
 
     /// Returns the size of all segments.

@@ -6,15 +6,24 @@ use quorumpay_storage::{Disk, replace_file};
 use crate::{standby::start_with_every_file, support::Cluster};
 
 #[test]
-#[should_panic(expected = "known issue: a replaced archive file goes unnoticed")]
-fn known_issue_archive_file_that_a_copy_replaces_is_not_detected() {
-    let mut cluster = start_with_every_file();
-    let (node, name) = (&mut cluster.nodes[0], "archive.records.data.000000000000");
-    replace_file(&node.archive, name, &node.archive.save_image()[name]).unwrap();
-    let components = node.get_components();
-    components.store.check_open_files().unwrap();
-    let loss = components.maintenance.find_lost_file();
-    assert!(loss.is_some(), "known issue: a replaced archive file goes unnoticed");
+fn archive_file_that_a_copy_replaces_is_reported_and_a_restart_restores_its_entries() {
+    for suffix in
+        ["records.data.000000000000", "records.index", "locks.data.000000000000", "locks.index"]
+    {
+        let (mut cluster, name) = (start_with_every_file(), format!("archive.{suffix}"));
+        let archive = &cluster.nodes[0].archive;
+        replace_file(archive, &name, &archive.save_image()[&name]).unwrap();
+        let transfers = cluster.sign_transfers(3..6);
+        transfers.iter().for_each(|transfer| cluster.collect_votes(&[0, 1], transfer));
+        transfers.iter().for_each(|transfer| cluster.apply_certificate(0, transfer));
+        let loss = cluster.nodes[0].get_components().maintenance.find_lost_file();
+
+        cluster.restart_node(0);
+        let status = cluster.get_status(0);
+        assert_eq!((status.phase, status.record_count), (Phase::Checking, 4), "{name}");
+        assert_eq!(loss.expect(&name).cause, format!("file {name} was replaced"));
+        assert_eq!(cluster.nodes[0].get_components().maintenance.find_lost_file(), None);
+    }
 }
 
 #[test]
