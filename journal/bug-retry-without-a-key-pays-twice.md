@@ -11,7 +11,7 @@ the retry has `--allow-repeat`. Closing the two reported windows one by one woul
 
 The first version listed whole payments. That stored the memo of a payment that was never signed, so it now lists keys.
 
-The same tester saw `--memo $EMPTY --idempotency-key=K` take the key for the memo, so that its retry paid again. A memo that is one of the
+The same model saw `--memo $EMPTY --idempotency-key=K` take the key for the memo, so that its retry paid again. A memo that is one of the
 command's options is now a usage error.
 
 **Test.** `payment_without_a_key_is_retried_until_a_command_has_printed_it`.

@@ -30,6 +30,7 @@ A model that tested the SDKs found each of these on a test network.
 
 The validators' clocks are not fixed. Letting validators accept a slot query for another day made the wallet pay, but broke
 the promise that a query is valid for one hour, so we undid it. A query for each validator's clock needs a protocol change.
+Simulator seed 17049 meets it: a wallet's state query repeatedly selects the unlisted gateway, and its payment does not finish in time.
 
 ## Tests
 
