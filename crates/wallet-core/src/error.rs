@@ -61,7 +61,8 @@ pub enum WalletError {
     InsufficientFunds { amount: Amount, opening_fee: Amount, balance: Amount },
     #[error(
         "payment {0:?} may have been made, by another copy of this wallet or in a transfer whose \
-         certificate is pruned; this copy will not make it. Restore the wallet, and check the \
+         certificate is pruned. Restore the wallet and repeat the payment under the same key: \
+         this copy can still make it while it is queued. Otherwise cancel it, and check the \
          account's history before paying under a new idempotency key"
     )]
     Indeterminate(IdempotencyKey),
