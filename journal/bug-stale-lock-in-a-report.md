@@ -8,4 +8,8 @@ Reports never compared them with the slot. An intact index record used to catch 
 **Fix.** The repair leaves an intact index record alone, as it does for records. A report fails unless each transfer has its account's next slot and, without an abstention, its
 fingerprint. Slot queries can still return such a transfer, but nothing that relies on them casts a vote.
 
-**Test:** `stale_lock_is_never_reported`. **Cost:** hashing each reported transfer.
+**The first fix was incomplete.** A second reviewer certified two transfers in 3 of 3 runs: for an abstention, only the slot was compared. Anyone can store two unfunded
+transfers as a proof, and a recovery ignores those. So an abstention is now reported only with two distinct, funded transfers. Any such pair makes the receiver abstain, so no second
+fingerprint is needed. A balance does not fall while its slot is open, so a true pair always passes.
+
+**Tests:** `stale_lock_is_never_reported` and `abstention_is_reported_only_with_two_distinct_funded_transfers`. **Cost:** hashing each reported transfer.

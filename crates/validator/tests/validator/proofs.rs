@@ -4,8 +4,9 @@ use quorumpay_protocol::{
     EquivocationProof, SignedTransfer,
     message::{Request, Response, SlotStatus},
 };
+use quorumpay_storage::{Disk, OpenMode};
 
-use crate::support::Cluster;
+use crate::support::{BALANCE, Cluster};
 
 fn corrupt_signature(signed: &SignedTransfer) -> SignedTransfer {
     let mut forged = signed.clone();
@@ -63,4 +64,32 @@ fn proofs_that_take_several_steps_are_all_durable_at_the_reply() {
     assert_eq!(cluster.send_request(0, Request::SubmitProofs(proofs.collect())), Response::Done);
     cluster.restart_node(0);
     assert_eq!(cluster.get_status(0).proof_count, PROOF_COUNT as u64);
+}
+
+/// A recovery ignores unfunded transfers, and takes two equal ones for a lock.
+#[test]
+fn abstention_is_reported_only_with_two_distinct_funded_transfers() {
+    let names = ["archive.locks.data.000000000000", "archive.locks.index"];
+    for (stale_amounts, is_reported) in [
+        ([BALANCE + 1, BALANCE + 2], false),
+        ([2, BALANCE + 1], false),
+        ([BALANCE + 1, 2], false),
+        ([3, BALANCE], true),
+    ] {
+        let mut cluster = Cluster::start(4, 1);
+        cluster.submit_proof(1, stale_amounts.map(|amount| cluster.sign_transfer(0, amount)));
+        let stale = cluster.nodes[1].archive.save_image();
+        let [first, second] = cluster.sign_equivocation();
+        cluster.collect_votes(&[0, 1], &first);
+        cluster.collect_votes(&[2], &second);
+        cluster.wipe_and_recover(1, &[0, 2]);
+        for name in names {
+            let file = cluster.nodes[1].archive.open_file(name, OpenMode::Write).unwrap();
+            file.write_all_at(&stale[name], 0).unwrap();
+        }
+
+        cluster.wipe_and_announce(0, &[1, 2]);
+        let response = cluster.request_page(0, 1, 0);
+        assert_eq!(matches!(response, Response::Report(_)), is_reported, "{stale_amounts:?}");
+    }
 }

@@ -3,8 +3,8 @@
 use std::cmp::Ordering;
 
 use quorumpay_protocol::{
-    AccountState, Address, EquivocationProof, LockPosition, LogPosition, Sequence, Slot,
-    compact::AccountIndex,
+    AccountState, Address, Amount, EquivocationProof, LockPosition, LogPosition, NetworkId,
+    Sequence, SignedTransfer, Slot, compact::AccountIndex,
 };
 
 use super::{
@@ -22,6 +22,31 @@ pub enum SlotLocation {
     Applied,
     SequenceGap,
     Open { lock: Option<TransferLocation>, proof: Option<[TransferLocation; 2]> },
+}
+
+/// What memory retains of a lock or an abstention.
+pub struct LockIdentity {
+    pub slot: Slot,
+    /// `None` for an abstention.
+    locked_id: Option<LockedId>,
+    balance: Amount,
+}
+
+impl LockIdentity {
+    /// Returns whether a recovery that adopts `transfers` gets this lock, or abstains too. A stale entry
+    /// of the lock archive has a valid checksum and signature, and a recovery ignores unfunded transfers.
+    pub fn matches_transfers(&self, network_id: &NetworkId, transfers: &[SignedTransfer]) -> bool {
+        let compute_id = |signed: &SignedTransfer| signed.transfer.compute_id(network_id);
+        let is_adoptable = |signed: &SignedTransfer| {
+            *signed.transfer.get_slot() == self.slot && signed.transfer.get_total() <= self.balance
+        };
+        transfers.iter().all(is_adoptable)
+            && match (self.locked_id, transfers) {
+                (Some(locked_id), [lock]) => locked_id.matches(&compute_id(lock)),
+                (None, [first, second]) => compute_id(first) != compute_id(second),
+                _ => false,
+            }
+    }
 }
 
 /// Read-only access to a ledger's locks and proofs.
@@ -50,15 +75,15 @@ impl LockReader<'_> {
         self.locks.recent.exceeds_memory_bound()
     }
 
-    /// Returns what identifies the transfers that [`Self::list_locks`] locates for `account`. An abstention
-    /// has no id.
-    pub fn identify_lock(&self, account: AccountIndex) -> (Slot, Option<LockedId>) {
+    /// Returns what identifies the transfers that [`Self::list_locks`] locates for `account`.
+    pub fn identify_lock(&self, account: AccountIndex) -> LockIdentity {
         let table = self.accounts.get_table();
-        let slot = Slot {
-            sender: *table.get_address(account),
-            sequence: table[account].get_next_sequence(),
-        };
-        (slot, self.locks.get_locked_id(self.accounts, account))
+        let AccountState { balance, next_sequence, .. } = table[account].get_state();
+        LockIdentity {
+            slot: Slot { sender: *table.get_address(account), sequence: next_sequence },
+            locked_id: self.locks.get_locked_id(self.accounts, account),
+            balance,
+        }
     }
 
     pub fn locate_slots(&self, slots: &[Slot]) -> Vec<SlotLocation> {

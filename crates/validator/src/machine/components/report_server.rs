@@ -113,24 +113,22 @@ impl ReportServer {
                 checkpoint: checkpoint.max(checkpoints.get_last_installation().checkpoint),
             };
             let mut byte_count = 0;
-            for ((account, locations), (slot, locked_id)) in accounts.into_iter().zip(identities) {
+            for ((account, locations), identity) in accounts.into_iter().zip(identities) {
                 let lock_count = page.locks.len() + locations.len();
                 if byte_count >= TARGET_LIST_BYTES || lock_count > MAX_LIST_LENGTH {
                     page.next = Some(account.0);
                     break;
                 }
-                for location in locations {
-                    let transfer = archives.read_transfer(location)?;
-                    // A stale entry of the archive has a valid checksum and signature.
-                    let compute_id = || transfer.transfer.compute_id(signer.network.get_id());
-                    anyhow::ensure!(
-                        *transfer.transfer.get_slot() == slot
-                            && locked_id.is_none_or(|id| id.matches(&compute_id())),
-                        "the lock archive has another transfer than the lock of {slot:?}"
-                    );
-                    byte_count += get_encoded_length(&transfer);
-                    page.locks.push(transfer);
-                }
+                let transfers = (locations.into_iter())
+                    .map(|location| archives.read_transfer(location))
+                    .collect::<anyhow::Result<Vec<_>>>()?;
+                anyhow::ensure!(
+                    identity.matches_transfers(signer.network.get_id(), &transfers),
+                    "the lock archive has another transfer than the lock of {:?}",
+                    identity.slot
+                );
+                byte_count += transfers.iter().map(get_encoded_length).sum::<usize>();
+                page.locks.extend(transfers);
             }
             Ok(Response::Report(signer.sign_statement(&challenge, page).into()))
         });
