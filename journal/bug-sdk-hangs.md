@@ -28,16 +28,13 @@ A model that tested the SDKs found each of these on a test network.
   an exception skips Rust's destructors.
 - Errors have `__reduce__`.
 
-The validators' clocks are not fixed. Letting validators accept a slot query for another day made the wallet pay, but broke
-the promise that a query is valid for one hour, so we undid it. A query for each validator's clock needs a protocol change.
-Simulator seed 17049 meets it: a wallet's state query repeatedly selects the unlisted gateway, and its payment does not finish in time.
+The validators' clocks have [their own entry](bug-slot-query-needs-equal-clocks.md).
 
 ## Tests
 
 `test_processes.py`, `test_cookies_are_not_stored`, `test_read_of_many_recipients_needs_one_gateway`,
-`test_errors_can_be_pickled`, "concurrent replies that share a slow link complete", "malformed arguments leave the client
-usable" and the expected failure
-`known_issue_slot_query_for_clocks_that_differ_by_an_hour`.
+`test_errors_can_be_pickled`, "concurrent replies that share a slow link complete" and "malformed arguments leave the client
+usable".
 
 ## Cost
 

@@ -10,7 +10,10 @@ use quorumpay_protocol::{
     proposal::{AcceptorReport, Proposal},
 };
 
-use crate::{Failure, Reply, SlotReport, ValidatorSet, verifier::remove_forged_statements};
+use crate::{
+    Failure, Reply, SlotReport, ValidatorSet, slot_proofs::SlotProofs,
+    verifier::remove_forged_statements,
+};
 
 pub enum Answers {
     /// `sequence` is awaited for the first address.
@@ -22,6 +25,7 @@ pub enum Answers {
     Slot {
         evidence: SlotEvidence,
         states: Statements<SlotState>,
+        proofs: Box<SlotProofs>,
     },
     /// The validators in `refused` have stored nothing, mostly because the slot is used.
     Proposal {
@@ -65,8 +69,12 @@ impl Answers {
         Self::SignedRead { address_count: request.addresses.len(), sequence, replies }
     }
 
-    pub fn for_slot(slot: Slot, nonce: [u8; 16]) -> Self {
-        Self::Slot { evidence: SlotEvidence::new(slot), states: Statements::new((nonce, slot)) }
+    pub fn for_slot(slot: Slot, nonce: [u8; 16], proofs: SlotProofs) -> Self {
+        Self::Slot {
+            evidence: SlotEvidence::new(slot),
+            states: Statements::new((nonce, slot)),
+            proofs: proofs.into(),
+        }
     }
 
     pub fn for_proposal(proposal: Proposal, awaits_all: bool) -> Self {
@@ -100,7 +108,7 @@ impl Answers {
             {
                 replies.add_statement(network, reply);
             }
-            (Self::Slot { evidence, states }, Response::SignedSlot { state, status })
+            (Self::Slot { evidence, states, .. }, Response::SignedSlot { state, status })
                 if state.signer == validator =>
             {
                 SlotEvidence::add_statuses(network.get_id(), [(evidence, status)]);
@@ -184,7 +192,7 @@ impl Answers {
             Self::SignedRead { replies, .. } => {
                 replies.into_quorum(network).map(Reply::SignedAccounts)
             }
-            Self::Slot { evidence, states } => {
+            Self::Slot { evidence, states, .. } => {
                 let transfers = evidence.transfers.into_iter().map(|known| known.signed).collect();
                 states
                     .into_quorum(network)

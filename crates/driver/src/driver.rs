@@ -9,7 +9,7 @@ use quorumpay_protocol::{
 use quorumpay_sansio::Timer;
 
 use crate::{
-    DriverConfig, DriverOutput, TransferClass, ValidatorSet, VerifiedOperation,
+    DriverConfig, DriverOutput, Failure, Reply, TransferClass, ValidatorSet, VerifiedOperation,
     answers::Answers,
     attempts::Submitter,
     candidate::{Candidate, Charge},
@@ -84,15 +84,17 @@ impl<T: Clone> Driver<T> {
                 let answers = Answers::for_read(&request, sequence);
                 self.queries.start_query(context, tag, class, Request::Read(request), answers);
             }
-            Verified::QuerySlot { query, nonce } => {
-                let answers = Answers::for_slot(query.slot, nonce);
-                self.queries.start_query(
-                    context,
-                    tag,
-                    class,
-                    Request::QuerySignedSlot { query, nonce },
-                    answers,
-                );
+            Verified::QuerySlot { slot, proof, nonce, unix_time } => {
+                match self.queries.incomplete.collect_proofs(slot, nonce, proof, unix_time) {
+                    Ok(proofs) => {
+                        let request = proofs.build_first_request();
+                        let answers = Answers::for_slot(slot, nonce, proofs);
+                        self.queries.start_query(context, tag, class, request, answers);
+                    }
+                    Err(error) => {
+                        context.send_reply(tag, Reply::Failed(Failure::InvalidProof(error)));
+                    }
+                }
             }
             Verified::Propose { signed, awaits_all } => {
                 let answers = Answers::for_proposal(signed.proposal.clone(), awaits_all);

@@ -37,6 +37,7 @@ mod reads;
 mod reply;
 mod request;
 mod round;
+mod slot_proofs;
 mod transfers;
 mod validator_set;
 mod verifier;

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
     Address, Certificate, CoordinateHint, MISSING_HINT, Network, PaymentCertificate,
     SenderSignatures, Sequence, SignedTransfer, Slot, TransferId,
-    access::{AccessError, SlotProof, SlotQuery},
+    access::{AccessError, SlotProof},
     codec::build_decode_error,
     compute_transfer_ids,
     limits::MAX_SIGNED_READ_ADDRESSES,
@@ -126,9 +126,12 @@ pub(crate) enum Verified {
         request: ReadRequest,
         sequence: Option<Sequence>,
     },
+    /// The expiry of `proof` is not checked yet, because it may be for a validator's clock.
     QuerySlot {
-        query: SlotQuery,
+        slot: Slot,
+        proof: SlotProof,
         nonce: [u8; 16],
+        unix_time: Duration,
     },
     Propose {
         signed: Box<SignedProposal>,
@@ -174,11 +177,9 @@ pub fn verify_operations<T>(
                 Ok(Verified::ReadSigned { request, sequence: None })
             }
             Operation::QuerySlot { slot, proof, nonce } => proof
-                .verify(network.get_id(), &slot, now)
-                .map(|()| Verified::QuerySlot {
-                    query: SlotQuery { slot, proof: Some(proof) },
-                    nonce,
-                })
+                .verify_signature(network.get_id(), &slot)
+                .or_else(|error| proof.check_expiry(now).and(Err(error)))
+                .map(|()| Verified::QuerySlot { slot, proof, nonce, unix_time: now })
                 .map_err(|error| Reply::Failed(Failure::InvalidProof(error))),
             Operation::Propose { signed, awaits_all } => match signed.verify(network.get_id()) {
                 true => Ok(Verified::Propose { signed, awaits_all }),

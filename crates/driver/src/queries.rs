@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use quorumpay_protocol::{
     Slot, ValidatorIndex,
-    message::{Request, Response},
+    message::{Rejection, Request, Response},
 };
 
 use crate::{
@@ -14,6 +14,7 @@ use crate::{
     context::Context,
     request::{Component, EncodedRequest},
     round::Round,
+    slot_proofs::{IncompleteQueries, SlotProofs},
 };
 
 /// How long a query that has a quorum of replies waits for others that could change its result. A
@@ -40,18 +41,39 @@ struct Query<T> {
 }
 
 impl<T> Query<T> {
+    /// Returns the proofs of a slot query that needs further proofs for a quorum.
+    fn find_incomplete_proofs(&self, quorum: usize) -> Option<&SlotProofs> {
+        let Answers::Slot { proofs, .. } = &self.answers else { return None };
+        let unserved = proofs.list_unserved();
+        (self.answers.count_verified() < quorum
+            && !unserved.is_empty()
+            && (self.answered | unserved).len() >= quorum)
+            .then_some(proofs)
+    }
+
     /// Returns whether the query has ended.
     fn poll(&mut self, context: &mut Context<T>, acceptors: ValidatorSet) -> bool {
+        let awaited = context.peers.get_connected() - self.answered;
         let has_ended = context.timer.poll_deadline(self.deadline)
+            || (self.find_incomplete_proofs(context.get_quorum()))
+                .is_some_and(|proofs| (awaited - proofs.list_unserved()).is_empty())
             || self.answers.is_refused(&context.network)
             || (self.answered.len() >= context.get_quorum()
                 && (self.answers.is_complete(&context.network)
-                    || (context.peers.get_connected() - self.answered).is_empty()
+                    || awaited.is_empty()
                     || (self.answers.count_verified() >= context.get_quorum()
                         && context.timer.poll_deadline(self.start_time + SLOW_REPLY_TIMEOUT))));
         if !has_ended {
             let missing_count = context.network.get_committee().get_size() - self.answered.len();
-            let recipients = self.round.poll_recipients(context, missing_count);
+            let mut recipients = self.round.poll_recipients(context, missing_count);
+            if let Answers::Slot { proofs, .. } = &self.answers {
+                for (validator, request) in proofs.iter_other_requests() {
+                    if recipients.remove(validator) {
+                        let request = EncodedRequest::new(self.request.id, request);
+                        context.send_request(ValidatorSet::from_iter([validator]), &request);
+                    }
+                }
+            }
             let mut probed = ValidatorSet::default();
             if let Some(probe) = &self.probe {
                 probed = recipients - acceptors;
@@ -70,6 +92,7 @@ pub struct Queries<T> {
     queries: BTreeMap<u64, Query<T>>,
     /// The validators that have shown on their present connection that they decode proposals.
     acceptors: ValidatorSet,
+    pub incomplete: IncompleteQueries,
 }
 
 impl<T: Clone> Queries<T> {
@@ -79,6 +102,7 @@ impl<T: Clone> Queries<T> {
             output_upload_time,
             queries: BTreeMap::new(),
             acceptors: ValidatorSet::default(),
+            incomplete: IncompleteQueries::new(),
         }
     }
 
@@ -132,6 +156,12 @@ impl<T: Clone> Queries<T> {
             if query.probe.is_some() && response == Response::Done {
                 self.acceptors.insert(validator);
             }
+            if let Answers::Slot { proofs, .. } = &mut query.answers
+                && let Response::Rejected(Rejection::InvalidProof(error)) = response
+                && proofs.record_rejection(validator, error)
+            {
+                return;
+            }
             match query.answers.add_response(&context.network, validator, response) {
                 true => query.answered.insert(validator),
                 false => query.round.record_failure(validator),
@@ -148,7 +178,14 @@ impl<T: Clone> Queries<T> {
         let ended = self.queries.extract_if(.., |_, query| query.poll(context, self.acceptors));
         for (_, query) in ended.collect::<Vec<_>>() {
             let fetched_bytes = query.answers.count_fetched_bytes();
-            let reply = query.answers.into_reply(&context.network);
+            let error = query.find_incomplete_proofs(context.get_quorum()).and_then(|proofs| {
+                self.incomplete.insert_query(proofs.clone());
+                proofs.find_error()
+            });
+            let reply = match error {
+                Some(error) => Reply::Failed(Failure::InvalidProof(error)),
+                None => query.answers.into_reply(&context.network),
+            };
             if matches!(reply, Reply::Failed(_)) {
                 context.output.discarded_bytes.push((query.tag.clone(), fetched_bytes));
             }

@@ -16,7 +16,7 @@ use quorumpay_driver::Failure;
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use crate::schema::{FieldError, TransferResult};
+use crate::schema::{FieldError, Integer, TransferResult};
 
 pub const PROBLEM_CONTENT_TYPE: &str = "application/problem+json";
 /// A rate limit's burst refills within a second, and the admission window adapts faster still.
@@ -92,6 +92,11 @@ pub struct Problem {
     code: ProblemCode,
     /// The cause and its values, for people.
     detail: String,
+    /// The Unix time in seconds of the gateway or validator at which a slot's signed query is not valid.
+    /// Repeat the request with the same nonce, and a query that is valid at this time.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    verifier_time: Option<Integer>,
     #[serde(flatten)]
     #[schema(ignore)]
     result: Option<Box<TransferResult>>,
@@ -102,7 +107,7 @@ impl Problem {
         let (status, mut detail) = (code.get_status(), detail.to_string());
         detail.truncate(detail.floor_char_boundary(MAX_DETAIL_BYTES));
         let title = status.canonical_reason().unwrap_or_default();
-        Self { title, status: status.as_u16(), code, detail, result: None }
+        Self { title, status: status.as_u16(), code, detail, verifier_time: None, result: None }
     }
 
     pub fn get_code(&self) -> ProblemCode {
@@ -137,7 +142,12 @@ impl From<Failure> for Problem {
             Failure::InvalidCertificate => ProblemCode::InvalidCertificate,
             Failure::InvalidProof(_) => ProblemCode::Unauthorized,
         };
-        Self::new(code, failure)
+        let verifier_time = match failure {
+            Failure::InvalidProof(error) => error.get_verifier_time(),
+            _ => None,
+        };
+        let verifier_time = verifier_time.map(|time| Integer(time.as_secs()));
+        Self { verifier_time, ..Self::new(code, failure) }
     }
 }
 

@@ -217,6 +217,23 @@ impl SlotProof {
         verify_slot_proofs(network_id, [(slot, self)], now)
     }
 
+    /// The part of [`Self::verify`] that depends on no clock.
+    pub fn verify_signature(&self, network_id: &NetworkId, slot: &Slot) -> Result<(), AccessError> {
+        let last_second = match self {
+            Self::Query(query) => query.expires_at.saturating_sub(1),
+            Self::Transfer(_) => 0,
+        };
+        self.verify(network_id, slot, Duration::from_secs(last_second))
+    }
+
+    /// The other part of [`Self::verify`].
+    pub fn check_expiry(&self, now: Duration) -> Result<(), AccessError> {
+        match self {
+            Self::Query(query) => check_expiry(query.expires_at, now, AccountQuery::MAX_LIFETIME),
+            Self::Transfer(_) => Ok(()),
+        }
+    }
+
     fn to_signed_digest(
         self,
         network_id: &NetworkId,

@@ -5,6 +5,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
+use quorumpay_http::schema::Integer;
 use quorumpay_protocol::{
     Address, Hash, Network, Signature, SigningKey,
     access::{AccountQuery, QueryScope},
@@ -20,6 +21,8 @@ use crate::{
 
 const VERSION_HEADER: &str = "quorumpay-protocol";
 const UNAUTHORIZED: u16 = 401;
+/// Bounds the delay by a gateway that keeps asking for queries for other times.
+const CLOCK_RETRY_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Signs for one account.
 pub enum Signer {
@@ -63,6 +66,7 @@ pub fn format_authorization(query: AccountQuery) -> String {
 struct Problem {
     code: String,
     detail: String,
+    verifier_time: Option<Integer>,
 }
 
 #[derive(Default)]
@@ -73,6 +77,12 @@ struct HttpResponse {
 }
 
 impl HttpResponse {
+    /// Returns the time for which a gateway needs a slot's query.
+    fn parse_verifier_time(&self) -> Option<Duration> {
+        let body = (self.status == UNAUTHORIZED).then_some(&self.body)?;
+        Some(Duration::from_secs(serde_json::from_slice::<Problem>(body).ok()?.verifier_time?.0))
+    }
+
     fn get_header(&self, name: &str) -> Option<&str> {
         self.headers.iter().find(|(other, _)| other == name).map(|(_, value)| value.as_str())
     }
@@ -126,7 +136,9 @@ impl Transport<'_> {
         };
         let mut response = send_at(self.host.get_unix_time()).await?;
         // A device with a wrong clock must still pay.
-        if let Some(time) = response.get_server_time().filter(|_| response.status == UNAUTHORIZED) {
+        if let Some(time) = response.get_server_time().filter(|_| response.status == UNAUTHORIZED)
+            && (scope == QueryScope::History || response.parse_verifier_time().is_none())
+        {
             // The server could keep a query for a future time. One for a slot opens no more than
             // that slot's signed transfer does, which never expires.
             let local_time = self.host.get_unix_time();
@@ -134,6 +146,13 @@ impl Transport<'_> {
                 true => time.min(self.client.fetch_gateway_time().await).max(local_time),
                 false => time,
             };
+            response = send_at(time).await?;
+        }
+        // The gateway and each validator may need a query for its own clock.
+        let deadline = self.host.get_time() + CLOCK_RETRY_TIMEOUT;
+        for _ in 0..=self.network.get_committee().get_size() {
+            let can_retry = scope != QueryScope::History && self.host.get_time() < deadline;
+            let Some(time) = response.parse_verifier_time().filter(|_| can_retry) else { break };
             response = send_at(time).await?;
         }
         self.parse_response(response)
@@ -172,7 +191,7 @@ impl Transport<'_> {
         }
         // The problem `superseded` has the certificate of the slot.
         match problem.filter(|problem| problem.code != "superseded") {
-            Some(Problem { code, detail }) => {
+            Some(Problem { code, detail, .. }) => {
                 Err(RequestError::new(&code, format_args!("{detail:?}")))
             }
             None => serde_json::from_slice(body).map_err(report_malformed),

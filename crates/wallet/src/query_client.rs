@@ -69,12 +69,13 @@ pub(crate) async fn collect_replies(
     let replies = query_validators(network, &proofs, state_query, query_timeout).await;
     let forwarded =
         try_join(client.read_signed_accounts(slot.sender, slot.sequence, read.nonce), async {
-            let report = client.query_signed_slot(*slot, proof, read.nonce).await;
-            if let Err(Failure::InvalidProof(error)) = report
-                && let Some(time) = error.get_verifier_time()
-                && let Ok(proof) = proofs.sign_once(slot.sequence, Some(time)).await
-            {
-                return client.query_signed_slot(*slot, proof, read.nonce).await;
+            let mut report = client.query_signed_slot(*slot, proof, read.nonce).await;
+            // The gateway and each validator may need a query for its own clock.
+            for _ in 0..=network.get_committee().get_size() {
+                let Err(Failure::InvalidProof(error)) = report else { break };
+                let Some(time) = error.get_verifier_time() else { break };
+                let Ok(proof) = proofs.sign_once(slot.sequence, Some(time)).await else { break };
+                report = client.query_signed_slot(*slot, proof, read.nonce).await;
             }
             report
         });

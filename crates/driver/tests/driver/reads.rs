@@ -1,8 +1,10 @@
 //! Quorum reads and wallet queries.
 
+use std::time::Duration;
+
 use quorumpay_driver::{Failure, Operation, Reply, SlotReport, Verifier};
 use quorumpay_protocol::{
-    AccountState, Amount, Sequence,
+    AccountState, Amount, Certificate, Sequence, Slot,
     access::{AccessError, SlotProof},
     message::{Rejection, Request, Response, SlotState},
     testing::TestNetwork,
@@ -171,6 +173,66 @@ fn rejected_slot_proofs_do_not_delay_another_query() {
     simulation.run_until_idle();
     assert_eq!(simulation.get_latency(20).as_millis(), 2);
     assert!(matches!(simulation.get_reply(20), Reply::Slot(_)));
+}
+
+/// Returns the reply to a slot query with the nonce `[nonce; 16]` that is signed at `time`.
+fn query_slot_at(simulation: &mut Simulation, nonce: u8, time: Duration) -> Reply<Certificate> {
+    let (key, sequence) = (TestNetwork::derive_account_key(0), Sequence::ZERO);
+    let proof = SlotProof::sign(simulation.cluster.test.network.get_id(), &key, sequence, time);
+    let slot = Slot { sender: (&key).into(), sequence };
+    let tag = simulation.submit_operation(Operation::QuerySlot { slot, proof, nonce: [nonce; 16] });
+    simulation.run_for(2500);
+    simulation.get_reply(tag).clone()
+}
+
+/// Makes the validators check each query, as for an unlisted gateway, with these clock offsets in minutes.
+fn simulate_clock_offsets(offsets: &[i64]) -> Simulation {
+    let mut simulation = Simulation::new(offsets.len());
+    for (node, offset) in simulation.cluster.nodes.iter_mut().zip(offsets) {
+        let time = Duration::from_secs(simulation.now.as_secs().saturating_add_signed(60 * offset));
+        node.interceptor = Some(Box::new(move |request, response| {
+            let Request::QuerySignedSlot { query, .. } = request else { return Some(response) };
+            let rejection = query.proof?.check_expiry(time).err().map(Rejection::InvalidProof);
+            Some(rejection.map_or(response, Response::Rejected))
+        }));
+    }
+    simulation
+}
+
+#[test]
+fn slot_query_reaches_a_quorum_whose_clocks_differ_by_a_day() {
+    // Validator 0 states a false time, and validator 1 answers too late.
+    let mut simulation = simulate_clock_offsets(&[1 << 40, 0, 0, 60, 70, -720, 720]);
+    simulation.set_round_trip(1..2, 60_000);
+    let (mut time, mut retry_count) = (simulation.now, 0);
+    let report = loop {
+        match query_slot_at(&mut simulation, 1, time) {
+            Reply::Slot(report) => break report,
+            Reply::Failed(Failure::InvalidProof(error)) if retry_count < 3 => {
+                (time, retry_count) = (error.get_verifier_time().unwrap(), retry_count + 1);
+            }
+            reply => panic!("unexpected {reply:?} after {retry_count} retries"),
+        }
+    };
+    assert_eq!(report.states.len(), 5);
+}
+
+#[test]
+fn query_for_another_time_continues_only_its_own_valid_slot_query() {
+    let mut simulation = simulate_clock_offsets(&[-60; 4]);
+    let (start, validator_time) = (simulation.now, simulation.now - Duration::from_hours(1));
+    let is_answered =
+        |simulation: &mut Simulation, nonce, time| match query_slot_at(simulation, nonce, time) {
+            Reply::Slot(_) => true,
+            Reply::Failed(Failure::InvalidProof(_)) => false,
+            reply => panic!("unexpected {reply:?}"),
+        };
+    assert!(!is_answered(&mut simulation, 1, start) && !is_answered(&mut simulation, 2, start));
+    assert!(!is_answered(&mut simulation, 3, validator_time));
+    assert!(is_answered(&mut simulation, 1, validator_time));
+    assert!(!is_answered(&mut simulation, 1, validator_time));
+    simulation.now += Duration::from_mins(30);
+    assert!(!is_answered(&mut simulation, 2, validator_time));
 }
 
 /// Lets validator 0 recover from the others, which all have a lock of account 0.

@@ -2,10 +2,7 @@ use std::time::Duration;
 
 use quorumpay_protocol::{
     NetworkId, Sequence, Slot, ValidatorIndex,
-    access::{
-        AccessError, AccountQuery, Delegation, DelegationBody, QueryScope, SlotQuery,
-        verify_slot_proofs,
-    },
+    access::{AccessError, AccountQuery, Delegation, DelegationBody, QueryScope, SlotQuery},
     testing::TestNetwork,
 };
 
@@ -38,24 +35,6 @@ fn account_query_is_valid_for_at_most_an_hour() {
     assert!(matches!(verify_at(NOW + half_hour), Err(AccessError::Expired { .. })));
     let early = verify_at(NOW - half_hour - second);
     assert!(matches!(early, Err(AccessError::LifetimeTooLong { .. })));
-}
-
-/// An unlisted gateway verifies a wallet's query, and forwards that one query to every validator.
-#[test]
-#[should_panic(expected = "known issue: no query is valid for two clocks an hour apart")]
-fn known_issue_slot_query_for_clocks_that_differ_by_an_hour() {
-    let (network_id, key) = (NetworkId([1; 32]), TestNetwork::derive_account_key(0));
-    let is_valid_for_both = |minutes| {
-        let time = NOW + Duration::from_mins(minutes);
-        let SlotQuery { slot, proof } = SlotQuery::sign(&network_id, &key, Sequence(3), time);
-        let (proof, validator_time) = (proof.unwrap(), NOW + Duration::from_hours(1));
-        proof.verify(&network_id, &slot, NOW).is_ok()
-            && verify_slot_proofs(&network_id, [(&slot, &proof)], validator_time).is_ok()
-    };
-    assert!(
-        (0..=60).any(is_valid_for_both),
-        "known issue: no query is valid for two clocks an hour apart"
-    );
 }
 
 #[test]

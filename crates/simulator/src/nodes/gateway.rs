@@ -18,6 +18,9 @@ use crate::{
     scenario::to_validator_index,
 };
 
+/// The item of a slot query that a wallet repeats for a validator's clock.
+pub const REPEATED_QUERY_ITEM: usize = 2;
+
 /// Who receives the reply to an operation.
 #[derive(Clone, Copy, Debug)]
 pub enum Tag {
@@ -69,8 +72,10 @@ impl GatewayNode {
         mut operation: Operation,
     ) -> Checked {
         // A wallet with a wrong clock signs again, for the time of the gateway's HTTP response.
-        if let (Tag::Wallet { .. }, Operation::QuerySlot { slot, proof, .. }) =
-            (&tag, &mut operation)
+        if let (
+            Tag::Wallet { item: ..REPEATED_QUERY_ITEM, .. },
+            Operation::QuerySlot { slot, proof, .. },
+        ) = (&tag, &mut operation)
         {
             let Environment { scenario, scheduler, .. } = &*environment;
             let account = scenario

@@ -15,7 +15,7 @@ use quorumpay_wallet::{
 };
 use rand::Rng;
 
-use super::{Tag, device_setup::set_up_device};
+use super::{Tag, device_setup::set_up_device, gateway::REPEATED_QUERY_ITEM};
 use crate::{
     Counter,
     checker::{Checked, require},
@@ -94,6 +94,8 @@ pub struct WalletNode {
     enqueued_count: usize,
     action: Option<OpenAction>,
     action_count: u64,
+    /// The gateway, the slot and the nonce of the last slot query.
+    slot_query: Option<(usize, Slot, [u8; 16])>,
 }
 
 impl WalletNode {
@@ -146,6 +148,7 @@ impl WalletNode {
             enqueued_count: 0,
             action: None,
             action_count: 0,
+            slot_query: None,
         }
     }
 
@@ -359,10 +362,14 @@ impl WalletNode {
         Ok(())
     }
 
-    fn send_operation(&self, environment: &mut Environment, item: usize, operation: Operation) {
+    fn send_operation(&mut self, environment: &mut Environment, item: usize, operation: Operation) {
         let scheduler = &mut environment.scheduler;
         let tag = Tag::Wallet { wallet: self.index, action: self.action_count, item };
-        let gateway = scheduler.random.draw_item(&self.gateways);
+        let mut gateway = scheduler.random.draw_item(&self.gateways);
+        if let Operation::QuerySlot { slot, nonce, .. } = operation {
+            let repeated = self.slot_query.filter(|_| item == REPEATED_QUERY_ITEM);
+            gateway = self.slot_query.insert(repeated.unwrap_or((gateway, slot, nonce))).0;
+        }
         let delay = scheduler.random.draw_delay(Duration::from_millis(1));
         scheduler.schedule_after(delay, Event::Operation { gateway, tag, operation });
     }
@@ -391,6 +398,15 @@ impl WalletNode {
                 if reads.is_empty() {
                     return Ok(());
                 }
+            }
+            (ActionResult::QueryGateway { .. }, Reply::Failed(Failure::InvalidProof(error))) => {
+                action.deadline = environment.scheduler.now + OPERATION_TIMEOUT;
+                let (_, slot, nonce) = self.slot_query.expect("the action has a slot query");
+                let query = self.sign_query(environment, slot.sequence, error.get_verifier_time());
+                let proof = query.proof.expect("the query is signed");
+                let operation = Operation::QuerySlot { slot, proof, nonce };
+                self.send_operation(environment, REPEATED_QUERY_ITEM, operation);
+                return Ok(());
             }
             (ActionResult::ReadRecipients(result), Reply::SignedAccounts(replies)) => {
                 *result = Ok(replies)
