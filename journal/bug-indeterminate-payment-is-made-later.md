@@ -5,7 +5,19 @@ words "this copy will not make it". It restored with an indexer, saw no credit, 
 
 **Cause.** Such a payment now stays queued, so that an indexer's outage cannot delete it. The error still described a payment that had ended.
 
-**Change.** The error says that a queued payment can still be made, and asks for the same key first.
+**First attempt.** We only reworded the error. A program still could not tell a queued payment from an ended one, `cancel_payments` returned normally for a
+payment that another copy had made, and a repeated call for a payment of an earlier opening never returned.
 
-**Open, without a test.** One error code covers queued and ended payments. `cancel_payments` returns normally for a queued payment that another copy has made.
-Enqueuing a payment again that was stored before the opening gave no result within 20 s. A listed indexer removes all three symptoms.
+**Fix.**
+
+- A queued, unsigned payment has its own status and error, `Blocked`, in any opening and also when a restore ends.
+- The same mistake affected a device's signed payment: after `Indeterminate`, another device's certificate made the wallet sign it again. The store now
+  counts those payments. They can still get their receipts, but that certificate ends them and frees their keys.
+- `cancel_payments` drops a payment that an unknown transfer may have made, and then fails with `Indeterminate`. That includes an indexer's outage.
+
+Reusing `timeout` would make a retrying program spin, and `possible_repeat` says that nothing is queued.
+
+**Tests.** The last four in the wallet's `pruning.rs`, which all failed before, and `test_payment_behind_a_missing_transfer_is_blocked`.
+
+**Cost.** A new error code, where 0.3.0 deleted the payment with `possible_repeat`. Cancellation uses no network, so a backup that has not queried
+the validators yet cancels only its own copy of a payment.

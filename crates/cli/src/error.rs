@@ -145,7 +145,9 @@ fn classify_wallet_error(error: &WalletError) -> ErrorKind {
         PossibleRepeat { .. } => ErrorKind::NotConfirmed,
         HistoryUnavailable(_) => ErrorKind::Unavailable,
         InUse(_) | Fenced => ErrorKind::WalletInUse,
-        Indeterminate(_) | NeedsRestore | RestoreUnconfirmed { .. } => ErrorKind::NeedsRestore,
+        Blocked(_) | Indeterminate(_) | NeedsRestore | RestoreUnconfirmed { .. } => {
+            ErrorKind::NeedsRestore
+        }
         KeyConflict(_) => ErrorKind::IdempotencyConflict,
         PassphraseRequired(_) | WrongPassphrase(_) => ErrorKind::Passphrase,
         QueueFull(_)

@@ -68,6 +68,7 @@ impl From<WalletError> for SdkError {
             }
             InvalidCertificate(error) => return error.into(),
             AlreadySigned(_) => "already_signed",
+            Blocked(_) => "blocked",
             Cancelled(_) => "cancelled",
             Corrupt(_) => "corrupt_store",
             Fenced | InUse(_) => "in_use",

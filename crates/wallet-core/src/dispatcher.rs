@@ -213,6 +213,7 @@ impl<S: Store> Dispatcher<S> {
         match status {
             PaymentStatus::Final(receipt) => drop(waiter.send(Ok(receipt))),
             PaymentStatus::Indeterminate => drop(waiter.send(Err(WalletError::Indeterminate(key)))),
+            PaymentStatus::Blocked => drop(waiter.send(Err(WalletError::Blocked(key)))),
             PaymentStatus::Absent | PaymentStatus::Unfinished => {
                 let waiters = self.waiters.entry(key).or_default();
                 // A caller that retries after each timeout would otherwise grow the list.

@@ -59,13 +59,20 @@ pub enum WalletError {
         if *.opening_fee == Amount::ZERO { "is".into() } else { format!("and opening fees of {} are", .opening_fee) }
     )]
     InsufficientFunds { amount: Amount, opening_fee: Amount, balance: Amount },
+    /// The wallet does not sign the payment again unless the call is repeated.
     #[error(
         "payment {0:?} may have been made, by another copy of this wallet or in a transfer whose \
-         certificate is pruned. Restore the wallet and repeat the payment under the same key: \
-         this copy can still make it while it is queued. Otherwise cancel it, and check the \
-         account's history before paying under a new idempotency key"
+         certificate is pruned, and this copy will not sign it again. Restore the wallet, and repeat \
+         the payment under the same idempotency key or check the account's history"
     )]
     Indeterminate(IdempotencyKey),
+    /// The payment stays queued, and the wallet can still make it.
+    #[error(
+        "payment {0:?} stays queued, because a transfer whose certificate is missing may have made \
+         it. The wallet can still make it, so never use a new idempotency key: restore the wallet \
+         with an indexer, confirm the repeat, or cancel the payment"
+    )]
+    Blocked(IdempotencyKey),
     #[error("the wallet is an outdated copy or an imported key; restore it before it signs")]
     NeedsRestore,
     #[error(

@@ -72,7 +72,8 @@ impl WalletHandle {
     }
 
     /// Durably drops the unsigned payments with `keys` and frees those keys, or fails with
-    /// [`WalletError::AlreadySigned`] and drops none.
+    /// [`WalletError::AlreadySigned`] and drops none. After dropping a payment that an unknown transfer
+    /// may have made, it fails with [`WalletError::Indeterminate`].
     pub async fn cancel_payments(&self, keys: Vec<IdempotencyKey>) -> Result<(), WalletError> {
         self.send_command(Command::Cancel(keys)).await.map(drop)
     }

@@ -118,4 +118,6 @@ pub enum PaymentStatus {
     /// The payment was unfinished when the wallet proved to be an outdated copy, or its slot closed
     /// with an unknown outcome. It may have been made.
     Indeterminate,
+    /// The payment is queued and unsigned, and waits because a missing transfer may have made it.
+    Blocked,
 }

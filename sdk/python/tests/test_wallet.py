@@ -506,3 +506,19 @@ def test_wallet_pays_after_a_fork_and_after_the_main_thread_ends(devnet, key, pa
     command = [sys.executable, "-c", PAYER_SCRIPT + LATE_PAYER_SCRIPT, *arguments]
     subprocess.run(command, check=True, timeout=TIMEOUT_S)
     devnet.wait_for_account(payment.recipient, qp.Account(300, 0, 3))
+
+
+def test_payment_behind_a_missing_transfer_is_blocked(devnet, open_wallet, payment):
+    client = qp.Client(devnet.build_network(indexers=[]))
+    with open_wallet(client=client, device=0) as wallet:
+        wallet.synchronize(TIMEOUT_S)
+    with open_wallet("other", device=1) as other:
+        other.pay(payment, TIMEOUT_S)
+        other.deliver_certificates(TIMEOUT_S)
+    for _ in range(2):
+        with open_wallet(client=client, device=0) as wallet, expect_error("blocked"):
+            wallet.enqueue([payment])[0].result(TIMEOUT_S)
+    with open_wallet(client=client, device=0) as wallet:
+        with expect_error("indeterminate"):
+            wallet.cancel_payments([payment.key])
+        assert wallet.list_unfinished() == []

@@ -42,6 +42,7 @@ export class GatewayError extends QuorumPayError {
 
 export type WalletErrorCode =
   | "already_signed"
+  | "blocked"
   | "cancelled"
   | "corrupt_store"
   | "in_use"

@@ -126,7 +126,10 @@ export class Wallet {
     return this.executeCall("list_unfinished");
   }
 
-  /** Drops these payments and frees their keys, or throws `already_signed` and drops none. */
+  /**
+   * Drops these payments and frees their keys, or throws `already_signed` and drops none. After
+   * dropping one that an unknown transfer may have made, it throws `indeterminate`.
+   */
   cancelPayments(keys: readonly string[]): Promise<void> {
     return this.sendKeys("cancel_payments", keys);
   }

@@ -1,9 +1,6 @@
 //! Which payments a wallet accepts.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use quorumpay_protocol::Certificate;
 
@@ -16,11 +13,10 @@ impl<S: Store> WalletMachine<S> {
     /// Returns the status of each payment, or an error if its key was used for another output.
     pub fn read_statuses(&self, payments: &[Payment]) -> Result<Vec<PaymentStatus>, WalletError> {
         let statuses = payments.iter().zip(self.state.read_statuses(payments)?);
-        let unresolved = BTreeSet::from_iter(self.iter_unresolved().map(|payment| &payment.key));
+        let unresolved = BTreeMap::from_iter(self.iter_unresolved());
         statuses
             .map(|(payment, status)| match self.provisional.get_payment(&payment.key) {
-                None if unresolved.contains(&payment.key) => Ok(PaymentStatus::Indeterminate),
-                None => Ok(status),
+                None => Ok(unresolved.get(&payment.key).cloned().unwrap_or(status)),
                 Some(queued) if queued == payment => Ok(PaymentStatus::Unfinished),
                 Some(_) => Err(WalletError::KeyConflict(payment.key.clone())),
             })

@@ -16,8 +16,8 @@ impl<S: Store> WalletMachine<S> {
     }
 
     /// Ends the unsigned payments with `keys` as [`WalletError::Cancelled`], and frees their keys. It
-    /// ignores an unused key, and cancels nothing if one is signed or finished. A payment of
-    /// [`Self::iter_blocked`] ends as [`WalletError::Indeterminate`].
+    /// ignores an unused key, and cancels nothing if one is signed or finished. A payment that an unknown
+    /// transfer may have made ends as [`WalletError::Indeterminate`], which is then the result too.
     pub fn cancel_payments(&mut self, keys: &[IdempotencyKey]) -> Result<(), WalletError> {
         let keys = BTreeSet::from_iter(keys);
         let unsigned = self.iter_unfinished().skip(self.count_signed_payments());
@@ -28,9 +28,10 @@ impl<S: Store> WalletMachine<S> {
                 return Err(WalletError::AlreadySigned(key.clone()));
             }
         }
-        let blocked = BTreeSet::from_iter(
-            self.iter_blocked().filter_map(|payment| keys.get(&payment.key).copied()),
-        );
+        let blocked = match self.search.has_failed {
+            true => durable.clone(),
+            false => self.iter_blocked().filter_map(|each| keys.get(&each.key).copied()).collect(),
+        };
         self.state.remove_payments(|payment| durable.contains(&payment.key));
         self.unblock_payments();
         if let Some(InFlight::QueryState { queue_ends, .. }) = &mut self.in_flight {
@@ -43,6 +44,6 @@ impl<S: Store> WalletMachine<S> {
                 self.results.push((key.clone(), Err(WalletError::Cancelled(key.clone()))));
             }
         }
-        Ok(())
+        blocked.first().map_or(Ok(()), |&key| Err(WalletError::Indeterminate(key.clone())))
     }
 }

@@ -239,6 +239,7 @@ impl<S: Store> WalletMachine<S> {
             return Ok(());
         }
         let reply_count = reply_count.min(self.agreement.empty_reply_count.unwrap_or(usize::MAX));
+        let previous_restore = self.restore;
         match self.restore {
             // A query that began before the restore has not waited for every validator.
             _ if state_query.grace_period < Duration::MAX => {}
@@ -254,6 +255,9 @@ impl<S: Store> WalletMachine<S> {
                 self.state.restrictions.is_restore_unconfirmed = false;
             }
             _ => {}
+        }
+        if self.restore != previous_restore {
+            self.report_unresolved_payments();
         }
         if self.restore == RestoreState::NotNeeded {
             self.is_slot_unlocked = true;
@@ -323,6 +327,8 @@ impl<S: Store> WalletMachine<S> {
             let receipt = Receipt { transfer_id, output_index, certificate: certificate.clone() };
             self.results.push((payment.key, Ok(receipt)));
         }
+        // Another device has used the slot, but the user may have replaced these payments meanwhile.
+        self.end_payments(self.state.restrictions.indeterminate_count, None);
     }
 
     /// Another copy has signed. It may have spent the proven balance and made the queued payments.

@@ -5,13 +5,19 @@
 //! its slot open until the user restores the wallet, and an unsigned one is blocked while the
 //! transfer is missing.
 
-use std::time::Duration;
+use std::{
+    iter::{repeat, repeat_n},
+    time::Duration,
+};
 
 use quorumpay_driver::PendingReason;
 use quorumpay_protocol::{Amount, Certificate};
 
 use super::{Action, InFlight, Obstacle, RestoreState, WalletMachine};
-use crate::{MAX_FETCHED_CERTIFICATES, Payment, RequestError, Store, WalletError};
+use crate::{
+    IdempotencyKey, MAX_FETCHED_CERTIFICATES, Payment, PaymentStatus, RequestError, Store,
+    WalletError,
+};
 
 /// A gateway can falsely claim an unknown outcome, so each of a wallet's four routes gets an attempt.
 const MAX_FAILED_LOOKUPS: u32 = 4;
@@ -78,37 +84,44 @@ impl<S: Store> WalletMachine<S> {
             true => self.report_unknown_outcome(),
             false => self.skip_used_slots(),
         }
-        for key in Vec::from_iter(self.iter_unresolved().map(|payment| payment.key.clone())) {
-            self.results.push((key.clone(), Err(WalletError::Indeterminate(key))));
-        }
+        self.report_unresolved_payments();
         Ok(())
     }
 
-    /// Stops the wallet until its next restore or opening, and changes nothing in the store.
+    /// Stops the wallet until its next restore or opening. The slot stays open, so that a certificate can
+    /// still give the signed payments their receipts.
     fn report_unknown_outcome(&mut self) {
         (self.restore, self.search.failure_count, self.failure_count) =
             (RestoreState::Needed, 0, 0);
+        self.state.restrictions.indeterminate_count = self.count_signed_payments();
         self.refuse_provisional_payments();
     }
 
-    /// Returns the queued payments that are indeterminate until the user acts, so that their calls return:
-    /// the signed ones, and those that arrived after the opening.
-    pub(super) fn iter_unresolved(&self) -> impl Iterator<Item = &Payment> {
+    /// Ends the calls that wait for the payments of [`Self::iter_unresolved`].
+    pub(super) fn report_unresolved_payments(&mut self) {
+        let results = Vec::from_iter(self.iter_unresolved().map(|(key, status)| match status {
+            PaymentStatus::Blocked => (key.clone(), Err(WalletError::Blocked(key.clone()))),
+            _ => (key.clone(), Err(WalletError::Indeterminate(key.clone()))),
+        }));
+        self.results.extend(results);
+    }
+
+    /// Returns the queued payments that wait for an action of the user, with their statuses.
+    pub(super) fn iter_unresolved(&self) -> impl Iterator<Item = (&IdempotencyKey, PaymentStatus)> {
         let (signed_count, end) = match self.restore {
             RestoreState::Needed if self.is_next_slot_used() => {
                 (self.count_signed_payments(), usize::MAX)
             }
-            RestoreState::NotNeeded => (0, self.state.restrictions.blocked_count),
-            _ => (0, 0),
+            RestoreState::Running(_) => (0, 0),
+            _ => (0, self.state.restrictions.blocked_count),
         };
-        let unreported = signed_count..self.state.get_loaded_count();
-        let payments = self.iter_unfinished().take(end).enumerate();
-        payments
-            .filter_map(move |(index, payment)| (!unreported.contains(&index)).then_some(payment))
+        let statuses = repeat_n(PaymentStatus::Indeterminate, signed_count);
+        let keys = self.iter_unfinished().take(end).map(|payment| &payment.key);
+        keys.zip(statuses.chain(repeat(PaymentStatus::Blocked)))
     }
 
     /// Returns the queued payments that a missing transfer may have made.
-    pub fn iter_blocked(&self) -> impl Iterator<Item = &Payment> {
+    pub(super) fn iter_blocked(&self) -> impl Iterator<Item = &Payment> {
         self.iter_unfinished().take(self.state.restrictions.blocked_count)
     }
 

@@ -108,7 +108,7 @@ fn backup_of_a_device_repeats_nothing() {
             copy.set_device(0).unwrap();
             assert!(matches!(
                 pay_key(&mut model, &mut copy, "a"),
-                Err(WalletError::Indeterminate(_) | WalletError::PossibleRepeat { .. })
+                Err(WalletError::Indeterminate(_) | WalletError::Blocked(_))
             ));
             assert!(
                 copy.enqueue(&[Payment { key: "again".parse().unwrap(), ..build_payment("a", 1) }])
@@ -258,8 +258,8 @@ fn new_payment_behind_a_missing_transfer_gets_an_answer_and_is_kept() {
     let (mut model, [mut first, mut second]) = create_devices();
     pay_key(&mut model, &mut second, "b").unwrap();
     (model.is_pruned, model.has_indexer) = (true, false);
-    assert!(matches!(pay_key(&mut model, &mut first, "a"), Err(WalletError::Indeterminate(_))));
-    assert_eq!(first.enqueue(&[build_payment("a", 1)]).unwrap(), [PaymentStatus::Indeterminate]);
+    assert!(matches!(pay_key(&mut model, &mut first, "a"), Err(WalletError::Blocked(_))));
+    assert_eq!(first.enqueue(&[build_payment("a", 1)]).unwrap(), [PaymentStatus::Blocked]);
     first.import_certificate(&model.certified[&0]).unwrap();
     model.run_machine(&mut first);
     assert_eq!(model.get_paid_memos(), ["b", "a"]);
@@ -273,7 +273,7 @@ fn cancelled_blocked_payment_is_indeterminate_and_unblocks_the_confirmed_ones() 
     machine.enqueue(&[build_payment("c", 1)]).unwrap();
     model.run_machine(&mut machine);
     machine.confirm_repeats(["c".parse().unwrap()]);
-    machine.cancel_payments(&["a".parse().unwrap()]).unwrap();
+    machine.cancel_payments(&["a".parse().unwrap()]).unwrap_err();
     let results = model.run_machine(&mut machine);
     assert!(matches!(results[..], [(_, Err(WalletError::Indeterminate(_))), (_, Ok(_))]));
 }

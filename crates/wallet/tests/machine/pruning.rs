@@ -5,7 +5,10 @@ use quorumpay_protocol::{Amount, Sequence};
 use quorumpay_testkit::byzantine::ReadMutation::ReplaceSequences;
 use quorumpay_wallet::*;
 
-use crate::model::*;
+use crate::{
+    devices::{Machine, open_device, pay_key},
+    model::*,
+};
 
 /// Returns a wallet that has not learned that "signed" is final, and has "queued" behind it.
 fn prune_pending_transfer() -> (Model, WalletMachine<MemoryStore>) {
@@ -33,7 +36,7 @@ fn without_an_indexer_the_payment_is_never_repeated_and_resolves_later() {
     let results = model.run_machine(&mut machine);
     assert!(matches!(
         results[..],
-        [(_, Err(WalletError::Indeterminate(_))), (_, Err(WalletError::Indeterminate(_)))]
+        [(_, Err(WalletError::Indeterminate(_))), (_, Err(WalletError::Blocked(_)))]
     ));
     assert_eq!(machine.list_unfinished().len(), 2);
     machine.request_restore(RestorePolicy::AllValidators);
@@ -135,4 +138,67 @@ fn unknown_outcome_on_one_route_and_silence_on_another_end_no_payment() {
         machine.handle_result(model.now, result);
     }
     assert!(matches!(model.run_machine(&mut machine)[..], [(_, Ok(_)), (_, Ok(_))]));
+}
+
+/// Returns the store of a device with the unsigned or proposed payment "a". Another device has paid "b"
+/// in that slot, and no server has its certificate.
+fn store_payment_behind_other_device(is_proposed: bool) -> (Model, MemoryStore, Machine) {
+    let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+    let mut first = open_device(&mut model, store.clone(), 0);
+    let mut second = open_device(&mut model, create_store(KeyOrigin::Generated), 1);
+    match is_proposed {
+        true => model.propose_payment(&mut first, &build_payment("a", 1), 0..0),
+        false => drop(first.enqueue(&[build_payment("a", 1)]).unwrap()),
+    }
+    pay_key(&mut model, &mut second, "b").unwrap();
+    (model.is_pruned, model.has_indexer) = (true, false);
+    (model, store, first)
+}
+
+#[test]
+fn indeterminate_payment_is_not_made_without_another_call() {
+    for (is_proposed, is_reopened) in [(true, true), (true, false), (false, true), (false, false)] {
+        let (mut model, store, mut machine) = store_payment_behind_other_device(is_proposed);
+        let error = model.run_machine(&mut machine).remove(0).1.unwrap_err();
+        assert_eq!(matches!(error, WalletError::Indeterminate(_)), is_proposed);
+        if is_reopened {
+            machine = model.open_machine(store).unwrap();
+        }
+        model.has_indexer = true;
+        machine.request_restore(RestorePolicy::AllValidators);
+        model.run_machine(&mut machine);
+        machine.import_certificate(&model.certified[&0]).unwrap();
+        model.run_machine(&mut machine);
+        assert_eq!(model.get_paid_memos().contains(&"a"), !is_proposed);
+        machine.enqueue(&[build_payment("a", 1)]).unwrap();
+        model.run_machine(&mut machine);
+        assert_eq!(model.get_paid_memos(), ["b", "a"]);
+    }
+}
+
+#[test]
+fn repeated_call_for_a_blocked_payment_returns_after_a_restart() {
+    let (mut model, store, mut machine) = store_payment_behind_other_device(false);
+    model.run_machine(&mut machine);
+    let statuses = model.open_machine(store).unwrap().enqueue(&[build_payment("a", 1)]).unwrap();
+    assert_eq!(statuses, [PaymentStatus::Blocked]);
+}
+
+#[test]
+fn call_during_a_restore_returns_if_its_payment_stays_blocked() {
+    let (mut model, _, mut machine) = store_payment_behind_other_device(false);
+    machine.request_restore(RestorePolicy::AllValidators);
+    assert!(matches!(model.run_machine(&mut machine)[..], [(_, Err(_))]));
+}
+
+#[test]
+fn cancellation_fails_if_an_unknown_transfer_may_have_made_the_payment() {
+    for is_indexer_down in [false, true] {
+        let (mut model, _, mut machine) = store_payment_behind_other_device(false);
+        model.is_indexer_down = is_indexer_down;
+        model.run_machine(&mut machine);
+        let result = machine.cancel_payments(&["a".parse().unwrap()]);
+        assert!(matches!(result, Err(WalletError::Indeterminate(_))));
+        assert_eq!(machine.list_unfinished(), []);
+    }
 }

@@ -4,6 +4,7 @@ from typing import Any, Literal
 
 WalletErrorCode = Literal[
     "already_signed",
+    "blocked",
     "cancelled",
     "corrupt_store",
     "in_use",

@@ -64,7 +64,10 @@ class Wallet:
         return start_coroutine(self._session.list_unfinished()).result()
 
     def cancel_payments(self, keys: Sequence[str]) -> None:
-        """Drops these payments and frees their keys, or raises `already_signed` and drops none."""
+        """Drops these payments and frees their keys, or raises `already_signed` and drops none.
+
+        After dropping one that an unknown transfer may have made, it raises `indeterminate`.
+        """
         start_coroutine(self._session.send_keys("cancel_payments", keys)).result()
 
     def synchronize(self, timeout_s: float | None = None) -> Progress:

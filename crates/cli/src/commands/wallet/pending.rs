@@ -4,7 +4,7 @@ use std::{collections::HashSet, fmt::Write, path::PathBuf, sync::Arc};
 
 use quorumpay_protocol::Network;
 use quorumpay_wallet::{
-    FileStore, IdempotencyKey, UnfinishedPayment, WalletDirectory, WalletMachine,
+    FileStore, IdempotencyKey, UnfinishedPayment, WalletDirectory, WalletError, WalletMachine,
 };
 use serde::Serialize;
 use serde_json::json;
@@ -67,9 +67,10 @@ pub fn cancel_payments(arguments: CancelArguments, console: Console) -> CommandR
     if arguments.all {
         keys.extend(payments.iter().map(|each| each.payment.key.clone()));
     }
-    let blocked = HashSet::<_>::from_iter(machine.iter_blocked().map(|each| &each.key));
-    let blocked_count = keys.iter().filter(|key| blocked.contains(key)).count();
-    machine.cancel_payments(&keys)?;
+    let is_indeterminate = match machine.cancel_payments(&keys) {
+        Err(WalletError::Indeterminate(_)) => true,
+        result => result.map(|()| false)?,
+    };
     let mut unused_keys = HashSet::<_>::from_iter(keys);
     payments.retain(|each| unused_keys.remove(&each.payment.key));
     // After a typing error, the user would take a payment for cancelled that is not.
@@ -79,9 +80,9 @@ pub fn cancel_payments(arguments: CancelArguments, console: Console) -> CommandR
         return Err(CommandError::new(ErrorKind::InvalidInput, message));
     }
     machine.commit_changes()?;
-    if blocked_count > 0 {
+    if is_indeterminate {
         let message = format!(
-            "this wallet will not make the {} payment(s), but a missing transfer of another copy may have made {blocked_count} of them; check the account's history",
+            "this wallet will not make the {} payment(s), but a missing transfer of another copy may have made some of them; check the account's history",
             payments.len()
         );
         return Err(CommandError::new(ErrorKind::NeedsRestore, message));

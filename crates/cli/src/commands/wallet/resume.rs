@@ -104,6 +104,9 @@ pub fn run_after_payments(
         let mut results = Vec::with_capacity(payments.len());
         for pending in handles {
             match session.wait_for(wallet, pending.wait_for_receipt()).await {
+                Ok(Err(error @ WalletError::Blocked(_))) => {
+                    return operation(wallet, Err(error.into())).await;
+                }
                 Ok(result) => results.push(result),
                 Err(timeout) => return operation(wallet, Err(timeout)).await,
             }

@@ -76,6 +76,8 @@ pub(crate) struct Restrictions {
     pub blocking_sequence: Sequence,
     /// The last restore heard only a quorum, and the user has not confirmed that.
     pub is_restore_unconfirmed: bool,
+    /// The leading, signed payments that were reported as indeterminate. No other transfer may have them.
+    pub indeterminate_count: usize,
 }
 
 /// A transfer that the wallet signed for a slot whose outcome is unknown.
@@ -329,7 +331,8 @@ impl<S: Store> State<S> {
         let payment = self.queue.pop_front()?;
         let key = StoreKey::Payment(self.header.queue_start.to_be_bytes());
         self.header.queue_start += 1;
-        for count in [&mut self.loaded_count, &mut self.restrictions.blocked_count] {
+        let Restrictions { blocked_count, indeterminate_count, .. } = &mut self.restrictions;
+        for count in [&mut self.loaded_count, blocked_count, indeterminate_count] {
             *count = count.saturating_sub(1);
         }
         match status {

@@ -301,11 +301,11 @@ impl<'a> Run<'a> {
                     *result = RowResult { status: RowStatus::Paid, receipt: Some(receipt) }
                 }
                 Err(error) => {
-                    use WalletError::{Corrupt, Fenced, Indeterminate, Io, Stopped};
+                    use WalletError::{Blocked, Corrupt, Fenced, Indeterminate, Io, Stopped};
                     match error {
                         Indeterminate(_) => result.status = RowStatus::Indeterminate,
-                        // The wallet has stopped, and its store keeps the row.
-                        Corrupt(_) | Fenced | Io(_) | Stopped => {}
+                        // The store keeps the row.
+                        Blocked(_) | Corrupt(_) | Fenced | Io(_) | Stopped => {}
                         _ => result.status = RowStatus::Unpaid,
                     }
                     first_error.get_or_insert(error);

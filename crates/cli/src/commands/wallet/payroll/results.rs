@@ -39,7 +39,7 @@ impl From<PaymentStatus> for RowResult {
     fn from(status: PaymentStatus) -> Self {
         let (status, receipt) = match status {
             PaymentStatus::Absent => (RowStatus::Unpaid, None),
-            PaymentStatus::Unfinished => (RowStatus::Unfinished, None),
+            PaymentStatus::Unfinished | PaymentStatus::Blocked => (RowStatus::Unfinished, None),
             PaymentStatus::Indeterminate => (RowStatus::Indeterminate, None),
             PaymentStatus::Final(receipt) => (RowStatus::AlreadyPaid, Some(receipt)),
         };
