@@ -126,6 +126,9 @@ pub fn record_status(status: &Status, disk_fault: Option<&str>, readiness: &Read
         Phase::Checking => readiness.set_not_ready("waiting for its relay to fetch attestations"),
         Phase::Recovering => readiness.set_not_ready("recovering from an old or empty disk"),
         Phase::Standby => readiness.set_not_ready("files are missing, outdated or unusable"),
+        Phase::Active if status.is_catching_up => {
+            readiness.set_not_ready("catching up with the other validators")
+        }
         Phase::Active => readiness.set_ready(),
     }
     gauge!("quorumpay_validator_active").set(u8::from(status.phase == Phase::Active));
@@ -148,4 +151,30 @@ pub fn record_status(status: &Status, disk_fault: Option<&str>, readiness: &Read
     gauge!("quorumpay_validator_equivocation_proofs").set(status.proof_count as f64);
     counter!("quorumpay_validator_records_total").absolute(status.record_count);
     counter!("quorumpay_validator_applied_transfers_total").absolute(status.applied_count);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn validator_is_not_ready_while_it_is_catching_up() {
+        let readiness = Readiness::new();
+        for is_catching_up in [false, true, false] {
+            let status = Status {
+                phase: Phase::Active,
+                incarnation: Default::default(),
+                is_disk_full: false,
+                is_catching_up,
+                account_count: 0,
+                record_count: 0,
+                applied_count: 0,
+                deferred_count: 0,
+                lock_count: 0,
+                proof_count: 0,
+            };
+            record_status(&status, None, &readiness);
+            assert_eq!(readiness.get_not_ready_reason().is_some(), is_catching_up);
+        }
+    }
 }
