@@ -16,8 +16,12 @@ was missing. Older segments are not compared. So `/ready` and the runbook ask fo
 **A mistake on the way.** Pruning itself replaces the first index file, so pruned segments must be left out.
 
 **Review.** A model that tested the fix saw no false report during pruning, repairs, checkpoint installations or 16 random faults. It did not test file systems with
-unstable inode numbers. An identical copy of a completed segment also counts as replaced, and the abort at the next installation names no file.
+unstable inode numbers. An identical copy of a completed segment also counts as replaced.
+
+**A bug in that fix.** The next installation of a checkpoint could not complete its snapshot, and aborted the process without naming the file. A validator now
+neither starts a download nor installs one while a file is replaced (`no_checkpoint_is_installed_while_a_copy_replaces_an_archive_file`). A replacement during the
+snapshot itself still ends the process, with the name: the installed state is then only in memory, and the restart is the repair.
 
 **Test.** `archive_file_that_a_copy_replaces_is_reported_and_a_restart_restores_its_entries`.
 
-**Cost.** Up to 128 `open` and 256 `stat` calls a second, off the commit path. While a file is replaced, the log grows, and installing a checkpoint ends the process.
+**Cost.** Up to 128 `open` and 256 `stat` calls a second, off the commit path. While a file is replaced, the log grows, and a validator that needs a checkpoint stays behind.

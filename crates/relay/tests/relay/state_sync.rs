@@ -145,3 +145,32 @@ fn download_moves_to_a_newer_checkpoint_once_its_sources_answer_that_they_lack_i
     add_checkpoints(&mut cluster, 0..3, 2);
     cluster.wait_until(4 * SECOND, |cluster| get_ranks(cluster, 3) == (12, 12));
 }
+
+#[test]
+fn no_checkpoint_is_installed_while_a_copy_replaces_an_archive_file() {
+    let name = "archive.records.data.000000000000";
+    for is_during_download in [false, true] {
+        let mut cluster = start_cluster(4, CHUNK_ROWS);
+        add_records(&mut cluster, 0..4, 1);
+        let cursors = cluster.stop_relay(3);
+        add_checkpoints(&mut cluster, 0..3, 2);
+        cluster.bytes_per_second = Some(200_000);
+        cluster.start_relay(3, &cursors);
+        if is_during_download {
+            cluster.wait_until(5 * SECOND, |cluster| {
+                cluster.get_statistics(3).missing_chunk_count == 1
+            });
+        }
+        let disk = cluster.nodes[3].archive.clone();
+        disk.link_file(name, "original").unwrap();
+        quorumpay_storage::replace_file(&disk, name, &disk.save_image()[name]).unwrap();
+        cluster.run_for(20 * SECOND);
+        assert_eq!(get_ranks(&mut cluster, 3), (0, 0));
+        let requests = cluster.requests.iter().map(|sent| &sent.request);
+        let fetches = requests.filter(|request| matches!(request, Request::FetchChunk { .. }));
+        assert_eq!(fetches.count() > 0, is_during_download);
+
+        disk.rename_file("original", name).unwrap();
+        cluster.wait_until(30 * SECOND, |cluster| get_ranks(cluster, 3) == (7, 7));
+    }
+}

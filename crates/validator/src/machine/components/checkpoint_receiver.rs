@@ -86,10 +86,10 @@ impl CheckpointReceiver {
             (SyncInput::Start(certificate), _)
                 if self.is_useful(&context.ledger, &certificate.checkpoint) =>
             {
-                let (store, network) =
-                    (self.archives.checkpoints.clone(), context.signer.network.clone());
+                let (archives, network) = (self.archives.clone(), context.signer.network.clone());
                 start_job(context, permit, move || {
-                    DownloadFile::create(&store, &network, certificate)
+                    archives.check_open_files()?;
+                    DownloadFile::create(&archives.checkpoints, &network, certificate)
                 });
             }
             (SyncInput::Chunk(chunk), Some(download)) => {
@@ -179,9 +179,13 @@ impl CheckpointReceiver {
         }
         let applied_count = ledger.get_counts().applied_transfers;
         tracing::info!(transfer_count = rank.0, applied_count, "installing a checkpoint");
-        let plan = ledger.plan_installation(rank, download.chunks.into_values(), |position| {
-            let entry = self.archives.records.read_entry(position.0)?;
-            anyhow::Ok(entry.with_context(|| format!("record {position} is not written"))?.payload)
+        let plan = self.archives.check_open_files().and_then(|()| {
+            ledger.plan_installation(rank, download.chunks.into_values(), |position| {
+                let entry = self.archives.records.read_entry(position.0)?;
+                anyhow::Ok(
+                    entry.with_context(|| format!("record {position} is not written"))?.payload,
+                )
+            })
         });
         plan.inspect_err(|error| tracing::error!("cannot install checkpoint {rank}: {error:#}"))
             .ok()

@@ -43,6 +43,12 @@ impl Archives {
         LockPosition(self.locks.get_length())
     }
 
+    /// Fails while no snapshot can complete, which would end the process during an installation.
+    pub fn check_open_files(&self) -> anyhow::Result<()> {
+        let name = self.records.find_replaced_file().or_else(|| self.locks.find_replaced_file());
+        name.map_or(Ok(()), |name| Err(anyhow::anyhow!("file {name} was replaced")))
+    }
+
     pub fn record_newest_prefix(&self, checkpoints: &CheckpointTable) {
         let newest = checkpoints.find_prefix(checkpoints.get_newest());
         let Some(prefix) = newest.filter(|prefix| prefix.checkpoint > CheckpointRank::ZERO) else {
