@@ -14,8 +14,16 @@
 
 The validator does not delete retained files by itself, because only the operator knows whether the lost log can return.
 
-**Still open.** A commit that meets `ENOSPC` aborts the process, and loses nothing. That needs a disk without a free block and without a prepared segment, or a copy-on-write file system.
-Waiting instead would withhold every reply, so it was not built. See `known_issue_commit_without_a_prepared_segment_is_fatal_on_a_full_disk`.
+**A commit that met `ENOSPC`** aborted the process. That takes a disk without a free block and without a prepared segment, or a copy-on-write file system.
+The store now repeats the write every 100 ms. Plain waiting would hang every client, so new requests are rejected at once, except those with which an exporter permits pruning.
+
+- The repeated frame and watermark copy go to the same offsets. The first attempt may have left a valid frame, and a replay would end at a second one in the next segment.
+- `ENOSPC` from a sync stays fatal, because the kernel may have dropped the pages.
+- Requests that were admitted before the failure wait with the commit. Reads are rejected, because the state in memory is not durable.
+
+Tests: `commit_that_meets_a_full_disk_can_be_repeated`, `commit_whose_watermark_meets_a_full_disk_is_repeated_at_the_same_offset` and
+`commit_waits_for_space_while_archives_are_served_and_other_requests_are_rejected`.
+
 If another program takes the last 4 MiB during an installation, replies also wait until there is space.
 
 **Cost.** An installation needs 32 free bytes per account, plus 40 for each that the genesis lacks. With a tiny explicit limit, a commit syncs the archive after every 32 segments.

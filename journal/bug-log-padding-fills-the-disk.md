@@ -20,9 +20,23 @@ The intervals of the simulator, the fuzzer and two tests were given in payload b
 
 **Cost.** More snapshots under light traffic, by the ratio of frame to payload: 11 to 22 in the runs above. A validator whose snapshot exceeds its free space still needs a larger volume.
 
-## Still open: a snapshot that exceeds the free space
+## A snapshot that exceeds the free space
 
 A model that reviewed the storage fixes let 0.3.0 fill a disk with log, leaving 512 KiB for a snapshot of 1 MB. The upgraded validator stayed full.
 
-The log and the previous snapshot are the only durable copy of the votes until the new snapshot is complete, so deleting either first would turn a crash into a lost disk.
-No fix was attempted. `/ready` now gives a snapshot's size per account. `known_issue_log_stays_while_its_snapshot_exceeds_the_free_space` shows it.
+| cause | fix | test |
+| --- | --- | --- |
+| Prepared segments held space that the snapshot needed | A full disk deletes all but one first | `prepared_segments_make_room_for_the_snapshot_on_a_full_disk` |
+| A snapshot started only below `min_free_bytes`, which by default is half of a snapshot of 40 million accounts | It starts below 96 free bytes per account | `snapshot_that_exceeds_the_reserve_starts_before_the_log_takes_its_space` |
+
+The cost is up to one snapshot for each log segment while a disk is that full.
+
+**What remains.** Other files, or the log of 0.3.0, can still take that room. The validator then loses nothing, and resumes when space is added.
+`known_issue_log_stays_while_its_snapshot_exceeds_the_free_space` shows it. The options were examined, not built:
+
+| option | why it is no fix |
+| --- | --- |
+| Delete the log or the previous snapshot first | They are the only durable copy of the votes, so a crash would be a lost disk, possibly at all validators |
+| Punch holes in the padding | A frame's padding is less than a block |
+| Rewrite each segment without padding | It needs a new format, and room for one copy: over 1 MB with single payments, against the 512 KiB above. Full batches have almost no padding |
+| Write the snapshot to the archive's disk | By default that is the same disk |

@@ -93,6 +93,11 @@ impl StorageError {
         if is_unreadable(&error) { Self::Unreadable(error) } else { Self::Io(error) }
     }
 
+    /// Converts the error of a sync so that it never counts as a full disk, after which callers retry.
+    pub(crate) fn from_sync_error(error: io::Error) -> Self {
+        Self::Io(io::Error::other(error))
+    }
+
     pub(crate) fn new_corrupt(file: &str, offset: u64) -> Self {
         Self::Corrupt { file: file.to_owned(), offset }
     }

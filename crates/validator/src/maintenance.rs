@@ -20,6 +20,8 @@ use crate::{
 
 /// The commit that starts a snapshot, and the smallest snapshot.
 const MIN_SNAPSHOT_BYTES: u64 = 3 * BLOCK_SIZE as u64;
+/// A snapshot is at most about as large as a checkpoint, and the log grows while it is written.
+const SNAPSHOT_SPACE_FACTOR: u64 = 2;
 /// More than one step of a snapshot writes.
 const MAX_SNAPSHOT_STEP_BYTES: u64 = 4 << 20;
 
@@ -94,6 +96,9 @@ impl Maintenance {
         while self.get_headroom()? < self.min_free_bytes
             && self.allocator.remove_covered_segment()?
         {}
+        if self.allocator.get_headroom()? < self.min_free_bytes && self.can_release_space() {
+            while self.allocator.remove_prepared_segment()? {}
+        }
         let (headroom_bytes, free_bytes) =
             (self.get_headroom()?, self.disks.data.get_free_bytes()?);
         metrics::gauge!("quorumpay_validator_disk_headroom_bytes").set(headroom_bytes as f64);
@@ -114,10 +119,10 @@ impl Maintenance {
         if free_bytes != mem::replace(&mut self.reported_free_bytes, free_bytes) {
             events.push(Event::FreeBytes(free_bytes));
         }
-        if is_full
-            && !self.is_snapshot_pending
+        // A snapshot may be larger than `min_free_bytes`, and must then start before the disk is full.
+        if (is_full || free_bytes < SNAPSHOT_SPACE_FACTOR * self.retention.get_checkpoint_bytes())
             && free_bytes >= MIN_SNAPSHOT_BYTES
-            && (self.allocator.has_releasable_segment() || self.retention.needs_snapshot())
+            && self.can_release_space()
             && let total_bytes = free_bytes + self.disks.archive.get_free_bytes()?
             && total_bytes > self.attempted_free_bytes
         {
@@ -125,6 +130,12 @@ impl Maintenance {
             events.push(Event::SnapshotDue);
         }
         Ok(events)
+    }
+
+    /// Returns whether a snapshot can start, and would release a segment or let pruning advance.
+    fn can_release_space(&self) -> bool {
+        !self.is_snapshot_pending
+            && (self.allocator.has_releasable_segment() || self.retention.needs_snapshot())
     }
 
     /// Returns a loss that only the operator or a recovery can repair.
@@ -239,8 +250,8 @@ impl Maintenance {
             return Ok(None);
         }
         if !is_durable {
-            let message = "the disk has no space for the snapshot of an installed checkpoint, \
-                           or a file was deleted or replaced";
+            let cause = self.find_lost_file().map_or("a disk is full".into(), |loss| loss.cause);
+            let message = format!("cannot store the snapshot of an installed checkpoint: {cause}");
             return Err(io::Error::new(io::ErrorKind::StorageFull, message).into());
         }
         self.is_installing = false;

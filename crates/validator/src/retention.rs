@@ -106,6 +106,10 @@ impl Retention {
         (bounds.covered, bounds.checkpoint_bytes) = (covered, checkpoint_bytes);
     }
 
+    pub(crate) fn get_checkpoint_bytes(&self) -> u64 {
+        self.bounds.lock().checkpoint_bytes
+    }
+
     pub(crate) fn set_snapshot_record_count(&self, record_count: u64) {
         self.bounds.lock().snapshot_record_count = record_count;
     }

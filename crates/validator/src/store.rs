@@ -14,7 +14,7 @@ use quorumpay_checkpoint::CheckpointStore;
 use quorumpay_ledger::{Changes, Ledger, LedgerLoader, get_loader_count};
 use quorumpay_protocol::{Incarnation, Network};
 use quorumpay_storage::{
-    Archive, Integrity, Log, LogConfig, SnapshotReader, StorageError, get_frame_size,
+    Archive, Integrity, Log, LogConfig, SnapshotReader, StorageError, Uncommitted, get_frame_size,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -294,13 +294,27 @@ impl LedgerStore {
 
     /// Syncs the log, appends to the archives, and releases the actions. An error is fatal.
     pub fn commit(&mut self, commit: Commit) -> Result<Committed, StorageError> {
+        self.commit_with_retries(commit, |_| false)
+    }
+
+    /// [`Self::commit`], which repeats a write to a full disk for as long as `wait_for_space` returns true.
+    pub fn commit_with_retries(
+        &mut self,
+        commit: Commit,
+        mut wait_for_space: impl FnMut(&StorageError) -> bool,
+    ) -> Result<Committed, StorageError> {
         let WatermarkUpdate { recorded_incarnation, has_been_active } = commit.watermark;
         let completes_recovery = has_been_active && !self.log.is_complete();
         if completes_recovery {
             self.log.mark_complete()?;
         }
         self.log.set_incarnation(recorded_incarnation.map(|incarnation| incarnation.0));
-        let durable = self.log.commit(&commit.changes.log, commit.actions)?;
+        while let Err(error) = self.log.commit(&commit.changes.log, Uncommitted::new(())) {
+            if !(error.is_disk_full() && wait_for_space(&error)) {
+                return Err(error);
+            }
+        }
+        let durable = self.log.commit(&[], commit.actions)?;
         self.status.commit_count.store(durable.get_position().get_commit_count(), SeqCst);
         self.status.is_log_complete.store(self.log.is_complete(), SeqCst);
         if !commit.changes.log.is_empty() {

@@ -58,6 +58,8 @@ pub struct Log {
     allocated_length: u64,
     segment_size: u64,
     position: CommitPosition,
+    /// Where a failed commit may have left its frame. A replay would end at a second copy elsewhere.
+    frame_start: Option<CommitPosition>,
     nonce: u64,
     buffer: AlignedBuffer,
     incarnation: Option<u32>,
@@ -143,6 +145,7 @@ impl Log {
             watermark: WatermarkWriter::open(disks.watermark.clone(), watermark)?,
             segment_size,
             position,
+            frame_start: None,
             nonce,
             buffer: AlignedBuffer::default(),
             incarnation: watermark.and_then(|stored| stored.value.incarnation),
@@ -178,11 +181,20 @@ impl Log {
     /// Makes `payload` durable, updates the watermark, and then releases `outputs`. An empty
     /// `payload` writes no frame: the outputs depend only on earlier commits.
     ///
-    /// An error is fatal. The outputs are dropped, and all later commits fail.
+    /// An error drops the outputs. After [`StorageError::is_disk_full`], the caller may repeat the commit
+    /// with the same `payload`. After any other error, all later commits fail.
     pub fn commit<T>(&mut self, payload: &[u8], outputs: Uncommitted<T>) -> Result<Durable<T>> {
         if std::mem::replace(&mut self.is_poisoned, true) {
             return Err(StorageError::Poisoned("log"));
         }
+        let result = self.write_commit(payload);
+        self.is_poisoned = result.as_ref().is_err_and(|error| !error.is_disk_full());
+        (self.position, self.frame_start) = (result?, None);
+        Ok(outputs.mark_durable(self.position))
+    }
+
+    /// Returns the position after the commit.
+    fn write_commit(&mut self, payload: &[u8]) -> Result<CommitPosition> {
         // A restarted recovery must not find an incarnation in its log that the watermark lacks.
         if let Some(stored) = self.watermark.get_value().filter(|_| !self.is_complete) {
             self.update_watermark(stored.position)?;
@@ -191,8 +203,7 @@ impl Log {
         if self.is_complete {
             self.update_watermark(end)?;
         }
-        (self.position, self.is_poisoned) = (end, false);
-        Ok(outputs.mark_durable(end))
+        Ok(end)
     }
 
     fn update_watermark(&mut self, position: CommitPosition) -> Result<()> {
@@ -205,7 +216,7 @@ impl Log {
 
     /// Writes and syncs the next frame, and returns the position after it.
     fn write_frame(&mut self, payload: &[u8]) -> Result<CommitPosition> {
-        let mut start = self.position;
+        let mut start = self.frame_start.unwrap_or(self.position);
         let (frame, checksum) = frame::encode_frame(&mut self.buffer, start, self.nonce, payload)?;
         // A segment that grows with each commit can fail on a full disk, and a prepared one cannot.
         let capacity = match self.allocator.get_prepared_count() {
@@ -213,6 +224,7 @@ impl Log {
             _ => self.segment_size.min(self.allocated_length),
         };
         let segment = match &mut self.segment {
+            Some(segment) if self.frame_start.is_some() => segment,
             Some(segment) if frame.len() as u64 <= capacity.saturating_sub(start.offset) => segment,
             segment => {
                 let next_start = start.move_to_next_segment();
@@ -227,8 +239,9 @@ impl Log {
                 }
             }
         };
+        self.frame_start = Some(start);
         segment.write_all_at(frame, start.offset)?;
-        segment.sync()?;
+        segment.sync().map_err(StorageError::from_sync_error)?;
         Ok(start.move_past_frame(frame.len(), checksum))
     }
 

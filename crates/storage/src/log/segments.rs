@@ -158,7 +158,7 @@ impl SegmentAllocator {
     }
 
     fn publish_segment(&self, numbers: &mut BTreeSet<u64>, number: u64) -> Result<()> {
-        self.0.disk.sync_directory()?;
+        self.0.disk.sync_directory().map_err(StorageError::from_sync_error)?;
         numbers.insert(number);
         self.0.last_allocated.store(number, SeqCst);
         Ok(())
@@ -177,6 +177,21 @@ impl SegmentAllocator {
     pub fn remove_covered_segment(&self) -> Result<bool> {
         let Some(name) = self.take_covered_segment() else { return Ok(false) };
         ignore_absence(self.0.disk.remove_file(&name))?;
+        Ok(true)
+    }
+
+    /// Deletes the last prepared segment unless it is the only one, and returns whether it did.
+    pub fn remove_prepared_segment(&self) -> Result<bool> {
+        let mut numbers = self.0.numbers.lock();
+        let number = self.0.last_allocated.load(SeqCst);
+        // The log sees this store if it activates the segment before `number` after the next load.
+        self.0.last_allocated.store(number.saturating_sub(1), SeqCst);
+        if self.get_prepared_count() == 0 {
+            self.0.last_allocated.store(number, SeqCst);
+            return Ok(false);
+        }
+        numbers.remove(&number);
+        ignore_absence(self.0.disk.remove_file(&get_segment_name(number)))?;
         Ok(true)
     }
 

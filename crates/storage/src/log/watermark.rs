@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::CommitPosition;
 use crate::disk::{AlignedBuffer, read_file, replace_file, replace_or_overwrite_file};
 use crate::format::{WATERMARK_MAGIC, decode_envelope, decode_header, encode_envelope};
-use crate::{BLOCK_SIZE, Disk, File, OpenMode, Result};
+use crate::{BLOCK_SIZE, Disk, File, OpenMode, Result, StorageError};
 
 /// The name of the watermark's file, in the directory of the key.
 pub const WATERMARK_NAME: &str = "watermark";
@@ -112,17 +112,23 @@ impl WatermarkWriter {
         self.file = None;
     }
 
-    /// Makes `value` the durable watermark.
+    /// Makes `value` the durable watermark. After a failed write, the next one goes to the same block.
     pub(super) fn write_value(&mut self, value: Watermark) -> Result<()> {
-        if self.value.replace(value).is_some_and(|old| old.incarnation != value.incarnation) {
+        if self.value.is_some_and(|old| old.incarnation != value.incarnation) {
             self.close_file();
         }
-        let Some(file) = &self.file else { return self.create_file(value) };
-        self.generation = self.generation.wrapping_add(1);
-        let block = self.buffer.get_slice(BLOCK_SIZE);
-        encode_copy(block, self.generation, value);
-        file.write_all_at(block, self.generation % COPY_COUNT as u64 * BLOCK_SIZE as u64)?;
-        Ok(file.sync()?)
+        if let Some(file) = &self.file {
+            let generation = self.generation.wrapping_add(1);
+            let block = self.buffer.get_slice(BLOCK_SIZE);
+            encode_copy(block, generation, value);
+            file.write_all_at(block, generation % COPY_COUNT as u64 * BLOCK_SIZE as u64)?;
+            file.sync().map_err(StorageError::from_sync_error)?;
+            self.generation = generation;
+        } else {
+            self.create_file(value)?;
+        }
+        self.value = Some(value);
+        Ok(())
     }
 
     /// [`Self::write_value`] for a position that need not advance, where a torn copy would be a loss.

@@ -135,15 +135,37 @@ fn small_archive_segments_do_not_stay_open() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a commit that meets a full disk is fatal")]
-fn known_issue_commit_without_a_prepared_segment_is_fatal_on_a_full_disk() {
+fn commit_that_meets_a_full_disk_can_be_repeated() {
+    // The frame takes two blocks, and the second count starts a segment.
+    for commit_count in [1, 4] {
+        for free_bytes in [0, BLOCK_SIZE as u64] {
+            let (fixture, payload) = (Fixture::new(1), vec![7; BLOCK_SIZE]);
+            let mut log = fixture.create_log(commit_count);
+            fixture.data.set_capacity(Some(fixture.data.get_used_bytes() + free_bytes));
+            assert!(expect_error(commit_payload(&mut log, &payload)).is_disk_full());
+            fixture.data.set_capacity(None);
+            commit_payload(&mut log, &payload).unwrap();
+            let expected = [make_payloads(0..commit_count), vec![payload]].concat();
+            assert_eq!(fixture.restart(), (expected, Integrity::Intact));
+        }
+    }
+}
+
+#[test]
+fn commit_whose_watermark_meets_a_full_disk_is_repeated_at_the_same_offset() {
     let fixture = Fixture::new(1);
     let mut log = fixture.create_log(1);
-    fixture.data.set_capacity(Some(fixture.data.get_used_bytes()));
-    assert!(expect_error(commit_payload(&mut log, b"lock")).is_disk_full());
-    fixture.data.set_capacity(None);
-    let result = commit_payload(&mut log, b"lock");
-    assert!(result.is_ok(), "known issue: a commit that meets a full disk is fatal");
+    fixture.key.set_capacity(Some(fixture.key.get_used_bytes()));
+    log.set_incarnation(Some(1));
+    assert!(expect_error(commit_payload(&mut log, &make_payloads(1..2)[0])).is_disk_full());
+    fixture.key.set_capacity(None);
+    // A new frame would now go to the next segment.
+    prepare_segments(&log);
+    commit_payloads(&mut log, 1..2);
+    assert_eq!(Log::read_watermark(&fixture.key).unwrap(), log.get_position());
+    commit_payloads(&mut log, 2..4);
+    assert_eq!(fixture.restart(), (make_payloads(0..4), Integrity::Intact));
+    assert_eq!(fixture.open_log().unwrap().0.get_incarnation(), Some(1));
 }
 
 #[test]

@@ -21,6 +21,8 @@ pub enum Event {
     Completed(Completion),
     /// The last [`Commit`] is durable. It precedes the completion of any job of that commit.
     Committed,
+    /// The last [`Commit`] waits for free space.
+    CommitBlocked,
     /// The snapshot of an installed checkpoint is durable. See [`crate::Maintenance::write_snapshot`].
     Installed,
     /// Whether a disk has too little free space.

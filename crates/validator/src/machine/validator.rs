@@ -76,6 +76,7 @@ pub struct Validator {
     lock_compactor: LockCompactor,
     double_signing: Arc<DoubleSigningDetector>,
     is_disk_full: bool,
+    is_commit_blocked: bool,
     free_bytes: u64,
     is_log_lost: bool,
     housekeeping_time: Duration,
@@ -115,6 +116,7 @@ impl Validator {
             archive_server: ArchiveServer::new(archives),
             double_signing: Arc::new(double_signing),
             is_disk_full: false,
+            is_commit_blocked: false,
             free_bytes: u64::MAX,
             is_log_lost: false,
             housekeeping_time: Duration::ZERO,
@@ -127,7 +129,9 @@ impl Validator {
             Event::Request(request) => self.admit_request(request),
             Event::Disconnected(connection) => self.drop_queries(connection),
             Event::Completed(Completion(class, result)) => self.handle_result(class, result),
+            Event::CommitBlocked => self.is_commit_blocked = true,
             Event::Committed => {
+                self.is_commit_blocked = false;
                 self.context.outbox.stage_times.finish_commit(now);
                 let group_commit = &mut self.context.outbox.group_commit;
                 group_commit.finish_commit();
@@ -257,7 +261,7 @@ impl Validator {
     /// A received checkpoint waits until its snapshot fits, because no reply leaves during that.
     fn lacks_disk_space(&self) -> bool {
         let required_bytes = self.checkpoint_receiver.estimate_snapshot_bytes(&self.context.ledger);
-        self.is_disk_full || required_bytes > self.free_bytes
+        self.is_disk_full || self.is_commit_blocked || required_bytes > self.free_bytes
     }
 
     fn get_availability(&self) -> Availability {
@@ -296,6 +300,17 @@ impl Validator {
             return;
         };
         match body {
+            // Their replies wait for no commit, so an exporter can still permit pruning.
+            IncomingBody::Other(
+                request @ (Request::Authorize(_)
+                | Request::AcknowledgeRecords(_)
+                | Request::ListRecords { .. }
+                | Request::FetchRecords(_)
+                | Request::FetchCompactRecords(_)),
+            ) if self.is_commit_blocked => self.serve_request(permit, request),
+            _ if self.is_commit_blocked => {
+                context.outbox.reject_request(context.now, permit, Rejection::DiskFull)
+            }
             IncomingBody::Certificate(pending) => {
                 scheduler.push_back(Task::Certify(permit, pending))
             }

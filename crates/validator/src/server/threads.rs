@@ -2,6 +2,7 @@
 
 use std::{
     convert::Infallible,
+    mem,
     sync::{Arc, Weak},
     thread::{self, JoinHandle},
     time::{Duration, Instant},
@@ -10,6 +11,7 @@ use std::{
 use anyhow::Result;
 use flume::{Receiver, RecvTimeoutError, Sender, bounded, unbounded};
 use quorumpay_service::{Clock, Readiness, lower_thread_priority, set_time_slice};
+use quorumpay_storage::StorageError;
 use tokio::sync::Notify;
 
 use super::{
@@ -137,7 +139,23 @@ fn run_store(
     let mut check_time = Instant::now();
     for commit in commits {
         let (started_at, log_bytes) = (Instant::now(), commit.get_log_bytes());
-        let committed = health.commit.run_work(|| store.commit(commit))?;
+        let mut has_waited = false;
+        let wait_for_space = |error: &StorageError| {
+            let Some(machine) = machine.upgrade() else { return false };
+            if !mem::replace(&mut has_waited, true) {
+                tracing::error!(%error, "a commit waits for free space; serving only archives");
+                let jobs = machine.run_turn([Input::Event(Event::CommitBlocked)], |_, _| {});
+                machine.router.start_jobs(jobs);
+            }
+            thread::sleep(MAINTENANCE_INTERVAL);
+            true
+        };
+        let result = health.commit.run_work(|| store.commit_with_retries(commit, wait_for_space));
+        let committed = match result {
+            // The validator has stopped, and no reply of the commit has left.
+            Err(error) if error.is_disk_full() && machine.strong_count() == 0 => break,
+            result => result?,
+        };
         if log_bytes > 0 {
             sync_seconds.record(started_at.elapsed());
             written_bytes.increment(log_bytes as u64);

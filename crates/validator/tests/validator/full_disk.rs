@@ -1,11 +1,15 @@
 //! The space that a validator's files take, and how it regains space on a full disk.
 
+use std::time::Duration;
+
 use quorumpay_protocol::{
-    message::{Request, Response},
+    ArchivePosition,
+    message::{Envelope, Rejection, Request, Response},
     testing::TestNetwork,
 };
 use quorumpay_storage::{BLOCK_SIZE, Disk};
-use quorumpay_testkit::{Node, Role};
+use quorumpay_testkit::{Node, RequestSource, Role};
+use quorumpay_validator::{Action, Effect, Event, IncomingRequest, Validator, ValidatorComponents};
 
 const BLOCK: u64 = BLOCK_SIZE as u64;
 const SEGMENT: u64 = 4 * BLOCK;
@@ -72,16 +76,41 @@ fn validator_whose_log_has_filled_the_disk_frees_it() {
     }
 }
 
+fn open_accounts(test: &TestNetwork, node: &mut Node, sender: usize) {
+    let outputs = Vec::from_iter((0..20).map(|index| (1000 + 20 * sender + index, 1)));
+    let record = test.certify_batch(&[test.sign_transfer(sender, 0, &outputs)]);
+    node.send_request(Role::Gateway, Request::Apply(vec![record.encode()]));
+}
+
+#[test]
+fn snapshot_that_exceeds_the_reserve_starts_before_the_log_takes_its_space() {
+    let (test, mut node) = create_node();
+    node.data.set_capacity(Some(30 * SEGMENT));
+    node.start();
+    (0..60).for_each(|sender| open_accounts(&test, &mut node, sender));
+    assert!((60..SENDER_COUNT).all(|sender| apply_payment(&test, &mut node, sender)));
+}
+
+#[test]
+fn prepared_segments_make_room_for_the_snapshot_on_a_full_disk() {
+    let (test, mut node) = create_node();
+    (node.settings.log.prepared_segment_count, node.settings.min_free_bytes) = (7, 10 * SEGMENT);
+    node.start();
+    (0..60).for_each(|sender| open_accounts(&test, &mut node, sender));
+    run_maintenance(&mut node);
+    node.data.set_capacity(Some(node.data.get_used_bytes()));
+    assert!(!run_maintenance(&mut node));
+    assert!((60..80).all(|sender| apply_payment(&test, &mut node, sender)));
+    node.restart();
+    assert_eq!(node.get_status().applied_count, 80);
+}
+
 /// Returns a validator whose log leaves less free space than its snapshot needs.
 fn start_without_room_for_a_snapshot() -> Node {
     let (test, mut node) = create_node();
     node.settings.min_free_bytes = 10 * SEGMENT;
     node.start();
-    for sender in 0..60 {
-        let outputs = Vec::from_iter((0..20).map(|index| (1000 + 20 * sender + index, 1)));
-        let record = test.certify_batch(&[test.sign_transfer(sender, 0, &outputs)]);
-        node.send_request(Role::Gateway, Request::Apply(vec![record.encode()]));
-    }
+    (0..60).for_each(|sender| open_accounts(&test, &mut node, sender));
     node.data.set_capacity(Some(node.data.get_used_bytes() + 3 * BLOCK));
     node
 }
@@ -130,4 +159,53 @@ fn disk_is_full_while_an_archive_entry_cannot_be_written() {
     node.archive.set_capacity(None);
     assert!(!run_maintenance(&mut node));
     assert!(apply_payment(&test, &mut node, 1));
+}
+
+#[test]
+fn commit_waits_for_space_while_archives_are_served_and_other_requests_are_rejected() {
+    let (test, mut node) = create_node();
+    (node.settings.log.prepared_segment_count, node.settings.min_free_bytes) = (0, 0);
+    node.start();
+    assert!(apply_payment(&test, &mut node, 0));
+    let (data, now) = (node.data.clone(), node.get_time() + Duration::from_secs(1));
+    data.set_capacity(Some(data.get_used_bytes()));
+    // Returns the request's reply or its commit.
+    let run_request = |validator: &mut Validator, body| {
+        let (client, envelope) = (RequestSource::new(0, Role::Gateway), Envelope { id: 0, body });
+        let request = IncomingRequest::new(&test.network, client, envelope, 0);
+        validator.handle_event(now, Event::Request(request));
+        loop {
+            match validator.poll_effect(now) {
+                Some(Effect::Action(Action::Job(job))) => {
+                    validator.handle_event(now, Event::Completed(job.run()))
+                }
+                Some(Effect::Action(Action::Reply(reply))) => return Ok(reply.response.body),
+                Some(Effect::Commit(commit)) => return Err(Box::new(commit)),
+                None => assert!(validator.run_step(now), "the request has no reply"),
+            }
+        }
+    };
+    let ValidatorComponents { validator, store, .. } = node.get_components();
+    let record = test.certify_batch(&[test.sign_transfer(1, 0, &[(0, 1)])]);
+    let commit = run_request(validator, Request::Apply(vec![record.encode()])).unwrap_err();
+    let mut responses = Vec::new();
+    let committed = store.commit_with_retries(*commit, |_| {
+        validator.handle_event(now, Event::CommitBlocked);
+        for request in [Request::GetStatus, Request::FetchRecords(vec![ArchivePosition(0)])] {
+            responses.extend(run_request(validator, request));
+        }
+        data.set_capacity(None);
+        true
+    });
+    assert!(
+        matches!(&responses[..], [Response::Rejected(Rejection::DiskFull), Response::Records(records)] if records.len() == 1),
+        "{responses:?}"
+    );
+    assert_eq!(committed.unwrap().actions.len(), 1);
+    validator.handle_event(now, Event::Committed);
+
+    node.advance_clock_to(now);
+    assert!(apply_payment(&test, &mut node, 2));
+    node.restart();
+    assert_eq!(node.get_status().applied_count, 3);
 }
