@@ -17,14 +17,16 @@ transfer for one sequence. The journal already said that a Node.js process loses
 - Node.js passes a descriptor to the `flock` program. The lock belongs to the open file, so it outlasts that child. macOS and
   the BSDs use `O_EXLOCK`, which we could not run.
 
-A socket file in the store's directory would also cross namespaces, but `fs.cp` refuses to copy a socket. On Linux without
-the `flock` program, the old gap remains.
+A socket file in the store's directory would also cross namespaces, but `fs.cp` refuses to copy a socket. So on Linux without
+the `flock` program, the lock can still be lost. Each opening therefore writes a random token to a file, which the store checks before each
+operation and after each commit. The later opening wins, as with an expired lease. It writes the token only after it has LevelDB's lock, or
+a refused opening would stop a healthy writer. A commit or a compaction during that opening can make the store `corrupt_store`.
 
 ## Tests
 
 `test_previous_writer_reports_no_paid_order_as_unpaid`, `test_store_object_has_one_wallet`, and in `store.test.ts` "store
-object has one wallet" and "copied store stays locked for another network namespace". The expected failure beside it shows
-the gap. Both SDKs' tests of a second writer shared one store object, and now use two objects over the same entries.
+object has one wallet" and the two with "copied store" in their names.
+Both SDKs' tests of a second writer shared one store object, and now use two objects over the same entries.
 
 ## Cost
 

@@ -1,7 +1,9 @@
 /** The wallet store for Node.js. */
 
 import { spawn } from "node:child_process";
+import { randomBytes } from "node:crypto";
 import { once } from "node:events";
+import { readSync } from "node:fs";
 import {
   constants,
   type FileHandle,
@@ -27,6 +29,11 @@ import { verifyTable } from "./tables.js";
  * an entry and a file of this name. The file is written second and never synced: a lower bound.
  */
 const COMMIT_COUNT = "commit-count";
+/**
+ * The file in which each opening stores a random token. A process that has lost its locks finds
+ * another token there, and then neither reads nor commits.
+ */
+const WRITER_TOKEN = "writer-token";
 /** macOS and the BSDs take an `flock` while opening. Node.js does not export their `O_EXLOCK`. */
 const LOCK_FLAGS = /darwin|bsd/.test(process.platform) ? 0x20 | constants.O_NONBLOCK : 0;
 
@@ -45,6 +52,8 @@ export class FileStore implements Store {
     private readonly lock: Server | undefined,
     private readonly countFile: FileHandle,
     private commitCount: number,
+    private readonly tokenFile: FileHandle,
+    private readonly token: Buffer,
   ) {}
 
   /** Opens or creates the directory. Throws a `WalletError` with `in_use` if it is open elsewhere. */
@@ -53,7 +62,7 @@ export class FileStore implements Store {
     const path = await realpath(directory);
     if (openDirectories.has(path)) throw buildInUse(path);
     openDirectories.add(path);
-    let lock, countFile, database;
+    let lock, countFile, database, tokenFile;
     try {
       lock = await acquireLock(path);
       countFile = await open(
@@ -61,52 +70,71 @@ export class FileStore implements Store {
         constants.O_RDWR | constants.O_CREAT | LOCK_FLAGS,
       );
       if (process.platform === "linux") await lockFile(countFile, path);
-      const expectedCount = Number(await countFile.readFile("utf8")) || 0;
+      const readCount = async () => Number(await readFile(`${path}/${COMMIT_COUNT}`, "utf8")) || 0;
       await removeUnfinishedDatabase(path);
       await verifyTables(path);
-      database = new ClassicLevel(path, { createIfMissing: expectedCount === 0 });
+      database = new ClassicLevel(path, { createIfMissing: (await readCount()) === 0 });
       await database.open();
+      const token = randomBytes(16);
+      tokenFile = await open(`${path}/${WRITER_TOKEN}`, constants.O_RDWR | constants.O_CREAT);
+      await tokenFile.write(token);
+      // A previous writer checks its token after each commit, so this counts all that succeeded.
+      const expectedCount = await readCount();
       await syncDirectory(path);
       await syncDirectory(`${path}/..`);
       const commitCount = Number((await database.get(COMMIT_COUNT)) ?? 0);
       if (!(commitCount >= expectedCount)) {
         throw buildCorruptStore(`${path} has ${commitCount} of ${expectedCount} commits`);
       }
-      return new FileStore(database, lock, countFile, commitCount);
+      return new FileStore(database, lock, countFile, commitCount, tokenFile, token);
     } catch (error) {
-      await Promise.allSettled([database?.close(), countFile?.close()]);
+      await Promise.allSettled([database?.close(), countFile?.close(), tokenFile?.close()]);
       lock?.close();
       openDirectories.delete(path);
       throw translateError(error, path);
     }
   }
 
-  readValue(key: string): Promise<string | undefined> {
+  async readValue(key: string): Promise<string | undefined> {
+    this.checkToken();
     return this.awaitDatabase(this.database.get(key));
   }
 
   async listKeys(): Promise<string[]> {
+    this.checkToken();
     const keys = await this.awaitDatabase(this.database.keys().all());
     return keys.filter((key) => key !== COMMIT_COUNT);
   }
 
   async commitBatch(batch: Batch): Promise<void> {
+    this.checkToken();
     const count = String(++this.commitCount);
     const operations = [...batch, [COMMIT_COUNT, count] as const].map(([key, value]) =>
       value === undefined ? { type: "del" as const, key } : { type: "put" as const, key, value },
     );
     await this.awaitDatabase(this.database.batch(operations, { sync: true }));
     await this.countFile.write(count, 0);
+    this.checkToken();
   }
 
   close(): Promise<void> {
-    this.closing ??= Promise.all([this.database.close(), this.countFile.close()])
+    this.closing ??= Promise.all([
+      this.database.close(),
+      this.countFile.close(),
+      this.tokenFile.close(),
+    ])
       .then(() => undefined)
       .finally(() => {
         this.lock?.close();
         openDirectories.delete(this.database.location);
       });
     return this.closing;
+  }
+
+  private checkToken(): void {
+    const stored = Buffer.alloc(this.token.length);
+    readSync(this.tokenFile.fd, stored, { position: 0 });
+    if (!stored.equals(this.token)) throw buildInUse(this.database.location);
   }
 
   private awaitDatabase<T>(operation: Promise<T>): Promise<T> {

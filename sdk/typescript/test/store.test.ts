@@ -199,25 +199,36 @@ test("store opens without the permission for child processes", () => {
   assert.equal(status, 0, String(stderr));
 });
 
-/** Copies an open store, and returns the error output of a second writer, as in another container. */
-async function openAfterCopy(searchPath: string | undefined): Promise<string> {
+/** Copies an open store, and runs `script` in a second writer, as in another container. */
+async function openAfterCopy(context: TestContext, searchPath: string | undefined, script = "") {
   const [directory, { PATH }] = [mkdtempSync(`${devnet.directory}/store-`), process.env];
   process.env.PATH = searchPath;
   const store = await FileStore.open(directory).finally(() => (process.env.PATH = PATH));
+  context.after(() => store.close());
+  const runSecondWriter = () => {
+    const command = [process.execPath, ...buildStoreArguments(directory, script)];
+    const options = { timeout: WAIT.timeoutMs };
+    return String(spawnSync("unshare", ["--map-root-user", "--net", ...command], options).stderr);
+  };
+  assert.match(runSecondWriter(), /in_use/);
+  await store.commitBatch(new Map([["first", "1"]]));
   cpSync(directory, `${directory}-copy`, { recursive: true });
-  const command = ["--map-root-user", "--net", process.execPath, ...buildStoreArguments(directory)];
-  const { stderr } = spawnSync("unshare", command, { timeout: WAIT.timeoutMs });
-  await store.close();
-  return String(stderr);
+  return { directory, store, errorOutput: runSecondWriter() };
 }
 
-test("copied store stays locked for another network namespace", async () => {
-  assert.match(await openAfterCopy(process.env.PATH), /in_use/);
+test("copied store stays locked for another network namespace", async (context) => {
+  assert.match((await openAfterCopy(context, process.env.PATH)).errorOutput, /in_use/);
 });
 
-test("known issue: without `flock`, a copied store admits another network namespace", async () => {
-  const output = await openAfterCopy(devnet.directory);
-  assert.throws(() => assert.match(output, /in_use/), { actual: "" });
+test("without `flock`, a copied store has one writer", async (context) => {
+  const script = `await store.commitBatch(new Map([["second", "2"]]));`;
+  const { directory, store, errorOutput } = await openAfterCopy(context, devnet.directory, script);
+  assert.equal(errorOutput, "");
+  await assert.rejects(store.commitBatch(new Map([["stale", "3"]])), { code: "in_use" });
+  await assert.rejects(store.readValue("second"), { code: "in_use" });
+  await store.close();
+  const reopened = await FileStore.open(directory);
+  assert.deepEqual(await reopened.listKeys().finally(() => reopened.close()), ["first", "second"]);
 });
 
 test("known issue: table that is corrupted while its store is open aborts the process", async () => {
