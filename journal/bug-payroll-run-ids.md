@@ -15,12 +15,12 @@ payroll keys.
   tries the usual spellings: Unicode forms, separators, leading zeros, and for 0.1.0 four letter cases. One canonical form
   for separators would have changed the keys of plain ids, and 0.3.0 would then miss those runs.
 - If a new row equals any earlier payment, the command asks the validators for the time, and takes the median of a quorum. No
-  message returns the time, but the rejection of an expired query does. Without a quorum of direct answers, the local clock
-  remains.
+  message returns the time, but the rejection of an expired query does. Without a quorum of direct answers, it takes
+  the earlier of the local time and a gateway's, so a repeat needs both to be wrong. Without either answer, it pays nothing.
 - A new row that differs only in its address from a paid row that the file lacks needs `--allow-repeat`.
 
 An unrelated id together with rewritten memos is still paid again. No fix exists: a weekly payroll with the week in its memos
-is the same input. An old id with an unusual spelling, such as an invisible character in its middle, matches only as it was
+is the same input. An old id with an unusual spelling, such as two invisible characters in its middle, matches only as it was
 typed.
 
 ## Tests
@@ -29,7 +29,7 @@ In `payroll_runs.rs`: `run_id_matches_in_any_spelling`, `row_that_was_paid_separ
 `repeat_is_found_although_the_local_clock_is_ahead`, `paid_row_with_a_new_address_needs_confirmation`, and the expected
 failure `known_issue_payroll_with_another_run_id_and_other_memos`.
 `ids_that_earlier_releases_stored_match_in_other_spellings` covers old keys.
-`known_issue_repeat_with_a_wrong_clock_and_only_gateways` shows the remaining use of the local clock.
+`repeat_is_found_with_a_wrong_clock_and_only_gateways` covers the gateway's time.
 
 ## Cost
 
@@ -45,7 +45,8 @@ A model that reviewed the fix was paid twice with `payroll_2027-05` and `payroll
 A new run now hashes a canonical form after all, because 0.3.0 refuses a store of format 3. That form folds case through upper case,
 joins with `-` and pads numbers to two digits, so `2027-05` keeps its key. For older runs, the lookup varies each separator and width
 independently, up to 4,096 variants; for 0.1.0, up to 100,000 divided by the number of its rows. Rows of the exact spelling match
-first. A hash cannot be inverted, so no lookup finds every older spelling.
+first. It also tries each lower-case form that folds to the id, such as `straße`, and one invisible character at any position.
+A hash cannot be inverted, so no lookup finds every older spelling.
 
 Tests: `new_run_matches_in_every_spelling`, `rows_of_the_exact_spelling_match_first`, further cases of old keys, and the expected
 failure `known_issue_unusual_spelling_of_an_earlier_release`.

@@ -43,7 +43,7 @@ mod worker;
 pub use directory::WalletDirectory;
 pub use file_store::FileStore;
 pub use key_file::{KeyFile, generate_key};
-pub use network_time::fetch_network_time;
+pub use network_time::{fetch_gateway_time, fetch_network_time};
 pub use quorumpay_wallet_core::*;
 pub use routes::RouteRotation;
 pub use signer::{Signer, SignerError};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use quorumpay_client::ValidatorConnection;
+use quorumpay_client::{Client, Failure, Route, ValidatorConnection};
 use quorumpay_protocol::{
     Network, Sequence, SigningKey, Slot, ValidatorIndex,
     access::{AccountQuery, QueryScope, SlotProof, SlotQuery},
@@ -17,10 +17,8 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 ///
 /// A validator states its time when it rejects an expired query, which any key can sign.
 pub async fn fetch_network_time(network: &Network) -> Option<Duration> {
-    let (key, sequence) = (SigningKey::from_seed(&rand::random()), Sequence(0));
-    let scope = QueryScope::Slot(sequence);
-    let proof = SlotProof::Query(AccountQuery::sign(network.get_id(), &key, scope, Duration::ZERO));
-    let query = SlotQuery { slot: Slot { sender: (&key).into(), sequence }, proof: Some(proof) };
+    let (slot, proof) = sign_expired_query(network);
+    let query = SlotQuery { slot, proof: Some(proof) };
     let fetch_time = async |index| {
         let validator = ValidatorIndex(index as _);
         let connection = ValidatorConnection::connect(network, validator, None).await.ok()?;
@@ -35,4 +33,24 @@ pub async fn fetch_network_time(network: &Network) -> Option<Duration> {
     let mut times: Vec<_> = times.take_until(tokio::time::sleep(TIMEOUT)).collect().await;
     times.sort_unstable();
     (times.len() == committee.get_quorum()).then(|| times[times.len() / 2])
+}
+
+/// Returns the Unix time that the gateway of `client` states. Nobody has signed it.
+pub async fn fetch_gateway_time(client: &Client) -> Option<Duration> {
+    // The direct route would answer by the local clock.
+    if client.get_config().route == Route::Direct {
+        return None;
+    }
+    let (slot, proof) = sign_expired_query(client.get_network());
+    match client.query_signed_slot(slot, proof, rand::random()).await {
+        Err(Failure::InvalidProof(error)) => error.get_verifier_time(),
+        _ => None,
+    }
+}
+
+fn sign_expired_query(network: &Network) -> (Slot, SlotProof) {
+    let (key, sequence) = (SigningKey::from_seed(&rand::random()), Sequence(0));
+    let scope = QueryScope::Slot(sequence);
+    let query = AccountQuery::sign(network.get_id(), &key, scope, Duration::ZERO);
+    (Slot { sender: (&key).into(), sequence }, SlotProof::Query(query))
 }

@@ -135,9 +135,8 @@ fn repeat_is_found_although_the_local_clock_is_ahead() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: gateways report no time")]
-fn known_issue_repeat_with_a_wrong_clock_and_only_gateways() {
-    assert_ne!(repeat_with_wrong_clock(false), Some(0), "known issue: gateways report no time");
+fn repeat_is_found_with_a_wrong_clock_and_only_gateways() {
+    assert_eq!(repeat_with_wrong_clock(false), Some(11));
 }
 
 #[test]

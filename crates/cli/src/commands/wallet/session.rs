@@ -4,7 +4,10 @@ use std::{fmt::Display, path::PathBuf, sync::Arc, time::Duration};
 
 use quorumpay_client::{Client, ClientConfig, Failure, Route, find_version_mismatch};
 use quorumpay_protocol::{AccountState, Network};
-use quorumpay_wallet::{FileStore, RouteRotation, Wallet, WalletDirectory, WalletMachine};
+use quorumpay_wallet::{
+    FileStore, RouteRotation, Wallet, WalletDirectory, WalletMachine, fetch_gateway_time,
+    fetch_network_time,
+};
 use tokio::runtime::Runtime;
 
 use super::unreported::mark_generated_keys;
@@ -139,10 +142,14 @@ impl Session {
         })
     }
 
-    /// Returns the validators' Unix time, or the local one if too few of them answer.
+    /// Returns the validators' Unix time. If too few of them answer, it returns the earlier of the local
+    /// time and a gateway's, so that neither alone can make a payment appear old.
     pub fn fetch_time(&self) -> CommandResult<Duration> {
-        let time = self.runtime.block_on(quorumpay_wallet::fetch_network_time(&self.network));
-        Ok(time.map_or_else(|| std::time::UNIX_EPOCH.elapsed(), Ok)?)
+        let local_time = std::time::UNIX_EPOCH.elapsed()?;
+        self.retry_on_routes(async |client| match fetch_network_time(&self.network).await {
+            Some(time) => Ok(time),
+            None => Ok(fetch_gateway_time(&client).await.ok_or(Failure::NoQuorum)?.min(local_time)),
+        })
     }
 
     /// Repeats `operation` until it succeeds or the timeout has passed, each time on the next route.

@@ -23,6 +23,8 @@ const KEY_PREFIX: &str = "payroll-";
 const HASH_BYTES: usize = 16;
 /// What people and word processors put between the parts of a run id.
 const SEPARATORS: &str = "-_/. \u{a0}\u{2010}\u{2011}\u{2012}\u{2013}\u{2014}\u{2212}";
+/// What text from a web page, a PDF or a spreadsheet can contain unseen.
+const INVISIBLE_MARKS: &str = "\u{ad}\u{200b}\u{200c}\u{200d}\u{200e}\u{200f}\u{2060}\u{feff}";
 /// Covers every combination of separators and widths in an id such as `bonus-2027-05-01`.
 const MAX_VARIANTS: usize = 4096;
 /// Bounds the product of the variants and the rows of release 0.1.0, each of which costs two hashes.
@@ -126,10 +128,30 @@ fn format_token(token: &str, separator: &str, width: usize) -> String {
 
 /// Returns the same text for all spellings. An id such as `bonus-2027-05` is its own canonical form.
 fn canonicalize_run_id(run_id: &str) -> String {
-    // Upper case equates `ß` with `ss`, and the Turkish dotless `ı` with `i`.
-    let uppercase = normalize_run_id(run_id).replace("i\u{307}", "i").to_uppercase();
-    let folded = String::from_iter(uppercase.chars().flat_map(char::to_lowercase).nfc());
+    let folded = fold_case(&normalize_run_id(run_id));
     split_tokens(&folded).iter().map(|token| format_token(token, "-", 2)).collect()
+}
+
+fn fold_case(text: &str) -> String {
+    // Upper case equates `ß` with `ss`, and the Turkish dotless `ı` with `i`.
+    let uppercase = text.replace("i\u{307}", "i").to_uppercase();
+    uppercase.chars().flat_map(char::to_lowercase).nfc().collect()
+}
+
+/// Returns up to [`MAX_VARIANTS`] texts in lower case that [`fold_case`] maps to `folded`.
+fn list_lowercase_forms(folded: &str) -> Vec<String> {
+    let mut forms = vec![folded.to_owned()];
+    // From the end, so that a replacement changes no index that is still to come.
+    for (index, _) in folded.char_indices().rev() {
+        for (letters, replacement) in [("ss", "ß"), ("i", "ı"), ("i", "i\u{307}"), ("σ", "ς")] {
+            let replaced = forms.iter().filter_map(|form| {
+                let (prefix, suffix) = form.split_at(index);
+                Some(format!("{prefix}{replacement}{}", suffix.strip_prefix(letters)?))
+            });
+            forms.extend(Vec::from_iter(replaced.take(MAX_VARIANTS - forms.len())));
+        }
+    }
+    forms
 }
 
 /// Returns `run_id`, and its forms with another separator or width at each position. Tokens that
@@ -155,9 +177,13 @@ fn list_variants(run_id: &str, max_count: usize) -> Vec<String> {
 fn list_spellings(run_id: &str) -> BTreeSet<String> {
     let normalized = normalize_run_id(run_id);
     let mut spellings = BTreeSet::from([run_id.trim().to_lowercase(), normalized.clone()]);
-    for mark in ['\u{200b}', '\u{feff}'] {
-        spellings.extend([format!("{mark}{normalized}"), format!("{normalized}{mark}")]);
+    for index in normalized.char_indices().map(|(index, _)| index).chain([normalized.len()]) {
+        let (prefix, suffix) = normalized.split_at(index);
+        if spellings.len() < MAX_VARIANTS || suffix.is_empty() {
+            spellings.extend(INVISIBLE_MARKS.chars().map(|mark| format!("{prefix}{mark}{suffix}")));
+        }
     }
+    spellings.extend(list_lowercase_forms(&fold_case(&normalized)));
     for id in [&normalized, &canonicalize_run_id(run_id)] {
         spellings.extend(list_variants(id, MAX_VARIANTS));
     }
@@ -178,14 +204,16 @@ fn list_spellings(run_id: &str) -> BTreeSet<String> {
     spellings.into_iter().flat_map(|id| [id.nfd().collect(), id]).collect()
 }
 
-/// Release 0.1.0 hashed the id as it was typed. Returns the letter cases of `max_count` variants.
+/// Release 0.1.0 hashed the id as it was typed. Returns the letter cases of twice `max_count` variants.
 fn list_legacy_spellings(run_id: &str, max_count: usize) -> BTreeSet<String> {
     let capitalize_text = |text: &str| match text.chars().find(|c| c.is_alphabetic()) {
         Some(letter) => text.replacen(letter, &letter.to_uppercase().to_string(), 1),
         None => text.into(),
     };
     let mut spellings = vec![run_id.into(), run_id.trim().into(), run_id.trim().to_lowercase()];
-    for variant in list_variants(&normalize_run_id(run_id), max_count) {
+    let normalized = normalize_run_id(run_id);
+    let forms = list_lowercase_forms(&fold_case(&normalized)).into_iter().take(max_count);
+    for variant in list_variants(&normalized, max_count).into_iter().chain(forms) {
         let title = variant.split_inclusive(is_separator).map(capitalize_text).collect();
         spellings.extend([title, capitalize_text(&variant), variant.to_uppercase(), variant]);
     }
@@ -246,6 +274,11 @@ mod tests {
             (build_key("2027-5-01"), "2027-05-01", 1),
             (build_key("2027 - 08"), "2027-08", 1),
             (build_legacy_key("Bonus_2027-05"), "bonus 2027/5", 1),
+            (build_legacy_key("Straße"), "STRASSE", 1),
+            (build_key("straße"), "STRASSE", 1),
+            (build_key(&"NİSAN ayı".to_lowercase()), "nisan AYI", 1),
+            (build_key("μαιος"), "μαιοσ", 1),
+            (build_key("2027-\u{200e}05"), "2027-05", 1),
             (build_key("2027-1-11"), "2027-11-1", 0),
         ] {
             let payment = Payment { key: key.parse().unwrap(), output: output.clone() };
@@ -301,7 +334,7 @@ mod tests {
     #[test]
     #[should_panic(expected = "known issue: a hash hides an unusual spelling")]
     fn known_issue_unusual_spelling_of_an_earlier_release() {
-        let run = collect_run(&[build_earlier_payment("straße")], "STRASSE");
+        let run = collect_run(&[build_earlier_payment("m\u{200b}a\u{200b}y")], "may");
         assert_eq!(run.rows.len(), 1, "known issue: a hash hides an unusual spelling");
     }
 
