@@ -19,14 +19,23 @@ address, and a `FileStore` whose creation was interrupted never opened. A simula
 - A table that fails its checksums is an error only if the manifest names it, or cannot be read. Letting LevelDB open first, and
   delete the table itself, could start a compaction of a corrupt table, which aborts the process.
 - `SqliteStore` opens the resolved path.
+- The migration of a store from before 0.3.0 compares each signed or final payment with its transfer, and that with its signature or id.
 
-Two faults remain. `classic-level` has no option to verify checksums on reads, so a table that is damaged while its store is open
-can abort Node.js. A store of a release before 0.3.0 has no checksum, so its migration cannot detect a changed value.
+## Not fixed
+
+That old format has no checksum. A changed idempotency key or unsigned output gives exactly the store of a wallet that was asked for
+that payment, so no migration can detect it.
+
+A table that is damaged while its store is open can abort Node.js, at an assertion in LevelDB. `classic-level` ignores
+`verifyChecksums` and `paranoidChecks`, and the abort ends the process from a worker thread too: we tried both. A check before each
+read would miss compactions. A child process or another database would work, and we built neither: the permission model forbids the first, and the second
+migrates every store. The abort is a crash like any other, and the next opening verifies the tables.
 
 ## Tests
 
 In `store.test.ts`, the two tests with "power loss" in their names and "example syncs its seed before it prints the address".
-`test_example_syncs_its_seed_before_it_prints_the_address` and `test_empty_path_is_no_temporary_store`. The expected failures are
+`test_example_syncs_its_seed_before_it_prints_the_address`, `test_empty_path_is_no_temporary_store` and
+`test_damage_to_what_format_1_has_signed_is_an_error`. The expected failures are
 "known issue: table that is corrupted while its store is open aborts the process" and `test_known_issue_damaged_format_1_is_migrated`.
 
 ## Cost

@@ -1,6 +1,7 @@
 """Corruption, locking and migration of stores."""
 
 import random
+import re
 import shutil
 import subprocess
 import sys
@@ -154,6 +155,18 @@ def test_known_issue_damaged_format_1_is_migrated(proxy, tmp_path):
         store.commit_batch({name: None} | {name.replace("queued", "queuee"): value})
     with suppress(qp.WalletError), qp.Wallet(qp.Client(network, [proxy.url]), key, store) as wallet:
         assert "queuee" not in [each.key for each in wallet.list_unfinished()]
+
+
+@pytest.mark.parametrize("name", ["payment/final", "payment/signed", "pending", "certificate/0"])
+def test_damage_to_what_format_1_has_signed_is_an_error(proxy, tmp_path, name):
+    directory = shutil.copytree(FORMAT_1_DIRECTORY, tmp_path / "store")
+    network, key = qp.Network.load(directory / "network.toml"), qp.SigningKey(b"\1" * 32)
+    store, proxy.intercept = qp.SqliteStore(directory / "wallet.sqlite"), lambda *_: None
+    value = store.read_value(name)
+    index = re.search("[0-9a-f]{32}", value).end()
+    store.commit_batch({name: f"{value[:index]}{int(value[index], 16) ^ 1:x}{value[index + 1 :]}"})
+    with expect_error("corrupt_store"):
+        qp.Wallet(qp.Client(network, [proxy.url]), key, store).close()
 
 
 def test_format_1_is_migrated(proxy, tmp_path):

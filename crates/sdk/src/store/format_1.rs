@@ -15,7 +15,7 @@ use std::{collections::BTreeMap, error::Error};
 
 use quorumpay_http::schema;
 use quorumpay_protocol::{
-    Amount, CertificateFile, Network, NetworkId, Sequence, TransferId, codec,
+    Amount, Certificate, CertificateFile, Network, NetworkId, Sequence, Slot, TransferId, codec,
 };
 use quorumpay_wallet_core::{Payment, StoreContents, StoredStatus, WalletError};
 use serde::Deserialize;
@@ -116,7 +116,41 @@ pub fn convert_entries<'a>(
     contents.queue = payments.ok_or_else(|| {
         WalletError::Corrupt("its queue differs from its unfinished payments".into())
     })?;
+    check_transfers(&contents).map_err(WalletError::Corrupt)?;
     Ok(contents)
+}
+
+/// Format 1 has no checksums, but a signed payment's output is stored twice, once under a hash.
+fn check_transfers(contents: &StoreContents) -> Result<(), String> {
+    if let Some(pending) = &contents.pending {
+        let slot = Slot { sender: contents.address, sequence: contents.next_sequence };
+        let outputs = pending.transfer.get_outputs();
+        let queued = contents.queue.iter().take(outputs.len()).map(|payment| &payment.output);
+        // The queue is empty if the transfer is that of another copy.
+        if pending.verify(&contents.network_id).is_none()
+            || *pending.transfer.get_slot() != slot
+            || !(contents.queue.is_empty() || queued.eq(outputs))
+        {
+            return Err("its pending transfer differs from its signature, header or queue".into());
+        }
+    }
+    let mut outputs = BTreeMap::new();
+    for (id, Certificate { transfer, .. }) in &contents.certificates {
+        let sequence = transfer.get_slot().sequence;
+        if transfer.compute_id(&contents.network_id) != *id || sequence >= contents.next_sequence {
+            return Err(format!("certificate {sequence} differs from its id or the header"));
+        }
+        outputs.insert(sequence, transfer.get_outputs());
+    }
+    for (Payment { key, output }, status) in &contents.finished {
+        if let StoredStatus::Final { sequence, output_index } = *status
+            && outputs.get(&sequence).and_then(|all| all.get(usize::from(output_index)))
+                != Some(output)
+        {
+            return Err(format!("payment {key:?} differs from its certificate"));
+        }
+    }
+    Ok(())
 }
 
 struct Converter {
