@@ -8,8 +8,12 @@
 | A queued payment to the all-zero address blocked the account. | Only admission checked recipients. | Check loaded payments before signing. A restore drops such a signed transfer if a quorum has no lock. |
 | A restored 0.2.0 backup repeated an order. | That release skipped sequences without a record. | The upgrade to format 3 marks each sequence without an own payment as missing. |
 
-Dropping the transfer is the one case in which a store signs twice for a sequence. Validators refuse the first for good, so the account
-was locked already, and a restore from the key alone has the same effect. If 0.3.0 has already signed the repeated payment, it is made.
+If 0.3.0 has already signed the repeated payment, it is made.
+
+Dropping the transfer is the one case in which a store signs twice for a sequence, and that promise cannot be restored. Validators refuse the first
+transfer for good, and vote for no later sequence, so the account pays again only if its key signs a second one. The exception needs an explicit `restore`, a
+quorum without a lock, and a transfer of a release before 0.3.0. At worst, locks outside that quorum keep the account as locked as it was. At most one of
+the two is certified, so nothing is paid twice.
 
 **Tests.** `upgrade::*` in the wallet's model tests.
 
@@ -18,8 +22,10 @@ that was ever restored needs one more restore.
 
 ## Not fixed
 
-- A transfer that was signed without a fee waits for the validators' allowance, and the second full payroll for 40,960 s. The wallet
-  cannot replace it, because it stays valid. A validator cannot admit it, because a transfer has no time and an attacker's looks the
-  same. `known_issue_transfer_signed_without_its_fee_waits_for_the_allowance` shows it.
+- A transfer that was signed without a fee waits for the validators' allowance, and the second full payroll for 40,960 s. The wallet cannot pay the fee
+  separately, because the transfer holds its sequence. It cannot replace the transfer: any gateway that has seen it can resubmit it once the allowance
+  refills, and split the validators. A validator cannot admit it, because a transfer has no time, so a rule that admits any number of
+  these admits as many of an attacker's. `known_issue_transfer_signed_without_its_fee_waits_for_the_allowance` shows it. The runbook's upgrade caused it, and now
+  sets the validators' fee last. With that order, both payrolls of the original case finish.
 - An earlier release keeps a payment after its timeout, and the upgraded wallet makes it. The store does not say whether the caller
-  gave up, and dropping it would lose accepted payments. `wallet pending` and `wallet cancel` send nothing.
+  gave up, and dropping it would lose accepted payments, which every release promises to make. `wallet pending` and `wallet cancel` send nothing.
