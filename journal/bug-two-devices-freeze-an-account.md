@@ -47,7 +47,7 @@ on 0.3.0 in over 70 rounds, probably because its extra votes resolved each split
 
 ## Review
 
-A model that tested the fix on real processes found five faults. Two are under "Not fixed". Each test below fails without its fix.
+A model that tested the fix on real processes found five faults. Two have [their own entry](bug-devices-block-each-other.md). Each test below fails without its fix.
 
 | symptom | cause | fix | test |
 | --- | --- | --- | --- |
@@ -60,19 +60,11 @@ On real processes, both upgraded devices now pay, the large proposal completes i
 Simulator seeds 0 to 999 pass. The review also found that two tests no longer covered a signed transfer that loses its slot. They now run
 with a signed and a proposed one.
 
-The cost: a transfer of 0.3.0 without a lock now needs upgraded validators and a new signature. If validators refuse it for its
-opening fee, it blocks the other devices like any chosen transfer. A large proposal on the direct route takes up to 60 s longer to fail.
+The cost: a transfer of 0.3.0 without a lock now needs upgraded validators and a new signature.
+A large proposal on the direct route takes up to 60 s longer to fail.
 
 ## Not fixed
 
 - A recovery does not restore proposals, so a lost disk counts as one of the f faults for the slots that were open: `lost_proposals_count_as_a_fault`.
-- Funded accounts can fill a validator's table, and delay the large transfers of other accounts' devices:
-  `known_issue_abandoned_proposals_block_a_large_proposal`.
 - A device of 0.3.0 signs without an agreement.
 - A transfer that 0.3.0 sent is not in any ballot, so devices that hear none of its locks can choose another.
-- Acceptors do not check the opening fee, so a transfer that validators refuse can be chosen, and blocks every device:
-  `known_issue_refused_proposal_blocks_every_device`. In 0.3.0 the others went on. No fix was attempted.
-- A payment or a restore needs three round trips within one slot, and nothing gives a slow device a turn:
-  `known_issue_busy_device_starves_a_payment` and `known_issue_busy_device_starves_a_restore`. The restore finished in 0.3.0. No fix was attempted.
-- The timeout of a first phase ignores the download of an accepted transfer, whose size the request does not show:
-  `known_issue_download_of_an_accepted_transfer_times_out`. It was not run on real processes.

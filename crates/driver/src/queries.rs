@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use quorumpay_protocol::{
     Slot, ValidatorIndex,
+    limits::MAX_OUTPUTS,
     message::{Rejection, Request, Response},
 };
 
@@ -36,6 +37,8 @@ struct Query<T> {
     round: Round,
     answers: Answers,
     answered: ValidatorSet,
+    /// The validators that have responded to a proposal in any way.
+    responded: ValidatorSet,
     start_time: Duration,
     deadline: Duration,
 }
@@ -92,6 +95,8 @@ pub struct Queries<T> {
     queries: BTreeMap<u64, Query<T>>,
     /// The validators that have shown on their present connection that they decode proposals.
     acceptors: ValidatorSet,
+    /// The slot of the last query without a quorum. Only a late validator may have its accepted transfer.
+    timed_out_slot: Option<Slot>,
     pub incomplete: IncompleteQueries,
 }
 
@@ -102,6 +107,7 @@ impl<T: Clone> Queries<T> {
             output_upload_time,
             queries: BTreeMap::new(),
             acceptors: ValidatorSet::default(),
+            timed_out_slot: None,
             incomplete: IncompleteQueries::new(),
         }
     }
@@ -118,9 +124,12 @@ impl<T: Clone> Queries<T> {
             return context.send_reply(tag, Reply::Failed(Failure::Overloaded));
         }
         let output_count = match &request {
-            Request::Propose(signed) => {
-                signed.proposal.transfer.as_ref().map_or(0, |each| each.get_outputs().len())
-            }
+            // Each answer to a first phase may hold an accepted transfer of any size.
+            Request::Propose(signed) => signed
+                .proposal
+                .transfer
+                .as_ref()
+                .map_or(MAX_OUTPUTS, |each| each.get_outputs().len()),
             _ => 0,
         };
         let upload_time = estimate_upload_time(self.output_upload_time, output_count);
@@ -136,6 +145,7 @@ impl<T: Clone> Queries<T> {
             round,
             answers,
             answered: ValidatorSet::default(),
+            responded: ValidatorSet::default(),
             start_time,
             deadline: start_time + upload_time + self.timeout,
         };
@@ -155,6 +165,8 @@ impl<T: Clone> Queries<T> {
             // The round then asks the validator again, with the proposal.
             if query.probe.is_some() && response == Response::Done {
                 self.acceptors.insert(validator);
+            } else {
+                query.responded.insert(validator);
             }
             if let Answers::Slot { proofs, .. } = &mut query.answers
                 && let Response::Rejected(Rejection::InvalidProof(error)) = response
@@ -165,6 +177,16 @@ impl<T: Clone> Queries<T> {
             match query.answers.add_response(&context.network, validator, response) {
                 true => query.answered.insert(validator),
                 false => query.round.record_failure(validator),
+            }
+            // A quorum's responses show the size, so that a silent validator does not cost the maximum.
+            if let Answers::Proposal { proposal, report, .. } = &query.answers
+                && proposal.transfer.is_none()
+                && query.responded.len() >= context.get_quorum()
+                && self.timed_out_slot != Some(proposal.slot)
+            {
+                let count = report.transfer.as_ref().map_or(0, |each| each.get_outputs().len());
+                let timeout = self.timeout + estimate_upload_time(self.output_upload_time, count);
+                query.deadline = query.deadline.min(context.get_time() + timeout);
             }
         }
     }
@@ -177,7 +199,8 @@ impl<T: Clone> Queries<T> {
     pub fn poll(&mut self, context: &mut Context<T>) {
         let ended = self.queries.extract_if(.., |_, query| query.poll(context, self.acceptors));
         for (_, query) in ended.collect::<Vec<_>>() {
-            let fetched_bytes = query.answers.count_fetched_bytes();
+            let (slot, fetched_bytes) =
+                (query.answers.get_slot(), query.answers.count_fetched_bytes());
             let error = query.find_incomplete_proofs(context.get_quorum()).and_then(|proofs| {
                 self.incomplete.insert_query(proofs.clone());
                 proofs.find_error()
@@ -186,6 +209,9 @@ impl<T: Clone> Queries<T> {
                 Some(error) => Reply::Failed(Failure::InvalidProof(error)),
                 None => query.answers.into_reply(&context.network),
             };
+            if matches!(reply, Reply::Failed(Failure::NoQuorum)) {
+                self.timed_out_slot = slot.or(self.timed_out_slot);
+            }
             if matches!(reply, Reply::Failed(_)) {
                 context.output.discarded_bytes.push((query.tag.clone(), fetched_bytes));
             }

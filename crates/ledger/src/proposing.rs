@@ -1,41 +1,74 @@
 //! The acceptor's rule for the proposals of an account's devices.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
-    Amount,
-    proposal::{Proposal, ProposalHeader},
+    Address, Amount, Transfer,
+    proposal::{PauseRequest, Proposal, ProposalHeader, get_device_number},
 };
 
-use crate::{Ledger, format::LogEntry, local::proposals::AcceptorEntry};
+use crate::{
+    Ledger, format::LogEntry, local::proposals::AcceptorEntry, replicated::ResolvedTransfer,
+};
 
 impl Ledger {
     /// Grants `proposal`, whose `header` the caller has verified, unless a higher ballot is promised.
     /// Returns the slot's entry, or `None` if the slot is not the sender's next, the balance does not
-    /// cover the proposal, or the table is full.
+    /// cover the proposal, a vote would refuse it for the opening fee, or the table is full.
     pub fn record_proposal(
         &mut self,
-        Proposal { slot, transfer, .. }: Proposal,
+        Proposal { slot, transfer, terms, .. }: Proposal,
         header: ProposalHeader,
+        now: Duration,
     ) -> Option<Arc<AcceptorEntry>> {
-        let (table, proposals) = (self.accounts.get_table(), &mut self.local.proposals);
+        let table = self.accounts.get_table();
         let account = table.find_many(&[slot.sender])[0]?;
         let state = table[account].get_state();
         let required = transfer.as_ref().map_or(Amount(1), |transfer| transfer.get_total());
-        if state.next_sequence != slot.sequence || state.balance < required {
+        if state.next_sequence < slot.sequence || state.balance < required {
+            return None;
+        }
+        if terms.pause_ms > 0 {
+            let request = PauseRequest { sequence: slot.sequence, header };
+            self.local.pause_requests.insert_request(account, request, now);
+        }
+        if state.next_sequence > slot.sequence {
             return None;
         }
         // Within one ballot, the proposal with a transfer follows the one without.
         let get_rank = |header: &ProposalHeader| (header.ballot, header.transfer_id.is_some());
-        let entry = proposals.get_entry(account);
+        let entry = self.local.proposals.get_entry(account);
         if entry.is_none_or(|entry| get_rank(&entry.state.promised) < get_rank(&header)) {
-            let supply = self.network.get_file().genesis.supply;
-            if !proposals.has_capacity(account, transfer.as_deref(), state.balance, supply) {
+            let is_checked =
+                !terms.skips_fee_check && entry.is_none_or(|entry| entry.transfer != transfer);
+            if is_checked && transfer.as_ref().is_some_and(|each| self.lacks_fee(each, now)) {
+                return None;
+            }
+            let (proposals, supply) =
+                (&mut self.local.proposals, self.network.get_file().genesis.supply);
+            let byte_count = proposals.count_entry_bytes(account, &header, transfer.as_deref());
+            if !proposals.has_capacity(account, byte_count, state.balance, supply) {
                 return None;
             }
             proposals.grant_proposal(account, header, transfer.clone());
+            if let Some(device) = transfer.as_deref().and_then(get_device_number) {
+                self.local.pause_requests.remove_request(account, device, now);
+            }
             self.local.log.append_entry(&LogEntry::Proposal { account, header, transfer });
         }
-        proposals.get_entry(account).cloned()
+        self.local.proposals.get_entry(account).cloned()
+    }
+
+    pub fn find_pause_request(&self, address: &Address, now: Duration) -> Option<PauseRequest> {
+        self.local.pause_requests.get_request(self.accounts.get_table().find(address)?, now)
+    }
+
+    /// Checks a copy of the allowance, so that no vote depends on a proposal.
+    fn lacks_fee(&self, transfer: &Transfer, now: Duration) -> bool {
+        let (table, mut allowance) = (self.accounts.get_table(), self.local.opening_allowance);
+        let addresses = Vec::from_iter(transfer.get_outputs().iter().map(|each| each.recipient));
+        let recipients = &table.find_many(&addresses);
+        let resolved = ResolvedTransfer { transfer, sender: None, recipients };
+        !allowance.admit_transfer(now, self.network.get_opening_fee(), table, &resolved)
     }
 }

@@ -4,6 +4,9 @@
 //! its own transfer. That covers any number of devices, restarts and copies of a store. A request
 //! arrives at any time, repeatedly or never, and its answer may be lost. A liar grants every request,
 //! and reports no transfer or any that the owner has proposed in a lower ballot.
+//!
+//! A validator that refuses a proposal for its fee or size is one at which the request never arrives. A
+//! device that disregards the answers beyond a quorum has lost them, and one that pauses is slow.
 
 use std::num::NonZeroUsize;
 

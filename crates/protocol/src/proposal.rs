@@ -3,14 +3,14 @@
 //! The devices choose the unsigned transfer of a slot, and sign only the chosen one. A proposal is
 //! signed under its own domain, so it can neither lock a slot nor move money.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_crypto::SignedDigest;
 
 use crate::{
-    Domain, Hash, Network, NetworkId, Signature, Signed, SigningKey, Slot, Statement, Transfer,
-    TransferId,
+    Domain, Hash, Network, NetworkId, Randomness, Sequence, Signature, Signed, SigningKey, Slot,
+    Statement, Transfer, TransferId,
     codec::{self, read_validator_list},
 };
 
@@ -18,8 +18,30 @@ use crate::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Ballot {
     pub round: u64,
-    /// Random, so that neither a restart nor a copy of a store uses a ballot twice.
+    /// The device's number, and random bytes so that neither a restart nor a copy of a store uses a ballot
+    /// twice.
     pub nonce: [u8; 16],
+}
+
+/// Returns the number of the device that built `transfer`, if a device did.
+pub fn get_device_number(transfer: &Transfer) -> Option<u8> {
+    match transfer.get_randomness() {
+        Randomness::None => None,
+        Randomness::Nonce([number, ..]) | Randomness::Seed([number, ..]) => Some(number),
+    }
+}
+
+/// The signed parts of a proposal on which only progress depends.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub struct ProposalTerms {
+    /// The validator reserves this much for a transfer until the slot is used, or refuses the proposal.
+    pub reserved_bytes: u32,
+    /// Unless it is zero, the proposal is also a [`PauseRequest`].
+    pub pause_ms: u16,
+    /// Set if more than f validators have accepted the transfer, which admits it to a vote too.
+    pub skips_fee_check: bool,
 }
 
 /// Asks a validator to promise `ballot` and, if there is a `transfer`, to accept that.
@@ -28,12 +50,19 @@ pub struct Proposal {
     pub slot: Slot,
     pub ballot: Ballot,
     pub transfer: Option<Arc<Transfer>>,
+    pub terms: ProposalTerms,
 }
 
 impl Proposal {
     /// Returns what the account signs.
     pub fn compute_digest(&self, network_id: &NetworkId) -> Hash {
-        compute_digest(network_id, &self.slot, self.ballot, self.compute_transfer_id(network_id))
+        compute_digest(
+            network_id,
+            &self.slot,
+            self.ballot,
+            self.compute_transfer_id(network_id),
+            self.terms,
+        )
     }
 
     pub fn sign(self, network_id: &NetworkId, key: &SigningKey) -> SignedProposal {
@@ -50,8 +79,9 @@ fn compute_digest(
     slot: &Slot,
     ballot: Ballot,
     transfer_id: Option<TransferId>,
+    terms: ProposalTerms,
 ) -> Hash {
-    Domain::Proposal.hash(&[&codec::encode(&(network_id, slot, ballot, transfer_id))])
+    Domain::Proposal.hash(&[&codec::encode(&(network_id, slot, ballot, transfer_id, terms))])
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -63,7 +93,8 @@ pub struct SignedProposal {
 impl SignedProposal {
     pub fn compute_header(&self, network_id: &NetworkId) -> ProposalHeader {
         let transfer_id = self.proposal.compute_transfer_id(network_id);
-        ProposalHeader { ballot: self.proposal.ballot, transfer_id, signature: self.signature }
+        let Proposal { ballot, terms, .. } = self.proposal;
+        ProposalHeader { ballot, transfer_id, terms, signature: self.signature }
     }
 
     /// Returns whether the slot's sender has signed the proposal, and its transfer is for that slot.
@@ -79,6 +110,7 @@ impl SignedProposal {
 pub struct ProposalHeader {
     pub ballot: Ballot,
     pub transfer_id: Option<TransferId>,
+    pub terms: ProposalTerms,
     pub signature: Signature,
 }
 
@@ -87,10 +119,28 @@ fn verify_headers(network_id: &NetworkId, slot: &Slot, mut headers: Vec<Proposal
     headers.dedup();
     let signatures = headers.into_iter().map(|header| SignedDigest {
         public_key: slot.sender.0,
-        digest: compute_digest(network_id, slot, header.ballot, header.transfer_id),
+        digest: compute_digest(network_id, slot, header.ballot, header.transfer_id, header.terms),
         signature: header.signature,
     });
     quorumpay_crypto::verify_batch(&Vec::from_iter(signatures))
+}
+
+/// A proposal, usually for a used slot, with which a device that keeps losing slots asks the account's
+/// other devices to pause.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct PauseRequest {
+    pub sequence: Sequence,
+    pub header: ProposalHeader,
+}
+
+impl PauseRequest {
+    pub fn get_device_number(&self) -> u8 {
+        self.header.ballot.nonce[0]
+    }
+
+    pub fn get_duration(&self) -> Duration {
+        Duration::from_millis(self.header.terms.pause_ms.into())
+    }
 }
 
 /// One slot at one validator. The account has signed both headers, so a liar can invent neither a
@@ -128,6 +178,8 @@ pub struct AcceptorReport {
     pub states: Vec<Signed<AcceptorState>>,
     /// The accepted transfer with the highest ballot in `states`, unless the proposal had a transfer.
     pub transfer: Option<Arc<Transfer>>,
+    /// The latest one that these validators hold for the account.
+    pub pause_request: Option<Box<PauseRequest>>,
 }
 
 impl AcceptorReport {
@@ -148,6 +200,11 @@ impl AcceptorReport {
                     && state.verify(network.get_committee(), &proposal.slot)
             })
             && verify_headers(network.get_id(), &proposal.slot, headers.collect())
+            && self.pause_request.as_deref().is_none_or(|&PauseRequest { sequence, header }| {
+                let slot = Slot { sequence, ..proposal.slot };
+                sequence <= proposal.slot.sequence
+                    && verify_headers(network.get_id(), &slot, vec![header])
+            })
     }
 
     /// Adds the answers of other validators to the same proposal.
@@ -156,6 +213,7 @@ impl AcceptorReport {
             self.transfer = other.transfer;
         }
         self.states.extend(other.states);
+        self.pause_request = self.pause_request.take().max(other.pause_request);
     }
 
     /// In a verified report, this is the proposal's ballot only if every validator has granted it.

@@ -17,7 +17,7 @@ use crate::transport::{Signer, Transport};
 /// The JSON form of an account's state, with three numbers of 20 digits.
 const MAX_STATE_BYTES: usize = 128;
 /// A signed acceptor state in base64.
-const MAX_ACCEPTOR_STATE_BYTES: usize = 416;
+const MAX_ACCEPTOR_STATE_BYTES: usize = 448;
 
 pub type SignedReads = Vec<Signed<ReadReply>>;
 

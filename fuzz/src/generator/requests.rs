@@ -7,7 +7,7 @@ use quorumpay_protocol::{
     access::{AccountQuery, DelegationBody, SlotProof, SlotQuery, TransferProof},
     limits::MAX_LIST_LENGTH,
     message::{ReadRequest, Request},
-    proposal::{Ballot, Proposal, SignedProposal},
+    proposal::{Ballot, Proposal, ProposalTerms, SignedProposal},
     recovery::{Attestation, Challenge, Phase, RecoveryInput, ReportPage},
 };
 
@@ -154,7 +154,12 @@ impl Generator<'_> {
             self.generate_option(|this| this.generate_transfer_for(slot).transfer.into());
         let ballot = Ballot { round: self.generate_integer(), nonce: [0; 16] };
         let key = ACCOUNT_KEYS.iter().find(|key| Address::from(*key) == slot.sender);
-        Proposal { slot, ballot, transfer }
+        let terms = ProposalTerms {
+            reserved_bytes: self.generate_integer() as u32,
+            pause_ms: self.generate_integer() as u16,
+            skips_fee_check: self.choose_rarely(4),
+        };
+        Proposal { slot, ballot, transfer, terms }
             .sign(TEST.network.get_id(), key.unwrap_or(&TEST.validator_keys[0]))
             .into()
     }

@@ -8,7 +8,7 @@ use quorumpay_protocol::{
         ApplyResult, ReadReply, RecordIds, RefusalReason, Rejection, Request, Response, SlotStatus,
         VoteReply,
     },
-    proposal::{AcceptorReport, AcceptorState},
+    proposal::{AcceptorReport, AcceptorState, PauseRequest},
     recovery::{RecoveryTask, ReportStep},
 };
 
@@ -57,6 +57,10 @@ impl Generator<'_> {
                         Self::sign_statement(signer, &signed.proposal.slot, state)
                     }),
                     transfer: signed.proposal.transfer.clone().filter(|_| self.choose_rarely(4)),
+                    pause_request: self.generate_option(|_| {
+                        PauseRequest { sequence: signed.proposal.slot.sequence, header: promised }
+                            .into()
+                    }),
                 })
             }
             Request::QuerySlots(slots) => {

@@ -19,8 +19,15 @@ enum ReplyKind {
 }
 
 /// A gateway that refuses a proof may lie or have a wrong clock, so `is_proof_invalid` must confirm it.
-fn classify_reply(reply: &Reply, is_proof_invalid: impl Fn() -> bool) -> ReplyKind {
+fn classify_reply(
+    operation: &Operation,
+    reply: &Reply,
+    is_proof_invalid: impl Fn() -> bool,
+) -> ReplyKind {
+    let is_proposal = matches!(operation, Operation::Propose { .. });
     match reply {
+        // Usually the slot is used, so a resend would fail too. The wallet moves to its next route.
+        Reply::Failed(Failure::SequenceNotReached) if is_proposal => ReplyKind::Result,
         Reply::Failed(Failure::InvalidProof(_)) if is_proof_invalid() => ReplyKind::Result,
         Reply::Outcome(Outcome::Overloaded) | Reply::Failed(Failure::Overloaded) => ReplyKind::Shed,
         Reply::Outcome(Outcome::Pending(PendingReason::OutcomeUnknown))
@@ -117,7 +124,9 @@ impl GatewayRouter {
         if is_awaited {
             open.record_reply(now, &mut self.set);
         }
-        match classify_reply(&reply, || self.verifier.has_invalid_proof(now, &open.operation)) {
+        match classify_reply(&open.operation, &reply, || {
+            self.verifier.has_invalid_proof(now, &open.operation)
+        }) {
             ReplyKind::Result => {
                 open.record_result(now, gateway, &mut self.set);
                 return self.complete_operation(tag, reply);

@@ -3,6 +3,7 @@
 mod failover;
 mod model;
 mod overload;
+mod proposals;
 mod ranking;
 mod slot_proofs;
 mod slow_link;

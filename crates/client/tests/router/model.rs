@@ -309,7 +309,7 @@ impl Model {
                 (Reply::Failed(Failure::InvalidProof(AccessError::InvalidSignature)), false)
             }
             Operation::QuerySlot { .. } => (Reply::Slot(self.slot_report.clone()), false),
-            Operation::Propose { .. } => unreachable!("no test of the router proposes"),
+            Operation::Propose { .. } => (Reply::Failed(Failure::SequenceNotReached), false),
             Operation::ReadSignedBatch(_) => {
                 (Reply::SignedAccounts(self.signed_reads.clone()), false)
             }

@@ -6,7 +6,7 @@ use quorumpay_driver::{DriverConfig, Failure, Operation, Reply};
 use quorumpay_protocol::{
     access::AccessError,
     message::{Rejection, Request, Response},
-    proposal::{Ballot, Proposal, SignedProposal},
+    proposal::{Ballot, Proposal, ProposalTerms, SignedProposal},
     testing::TestNetwork,
 };
 
@@ -18,6 +18,7 @@ fn sign_proposal(simulation: &Simulation, signer: usize) -> Box<SignedProposal> 
         slot: *transfer.get_slot(),
         ballot: Ballot { round: 1, nonce: [0; 16] },
         transfer: Some(transfer.into()),
+        terms: ProposalTerms::default(),
     };
     proposal
         .sign(simulation.cluster.test.network.get_id(), &TestNetwork::derive_account_key(signer))
@@ -84,39 +85,53 @@ fn validator_rejects_the_proposal_of_another_key() {
     );
 }
 
-/// Returns whether the last of `phases` succeeds on a link where a transfer of 100 outputs takes 5 s.
-/// Each phase has the next round, and is `true` if the proposal has the transfer.
-fn propose_on_slow_link(phases: &[bool]) -> bool {
+/// Returns a direct client whose timeouts allow 20 s for a transfer of 100 outputs.
+fn simulate_slow_link() -> Simulation {
     let output_upload_time = Duration::from_millis(200);
     let config = DriverConfig { output_upload_time, ..DriverConfig::default() };
     let mut simulation = Simulation::with_config(4, config);
     assert_eq!(count_acceptors(&mut simulation), Ok(4));
-    simulation.set_queueing_delay(0..4, 5000);
+    simulation
+}
+
+/// Proposes `round`, with a transfer of 100 outputs or none. Returns whether that succeeds, and its latency.
+fn propose_round(simulation: &mut Simulation, round: u64, has_transfer: bool) -> (bool, Duration) {
     let transfer = simulation.sign_transfer(0, 0, &[(1, 1); 100]).transfer;
-    let mut is_granted = false;
-    for (round, has_transfer) in (2..).zip(phases) {
-        let proposal = Proposal {
-            slot: *transfer.get_slot(),
-            ballot: Ballot { round, nonce: [0; 16] },
-            transfer: has_transfer.then(|| transfer.clone().into()),
-        };
-        let network_id = simulation.cluster.test.network.get_id();
-        let signed = proposal.sign(network_id, &TestNetwork::derive_account_key(0)).into();
-        let tag = simulation.submit_operation(Operation::Propose { signed, awaits_all: false });
-        simulation.run_for(30_000);
-        is_granted = matches!(simulation.get_reply(tag), Reply::Acceptors(_));
-    }
-    is_granted
+    let proposal = Proposal {
+        slot: *transfer.get_slot(),
+        ballot: Ballot { round, nonce: [0; 16] },
+        transfer: has_transfer.then(|| transfer.into()),
+        terms: ProposalTerms::default(),
+    };
+    let network_id = simulation.cluster.test.network.get_id();
+    let signed = proposal.sign(network_id, &TestNetwork::derive_account_key(0)).into();
+    let tag = simulation.submit_operation(Operation::Propose { signed, awaits_all: false });
+    simulation.run_for(30_000);
+    (matches!(simulation.get_reply(tag), Reply::Acceptors(_)), simulation.get_latency(tag))
 }
 
 #[test]
 fn upload_time_extends_the_timeout_of_a_proposal() {
-    assert!(propose_on_slow_link(&[true]));
+    let mut simulation = simulate_slow_link();
+    simulation.set_queueing_delay(0..4, 5000);
+    assert!(propose_round(&mut simulation, 2, true).0);
 }
 
 #[test]
-#[should_panic(expected = "known issue: the download of an accepted transfer times out")]
-fn known_issue_download_of_an_accepted_transfer_times_out() {
-    let is_granted = propose_on_slow_link(&[true, false]);
-    assert!(is_granted, "known issue: the download of an accepted transfer times out");
+fn download_of_an_accepted_transfer_does_not_time_out() {
+    let mut simulation = simulate_slow_link();
+    simulation.set_queueing_delay(0..4, 5000);
+    propose_round(&mut simulation, 2, true);
+    assert!(propose_round(&mut simulation, 3, false).0);
+}
+
+#[test]
+fn only_a_repeated_first_phase_awaits_a_download_after_a_quorum_has_responded() {
+    let mut simulation = simulate_slow_link();
+    simulation.cluster.get_node(0).interceptor =
+        Some(Box::new(|_, _| Some(Response::Acceptor(Default::default()))));
+    simulation.set_queueing_delay(3..4, 5000);
+    let (is_granted, latency) = propose_round(&mut simulation, 2, false);
+    assert!(!is_granted && latency < Duration::from_secs(3), "{latency:?}");
+    assert!(propose_round(&mut simulation, 3, false).0);
 }

@@ -19,7 +19,10 @@ use quorumpay_protocol::{
         ApplyResult, AuditPage, Envelope, ReadReply, ReadRequest, RecordIds, RefusalReason,
         Rejection, Request, Response, SlotState, SlotStatus, Status, VoteReply,
     },
-    proposal::{AcceptorReport, AcceptorState, Ballot, Proposal, ProposalHeader, SignedProposal},
+    proposal::{
+        AcceptorReport, AcceptorState, Ballot, PauseRequest, Proposal, ProposalHeader,
+        ProposalTerms, SignedProposal,
+    },
     recovery::{
         ArchiveCursor, Attestation, Challenge, Phase, RecoveryInput, RecoveryTask, ReportPage,
         ReportStep,
@@ -40,6 +43,8 @@ const HEARTBEAT: Heartbeat = Heartbeat {
         2, 0, 0, 0, 0, 0, 0, 0, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4,
     ])),
 };
+const TERMS: ProposalTerms =
+    ProposalTerms { reserved_bytes: 300, pause_ms: 500, skips_fee_check: true };
 const BALLOT: Ballot = Ballot { round: 2, nonce: [3; 16] };
 const STATE: AccountState =
     AccountState { balance: Amount(300), next_sequence: Sequence(1), credit_count: 2 };
@@ -140,6 +145,7 @@ fn build_proposal(SignedTransfer { transfer, .. }: &SignedTransfer) -> Box<Signe
     let proposal = Proposal {
         slot: *transfer.get_slot(),
         ballot: BALLOT,
+        terms: TERMS,
         transfer: Some(transfer.clone().into()),
     };
     SignedProposal { proposal, signature: [9; 64] }.into()
@@ -148,11 +154,13 @@ fn build_proposal(SignedTransfer { transfer, .. }: &SignedTransfer) -> Box<Signe
 fn build_acceptor_report(signed: &SignedTransfer) -> AcceptorReport {
     let header = ProposalHeader {
         ballot: BALLOT,
+        terms: TERMS,
         transfer_id: Some(TransferId([5; 32])),
         signature: [9; 64],
     };
     let states = vec![wrap_statement(AcceptorState { promised: header, accepted: Some(header) })];
-    AcceptorReport { states, transfer: Some(signed.transfer.clone().into()) }
+    let pause_request = Some(PauseRequest { sequence: Sequence(1), header }.into());
+    AcceptorReport { states, transfer: Some(signed.transfer.clone().into()), pause_request }
 }
 
 fn truncate_sender(mut signed: SignedTransfer) -> PrefixedBatch {

@@ -8,6 +8,7 @@ pub mod deferred;
 pub mod incarnations;
 pub mod locks;
 pub mod openings;
+pub mod pause_requests;
 pub mod proposals;
 
 use quorumpay_protocol::NetworkId;
@@ -15,7 +16,7 @@ use quorumpay_protocol::NetworkId;
 use self::{
     change_log::ChangeLog, checkpoints::CheckpointTable, decline::DeclinePolicy,
     deferred::DeferredSet, incarnations::IncarnationTable, locks::LockTable,
-    openings::OpeningAllowance, proposals::ProposalTable,
+    openings::OpeningAllowance, pause_requests::PauseRequests, proposals::ProposalTable,
 };
 
 pub struct LocalState {
@@ -28,6 +29,7 @@ pub struct LocalState {
     pub incarnations: IncarnationTable,
     pub checkpoints: CheckpointTable,
     pub proposals: ProposalTable,
+    pub pause_requests: PauseRequests,
     pub log: ChangeLog,
 }
 
@@ -42,6 +44,7 @@ impl LocalState {
             incarnations: IncarnationTable::default(),
             checkpoints: CheckpointTable::default(),
             proposals: ProposalTable::default(),
+            pause_requests: PauseRequests::default(),
             log: ChangeLog::default(),
         }
     }

@@ -12,6 +12,8 @@ use quorumpay_protocol::{
 
 /// The memory of an entry without its transfer.
 const ENTRY_BYTES: usize = 512;
+/// More than the largest transfer.
+const MAX_RESERVATION_BYTES: u32 = 448 << 10;
 /// The table admits an entry of any size below this total.
 const MAX_SHARED_BYTES: usize = 64 << 20;
 /// Large entries leave room for 130,000 of this size, which holds at least four outputs.
@@ -26,10 +28,8 @@ pub struct AcceptorEntry {
     pub state: AcceptorState,
     /// The transfer of `state.accepted`.
     pub transfer: Option<Arc<Transfer>>,
-}
-
-fn count_entry_bytes(transfer: Option<&Transfer>) -> usize {
-    ENTRY_BYTES + transfer.map_or(0, get_encoded_length)
+    /// Its share of the table. It never shrinks, because a later ballot may have to repeat any transfer.
+    byte_count: u32,
 }
 
 #[derive(Default)]
@@ -47,17 +47,31 @@ impl ProposalTable {
         self.entries.iter().map(|(account, entry)| (*account, entry.clone())).collect()
     }
 
-    /// Returns whether `account`, which has `balance` of `supply`, may store a proposal of `transfer`.
+    /// Returns the size of the entry of `account` after a proposal with `header` and `transfer`.
+    pub fn count_entry_bytes(
+        &self,
+        account: AccountIndex,
+        header: &ProposalHeader,
+        transfer: Option<&Transfer>,
+    ) -> usize {
+        let reserved_bytes = header.terms.reserved_bytes.min(MAX_RESERVATION_BYTES) as usize;
+        let transfer_bytes = transfer.map_or(0, get_encoded_length);
+        self.get_entry_bytes(account).max(ENTRY_BYTES + reserved_bytes.max(transfer_bytes))
+    }
+
+    fn get_entry_bytes(&self, account: AccountIndex) -> usize {
+        self.get_entry(account).map_or(0, |entry| entry.byte_count as usize)
+    }
+
+    /// Returns whether `account`, which has `balance` of `supply`, may have an entry of `new_bytes`.
     pub fn has_capacity(
         &self,
         account: AccountIndex,
-        transfer: Option<&Transfer>,
+        new_bytes: usize,
         balance: Amount,
         supply: Amount,
     ) -> bool {
-        let new_bytes = count_entry_bytes(transfer);
-        let old_bytes =
-            self.get_entry(account).map_or(0, |entry| count_entry_bytes(entry.transfer.as_deref()));
+        let old_bytes = self.get_entry_bytes(account);
         let limit =
             if new_bytes <= SMALL_ENTRY_BYTES { MAX_SHARED_SMALL_BYTES } else { MAX_SHARED_BYTES };
         new_bytes <= old_bytes
@@ -72,25 +86,26 @@ impl ProposalTable {
         header: ProposalHeader,
         transfer: Option<Arc<Transfer>>,
     ) {
+        let byte_count = self.count_entry_bytes(account, &header, transfer.as_deref()) as u32;
         let (accepted, transfer) = match (transfer, self.get_entry(account)) {
             (Some(transfer), _) => (Some(header), Some(transfer)),
             (None, Some(entry)) => (entry.state.accepted, entry.transfer.clone()),
             (None, None) => (None, None),
         };
         let state = AcceptorState { promised: header, accepted };
-        self.insert_entry(account, AcceptorEntry { state, transfer }.into());
+        self.insert_entry(account, AcceptorEntry { state, transfer, byte_count }.into());
     }
 
     pub fn insert_entry(&mut self, account: AccountIndex, entry: Arc<AcceptorEntry>) {
         self.remove_entry(account);
-        self.byte_count += count_entry_bytes(entry.transfer.as_deref());
+        self.byte_count += entry.byte_count as usize;
         self.entries.insert(account, entry);
     }
 
     #[inline]
     pub fn remove_entry(&mut self, account: AccountIndex) {
         if let Some(entry) = self.entries.remove(&account) {
-            self.byte_count -= count_entry_bytes(entry.transfer.as_deref());
+            self.byte_count -= entry.byte_count as usize;
         }
     }
 }

@@ -1,8 +1,11 @@
+use std::time::Duration;
+
 use quorumpay_ledger::Ledger;
 use quorumpay_protocol::{
-    SignedTransfer,
+    Sequence, SignedTransfer, Slot,
+    codec::get_encoded_length,
     limits::MAX_OUTPUTS,
-    proposal::{Ballot, Proposal, SignedProposal},
+    proposal::{Ballot, Proposal, ProposalTerms, SignedProposal},
     testing::TestNetwork,
 };
 
@@ -15,14 +18,16 @@ fn send_ballot(
     signed: &SignedTransfer,
     has_transfer: bool,
 ) -> Option<(u64, Option<u64>)> {
+    let reserved_bytes = get_encoded_length(&signed.transfer) as u32;
     let proposal = Proposal {
         slot: *signed.transfer.get_slot(),
         ballot: Ballot { round, nonce: [0; 16] },
         transfer: has_transfer.then(|| signed.transfer.clone().into()),
+        terms: ProposalTerms { reserved_bytes, ..ProposalTerms::default() },
     };
     let signed = SignedProposal { proposal, signature: [0; 64] };
     let header = signed.compute_header(ledger.get_network().get_id());
-    let entry = ledger.record_proposal(signed.proposal, header)?;
+    let entry = ledger.record_proposal(signed.proposal, header, Duration::ZERO)?;
     let id = entry.transfer.as_ref().map(|each| each.compute_id(ledger.get_network().get_id()));
     assert_eq!(id, entry.state.accepted.and_then(|header| header.transfer_id));
     Some((
@@ -70,25 +75,31 @@ fn only_a_funded_proposal_for_the_next_slot_is_stored() {
 }
 
 /// Returns whether the account `sender` can propose `output_count` outputs after others have filled
-/// the table. Account 0 has nearly all of the supply.
+/// the table. Account 0 has nearly all of the supply, and account 700 has sent a first phase before.
 fn can_propose_in_full_table(sender: usize, output_count: usize) -> bool {
     let network = TestNetwork::new(4, &[&[1 << 50][..], &[5000; 700]].concat());
     let mut ledger = create_ledger(&network);
     let outputs = network.sign_transfer(0, 0, &[(0, 1)]).transfer.get_outputs().to_vec();
-    let mut propose_outputs = |sender, count| {
+    let mut propose_outputs = |sender, count, has_transfer| {
         let mut signed = network.sign_transfer(sender, 0, &[(0, 1)]);
         signed.transfer = TestNetwork::build_transfer(
             sender,
             *signed.transfer.get_slot(),
             vec![outputs[0].clone(); count],
         );
-        send_ballot(&mut ledger, 1, &signed, true).is_some()
+        send_ballot(&mut ledger, 1, &signed, has_transfer).is_some()
     };
+    assert!(propose_outputs(700, MAX_OUTPUTS, false));
     let mut senders = 2..700;
     for count in [MAX_OUTPUTS, 14] {
-        assert!(!senders.all(|sender| propose_outputs(sender, count)), "the table is unbounded");
+        assert!(
+            !senders.all(|sender| propose_outputs(sender, count, true)),
+            "the table is unbounded"
+        );
     }
-    propose_outputs(sender, output_count)
+    let is_promised = propose_outputs(sender, output_count, false);
+    assert_eq!(propose_outputs(sender, output_count, true), is_promised);
+    is_promised
 }
 
 #[test]
@@ -98,10 +109,30 @@ fn full_table_admits_small_proposals_and_those_of_large_balances() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: abandoned proposals block a large one")]
-fn known_issue_abandoned_proposals_block_a_large_proposal() {
-    assert!(
-        can_propose_in_full_table(1, MAX_OUTPUTS),
-        "known issue: abandoned proposals block a large one"
-    );
+fn full_table_admits_a_large_proposal_only_if_its_first_phase_has_reserved_room() {
+    assert!(can_propose_in_full_table(700, MAX_OUTPUTS));
+    assert!(!can_propose_in_full_table(1, MAX_OUTPUTS));
+}
+
+#[test]
+#[should_panic(expected = "known issue: abandoned proposals block a small one")]
+fn known_issue_abandoned_proposals_of_very_many_accounts_block_a_small_proposal() {
+    const ACCOUNT_COUNT: usize = 140_000;
+    let network = TestNetwork::new(4, &[vec![1 << 50], vec![5000; ACCOUNT_COUNT]].concat());
+    let mut ledger = create_ledger(&network);
+    let mut reserve_bytes = |sender, reserved_bytes| {
+        let proposal = Proposal {
+            slot: Slot { sender: TestNetwork::derive_address(sender), sequence: Sequence::ZERO },
+            ballot: Ballot { round: 1, nonce: [0; 16] },
+            transfer: None,
+            terms: ProposalTerms { reserved_bytes, ..ProposalTerms::default() },
+        };
+        let signed = SignedProposal { proposal, signature: [0; 64] };
+        let header = signed.compute_header(network.network.get_id());
+        ledger.record_proposal(signed.proposal, header, Duration::ZERO).is_some()
+    };
+    for sender in 2..ACCOUNT_COUNT {
+        let _ = [u32::MAX, 512, 0].into_iter().any(|byte_count| reserve_bytes(sender, byte_count));
+    }
+    assert!(reserve_bytes(1, 100), "known issue: abandoned proposals block a small one");
 }

@@ -156,7 +156,7 @@ impl ResponseMutator {
                 let state =
                     AcceptorState { promised, accepted: promised.transfer_id.map(|_| promised) };
                 let states = vec![self.sign_statement(&signed.proposal.slot, state)];
-                Response::Acceptor(AcceptorReport { states, transfer: None })
+                Response::Acceptor(AcceptorReport { states, ..AcceptorReport::default() })
             }
             (Request::QuerySlots(slots), _) => {
                 Response::Slots(vec![SlotStatus::Open { lock: None, proof: None }; slots.len()])

@@ -8,20 +8,26 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use quorumpay_driver::Failure;
 use quorumpay_protocol::{
-    Amount, Sequence, Transfer,
-    proposal::{AcceptorReport, Ballot, Proposal},
+    Amount, Seed, Sequence, Transfer,
+    codec::get_encoded_length,
+    proposal::{AcceptorReport, Ballot, PauseRequest, Proposal, ProposalTerms},
 };
 use quorumpay_sansio::Backoff;
 use rand::Rng;
 
 use super::{
-    Action, ActionResult, InFlight, Obstacle, RestoreState, WalletMachine,
+    Action, ActionResult, InFlight, Obstacle, RestoreState, WalletMachine, pauses::OwnRequest,
     state_query::VerifiedAccountState,
 };
 use crate::{Store, WalletError};
 
 /// Bounds the random delay after a failed ballot, within which another device can finish its own.
 const BALLOT_BACKOFF: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(4));
+
+/// The interval of the state queries that show a paused device whether the slot is used.
+const PAUSED_QUERY_INTERVAL: Duration = Duration::from_millis(100);
+/// With any memos and a fee, this many fit a proposal that a validator's full table still admits.
+const SMALL_PAYMENT_COUNT: usize = 3;
 
 /// The progress for one slot. Safety does not depend on it, so it is not stored.
 #[derive(Default)]
@@ -34,6 +40,38 @@ pub(super) struct Agreement {
     failure_count: u32,
     /// How many validators have shown the running restore that they have accepted no transfer.
     pub empty_reply_count: Option<usize>,
+    /// The sequence of the running restore's first ballot. It outlasts the slot.
+    search_sequence: Option<Sequence>,
+    /// The phase of the last proposal, until a quorum answers it.
+    unanswered_phase: Option<Phase>,
+    /// Validators may lack room for a large transfer.
+    has_failed_promise: bool,
+    /// Validators may refuse a transfer that a few have accepted.
+    has_failed_acceptance: bool,
+    /// The payments for which the present ballot has reserved room.
+    max_payment_count: Option<usize>,
+    /// That of the present ballot's second phase.
+    skips_fee_check: bool,
+    /// That of the present ballot's first phase.
+    pause_request: Option<Box<PauseRequest>>,
+}
+
+impl Agreement {
+    pub fn restart_search(&mut self) {
+        (self.empty_reply_count, self.search_sequence) = (None, None);
+    }
+
+    pub fn get_max_payment_count(&self) -> usize {
+        self.max_payment_count.unwrap_or(usize::MAX)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// A first phase without a preceding state query, which only asks for a pause.
+    RequestPause,
+    Promise,
+    Accept,
 }
 
 enum Step {
@@ -48,7 +86,8 @@ impl<S: Store> WalletMachine<S> {
     pub(super) fn refresh_agreement(&mut self) {
         let sequence = self.state.header.next_sequence;
         if self.agreement.sequence != sequence {
-            self.agreement = Agreement { sequence, ..Agreement::default() };
+            let search_sequence = self.agreement.search_sequence;
+            self.agreement = Agreement { sequence, search_sequence, ..Agreement::default() };
         }
         if self.state.get_pending().is_some() || self.restore.is_stopped() {
             self.agreement.next_step = None;
@@ -66,12 +105,15 @@ impl<S: Store> WalletMachine<S> {
     }
 
     /// A proposal of a lost store would be completed after the restore, and could repeat a new payment.
-    /// So a device's restore completes it first. An account without a balance has none.
+    /// So a device's restore completes it first. An account without a balance has none. Nor has a slot after
+    /// one that the restore has found unlocked, because the lost store never saw that one's certificate.
     pub(super) fn needs_proposal_search(&self) -> bool {
         self.is_device()
             && matches!(self.restore, RestoreState::Running(_))
             && self.state.header.proven_balance > Amount::ZERO
             && self.agreement.empty_reply_count.is_none()
+            && (self.agreement.search_sequence)
+                .is_none_or(|sequence| sequence == self.state.header.next_sequence)
     }
 
     /// A device's own pending transfer without a proposal was signed by 0.3.0, so no ballot chose it.
@@ -113,32 +155,97 @@ impl<S: Store> WalletMachine<S> {
         &mut self,
         now: Duration,
     ) -> Result<Option<Action>, WalletError> {
+        if let Some(request) = self.agreement.pause_request.take() {
+            self.grant_pause(now, &request);
+        }
+        if self.pauses.is_paused(now) {
+            (self.agreement.next_step, self.retry_time) = (None, now + PAUSED_QUERY_INTERVAL);
+            return Ok(None);
+        }
         let (ballot, transfer) = match &self.agreement.next_step {
             Some(Step::Sign(transfer)) => {
                 let transfer = Transfer::clone(transfer);
                 self.agreement.next_step = None;
                 return Ok(self.sign_transfer(now, transfer, BTreeSet::new()));
             }
-            Some(Step::Accept(ballot, Some(accepted))) => (*ballot, Some(accepted.clone())),
+            Some(Step::Accept(ballot, Some(accepted))) => (*ballot, accepted.clone()),
             &Some(Step::Accept(ballot, None)) => {
                 let Some(own) = self.store_own_proposal()? else {
                     self.agreement.next_step = None;
                     return Ok(None);
                 };
-                (ballot, Some(own))
+                (ballot, own)
+            }
+            None if self.pauses.own.is_due => {
+                return Ok(Some(self.start_ballot(now, Phase::RequestPause, 0)));
             }
             None if self.is_state_current() && self.needs_ballot()? => {
-                self.agreement.round = self.agreement.round.saturating_add(1);
-                self.agreement.ballot_start_time = now;
-                (Ballot { round: self.agreement.round, nonce: self.nonce_generator.random() }, None)
+                self.record_unanswered_phase();
+                let reserved_bytes = self.plan_own_transfer()?;
+                return Ok(Some(self.start_ballot(now, Phase::Promise, reserved_bytes as u32)));
             }
             None => return Ok(None),
         };
         self.agreement.next_step = None;
-        let awaits_all = transfer.is_none() && self.needs_proposal_search();
-        let proposal = Proposal { slot: self.get_next_slot(), ballot, transfer };
-        self.in_flight = Some(InFlight::Propose { proposal: proposal.clone(), awaits_all });
-        Ok(Some(Action::Propose { proposal, awaits_all }))
+        let skips_fee_check = self.agreement.skips_fee_check;
+        let terms = ProposalTerms { skips_fee_check, ..ProposalTerms::default() };
+        let (slot, transfer) = (self.get_next_slot(), Some(transfer));
+        Ok(Some(self.start_phase(Phase::Accept, Proposal { slot, ballot, transfer, terms })))
+    }
+
+    /// Takes the proof that the last proposal, if it failed, did not fail for a used slot.
+    fn record_unanswered_phase(&mut self) {
+        match self.agreement.unanswered_phase.take() {
+            Some(Phase::Promise) => self.agreement.has_failed_promise = true,
+            Some(Phase::Accept) => {
+                self.agreement.has_failed_acceptance = true;
+                // A longer pause of the other devices would not help.
+                self.pauses.own = OwnRequest::default();
+            }
+            Some(Phase::RequestPause) | None => {}
+        }
+    }
+
+    /// Limits the payments of the next ballot, and returns the size of their transfer. A stored proposal
+    /// cannot shrink, so the first phase reserves its room.
+    fn plan_own_transfer(&mut self) -> Result<usize, WalletError> {
+        if let Some(stored) = self.state.get_proposal() {
+            return Ok(get_encoded_length(stored));
+        }
+        self.agreement.max_payment_count =
+            self.agreement.has_failed_promise.then_some(SMALL_PAYMENT_COUNT);
+        let (mut outputs, fee) = self.select_funded_outputs()?;
+        self.agreement.max_payment_count = Some(outputs.len().max(SMALL_PAYMENT_COUNT));
+        outputs.extend(fee);
+        let transfer = Transfer::new_randomized(self.get_next_slot(), outputs, Seed::default());
+        Ok(transfer.map_or(0, |transfer| get_encoded_length(&transfer)))
+    }
+
+    fn start_ballot(&mut self, now: Duration, phase: Phase, reserved_bytes: u32) -> Action {
+        self.agreement.round = self.agreement.round.saturating_add(1);
+        (self.agreement.ballot_start_time, self.pauses.own.is_due) = (now, false);
+        let mut ballot =
+            Ballot { round: self.agreement.round, nonce: self.nonce_generator.random() };
+        ballot.nonce[0] = self.get_own_number();
+        let pause_ms = self.pauses.own.pause_ms;
+        let terms = ProposalTerms { reserved_bytes, pause_ms, skips_fee_check: false };
+        self.start_phase(
+            phase,
+            Proposal { slot: self.get_next_slot(), ballot, transfer: None, terms },
+        )
+    }
+
+    fn start_phase(&mut self, phase: Phase, proposal: Proposal) -> Action {
+        let is_search = phase == Phase::Promise && self.needs_proposal_search();
+        if is_search {
+            self.agreement.search_sequence = Some(proposal.slot.sequence);
+        }
+        self.agreement.unanswered_phase = Some(phase);
+        self.in_flight =
+            Some(InFlight::Propose { proposal: proposal.clone(), awaits_all: is_search });
+        let awaits_all =
+            is_search || (phase == Phase::Promise && self.agreement.has_failed_acceptance);
+        Action::Propose { proposal, awaits_all }
     }
 
     fn needs_ballot(&self) -> Result<bool, WalletError> {
@@ -163,6 +270,9 @@ impl<S: Store> WalletMachine<S> {
         awaits_all: bool,
         report: Result<AcceptorReport, Failure>,
     ) -> Result<(), Obstacle> {
+        if self.agreement.unanswered_phase == Some(Phase::RequestPause) {
+            return Ok(());
+        }
         let quorum = self.network.get_committee().get_quorum();
         let report = report.map_err(|failure| Obstacle::UnansweredProposal(failure.to_string()));
         let report = report.and_then(|report| {
@@ -170,6 +280,7 @@ impl<S: Store> WalletMachine<S> {
             is_valid.then_some(report).ok_or(Obstacle::InvalidReply)
         });
         let report = report.inspect_err(|_| self.route_failure_count += 1)?;
+        self.agreement.unanswered_phase = None;
         if let Some(ballot) = report.find_highest_ballot().filter(|each| *each > proposal.ballot) {
             self.agreement.round = ballot.round;
             return Err(Obstacle::CompetingDevice);
@@ -187,8 +298,36 @@ impl<S: Store> WalletMachine<S> {
             }
             _ => {}
         }
-        self.agreement.next_step = Some(Step::Accept(proposal.ballot, report.transfer));
+        let accepted = self.select_accepted_transfer(&report, awaits_all);
+        self.agreement.pause_request = report.pause_request.filter(|_| accepted.is_none());
+        self.agreement.next_step = Some(Step::Accept(proposal.ballot, accepted));
         Ok(())
+    }
+
+    /// Returns the transfer that the second phase must propose instead of the device's own.
+    ///
+    /// Any quorum of `report` may decide that. So after a failed second phase, a quorum without the
+    /// transfer's acceptors does, unless a restore must complete the transfer.
+    fn select_accepted_transfer(
+        &mut self,
+        report: &AcceptorReport,
+        is_search: bool,
+    ) -> Option<Arc<Transfer>> {
+        self.agreement.skips_fee_check = false;
+        let (transfer, committee) = (report.transfer.clone()?, self.network.get_committee());
+        let compute_id = |transfer: &Transfer| transfer.compute_id(self.network.get_id());
+        let id = Some(compute_id(&transfer));
+        let mut others = Vec::from_iter(report.states.iter().map(|state| state.body.accepted));
+        others.retain(|accepted| accepted.is_none_or(|header| header.transfer_id != id));
+        self.agreement.skips_fee_check =
+            report.states.len() - others.len() > committee.get_max_faulty();
+        let is_avoidable = self.agreement.has_failed_acceptance
+            && !is_search
+            && others.len() >= committee.get_quorum()
+            && others.iter().flatten().max().is_none_or(|highest| {
+                highest.transfer_id == self.state.get_proposal().map(compute_id)
+            });
+        (!is_avoidable).then_some(transfer)
     }
 
     /// Returns the delay after a failed ballot. It grows with the ballot's duration, so that devices

@@ -4,7 +4,7 @@
 //! device's transfer, which it follows, from one of a newer copy of its own store, which stops it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorumpay_protocol::{Randomness, Seed, Sequence, Transfer};
+use quorumpay_protocol::{Seed, Sequence, Transfer, proposal::get_device_number};
 use rand::Rng;
 
 use super::{Obstacle, WalletMachine, state_query::VerifiedAccountState};
@@ -45,6 +45,12 @@ impl<S: Store> WalletMachine<S> {
 
     pub(super) fn is_device(&self) -> bool {
         self.state.get_device().is_some() || self.requested_device.is_some()
+    }
+
+    /// Returns the number of a wallet that is a device.
+    pub(super) fn get_own_number(&self) -> u8 {
+        let stored = self.state.get_device().map(|device| device.number);
+        stored.or(self.requested_device).unwrap_or_default()
     }
 
     /// Another device may lock the slot at any time, so a device proposes only right after a state query.
@@ -88,10 +94,7 @@ impl<S: Store> WalletMachine<S> {
     }
 
     pub(super) fn is_from_other_device(&self, transfer: &Transfer) -> bool {
-        let number = match transfer.get_randomness() {
-            Randomness::None => None,
-            Randomness::Nonce([number, ..]) | Randomness::Seed([number, ..]) => Some(number),
-        };
+        let number = get_device_number(transfer);
         self.state.get_device().is_some_and(|device| {
             transfer.get_slot().sequence >= device.first_sequence && number != Some(device.number)
         })

@@ -136,7 +136,8 @@ pub enum Obstacle {
     InvalidRecipient,
     #[error(
         "no quorum has answered this device's proposal: {0} (if this persists, check that the \
-         validators and the gateway run release 0.4.0 or later)"
+         validators and the gateway run release 0.4.0 or later, and that the network file has their \
+         opening fee)"
     )]
     UnansweredProposal(String),
     #[error("another device of the account is paying")]

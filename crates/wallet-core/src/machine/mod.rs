@@ -17,6 +17,7 @@ mod devices;
 mod interface;
 mod invalid_recipients;
 mod openings;
+mod pauses;
 mod provisional;
 mod results;
 mod state;
@@ -37,6 +38,7 @@ pub use interface::{
 };
 use openings::RecipientReads;
 pub use openings::{VerifiedExistence, verify_existence};
+use pauses::Pauses;
 use provisional::ProvisionalQueue;
 use quorumpay_protocol::{
     Address, Certificate, CertificateFile, Network, Sequence, SignedTransfer, Slot, Transfer,
@@ -115,6 +117,7 @@ pub struct WalletMachine<S> {
     is_slot_unlocked: bool,
     requested_device: Option<u8>,
     agreement: Agreement,
+    pauses: Pauses,
     /// The account has provably used every earlier sequence.
     proven_sequence: Sequence,
     search: CertificateSearch,
@@ -167,6 +170,7 @@ impl<S: Store> WalletMachine<S> {
             is_slot_unlocked: false,
             requested_device: None,
             agreement: Agreement::default(),
+            pauses: Pauses::default(),
             proven_sequence: Sequence::ZERO,
             search: CertificateSearch::default(),
             is_submission_due: false,
@@ -295,7 +299,7 @@ impl<S: Store> WalletMachine<S> {
     /// the validators that `policy` requires have answered.
     pub fn request_restore(&mut self, policy: RestorePolicy) {
         self.restore = RestoreState::Running(policy);
-        self.agreement.empty_reply_count = None;
+        self.agreement.restart_search();
         self.request_state_query();
     }
 
@@ -312,6 +316,7 @@ impl<S: Store> WalletMachine<S> {
             self.results.push((payment.key, Err(WalletError::NotSent(self.get_obstacle()))));
         }
         self.refresh_agreement();
+        self.refresh_pauses(now);
         let is_due = self.get_next_action_time().is_some_and(|time| time <= now);
         let action = match is_due.then(|| self.start_action(now)).transpose() {
             // The action stays due, and the caller polls again when its store has the entry.

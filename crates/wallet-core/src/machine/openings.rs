@@ -140,7 +140,7 @@ impl<S: Store> WalletMachine<S> {
     pub(super) fn select_funded_outputs(&self) -> Result<(Outputs, Option<Output>), WalletError> {
         let (mut outputs, mut fee, mut opened) = (Outputs::new(), None, BTreeSet::new());
         let mut balance = Some(self.state.header.proven_balance);
-        for output in self.iter_next_outputs() {
+        for output in self.iter_next_outputs().take(self.agreement.get_max_payment_count()) {
             opened.extend(self.is_absent(&output.recipient).then_some(output.recipient));
             let next_fee = self.build_fee_output(opened.len());
             balance = balance.and_then(|balance| balance.checked_sub(output.amount));

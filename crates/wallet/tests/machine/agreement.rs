@@ -4,20 +4,17 @@ use std::time::Duration;
 
 use quorumpay_client::Failure;
 use quorumpay_protocol::{
-    Seed, Sequence, Slot, Transfer,
-    message::Request,
-    proposal::{Ballot, Proposal},
+    Amount, Seed, Sequence, Slot, Transfer,
+    message::{Request, Response},
+    proposal::{Ballot, Proposal, ProposalTerms},
     testing::TestNetwork,
 };
-use quorumpay_testkit::byzantine::ResponseMutator;
+use quorumpay_testkit::{Cluster, byzantine::ResponseMutator};
+use quorumpay_validator::OpeningAllowance;
 use quorumpay_wallet::*;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
-use crate::{
-    devices::*,
-    model::*,
-    openings::{build_payment_to, open_wallet},
-};
+use crate::{devices::*, model::*, openings::build_payment_to};
 
 #[test]
 fn interleaved_devices_pay_once_despite_liars_restarts_and_lost_messages() {
@@ -256,21 +253,73 @@ fn shed_second_phase_is_repeated_without_a_first_phase() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue: a refused proposal blocks every device")]
-fn known_issue_refused_proposal_blocks_every_device() {
-    let (mut model, store, _) = open_wallet(100);
-    let mut device = open_device(&mut model, store, 1);
-    // Device 0 has a network file without the opening fee.
+/// Returns a network with an opening fee, whose first `allowance_count` validators have an allowance.
+fn start_with_allowances(allowance_count: usize, balances: &[u64]) -> Model {
+    let test = TestNetwork::new(VALIDATOR_COUNT, balances).with_opening_fee(Amount(10), 2);
+    Model::from_cluster(Cluster::start_with_settings(test, |index, settings| {
+        let burst_count = (index < allowance_count).into();
+        settings.opening_allowance = OpeningAllowance::new(burst_count, Duration::from_hours(1));
+    }))
+}
+
+/// Returns device 1 with the payment "b", after device 0 has proposed "a" without its opening fee.
+fn propose_without_fee(allowance_count: usize) -> (Model, Machine) {
+    let mut model = start_with_allowances(allowance_count, &[100, 1]);
+    let mut device = open_device(&mut model, create_store(KeyOrigin::Generated), 1);
     let slot = Slot { sender: device.get_address(), sequence: Sequence::ZERO };
     let outputs = vec![build_payment_to(10, "a", 1).output];
-    let transfer = Transfer::new_randomized(slot, outputs, Seed::default()).unwrap();
+    let transfer = Some(Transfer::new_randomized(slot, outputs, Seed::default()).unwrap().into());
     let ballot = Ballot { round: 1, nonce: [0; 16] };
-    model.submit_proposal(Proposal { slot, ballot, transfer: Some(transfer.into()) });
+    model.submit_proposal(Proposal { slot, ballot, transfer, terms: ProposalTerms::default() });
     device.enqueue(&[build_payment("b", 1)]).unwrap();
-    model.run_actions(&mut device, 100).unwrap();
-    let is_paid = model.get_paid_memos().contains(&"b");
-    assert!(is_paid, "known issue: a refused proposal blocks every device");
+    (model, device)
+}
+
+#[test]
+fn refused_proposal_blocks_no_other_device() {
+    for (allowance_count, expected) in [(0, &["b"][..]), (2, &["b"]), (7, &["a", "b"])] {
+        let (mut model, mut device) = propose_without_fee(allowance_count);
+        model.run_actions(&mut device, 100).unwrap();
+        assert_eq!(model.get_paid_memos(), expected, "{allowance_count} allowances");
+    }
+}
+
+/// A gateway then forwards their votes to the others.
+#[test]
+fn proposal_that_more_than_f_allowances_admit_is_signed() {
+    let (mut model, mut device) = propose_without_fee(3);
+    model.run_machine(&mut device);
+    assert_eq!(model.sent[&0].get_outputs(), [build_payment_to(10, "a", 1).output]);
+}
+
+#[test]
+fn abandoned_proposals_do_not_block_a_large_payroll() {
+    let mut model = start_with_allowances(0, &[&[5000; 200][..], &[1 << 50]].concat());
+    let mut reserved_bytes = 1 << 19;
+    for sender in 1..200 {
+        let key = TestNetwork::derive_account_key(sender);
+        let proposal = Proposal {
+            slot: Slot { sender: (&key).into(), sequence: Sequence::ZERO },
+            ballot: Ballot { round: 1, nonce: [0; 16] },
+            transfer: None,
+            terms: ProposalTerms { reserved_bytes, ..ProposalTerms::default() },
+        };
+        let request =
+            Request::Propose(proposal.sign(model.cluster.test.network.get_id(), &key).into());
+        let responses = Vec::from_iter(
+            (0..VALIDATOR_COUNT)
+                .map(|index| model.cluster.send_intercepted_request(index, request.clone())),
+        );
+        reserved_bytes >>= u32::from(responses[0] == Some(Response::Acceptor(Default::default())));
+    }
+    assert_eq!(reserved_bytes, 512);
+    let mut device = open_device(&mut model, create_store(KeyOrigin::Generated), 1);
+    let payments =
+        Vec::from_iter((300..320).map(|index| build_payment_to(index, &format!("{index:064}"), 1)));
+    device.enqueue(&payments).unwrap();
+    let results = model.run_actions(&mut device, 100).unwrap();
+    assert!(results.iter().all(|(_, result)| result.is_ok()), "{results:?}");
+    assert_eq!((results.len(), model.certified.len()), (20, 7));
 }
 
 /// Runs 40 actions of `slow`, while `busy` pays before each of its proposals arrives.
@@ -287,22 +336,107 @@ fn run_beside_busy_device(model: &mut Model, slow: &mut Machine, busy: &mut Mach
 }
 
 #[test]
-#[should_panic(expected = "known issue: a busy device starves a restore")]
-fn known_issue_busy_device_starves_a_restore() {
+fn restore_searches_only_one_slot_of_a_busy_device() {
     let (mut model, [mut busy, _]) = create_devices();
     let mut slow = model.open_machine(create_store(KeyOrigin::Imported)).unwrap();
     slow.set_device(2).unwrap();
     slow.request_restore(RestorePolicy::AllValidators);
     run_beside_busy_device(&mut model, &mut slow, &mut busy);
-    let restore = slow.get_progress().restore;
-    assert_eq!(restore, RestoreState::NotNeeded, "known issue: a busy device starves a restore");
+    assert_eq!(slow.get_progress().restore, RestoreState::NotNeeded);
+}
+
+/// Lets each of `devices` pay without a break for `duration`. Each round of actions takes 20 ms.
+fn pay_continuously(model: &mut Model, devices: &mut [Machine], duration: Duration) {
+    let end_time = model.now + duration;
+    while model.now < end_time {
+        model.now += Duration::from_millis(20);
+        for device in &mut *devices {
+            if device.get_progress().unfinished_count == 0 {
+                device.enqueue(&[build_payment(&format!("{}", model.now.as_micros()), 1)]).unwrap();
+            }
+            if let Some(action) = device.poll(model.now).unwrap().action {
+                let result = model.perform_action(action);
+                device.handle_result(model.now, result);
+            }
+        }
+    }
+}
+
+/// Runs up to `action_count` actions of `slow`, until it has no work. The `busy` devices can pay more than
+/// twice while each of its requests, and each response, is in transit.
+fn run_slow_device(
+    model: &mut Model,
+    slow: &mut Machine,
+    busy: &mut [Machine],
+    action_count: usize,
+) {
+    const LATENCY: Duration = Duration::from_millis(250);
+    for _ in 0..action_count {
+        let delay = slow.get_next_timeout().unwrap_or_default().saturating_sub(model.now);
+        pay_continuously(model, busy, delay);
+        let Some(action) = slow.poll(model.now).unwrap().action else { break };
+        pay_continuously(model, busy, LATENCY);
+        let result = model.perform_action(action);
+        pay_continuously(model, busy, LATENCY);
+        slow.handle_result(model.now, result);
+    }
+}
+
+fn open_busy_devices(model: &mut Model, count: u8) -> Vec<Machine> {
+    Vec::from_iter(
+        (0..count).map(|number| open_device(model, create_store(KeyOrigin::Generated), number)),
+    )
 }
 
 #[test]
-#[should_panic(expected = "known issue: a busy device starves a payment")]
-fn known_issue_busy_device_starves_a_payment() {
-    let (mut model, [mut busy, mut slow]) = create_devices();
-    slow.enqueue(&[build_payment("a", 1)]).unwrap();
-    run_beside_busy_device(&mut model, &mut slow, &mut busy);
-    assert!(model.get_paid_memos().contains(&"a"), "known issue: a busy device starves a payment");
+fn busy_devices_do_not_starve_a_payment() {
+    for busy_count in 1..=3 {
+        let mut model = Model::new(10_000);
+        let mut busy = open_busy_devices(&mut model, busy_count);
+        let mut slow = open_device(&mut model, create_store(KeyOrigin::Generated), 9);
+        for key in ["a", "b"] {
+            slow.enqueue(&[build_payment(key, 1)]).unwrap();
+            run_slow_device(&mut model, &mut slow, &mut busy, 40);
+            let paid_count = model.get_paid_memos().iter().filter(|memo| **memo == key).count();
+            assert_eq!(paid_count, 1, "{busy_count} busy devices");
+        }
+    }
+}
+
+#[test]
+fn busy_devices_do_not_starve_a_restore() {
+    for busy_count in 1..=3 {
+        let mut model = Model::new(10_000);
+        let mut busy = open_busy_devices(&mut model, busy_count);
+        let mut slow = model.open_machine(create_store(KeyOrigin::Imported)).unwrap();
+        slow.set_device(9).unwrap();
+        slow.request_restore(RestorePolicy::AllValidators);
+        run_slow_device(&mut model, &mut slow, &mut busy, 40);
+        assert_eq!(
+            slow.get_progress().restore,
+            RestoreState::NotNeeded,
+            "{busy_count} busy devices"
+        );
+    }
+}
+
+#[test]
+fn replayed_request_of_a_crashed_device_causes_one_pause() {
+    let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+    let address = open_device(&mut model, store.clone(), 0).get_address();
+    let request = Proposal {
+        slot: Slot { sender: address, sequence: Sequence::ZERO },
+        ballot: Ballot { round: 0, nonce: [1; 16] },
+        transfer: None,
+        terms: ProposalTerms { pause_ms: 3000, ..ProposalTerms::default() },
+    };
+    let durations_s = ["a", "b"].map(|key| {
+        model.submit_proposal(request.clone());
+        let (mut device, start_time) = (model.open_machine(store.clone()).unwrap(), model.now);
+        model.sign_payments(&mut device, &[build_payment(key, 1)]);
+        let duration = model.now - start_time;
+        model.run_machine(&mut device).remove(0).1.unwrap();
+        duration.as_secs()
+    });
+    assert_eq!(durations_s, [3, 0]);
 }

@@ -35,11 +35,13 @@ pub(crate) fn record_proposal(
     (header, proposal): (ProposalHeader, Proposal),
 ) {
     let (slot, signer) = (proposal.slot, context.signer.clone());
-    let entry = context.ledger.record_proposal(proposal, header);
+    let entry = context.ledger.record_proposal(proposal, header, context.now);
+    let pause_request = context.ledger.find_pause_request(&slot.sender, context.now);
     server.queue_query_after_commit(context, permit, move |_| {
         let report = entry.map(|entry| AcceptorReport {
             states: vec![signer.sign_statement(&slot, entry.state)],
             transfer: entry.transfer.clone().filter(|_| header.transfer_id.is_none()),
+            pause_request: pause_request.map(Box::new),
         });
         Ok(Response::Acceptor(report.unwrap_or_default()))
     });

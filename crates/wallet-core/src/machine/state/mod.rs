@@ -65,6 +65,8 @@ enum StoreKey<'a> {
     Unreported,
     /// The transfer that this device has proposed for the next sequence, if there is one.
     Proposal,
+    /// For each other device, the lowest sequence of a request for a pause that is not served yet.
+    MinPauseSequences,
 }
 
 /// What keeps a wallet from signing although it has not proved to be outdated.
@@ -195,6 +197,7 @@ pub(crate) struct State<S> {
     /// `None` also if the last slot closed without one.
     last_certificate: Option<Arc<Certificate>>,
     device: Option<Device>,
+    min_pause_sequences: BTreeMap<u8, Sequence>,
     fencing_token: Option<u64>,
     received: Vec<CertificateFile>,
     missing_sequences: Vec<Range<u64>>,
@@ -233,6 +236,8 @@ impl<S: Store> State<S> {
             proposal: staged.read(&store, StoreKey::Proposal)?,
             last_certificate: last.map(|(_, certificate)| certificate),
             device: staged.read(&store, StoreKey::Device)?,
+            min_pause_sequences: (staged.read(&store, StoreKey::MinPauseSequences)?)
+                .unwrap_or_default(),
             fencing_token: staged.read(&store, StoreKey::FencingToken)?,
             received: transfers.chain(payments.into_iter().map(CertificateFile::Payment)).collect(),
             missing_sequences: staged.read(&store, StoreKey::MissingSequences)?.unwrap_or_default(),
@@ -605,6 +610,15 @@ impl<S: Store> State<S> {
 
     pub fn get_device(&self) -> Option<Device> {
         self.device
+    }
+
+    pub fn get_min_pause_sequence(&self, device: u8) -> Sequence {
+        self.min_pause_sequences.get(&device).copied().unwrap_or_default()
+    }
+
+    pub fn set_min_pause_sequence(&mut self, device: u8, sequence: Sequence) {
+        self.min_pause_sequences.insert(device, sequence);
+        self.staged.write(StoreKey::MinPauseSequences, &self.min_pause_sequences);
     }
 
     pub fn set_device(&mut self, device: Device) {

@@ -1,0 +1,97 @@
+//! Fairness among an account's devices. It affects only when a device starts a ballot.
+//!
+//! A device needs several round trips within one slot, so a faster one can use every slot. A device that
+//! has lost two slots therefore asks the others, through the validators, to pause.
+
+use std::time::Duration;
+
+use quorumpay_protocol::{
+    Sequence,
+    proposal::{PauseRequest, get_device_number},
+};
+
+use super::{RestoreState, WalletMachine};
+use crate::Store;
+
+/// Covers the delay after the failed ballot that carries a request.
+const MIN_PAUSE: Duration = Duration::from_millis(500);
+/// Below the command line's default timeout, because the requesting device may crash.
+const MAX_PAUSE: Duration = Duration::from_secs(20);
+/// Losing a slot takes two round trips, and up to six follow a request.
+const PAUSE_FACTOR: u32 = 4;
+
+#[derive(Default)]
+pub(super) struct Pauses {
+    /// The next sequence and the number of the first queued payment at the last poll.
+    position: Option<(Sequence, u64)>,
+    pub own: OwnRequest,
+    /// The device for which this one pauses, and the end of that pause.
+    granted: Option<(u8, Duration)>,
+    /// Whether validators have shown that device's request in the present slot.
+    is_confirmed: bool,
+}
+
+#[derive(Default)]
+pub(super) struct OwnRequest {
+    first_loss_time: Option<Duration>,
+    pub pause_ms: u16,
+    /// Whether the request must leave before the next state query.
+    pub is_due: bool,
+}
+
+impl Pauses {
+    pub fn is_paused(&self, now: Duration) -> bool {
+        self.is_confirmed && self.granted.is_some_and(|(_, end_time)| now < end_time)
+    }
+}
+
+impl<S: Store> WalletMachine<S> {
+    /// Records the slots that were used since the last poll.
+    pub(super) fn refresh_pauses(&mut self, now: Duration) {
+        let (sequence, queue_start) =
+            (self.state.header.next_sequence, self.state.get_queue_numbers().start);
+        let previous = self.pauses.position.replace((sequence, queue_start));
+        let Some((previous_sequence, previous_start)) = previous.filter(|_| self.is_device())
+        else {
+            return;
+        };
+        let is_waiting =
+            self.get_unfinished_count() > 0 || matches!(self.restore, RestoreState::Running(_));
+        if !is_waiting || queue_start != previous_start {
+            self.pauses.own = OwnRequest::default();
+        } else if sequence != previous_sequence && !self.is_next_slot_used() {
+            let own = &mut self.pauses.own;
+            own.is_due = own.first_loss_time.is_some();
+            let elapsed = now.saturating_sub(*own.first_loss_time.get_or_insert(now));
+            if own.is_due {
+                own.pause_ms = MAX_PAUSE.min(MIN_PAUSE + PAUSE_FACTOR * elapsed).as_millis() as u16;
+            }
+        }
+        if sequence != previous_sequence {
+            self.pauses.is_confirmed = false;
+            let last = self.state.get_last_certificate().map(|last| &last.transfer);
+            let last = last.filter(|transfer| self.is_from_other_device(transfer));
+            if let Some(device) = last.and_then(get_device_number) {
+                self.state.set_min_pause_sequence(device, sequence);
+                self.pauses.granted.take_if(|(requester, _)| *requester == device);
+            }
+        }
+    }
+
+    /// Pauses for a device that has waited longer than this one. Anyone can replay a request, so the store
+    /// records it, and it causes one pause.
+    pub(super) fn grant_pause(&mut self, now: Duration, request: &PauseRequest) {
+        let (device, own_number) = (request.get_device_number(), self.get_own_number());
+        if device == own_number
+            || (request.header.terms.pause_ms, device) < (self.pauses.own.pause_ms, own_number)
+        {
+            return;
+        }
+        if request.sequence >= self.state.get_min_pause_sequence(device) {
+            self.state.set_min_pause_sequence(device, request.sequence + 1);
+            self.pauses.granted = Some((device, now + MAX_PAUSE.min(request.get_duration())));
+        }
+        self.pauses.is_confirmed =
+            self.pauses.granted.is_some_and(|(requester, _)| requester == device);
+    }
+}
