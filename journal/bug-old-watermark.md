@@ -12,18 +12,17 @@
 
 **Cause.** The incarnation in which a recovery completed came from the watermark and from attestations. Both can be outdated.
 
-**Fix of case 2.** A recovery whose watermark has not recorded its announcement has two rounds of reports. The first announces the next number. Its q
-compatible reports show that no later range is in use. The second announces the next multiple of 1,000, under a new nonce.
+**Fix.** A validator signs a new incarnation only after q compatible report pages have confirmed the present one, and shown no higher one. Let E be the highest
+number that has ever been confirmed. A watermark records only successors of confirmed numbers, so no log has resumed above E + 1. A recovery confirms
+some h ≥ E, then h + 1, and completes in h + 2. The watermark records both new numbers, so its log can return until the last report. Without a watermark that has h, the recovery
+confirms h and completes in the next multiple of 1,000. The confirmations use the existing request, for a page beyond the last account, so 0.3.0 serves them.
 
-**Case 1 is open: its fix was undone.** A second round for every recovery removes it, in the model and in the product. But a log cannot return once others hold
-the second announcement, so a validator on a wrong path then counts as a lost disk. Beside one lost disk, that ended a network of four for good:
+**Why a recovery cannot add only 1.** Take a recovery that is about to complete in 1, whose announcement only liars hold. Its log returns, and must vote in at
+least 1, because the liars can fence 0. With the old watermark and an empty disk, the honest validators' states are as before the first recovery, so the second also completes in 1.
+Only a wait in the resumption avoids this, and that must work with q − 1 others: see the first row below.
 
-- in the simulator's seed 881, where an early reporter had lost its disk;
-- after the second announcement was made to wait for q new attestations, in 1 of 2 runs of real processes with wrong paths, kills and lost disks. That run
-  kept no logs; its validator was recovering in a new multiple of 1,000, beside one in standby.
-
-That halt needs no liar, while case 1 needs f liars and a restored watermark, as the rollback of a machine does. A complete fix must let the log
-return during the second round. One candidate, neither modelled nor built: the returning log counts as its own reporter, and recovers with q − 1 others.
+**A first fix was undone.** It gave every recovery a second round in the next multiple of 1,000, which no watermark may record. A validator on a wrong path then counted as a lost disk.
+Beside one lost disk, that ended a network of four without any liar: in the simulator's seed 881, and in 1 of 2 runs of real processes.
 
 **Rejected.**
 
@@ -33,28 +32,27 @@ return during the second round. One candidate, neither modelled nor built: the r
 | The second round keeps the first round's reports. | Two certificates: `new_range_must_get_new_reports`. |
 | The watermark records the second announcement. | Two certificates: `announcement_outside_the_watermarks_range_must_not_be_recorded`. |
 | One round for a host without a watermark. | Case 2: `reports_must_precede_the_choice_of_a_range`. Searches with 4 switches and 1 loss, or 6 and none, missed it. |
+| The returning log counts as its own reporter. | Not modelled. Two such logs would wait for each other's reports. |
+| The first announcement needs no confirmation. | Two attempts get 2 ahead of every honest validator: `incarnation_must_be_confirmed_before_its_successor_is_recorded`. |
 | One rate limit for both announcements. | Two relay tests that require a recovery within 1 s failed. Each round now has its own. |
 
-**Model.** With a second round for every recovery, no state violated an invariant. With old watermarks, a loss may restore any incarnation that was ever announced.
+**Model.** No state violated an invariant. With old watermarks, a loss may restore any incarnation that was ever announced. "Progress" also checks in each state that
+all validators become active once the misplaced logs return. That check fails if announcements are not recorded.
 
-| n | losses | misplacements | other | states |
-| --- | --- | --- | --- | --: |
-| 4 | 2 | 1 | old watermarks | 2,068,751 |
-| 4 | 1 | 2 | | 4,069,756 |
-| 4 | 0 | 1 | 2 switches, 1 restart | 7,597,338 |
-| 4 | 1 | 0 | 4 switches of 2 validators | 11,436,635 |
-| 5 | 1 | 1 | old watermarks | 746,386 |
-| 7 | 1 | 1 | old watermarks | 17,530,184 |
-| 7 | 2 | 0 | old watermarks | 212,200 |
+| n | losses | misplacements | range | other | states |
+| --- | --- | --- | --- | --- | --: |
+| 4 | 1 | 2 | 5 | old watermarks | 5,925,447 |
+| 4 | 2 | 1 | 5 | old watermarks | 2,028,057 |
+| 4 | 1 | 2 | 9 | progress | 746,092 |
+| 4 | 0 | 1 | 3 | 2 switches, 1 restart | 1,903,190 |
+| 7 | 2 | 0 | 3 | old watermarks | 861,655 |
 
-The search with n = 7, 2 losses, 1 misplacement and old watermarks was stopped after 37 CPU minutes. `crates/model/tests/recovery.rs` has the bounds
-that are checked for the present rules.
-
-**Tests.** `outdated_attestations_do_not_make_a_recovery_reuse_an_incarnation` for case 2, and `known_issue_old_watermark_beside_an_empty_disk` for case 1.
-The tests of the reports' rules now pass an empty first round, so
+**Tests.** `recovery_with_an_old_watermark_fences_every_resumed_incarnation` for case 1, `outdated_attestations_do_not_make_a_recovery_reuse_an_incarnation` for case 2, and
+`log_resumes_beside_a_lost_disk_after_any_page_but_the_last` for the halt. The tests of the reports' rules forge the confirmations, so
 that they still cover the round that decides. The simulator's seed 1527 reported a lost lock where a recovery on an intact log had turned that lock into an
 abstention. Its check now accepts an abstention, in which a validator votes for nothing.
 
-**Cost.** A recovery without a watermark fetches the lock pages twice. No message or stored format changes.
+**Cost.** Two more round trips to q validators, or one without a watermark. A recovery adds 2 to the incarnation instead of 1. No message or stored format changes.
 
-**Not fixed.** A second `validator init` is a rollback to genesis, [which has no fix](bug-limits-of-the-fault-model.md).
+**Not fixed.** A second `validator init` is a rollback to genesis, [which has no fix](bug-limits-of-the-fault-model.md). A log that has resumed under 0.3.0, after two or more attempts that no honest
+validator saw, is beyond E + 1 until its next recovery.

@@ -18,15 +18,15 @@ pub enum Action {
     Restart { validator: usize },
     /// `source` signs a status for the current attempt of `validator`.
     Status { validator: usize, source: usize },
-    /// `validator` announces an incarnation above all that its honest sources know. A Byzantine
+    /// `validator` announces an incarnation below none that its honest sources know. A Byzantine
     /// source may have shown it any earlier announcement.
     Announce { validator: usize, incarnation: u8 },
     /// `reporter` records the announcement of `validator` and signs the page that covers the slot.
     Report { validator: usize, reporter: usize },
     /// `reporter` signs a later page of its report, with its current view and archive position.
     ReportPage { validator: usize, reporter: usize },
-    /// `validator` ends its first round of reports, and announces the start of the next range.
-    AnnounceRange { validator: usize },
+    /// `validator` ends a round of reports that is not its last, and announces a higher incarnation.
+    StartNextRound { validator: usize },
     /// `validator` catches up, adopts the reported views and locks, and becomes active.
     Finish { validator: usize },
     /// `validator` gains a lock or a reserve that adds no vote to a certificate: by a vote that the
@@ -78,7 +78,7 @@ impl fmt::Display for Action {
             Self::ReportPage { validator, reporter } => {
                 write!(f, "v{reporter} signs a later page for v{validator}")
             }
-            Self::AnnounceRange { validator } => write!(f, "v{validator} announces a new range"),
+            Self::StartNextRound { validator } => write!(f, "v{validator} starts its next round"),
             Self::Finish { validator } => write!(f, "v{validator} finishes recovery"),
             Self::Lock { validator, request } => write!(f, "v{validator} stores {request}"),
             Self::Record { validator, subject, incarnation } => {

@@ -22,11 +22,12 @@ struct ProtocolModel(Protocol);
 
 type Condition = fn(&ProtocolModel, &SymmetricState) -> bool;
 
-const INVARIANTS: [(&str, Condition); 4] = [
+const INVARIANTS: [(&str, Condition); 5] = [
     (invariant::SINGLE_TRANSFER, has_at_most_one_transfer),
     (invariant::CANCELLATION, is_cancellation_exclusive),
     (invariant::COVERAGE, is_transfer_covered),
     (invariant::AVAILABILITY, is_transfer_available),
+    (invariant::PROGRESS, can_make_progress),
 ];
 
 impl ProtocolModel {
@@ -120,7 +121,7 @@ impl Model for ProtocolModel {
             properties.push(Property::sometimes("two recoveries overlap", has_overlapping_quorums));
         }
         // Two attempts announce incarnations 1 and 2, and the third completes with 1.
-        if config.max_loss_count + config.max_restart_count >= 3 {
+        if config.max_loss_count + config.max_restart_count >= 3 && !config.models_resumption() {
             properties.push(Property::sometimes(
                 "a recovery completes below an abandoned announcement",
                 has_superseded_validator,
@@ -160,6 +161,10 @@ fn is_transfer_available(model: &ProtocolModel, current: &SymmetricState) -> boo
                 slot.locks.contains(transfer.index) || slot.status == SlotStatus::Closed
             })
         })
+}
+
+fn can_make_progress(model: &ProtocolModel, current: &SymmetricState) -> bool {
+    !model.0.config.checks_progress || model.0.can_activate_all(current.state)
 }
 
 fn has_transfer(model: &ProtocolModel, current: &SymmetricState) -> bool {

@@ -39,6 +39,10 @@ pub enum Rule {
     /// The watermark records its attempts' announcements. Only the reachability of a resumption
     /// depends on this rule.
     RecordAnnouncements,
+    /// A round of reports confirms the watermark's incarnation before that records the next.
+    ConfirmBeforeIncrement,
+    /// A recovery within the watermark's range completes 2 above the incarnation that it has found.
+    IncrementTwice,
     /// A recovery completes in a new range of incarnations unless its watermark has the highest one.
     ExclusiveRanges,
     /// A round of reports precedes the choice of that range.
@@ -103,6 +107,13 @@ pub struct Config {
     /// A disk loss may also restore any earlier watermark of the validator.
     #[arg(long = "old-watermarks")]
     pub restores_watermarks: bool,
+    /// Number of incarnations in a range, from 3 to 9. One recovery exhausts a range of 3.
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(3..=9))]
+    pub range_length: u8,
+    /// Also check that all validators can become active once the faults end. That holds only for at most
+    /// f losses, without a replacement host or an exhausted range. It omits rollbacks, which are losses too.
+    #[arg(long = "progress")]
+    pub checks_progress: bool,
     /// Also explore the actions that only add locks, applied certificates or view entries. This
     /// checks the argument for omitting them, and multiplies the state count
     /// (journal/recovery-model.md), so use it with 4 validators.
@@ -123,6 +134,8 @@ impl Config {
         max_switch_count: 0,
         max_replacement_count: 1,
         restores_watermarks: false,
+        range_length: 3,
+        checks_progress: false,
         all_actions: false,
         removed_rule: None,
     };
@@ -135,12 +148,11 @@ impl Config {
             || self.restores_watermarks
     }
 
-    /// A bound on the number of recovery attempts, in which each round of reports counts as one. A
-    /// misplaced log can also fail its start-up check.
+    /// A bound on the number of recovery attempts, in which one counts once for every 3 incarnations
+    /// of a range. A misplaced log can also fail its start-up check.
     pub(crate) fn get_max_attempt_count(&self) -> u16 {
         let counts = [self.max_loss_count, self.max_restart_count, self.max_switch_count];
-        let round_count = 1 + u16::from(self.models_resumption());
-        round_count
+        u16::from(self.range_length.div_ceil(3))
             * (counts.map(u16::from).iter().sum::<u16>()
                 + 2 * u16::from(self.max_misplacement_count))
     }

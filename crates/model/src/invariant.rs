@@ -6,6 +6,7 @@ pub const CANCELLATION: &str = "a certified cancellation excludes every transfer
 pub const COVERAGE: &str = "every certified reserve covers the certified transfer";
 /// Checked while no validator is recovering.
 pub const AVAILABILITY: &str = "an honest validator stores or has applied the certified transfer";
+pub const PROGRESS: &str = "all validators can become active once the faults end";
 
 pub const NON_NEGATIVE: &str = "no balance is negative";
 pub const SUPPLY: &str = "balances plus holds equal the supply";

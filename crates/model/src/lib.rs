@@ -39,9 +39,9 @@
 //!
 //! Signatures cannot be forged, nonces do not repeat, and a validator remembers across a restart
 //! that it is recovering. Every loss of signed state is detected. A restart without a loss changes
-//! nothing outside recovery, because state is durable before a signature leaves. Liveness is not
-//! checked. A validator's two hosts never run together, and a watermark is copied or restored only
-//! beside an empty disk.
+//! nothing outside recovery, because state is durable before a signature leaves. Of liveness, only
+//! [`invariant::PROGRESS`] is checked. A validator's two hosts never run together, and a watermark is
+//! copied or restored only beside an empty disk.
 
 mod action;
 mod checker;

@@ -92,8 +92,10 @@ pub enum Phase {
     Active,
     /// Collecting statuses, in order to choose an incarnation.
     Polling,
-    /// Collecting the first round of reports, which shows that no later range is in use.
+    /// Collecting the first round of reports, which confirms the highest known incarnation.
     FirstRound,
+    /// Collecting the reports that confirm its successor, in which a log may have resumed.
+    SecondRound,
     /// Collecting the reports that end the recovery.
     Announced,
     /// Collecting statuses for the start-up check of a log that has returned.
@@ -102,7 +104,7 @@ pub enum Phase {
 
 impl Phase {
     pub fn is_recovering(self) -> bool {
-        matches!(self, Self::Polling | Self::FirstRound | Self::Announced)
+        matches!(self, Self::Polling | Self::FirstRound | Self::SecondRound | Self::Announced)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::num::NonZeroUsize;
 
-use quorumpay_model::{Config, ConfigError, Outcome, Protocol, Replay, Rule, Search, check_model};
+use quorumpay_model::{Config, ConfigError, Outcome, Protocol, Replay, Rule, Search, check_model, invariant};
 
 fn build_config(validator_count: usize, max_loss_count: u8, max_restart_count: u8) -> Config {
     Config { validator_count, max_loss_count, max_restart_count, ..Config::WITHOUT_FAULTS }
@@ -121,13 +121,35 @@ fn returning_logs_are_safe_with_a_disk_loss() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an old watermark and f liars certify twice")]
-fn known_issue_old_watermark_beside_an_empty_disk() {
-    let outcome = check_config(OLD_WATERMARK, Search::BreadthFirst);
-    assert_eq!(
-        outcome.counterexample, None,
-        "known issue: an old watermark and f liars certify twice"
-    );
+fn old_watermark_beside_an_empty_disk_is_safe() {
+    for range_length in [3, 4, 9] {
+        assert_safe(Config { range_length, ..OLD_WATERMARK });
+    }
+}
+
+#[test]
+fn recovery_must_add_two_to_the_confirmed_incarnation() {
+    assert_rule_is_needed(Rule::IncrementTwice, OLD_WATERMARK);
+}
+
+#[test]
+fn incarnation_must_be_confirmed_before_its_successor_is_recorded() {
+    let config = Config { max_restart_count: 1, ..OLD_WATERMARK };
+    assert_rule_is_needed(Rule::ConfirmBeforeIncrement, config);
+}
+
+#[test]
+fn wrong_paths_beside_a_lost_disk_cause_no_permanent_halt() {
+    let config = Config {
+        max_misplacement_count: 2,
+        range_length: 9,
+        checks_progress: true,
+        ..build_config(4, 1, 0)
+    };
+    assert_safe(config);
+    let weakened = Config { removed_rule: Some(Rule::RecordAnnouncements), ..config };
+    let outcome = check_config(weakened, Search::BreadthFirst);
+    assert_eq!(outcome.violated_invariant, Some(invariant::PROGRESS));
 }
 
 #[test]

@@ -96,6 +96,11 @@ pub struct ReportPage {
     pub checkpoint: CheckpointRank,
 }
 
+impl ReportPage {
+    /// No account has this index, so its page lists no lock, and only confirms the announcements.
+    pub const CONFIRMATION_START: u32 = u32::MAX;
+}
+
 impl Statement for ReportPage {
     const DOMAIN: Domain = Domain::Report;
     type Context = Challenge;

@@ -103,7 +103,7 @@ async fn wiped_validator_recovers_beside_false_history() {
     validator.start().unwrap();
     let status =
         test.wait_for_status(1, |status| is_voting(status) && status.applied_count == 50).await;
-    assert_eq!(status.incarnation.0, 1);
+    assert_eq!(status.incarnation.0, 2);
     test.assert_converges(50).await;
 }
 

@@ -52,7 +52,7 @@ async fn dormant_account_pays_after_every_validator_was_wiped() {
         validator.kill().await.unwrap();
         wipe_data(validator.get_setup()).await.unwrap();
         validator.start().unwrap();
-        assert_eq!(test.wait_for_status(index, is_voting).await.incarnation.0, 1);
+        assert_eq!(test.wait_for_status(index, is_voting).await.incarnation.0, 2);
     }
     test.settle_transfer(test.keys.sign_transfer(1, 1, &[(2, 50)])).await;
     test.assert_converges(3).await;
@@ -72,7 +72,7 @@ async fn rolled_back_validator_recovers_and_accepts_no_conflict_with_a_forgotten
     validator.kill().await.unwrap();
     copy.restore().await.unwrap();
     validator.start().unwrap();
-    assert_eq!(test.wait_for_status(0, is_voting).await.incarnation.0, 1);
+    assert_eq!(test.wait_for_status(0, is_voting).await.incarnation.0, 2);
     let reasons = test.request_vote(0, &second).await.reasons;
     assert!(
         matches!(reasons[..], [RefusalReason::Conflict | RefusalReason::Applied]),

@@ -1,5 +1,6 @@
 //! The specification: when each action is enabled, and what it changes.
 
+mod progress;
 mod resumption;
 mod slot;
 
@@ -92,7 +93,7 @@ impl Protocol {
                 Phase::Polling | Phase::Checking => {
                     self.list_polling_steps(state, validator, actions)
                 }
-                Phase::FirstRound | Phase::Announced => {
+                Phase::FirstRound | Phase::SecondRound | Phase::Announced => {
                     self.list_reporting_steps(state, validator, actions)
                 }
             }
@@ -152,15 +153,15 @@ impl Protocol {
         let is_superseded = reports.view.0[validator] > own_view.0[validator];
         if has_quorum && !(is_superseded && self.has_rule(Rule::RejectHigherOwnIncarnation)) {
             actions.push(match phase {
-                Phase::FirstRound => Action::AnnounceRange { validator },
-                _ => Action::Finish { validator },
+                Phase::Announced => Action::Finish { validator },
+                _ => Action::StartNextRound { validator },
             });
         }
         for reporter in self.list_others(validator) {
             let Validator { phase: reporter_phase, view, .. } = state.validators[reporter];
             // Such a report changes nothing at its signer, and keeps the round from ending.
             let is_useless =
-                *phase == Phase::FirstRound && view.0[validator] > own_view.0[validator];
+                *phase != Phase::Announced && view.0[validator] > own_view.0[validator];
             if is_useless
                 || reporter_phase != Phase::Active && self.has_rule(Rule::ActiveReporters)
                 || !reports.is_compatible(reporter, view) && self.has_rule(Rule::CompatibleReports)
@@ -313,31 +314,27 @@ impl Protocol {
                 validators[validator].replies.add_message(source, view);
             }
             Action::Announce { validator, incarnation } => {
-                let phase = self.choose_first_phase(validators[validator].host, incarnation);
+                let phase = self.choose_first_phase(validators[validator].host);
                 enter_phase(&mut validators[validator], phase);
                 self.announce_incarnation(state, validator, incarnation);
             }
-            Action::AnnounceRange { validator } => {
+            Action::StartNextRound { validator } => {
                 let recovering = &mut validators[validator];
-                recovering.phase = Phase::Announced;
+                let (incarnation, phase) = self.choose_next_round(recovering, recovering.view.0[validator]);
+                recovering.phase = phase;
                 if self.has_rule(Rule::ReportsAfterRange) {
                     recovering.replies = MessageSet::default();
                 }
-                let incarnation =
-                    resumption::compute_next_range_start(recovering.view.0[validator]);
                 self.announce_incarnation(state, validator, incarnation);
             }
             Action::Report { validator, reporter } | Action::ReportPage { validator, reporter } => {
-                let Validator { phase, view: own_view, host, .. } = validators[validator];
-                // Recording a first announcement only raises a view entry, which matters to a returning log.
-                if phase == Phase::Announced || host.names_old_log || self.config.all_actions {
-                    validators[reporter].view.record_incarnation(validator, own_view.0[validator]);
-                }
+                let incarnation = validators[validator].view.0[validator];
+                validators[reporter].view.record_incarnation(validator, incarnation);
                 let Validator { slot, view, .. } = validators[reporter];
                 let covers_slot = matches!(action, Action::Report { .. });
                 let recovering = &mut validators[validator];
                 recovering.replies.add_message(reporter, view);
-                // Adopting the first round's locks is an `Action::Lock`.
+                // Adopting an earlier round's locks is an `Action::Lock`.
                 if recovering.phase == Phase::Announced || !self.has_rule(Rule::ReportsAfterRange) {
                     self.merge_report(
                         &mut recovering.reported_slot,

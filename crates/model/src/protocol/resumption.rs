@@ -1,10 +1,12 @@
 //! The specification of a log that returns during a recovery, and of a replacement host.
 //!
-//! Incarnations form ranges. A recovery that completes at the start of a range gives the range to
-//! its watermark, which records its later announcements in it. Every other recovery has a second round of
-//! reports, at the start of a new range. So a recorded announcement never hides one in which a
-//! replacement host has voted, and a recovery fences a resumed incarnation that no other validator
-//! has seen.
+//! A log resumes in the highest incarnation that its watermark has recorded, which perhaps no honest
+//! validator has seen. But a watermark records an incarnation only after a round of reports has confirmed
+//! its predecessor. So a recovery confirms the highest known incarnation and then adds 1 twice, which
+//! fences every resumed incarnation even if the watermark is an old copy.
+//!
+//! Incarnations form ranges. A recovery whose watermark lacks the confirmed incarnation instead completes
+//! at the start of a new range, which no watermark records before that.
 
 use std::mem;
 
@@ -12,9 +14,6 @@ use super::{Protocol, enter_phase};
 use crate::action::Action;
 use crate::config::Rule;
 use crate::state::{Host, Log, Phase, State, StoppedHost, Validator};
-
-/// The smallest range in which a watermark can record two announcements, and then exhaust it.
-const RANGE_LENGTH: u8 = 3;
 
 impl Protocol {
     pub(crate) fn models_resumption(&self) -> bool {
@@ -24,32 +23,48 @@ impl Protocol {
     /// The incarnation that an attempt announces first, if `highest` is the highest that it has seen.
     pub(super) fn choose_incarnation(&self, host: Host, highest: u8) -> u8 {
         let highest = highest.max(host.recorded_incarnation.unwrap_or(0));
-        if host.recorded_incarnation == Some(highest) || self.has_rule(Rule::ReportsBeforeRange) {
-            highest + 1
-        } else {
-            compute_next_range_start(highest)
+        match self.choose_first_phase(host) {
+            Phase::FirstRound => highest,
+            _ if self.has_rule(Rule::ReportsBeforeRange) => highest + 1,
+            _ => self.compute_next_range_start(highest),
         }
     }
 
     /// The phase that follows an attempt's first announcement.
-    pub(super) fn choose_first_phase(&self, host: Host, incarnation: u8) -> Phase {
-        let is_range_start = incarnation.is_multiple_of(RANGE_LENGTH);
-        let has_single_round = match self.config.removed_rule {
-            _ if !self.models_resumption() => true,
-            Some(Rule::ExclusiveRanges) => true,
-            _ if host.recorded_incarnation == Some(incarnation - 1) && !is_range_start => true,
-            Some(Rule::ReportsBeforeRange) => is_range_start,
-            _ => false,
-        };
-        if has_single_round { Phase::Announced } else { Phase::FirstRound }
+    pub(super) fn choose_first_phase(&self, host: Host) -> Phase {
+        match (self.config.removed_rule, host.recorded_incarnation) {
+            _ if !self.models_resumption() => Phase::Announced,
+            (Some(Rule::ExclusiveRanges | Rule::ReportsBeforeRange), None) => Phase::Announced,
+            (Some(Rule::ConfirmBeforeIncrement), Some(_)) => Phase::SecondRound,
+            _ => Phase::FirstRound,
+        }
+    }
+
+    /// The incarnation and the phase of the round after that in which `recovering` has confirmed `confirmed`.
+    pub(super) fn choose_next_round(&self, recovering: &Validator, confirmed: u8) -> (u8, Phase) {
+        if !self.is_recordable(recovering.host, confirmed + 1) {
+            (self.compute_next_range_start(confirmed), Phase::Announced)
+        } else if recovering.phase == Phase::FirstRound && self.has_rule(Rule::IncrementTwice) {
+            (confirmed + 1, Phase::SecondRound)
+        } else {
+            (confirmed + 1, Phase::Announced)
+        }
+    }
+
+    fn is_recordable(&self, host: Host, incarnation: u8) -> bool {
+        !incarnation.is_multiple_of(self.config.range_length)
+            && host.recorded_incarnation == Some(incarnation - 1)
+    }
+
+    fn compute_next_range_start(&self, incarnation: u8) -> u8 {
+        (incarnation + 1).next_multiple_of(self.config.range_length)
     }
 
     pub(super) fn record_announcement(&self, host: &mut Host, incarnation: u8) {
-        let Some(recorded) = &mut host.recorded_incarnation else { return };
-        let is_in_range = incarnation == *recorded + 1 && !incarnation.is_multiple_of(RANGE_LENGTH);
         if self.models_resumption()
             && self.has_rule(Rule::RecordAnnouncements)
-            && (is_in_range || !self.has_rule(Rule::RecordOnlyOwnRange))
+            && (self.is_recordable(*host, incarnation) || !self.has_rule(Rule::RecordOnlyOwnRange))
+            && let Some(recorded) = &mut host.recorded_incarnation
         {
             *recorded = incarnation;
         }
@@ -77,7 +92,8 @@ impl Protocol {
             if host.names_old_log || !self.has_rule(Rule::WatermarkNamesLog) {
                 actions.push(Action::ReturnLog { validator });
             } else if phase == Phase::Active
-                && old_log.view.0[validator] / RANGE_LENGTH == view.0[validator] / RANGE_LENGTH
+ && !self.config.checks_progress
+                && self.compute_next_range_start(old_log.view.0[validator]) == self.compute_next_range_start(view.0[validator])
             {
                 actions.push(Action::RollBackHost { validator });
             }
@@ -105,10 +121,6 @@ impl Protocol {
             Action::FailCheck { validator }
         }
     }
-}
-
-pub(super) fn compute_next_range_start(incarnation: u8) -> u8 {
-    (incarnation + 1).next_multiple_of(RANGE_LENGTH)
 }
 
 pub(super) fn misplace_log(validator: &mut Validator) {

@@ -57,7 +57,7 @@ fn wiped_validator_recovers_records_and_locks_with_one_fetch_of_each_record() {
     wipe_validator(&mut cluster, 0);
     wait_until_active(&mut cluster, SECOND, 0);
     let status = cluster.get_status(0);
-    assert_eq!((status.applied_count, status.incarnation), (5000, Incarnation(1)));
+    assert_eq!((status.applied_count, status.incarnation), (5000, Incarnation(2)));
     let slot = *transfer.transfer.get_slot();
     let expected = SlotStatus::Open { lock: Some(Box::new(transfer)), proof: None };
     assert_eq!(cluster.get_slot_status(0, &slot), expected);
@@ -167,7 +167,7 @@ fn stalled_recovery_names_the_peers_that_it_waits_for_and_keeps_its_adopted_page
         (!matches!(request, Request::ListRecords { .. })).then_some(response)
     }));
     cluster.nodes[2].interceptor = Some(Box::new(|request, response| {
-        (!matches!(request, Request::Report { .. })).then_some(response)
+        (!matches!(request, Request::Report { start: 0, .. })).then_some(response)
     }));
     cluster.stop_validator(3);
     cluster.nodes[3].data.wipe();
@@ -180,5 +180,5 @@ fn stalled_recovery_names_the_peers_that_it_waits_for_and_keeps_its_adopted_page
         Request::Report { start, .. } if sent.validator == 1 => Some(start),
         _ => None,
     });
-    assert_eq!(Vec::from_iter(starts), [0, 2, 2, 2]);
+    assert_eq!(Vec::from_iter(starts), [u32::MAX, u32::MAX, 0, 2, 2, 2]);
 }

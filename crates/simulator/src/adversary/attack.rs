@@ -7,7 +7,7 @@ use std::{
 };
 
 use quorumpay_driver::Operation;
-use quorumpay_protocol::{
+use quorumpay_protocol::{recovery::ReportPage,
     Batch, BatchCertificate, BatchTree, CertificateError, IncarnationVector, IndexSet, Record,
     SignedTransfer, Vote, VoteBody, VoteList, codec,
     message::{Envelope, Request, Response},
@@ -57,7 +57,7 @@ pub enum Step {
     Replay,
     Inject(Fault),
     WaitUntilRecovered(usize),
-    /// From now on, only the compromised validators and `reporters` get `subject`'s report requests.
+    /// From now on, only the compromised validators and `reporters` get `subject`'s requests for locks.
     RestrictReports {
         subject: usize,
         reporters: Vec<usize>,
@@ -114,7 +114,10 @@ impl Attack {
 
     /// Returns whether the script keeps `request` from reaching `validator`.
     pub fn is_blocking(&self, validator: usize, request: &Request) -> bool {
-        let Request::Report { challenge, .. } = request else { return false };
+        let Request::Report { challenge, start, .. } = request else { return false };
+        if *start == ReportPage::CONFIRMATION_START {
+            return false;
+        }
         let allowed = self.allowed_reporters.get(&challenge.subject.into());
         !self.is_finished() && allowed.is_some_and(|reporters| !reporters.contains(&validator))
     }

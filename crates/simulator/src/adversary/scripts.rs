@@ -127,7 +127,7 @@ impl Builder<'_> {
             honest[2..].split_at(self.environment.scenario.get_honest_quorum() - 1);
         self.request_votes(A, &[first]);
         self.push_step(Step::RestrictReports { subject: first, reporters: vec![second] });
-        self.push_step(Step::Inject(Fault::Damage(first, Damage::WipeData)));
+        self.push_step(Step::Inject(Fault::Damage(first, Damage::WipeAll)));
         self.push_step(Step::WaitForAnnouncement { subject: first, reporter: second });
         self.push_step(Step::Sleep(Duration::from_millis(400)));
         self.push_step(Step::RestrictReports { subject: first, reporters: Vec::new() });

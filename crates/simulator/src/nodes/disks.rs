@@ -33,6 +33,8 @@ pub enum DiskFault {
 pub enum Damage {
     /// Empties the data disk and the archive disk.
     WipeData,
+    /// Also deletes the watermark, so that the recovery announces only one incarnation.
+    WipeAll,
     /// Empties some of the three disks.
     WipeSome,
     /// Restores an old image of the data disk, of the archive disk or of both. A rollback that
@@ -171,8 +173,9 @@ impl SimulatedDisks {
     pub fn inject_disk_fault(&mut self, scheduler: &mut Scheduler, damage: Damage) {
         let (disks, random) = (self.clone_disks(), &mut scheduler.random);
         let counter = match damage {
-            Damage::WipeData => {
-                disks[..2].iter().for_each(MemoryDisk::wipe);
+            Damage::WipeData | Damage::WipeAll => {
+                let disk_count = if matches!(damage, Damage::WipeAll) { 3 } else { 2 };
+                disks[..disk_count].iter().for_each(MemoryDisk::wipe);
                 self.has_corrupt_archive = false;
                 Counter::WipedDisks
             }

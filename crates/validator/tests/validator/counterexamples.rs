@@ -4,7 +4,7 @@
 use quorumpay_protocol::{
     ArchivePosition, CheckpointRank, Incarnation, RecordId, ValidatorIndex,
     message::{Rejection, Request, Response},
-    recovery::{Phase, RecoveryInput, RecoveryTask, ReportStep},
+    recovery::{Challenge, ReportPage, Phase, RecoveryInput, RecoveryTask, ReportStep},
 };
 use quorumpay_validator::{RequestSource, Role};
 
@@ -28,7 +28,7 @@ fn forgotten_vote_is_incompatible_with_later_votes() {
     let mut cluster = Cluster::start(4, 1);
     let [a, b] = cluster.sign_equivocation();
     cluster.collect_votes(&[0], &a);
-    assert_eq!(cluster.wipe_and_recover(0, &[1, 2]), Incarnation(1));
+    assert_eq!(cluster.wipe_and_recover(0, &[1, 2]), Incarnation(2));
     cluster.collect_votes(&[1], &a);
     cluster.collect_votes(&[0, 2], &b);
 
@@ -136,7 +136,7 @@ fn recovered_validator_adopts_the_views_of_its_reporters() {
     cluster.wipe_and_recover(1, &[0, 2]);
 
     let vote = cluster.request_vote(1, &a).unwrap();
-    assert_eq!(vote.body.view.get_incarnation(ValidatorIndex(0)), Incarnation(1));
+    assert_eq!(vote.body.view.get_incarnation(ValidatorIndex(0)), Incarnation(2));
     assert_eq!(cluster.assemble_certificate(&a), None);
 }
 
@@ -158,6 +158,34 @@ fn superseded_report_is_requested_again() {
 }
 
 #[test]
+fn superseded_confirmation_is_requested_again() {
+    let mut cluster = Cluster::start(7, 1);
+    let announcement = cluster.wipe_and_announce(0, &[1, 2]);
+    cluster.deliver_reports(0, &[1]);
+    cluster.wipe_and_recover(1, &[2, 3, 4]);
+
+    cluster.deliver_reports(0, &[2, 3, 5, 6]);
+    assert_eq!(cluster.get_status(0).incarnation, announcement.body);
+    assert!(cluster.find_step(0, 1).is_some());
+}
+
+#[test]
+fn page_without_the_announcement_or_of_another_challenge_confirms_nothing() {
+    let mut cluster = Cluster::start(4, 1);
+    let announcement = cluster.wipe_and_announce(0, &[1, 2]);
+    cluster.deliver_reports(0, &[2, 3]);
+    let (current, announcements) = cluster.get_challenge(0);
+    let other = Challenge { nonce: [0; 16], ..current };
+    for (challenge, announcements) in [(current, Vec::new()), (other, announcements)] {
+        let (start, checkpoint) = (ReportPage::CONFIRMATION_START, CheckpointRank::ZERO);
+        let request = Request::Report { challenge, announcements, start, checkpoint };
+        let Response::Report(page) = cluster.send_request(1, request) else { panic!("expected a page") };
+        cluster.submit_input(0, RecoveryInput::Page(page));
+        assert_eq!(cluster.get_status(0).incarnation, announcement.body);
+    }
+}
+
+#[test]
 fn attestation_of_a_recovering_validator_does_not_count() {
     let mut cluster = Cluster::start(4, 1);
     cluster.replace_host(0);
@@ -170,7 +198,7 @@ fn attestation_of_a_recovering_validator_does_not_count() {
     let attestation = cluster.fetch_attestation(0, 2);
     cluster.submit_input(0, attestation);
     cluster.deliver_attestations(0, &[2]);
-    assert_eq!(cluster.get_status(0).incarnation, Incarnation(1001));
+    assert_eq!(cluster.forge_confirmations(0).body, Incarnation(2000));
 }
 
 /// Replaced hosts that are started again attest from their old states.
@@ -277,7 +305,7 @@ fn pages_of_one_report_have_one_incarnation() {
 }
 
 /// Leaves validator 0 in incarnation 1000 of a new attempt, after an abandoned announcement of
-/// incarnation 1001. Returns the request that shows the abandoned one.
+/// incarnation 2000. Returns the request that shows the abandoned one.
 fn abandon_higher_announcement(cluster: &mut Cluster) -> Request {
     cluster.replace_host(0);
     let first = cluster.wipe_and_start_second_round(0, &[2]);
@@ -285,10 +313,10 @@ fn abandon_higher_announcement(cluster: &mut Cluster) -> Request {
     let attestation = cluster.forge_attestation(0, 3, Some(first));
     cluster.submit_input(0, attestation);
     cluster.deliver_attestations(0, &[2]);
-    let (_, abandoned) = cluster.get_challenge(0);
-    assert_eq!(abandoned[0].body, Incarnation(1001));
+    let abandoned = cluster.forge_confirmations(0);
+    assert_eq!(abandoned.body, Incarnation(2000));
     assert_eq!(cluster.wipe_and_start_second_round(0, &[2]).body, Incarnation(1000));
-    Request::Announce(abandoned)
+    Request::Announce(vec![abandoned])
 }
 
 #[test]
@@ -299,7 +327,7 @@ fn higher_own_incarnation_in_a_report_starts_a_new_attempt() {
     cluster.deliver_reports(0, &[1, 2, 3]);
 
     assert!(matches!(cluster.get_task(0), RecoveryTask::Attest { .. }));
-    assert_eq!(cluster.recover_node(0, &[1, 2]), Incarnation(2000));
+    assert_eq!(cluster.recover_node(0, &[1, 2]), Incarnation(3000));
 }
 
 #[test]
@@ -310,7 +338,7 @@ fn higher_own_announcement_stops_an_active_validator() {
     cluster.send_request(0, announce);
 
     assert_eq!(cluster.request_vote(0, &cluster.sign_transfer(0, 1)), None);
-    assert_eq!(cluster.recover_node(0, &[1, 2]), Incarnation(2000));
+    assert_eq!(cluster.recover_node(0, &[1, 2]), Incarnation(3000));
 }
 
 #[test]

@@ -137,24 +137,6 @@ fn known_issue_restart_while_more_than_f_are_stopped() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an old watermark and f liars certify twice")]
-fn known_issue_old_watermark_beside_an_empty_disk() {
-    let mut cluster = Cluster::start(4, 1);
-    let [a, b] = cluster.sign_equivocation();
-    let images = cluster.save_images(0);
-    cluster.wipe_and_announce(0, &[1, 2]);
-    cluster.load_images(0, &images[..2]);
-    cluster.restart_node(0);
-    cluster.pass_start_up_check(0);
-    cluster.collect_votes(&[0], &a);
-    cluster.load_images(0, &images);
-    cluster.wipe_and_recover(0, &[1, 2]);
-    assert!(certify_transfer(&mut cluster, &[0, 2], &b));
-    let is_certified_twice = certify_transfer(&mut cluster, &[1], &a);
-    assert!(!is_certified_twice, "known issue: an old watermark and f liars certify twice");
-}
-
-#[test]
 #[should_panic(expected = "known issue: a recovery on an intact log withdraws its lock")]
 fn known_issue_recovery_on_an_intact_log_abstains_from_an_equivocators_transfer() {
     let mut cluster = Cluster::start(4, 1);

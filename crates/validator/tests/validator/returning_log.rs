@@ -3,7 +3,7 @@
 use quorumpay_protocol::{
     ArchivePosition, Incarnation, SignedTransfer,
     message::{Rejection, Request, Response},
-    recovery::Phase,
+    recovery::{Phase, RecoveryInput, ReportStep},
 };
 use quorumpay_storage::{Disk, DiskImage, OpenMode, WATERMARK_NAME};
 use quorumpay_validator::{LedgerStore, LossPolicy, RequestSource, Role};
@@ -53,12 +53,59 @@ fn recovery_acknowledges_no_certificate_that_a_returning_log_lacks() {
     }
 }
 
-/// A second round would be a period in which the recovery must complete, because the log cannot return.
+/// Hands validator 0 the next `page_count` pages of a recovery, from validators 1 to 3 in turn.
+fn deliver_pages(cluster: &mut Cluster, page_count: usize) {
+    cluster.deliver_attestations(0, &[1, 2]);
+    for reporter in (1..4).cycle().take(page_count) {
+        let Some(ReportStep::Page { start }) = cluster.find_step(0, reporter) else {
+            panic!("expected a request for a page of validator {reporter}")
+        };
+        let page = cluster.fetch_page(0, reporter, start);
+        cluster.submit_input(0, RecoveryInput::Page(page));
+    }
+}
+
 #[test]
-fn recovery_with_a_watermark_completes_in_the_incarnation_that_it_has_recorded() {
-    let mut cluster = Cluster::start(4, 1);
-    let announcement = cluster.wipe_and_announce(0, &[1, 2]);
-    assert_eq!(cluster.recover_node(0, &[1, 2]), announcement.body);
+fn log_resumes_beside_a_lost_disk_after_any_page_but_the_last() {
+    for page_count in 0.. {
+        let mut cluster = Cluster::start(4, 1);
+        let images = cluster.save_images(0);
+        cluster.wipe_node(0);
+        deliver_pages(&mut cluster, page_count);
+        if cluster.get_phase(0) == Phase::Active {
+            return assert_eq!(page_count, 9);
+        }
+        cluster.wipe_node(2);
+
+        assert_eq!(restart_with_images(&mut cluster, &images[..2], 1), Phase::Active);
+        cluster.recover_node(2, &[0, 1]);
+    }
+}
+
+#[test]
+fn recovery_with_an_old_watermark_fences_every_resumed_incarnation() {
+    // Each attempt ends with an announcement that no other validator has seen, or without a new one.
+    for page_counts in [&[3][..], &[6], &[3, 0], &[3, 3], &[6, 3]] {
+        for watermark_index in 0..page_counts.len() {
+            let mut cluster = Cluster::start(4, 1);
+            let [a, b] = cluster.sign_equivocation();
+            let (images, mut watermarks) = (cluster.save_images(0), Vec::new());
+            for &page_count in page_counts {
+                watermarks.push(cluster.nodes[0].watermark.save_image());
+                cluster.wipe_node(0);
+                deliver_pages(&mut cluster, page_count);
+            }
+            restart_with_images(&mut cluster, &images[..2], 1);
+            cluster.collect_votes(&[0], &a);
+            cluster.nodes[0].watermark.load_image(&watermarks[watermark_index]);
+            cluster.wipe_and_recover(0, &[1, 2]);
+            cluster.collect_votes(&[1], &a);
+            cluster.collect_votes(&[0, 2], &b);
+
+            assert!(cluster.assemble_certificate(&b).is_some());
+            assert_eq!(cluster.assemble_certificate(&a), None, "{page_counts:?}, {watermark_index}");
+        }
+    }
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quorumpay_protocol::{
-    Incarnation, ValidatorIndex,
+    ValidatorIndex,
     message::{Envelope, Request, Response},
     recovery::{Attestation, Challenge, Phase, RecoveryInput, RecoveryTask},
 };
@@ -176,7 +176,7 @@ fn neither_a_standby_nor_a_recovery_counts_attestations_of_an_expired_challenge(
     let mut standby = start_standby(&cluster);
     for (attester, delay_seconds) in [(1, 0), (2, 0), (3, 5), (2, 0), (1, 0)] {
         assert!(!standby.has_quorum());
-        assert_eq!(cluster.get_status(0).incarnation, Incarnation(0));
+        assert!(matches!(cluster.get_task(0), RecoveryTask::Attest { .. }));
         cluster.now += Duration::from_secs(delay_seconds);
         let challenges = [cluster.get_standby_challenge(&mut standby), cluster.get_challenge(0).0];
         let [for_standby, for_recovery] =
@@ -185,5 +185,5 @@ fn neither_a_standby_nor_a_recovery_counts_attestations_of_an_expired_challenge(
         cluster.submit_input(0, for_recovery);
     }
     assert!(standby.has_quorum());
-    assert_eq!(cluster.get_status(0).incarnation, Incarnation(1));
+    assert!(matches!(cluster.get_task(0), RecoveryTask::Report { .. }));
 }

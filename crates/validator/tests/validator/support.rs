@@ -266,22 +266,27 @@ impl Cluster {
         assert_eq!(self.get_phase(subject), Phase::Active);
     }
 
-    /// Wipes `subject`, lets it choose an incarnation from `attesters`, and returns its announcement.
+    /// Wipes `subject`, lets it choose an incarnation from `attesters`, and returns its first new
+    /// announcement. The confirmations before that are forged, so no other validator records anything.
     pub fn wipe_and_announce(&mut self, subject: usize, attesters: &[usize]) -> Announcement {
         self.wipe_node(subject);
         self.deliver_attestations(subject, attesters);
-        self.get_challenge(subject).1.pop().expect("the attestations suffice")
+        self.forge_confirmations(subject)
     }
 
-    /// [`Self::wipe_and_announce`] without a watermark, and a first round of empty reports. The outcome of the
-    /// recovery then depends on the second round alone. Returns the announcement of that.
+    /// [`Self::wipe_and_announce`] without a watermark. The outcome of the recovery then depends on its
+    /// second round alone.
     pub fn wipe_and_start_second_round(
         &mut self,
         subject: usize,
         attesters: &[usize],
     ) -> Announcement {
         self.nodes[subject].watermark.wipe();
-        self.wipe_and_announce(subject, attesters);
+        self.wipe_and_announce(subject, attesters)
+    }
+
+    /// Ends a round of confirmations with empty pages, and returns the announcement that follows.
+    pub fn forge_confirmations(&mut self, subject: usize) -> Announcement {
         let (challenge, announcements) = self.get_challenge(subject);
         let request = Request::Report {
             challenge,
@@ -295,10 +300,10 @@ impl Cluster {
             let Some(Response::Report(page)) = response else { panic!("expected a page") };
             self.submit_input(subject, RecoveryInput::Page(page));
         }
-        self.deliver_attestations(subject, attesters);
-        let (second_challenge, mut announcements) = self.get_challenge(subject);
-        assert_ne!(second_challenge, challenge);
-        announcements.pop().expect("the subject has announced")
+        let (next_challenge, announcements) = self.get_challenge(subject);
+        assert_ne!(next_challenge, challenge);
+        let own = announcements.into_iter().find(|own| usize::from(own.signer) == subject);
+        own.expect("the subject has announced")
     }
 
     /// A Byzantine page shows no lock, no record, and no announcement except the subject's.
@@ -384,7 +389,7 @@ impl Cluster {
 
     /// Completes the recovery of `subject` from `reporters` and the Byzantine validators.
     pub fn recover_node(&mut self, subject: usize, reporters: &[usize]) -> Incarnation {
-        for _ in 0..2 {
+        for _ in 0..3 {
             self.deliver_attestations(subject, reporters);
             self.deliver_byzantine_reports(subject);
             self.deliver_reports(subject, reporters);

@@ -186,7 +186,7 @@ async fn attestations_from_before_and_after_a_disk_loss_announce_no_recovery() {
 }
 
 #[tokio::test]
-async fn log_returns_after_a_disk_loss_has_stalled_its_announced_recovery() {
+async fn log_returns_after_a_disk_loss_has_stalled_its_recovery() {
     let mut deployment = start_with_snapshots().await;
     // With a full disk, host 3 attests that it is active, and signs no report.
     let restart_host_3 = |deployment: &mut Deployment, min_free_bytes: i64| {
@@ -197,13 +197,13 @@ async fn log_returns_after_a_disk_loss_has_stalled_its_announced_recovery() {
     restart_host_3(&mut deployment, i64::MAX);
     deployment.wait_for_reason(3, "validator", "min_free_bytes").await;
     restart_on_directory(&mut deployment, "data_directory", "misspelled");
-    deployment.wait_for_metric(0, "validator", "incarnation", |value| value == 1.0).await;
+    deployment.wait_for_reason(0, "relay", "a report from validators").await;
     deployment.wait_for_metric(0, "validator", "records_total", |count| count > 0.0).await;
     wipe_host_1(&mut deployment).await;
 
     restart_on_directory(&mut deployment, "data_directory", "data");
     restart_host_3(&mut deployment, 1 << 20);
-    assert_eq!(deployment.fetch_incarnation(0).await, 1);
+    assert_eq!(deployment.fetch_incarnation(0).await, 0);
     deployment.kill_host(3);
     pay_new_wallet(&deployment, "second");
 }

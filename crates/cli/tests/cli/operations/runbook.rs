@@ -76,13 +76,13 @@ async fn online_backup_is_restored_and_the_discarded_files_are_deleted() {
     assert!(message.contains("one of the validator's directories"), "{message}");
     assert_eq!(deployment.run_validator_command(0, "restore backup"), backup);
     deployment.start_process(0, "validator");
-    assert_eq!(deployment.fetch_incarnation(0).await, 1);
+    assert_eq!(deployment.fetch_incarnation(0).await, 2);
     assert!(!deployment.read_log(0, "validator").contains("recovering from genesis"));
 
     deployment.run_script(STATE_DIRECTORY, "rm data/discarded.* archive/discarded.*");
     deployment.stop_process(0, "validator");
     deployment.start_process(0, "validator");
-    assert_eq!(deployment.fetch_incarnation(0).await, 1);
+    assert_eq!(deployment.fetch_incarnation(0).await, 2);
     assert_quorum_without_host_1(&mut deployment, &payments).await;
     payments.finish(&deployment).await;
 }
@@ -91,8 +91,8 @@ async fn online_backup_is_restored_and_the_discarded_files_are_deleted() {
 async fn each_lost_disk_is_recovered_from_the_other_validators() {
     let (mut deployment, payments) = start_with_snapshot(Deployment::install()).await;
     for (lost, incarnation) in [
-        ("archive/*", 1),
-        ("data", 2),
+        ("archive/*", 2),
+        ("data", 4),
         ("keys/watermark", 1000),
         ("data archive keys/watermark", 2000),
     ] {
@@ -273,7 +273,7 @@ async fn corrupt_archive_entry_is_reported_and_rebuilt() {
     deployment.stop_process(0, "validator");
     deployment.run_script(STATE_DIRECTORY, "mv data/log.header data/discarded.log.header");
     deployment.start_process(0, "validator");
-    assert_eq!(deployment.fetch_incarnation(0).await, 1);
+    assert_eq!(deployment.fetch_incarnation(0).await, 2);
     assert!(
         matches!(fetch_first_record(&deployment).await, Response::Records(list) if list.len() == 1)
     );
@@ -296,7 +296,7 @@ async fn more_than_f_lost_disks_stop_payments_until_one_original_disk_returns() 
     assert_eq!(deployment.fetch_status()["tolerated_failures"], -1);
 
     deployment.start_host(1);
-    assert_eq!(deployment.fetch_incarnation(0).await, 1);
+    assert_eq!(deployment.fetch_incarnation(0).await, 2);
     deployment.shell.run_command(&pay);
     let audit = || deployment.shell.run_command(&format!("audit {NETWORK} --timeout 120"));
     wait_until(async || (audit()["applied_count"] == 2).then_some(())).await;

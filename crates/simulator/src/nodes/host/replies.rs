@@ -3,7 +3,7 @@
 use quorumpay_ledger::ResolvedAccounts;
 use quorumpay_protocol::{
     message::{ApplyResult, Rejection, Request, Response},
-    recovery::{Phase, RecoveryTask},
+    recovery::{Phase, RecoveryTask, ReportPage},
 };
 use quorumpay_validator::RoutedResponse;
 
@@ -74,7 +74,7 @@ impl Host {
                     page,
                     process.parts.validator.get_ledger(),
                 )?;
-                coverage.add(Counter::LaterReportPages, (page.body.start > 0).into());
+                coverage.add(Counter::LaterReportPages, (1..ReportPage::CONFIRMATION_START).contains(&page.body.start).into());
                 coverage.add(
                     Counter::ReportsOfSuffixes,
                     (page.body.suffix_start.position.0 > 0).into(),

@@ -1,10 +1,12 @@
 //! The incarnations that this validator's watermark has recorded, and the choice of the next one.
 //!
-//! A log that returns during a recovery resumes in the highest incarnation that the recovery has
-//! announced, which perhaps no honest validator has seen. So incarnations form ranges. A recovery that
-//! completes at the start of a range gives the range to its watermark, with which alone a validator votes
-//! in the later incarnations of it. Any other recovery completes at the start of a new range, and thereby
-//! fences all of the previous one. The model's `protocol/resumption.rs` is the specification.
+//! A log that returns during a recovery resumes in the highest incarnation that the watermark has recorded,
+//! which perhaps no honest validator has seen. But a quorum has confirmed its predecessor, so a recovery
+//! fences it by adding 2 to the highest confirmed one, even if its own watermark is an old copy.
+//!
+//! Incarnations form ranges. A recovery whose watermark lacks the confirmed incarnation completes at the
+//! start of a new range, and gives that range to its watermark. The model's `protocol/resumption.rs` is
+//! the specification.
 
 use quorumpay_protocol::Incarnation;
 
@@ -17,17 +19,16 @@ pub(super) struct IncarnationRange {
 }
 
 impl IncarnationRange {
-    /// Returns the incarnation of an attempt's first round: the successor of `highest_seen` and of all
-    /// recorded ones, unless none is left.
+    /// Returns the incarnation to announce after a quorum has confirmed `confirmed`, unless none is left.
     ///
-    /// It is recorded only within the watermark's range, because any other may hide the announcement
-    /// of a replacement host that has voted.
-    pub fn choose_incarnation(&mut self, highest_seen: Incarnation) -> Option<Incarnation> {
-        let owned = self.recorded.filter(|recorded| *recorded >= highest_seen);
-        let next = Incarnation(owned.unwrap_or(highest_seen).0.checked_add(1)?);
-        if owned.is_some() && !is_range_start(next) {
-            self.recorded = Some(next);
+    /// That is its successor only within the watermark's range. The start of a new range is not recorded,
+    /// because it may hide the announcement of a replacement host that has voted.
+    pub fn choose_incarnation(&mut self, confirmed: Incarnation) -> Option<Incarnation> {
+        let next = Incarnation(confirmed.0.checked_add(1)?);
+        if self.recorded != Some(confirmed) || is_range_start(next) {
+            return compute_next_range_start(confirmed);
         }
+        self.recorded = Some(next);
         Some(next)
     }
 }
@@ -37,7 +38,7 @@ pub(super) fn is_range_start(incarnation: Incarnation) -> bool {
 }
 
 /// Returns the start of the range after that of `incarnation`, unless none is left.
-pub(super) fn compute_next_range_start(incarnation: Incarnation) -> Option<Incarnation> {
+fn compute_next_range_start(incarnation: Incarnation) -> Option<Incarnation> {
     incarnation.0.checked_add(1)?.checked_next_multiple_of(RANGE_LENGTH).map(Incarnation)
 }
 
@@ -55,19 +56,19 @@ mod tests {
 
     #[test]
     fn only_a_successor_within_the_range_is_recorded() {
-        for (recorded, highest_seen, expected_choice, expected_recorded) in [
+        for (recorded, confirmed, expected_choice, expected_recorded) in [
             (Some(0), 0, Some(1), Some(1)),
-            (Some(1002), 1000, Some(1003), Some(1003)),
-            (Some(1), 2, Some(3), Some(1)),
-            (Some(1), 1000, Some(1001), Some(1)),
-            (Some(999), 0, Some(1000), Some(999)),
-            (None, 0, Some(1), None),
+            (Some(1002), 1002, Some(1003), Some(1003)),
+            (Some(1), 2, Some(1000), Some(1)),
+            (Some(1), 1000, Some(2000), Some(1)),
+            (Some(999), 999, Some(1000), Some(999)),
+            (None, 0, Some(1000), None),
             (None, u32::MAX, None, None),
         ] {
             let mut range = IncarnationRange { recorded: recorded.map(Incarnation) };
-            let choice = range.choose_incarnation(Incarnation(highest_seen));
+            let choice = range.choose_incarnation(Incarnation(confirmed));
             let expected = [expected_choice, expected_recorded].map(|value| value.map(Incarnation));
-            assert_eq!([choice, range.recorded], expected, "{recorded:?}, {highest_seen}");
+            assert_eq!([choice, range.recorded], expected, "{recorded:?}, {confirmed}");
         }
     }
 }

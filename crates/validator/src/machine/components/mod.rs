@@ -6,6 +6,7 @@ mod batch_cache;
 pub(super) mod certificate_pipeline;
 pub(super) mod checkpoint_receiver;
 pub(super) mod checkpoints;
+mod confirmations;
 mod cover_cache;
 pub(super) mod double_signing;
 mod incarnation_range;

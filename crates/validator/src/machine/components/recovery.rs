@@ -8,17 +8,16 @@
 //! ```text
 //! start, disk intact --> Checking --- q - 1 attestations, none with a later own signature --> Active
 //!                           | a later own signature, here or in any other phase                ^
-//! start, disk lost ----> Attesting -- q active validators --> Reporting -- q reports ----------'
-//!                           ^----------- for a second round ------'
+//! start, disk lost ----> Attesting --> Confirming, once or twice --> Reporting -- q reports -'
 //! ```
 //!
-//! Without a watermark that owns a range of incarnations, there are two rounds of reports. The first shows
-//! that no later range is in use. The second fences the whole current range.
+//! A quorum confirms each incarnation before the validator announces a higher one. `incarnation_range.rs`
+//! explains the numbers.
 //!
 //! The watermark names the lost log until the recovery completes. If that log returns before then,
 //! it takes the first path, on which the announcements of the abandoned recovery are expected.
 
-use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use foldhash::HashSet;
 use quorumpay_ledger::Ledger;
@@ -31,8 +30,9 @@ use rand::Rng;
 
 use super::{
     attestations::AttestationRound,
+    confirmations::Confirmations,
     double_signing::DuplicateMarker,
-    incarnation_range::{IncarnationRange, compute_next_range_start, is_range_start},
+    incarnation_range::{IncarnationRange, is_range_start},
     report::Report,
 };
 use crate::machine::{
@@ -55,12 +55,17 @@ const MAX_LOADED_ID_COUNT: u64 = 2_000_000;
 
 enum Stage {
     Active,
-    /// The start-up check, or the start of a recovery's round if the incarnation table says so.
+    /// The start-up check, or the start of a recovery if the incarnation table says so.
     Attesting(AttestationRound),
+    Confirming {
+        challenge: Challenge,
+        confirmations: Confirmations,
+        /// Whether the attempt has yet to raise the highest incarnation that it has found.
+        is_first_round: bool,
+    },
     Reporting {
         challenge: Challenge,
         reports: BTreeMap<ValidatorIndex, Report>,
-        needs_second_round: bool,
     },
 }
 
@@ -74,15 +79,13 @@ struct AppliedRecordIds {
 
 pub(crate) struct Recovery {
     stage: Stage,
-    /// The reports of the first round, from its end until the second announcement.
-    first_reports: Option<BTreeMap<ValidatorIndex, Report>>,
     range: IncarnationRange,
     has_been_active: bool,
     duplicate_marker: Arc<DuplicateMarker>,
     /// Exists only during a recovery.
     applied: Option<AppliedRecordIds>,
-    /// By signer, and by whether the announcement starts a range.
-    announcement_times: BTreeMap<(ValidatorIndex, bool), Duration>,
+    /// By signer, by whether the announcement starts a range, and by its parity.
+    announcement_times: BTreeMap<(ValidatorIndex, bool, u32), Duration>,
     archives: Archives,
 }
 
@@ -96,7 +99,6 @@ impl Recovery {
     ) -> Self {
         let mut recovery = Self {
             stage: Stage::Active,
-            first_reports: None,
             range: IncarnationRange { recorded: recorded_incarnation },
             has_been_active: false,
             duplicate_marker,
@@ -154,7 +156,7 @@ impl Recovery {
         announcements: Vec<Announcement>,
     ) -> Result<(), Rejection> {
         for announcement in announcements {
-            let key = (announcement.signer, is_range_start(announcement.body));
+            let key = (announcement.signer, is_range_start(announcement.body), announcement.body.0 % 2);
             let last_time = self.announcement_times.get(&key);
             let is_allowed = announcement.signer == context.signer.index
                 || last_time.is_none_or(|time| *time + MIN_ANNOUNCEMENT_INTERVAL <= context.now);
@@ -201,7 +203,7 @@ impl Recovery {
                 self.handle_attestation(context, *attestation)
             }
             RecoveryInput::Page(page) => {
-                if let Stage::Reporting { challenge, .. } = self.stage {
+                if let Stage::Confirming { challenge, .. } | Stage::Reporting { challenge, .. } = self.stage {
                     let network = context.signer.network.clone();
                     return context.outbox.start_job(Job::new(permit.class, move || {
                         JobResult::Resume(Task::AdoptPage(
@@ -231,7 +233,11 @@ impl Recovery {
             for announcement in &verified.page.announcements {
                 self.adopt_announcement(context, announcement.clone());
             }
-            if let Stage::Reporting { challenge, .. } = self.stage
+            if let Stage::Confirming { challenge, confirmations, .. } = &mut self.stage
+                && *challenge == verified.challenge
+            {
+                confirmations.add_page(context, verified.reporter, &verified.page);
+            } else if let Stage::Reporting { challenge, .. } = self.stage
                 && challenge == verified.challenge
                 && let Some((report, applied_ids)) = self.find_report(verified.reporter)
             {
@@ -244,7 +250,7 @@ impl Recovery {
     /// Has all reports requested again, so that they start after a checkpoint that is being installed.
     /// The new nonce excludes pages that were requested before.
     pub fn restart_reports(&mut self, context: &mut Context) {
-        if let Stage::Reporting { challenge, reports, .. } = &mut self.stage {
+        if let Stage::Reporting { challenge, reports } = &mut self.stage {
             challenge.nonce = context.rng.random();
             reports.values_mut().for_each(|report| *report = Report::default());
         }
@@ -258,7 +264,7 @@ impl Recovery {
         Some((reports.get_mut(&reporter)?, &self.applied.as_ref()?.ids))
     }
 
-    /// Starts the start-up check, or a round of a recovery if the incarnation table says so.
+    /// Starts the start-up check, or an attempt to recover if the incarnation table says so.
     fn start_attempt(&mut self, context: &mut Context) {
         let round = AttestationRound::start(context.now, context.signer.index, &mut context.rng);
         self.stage = Stage::Attesting(round);
@@ -336,46 +342,55 @@ impl Recovery {
         if is_counted {
             round.add_attester(signed.signer);
         }
-        let (challenge, count) = (round.challenge, round.get_attester_count());
+        let count = round.get_attester_count();
         match phase {
             Phase::Checking if count == committee.get_quorum() - 1 => self.become_active(context),
-            // q - 1 would be safe. But the announcement forces this key's other hosts into a recovery
+            // q - 1 would be safe. But an announcement forces this key's other hosts into a recovery
             // too, so it waits until a recovery can complete.
             Phase::Recovering if count == committee.get_quorum() => {
-                self.announce_incarnation(context, challenge)
+                if let Some(recorded) = self.range.recorded {
+                    announce_incarnation(context, recorded);
+                }
+                self.start_confirmations(context, true);
             }
             _ => {}
         }
     }
 
-    fn announce_incarnation(&mut self, context: &mut Context, challenge: Challenge) {
-        let previous = context.ledger.get_incarnations().get_incarnation(context.signer.index);
-        let is_first_round = self.first_reports.is_none();
-        let incarnation = match is_first_round {
-            true => self.range.choose_incarnation(previous),
-            false => compute_next_range_start(previous),
-        };
-        let Some(incarnation) = incarnation else {
+    fn start_confirmations(&mut self, context: &mut Context, is_first_round: bool) {
+        let (challenge, confirmations) = (create_challenge(context), Confirmations::default());
+        self.stage = Stage::Confirming { challenge, confirmations, is_first_round };
+    }
+
+    /// Announces the next incarnation once a quorum has confirmed the present one.
+    fn review_confirmations(&mut self, context: &mut Context) {
+        let Stage::Confirming { confirmations, is_first_round, .. } = &mut self.stage else { return };
+        if confirmations.count_compatible(context) < context.signer.network.get_committee().get_quorum() {
+            return;
+        }
+        let confirmed = context.ledger.get_incarnations().get_incarnation(context.signer.index);
+        let Some(incarnation) = self.range.choose_incarnation(confirmed) else {
             // A reused incarnation would not fence the forgotten votes, so the recovery never ends.
+            self.stage = Stage::Reporting { challenge: create_challenge(context), reports: BTreeMap::new() };
             return tracing::error!(
-                incarnation = previous.0,
+                incarnation = confirmed.0,
                 "the validator's key has signed the highest incarnation; it is compromised"
             );
         };
         tracing::info!(incarnation = incarnation.0, "announcing a new incarnation");
-        context.ledger.record_announcement(context.signer.sign_statement(&(), incarnation));
-        let mut reports = self.first_reports.take().unwrap_or_default();
-        iter_others(context)
-            .for_each(|reporter| reports.entry(reporter).or_default().restart_pages());
-        // An announcement that the watermark has not recorded would keep its log from returning.
-        let needs_second_round = is_first_round && self.range.recorded != Some(incarnation);
-        self.stage = Stage::Reporting { challenge, reports, needs_second_round };
+        announce_incarnation(context, incarnation);
+        // A log may have resumed in this incarnation, unknown to an old watermark.
+        if *is_first_round && !is_range_start(incarnation) {
+            return self.start_confirmations(context, false);
+        }
+        let reports = iter_others(context).map(|reporter| (reporter, Report::default())).collect();
+        self.stage = Stage::Reporting { challenge: create_challenge(context), reports };
     }
 
     /// Discards each report whose signer has a later incarnation, which leaves the reports
-    /// pairwise compatible, restarts stalled ones, and ends the round if a quorum is complete.
+    /// pairwise compatible, restarts stalled ones, and ends the recovery if a quorum is complete.
     fn review_reports(&mut self, context: &mut Context) {
-        let Stage::Reporting { reports, needs_second_round, .. } = &mut self.stage else {
+        let Stage::Reporting { reports, .. } = &mut self.stage else {
             return;
         };
         for (reporter, report) in reports.iter_mut() {
@@ -384,15 +399,9 @@ impl Recovery {
             report.restart_if_stalled(context.now);
         }
         let complete_count = reports.values().filter(|report| report.get_step().is_none()).count();
-        if complete_count < context.signer.network.get_committee().get_quorum() {
-            return;
+        if complete_count >= context.signer.network.get_committee().get_quorum() {
+            self.become_active(context);
         }
-        if !*needs_second_round {
-            return self.become_active(context);
-        }
-        // The second announcement forces other hosts into a recovery too, so it waits until q others are active.
-        self.first_reports = Some(mem::take(reports));
-        self.start_attempt(context);
     }
 
     fn become_active(&mut self, Context { ledger, signer, .. }: &mut Context) {
@@ -412,24 +421,41 @@ impl Recovery {
     }
 
     fn send_task(&mut self, context: &mut Context, permit: AdmissionPermit) {
+        self.review_confirmations(context);
         self.review_reports(context);
         let is_loaded = self.applied.as_ref().is_some_and(|applied| applied.is_loaded);
+        let build_report_task = |challenge: &Challenge, steps| RecoveryTask::Report {
+            challenge: *challenge,
+            announcements: context.ledger.get_incarnations().get_announcements(),
+            steps,
+            checkpoint: context.ledger.get_checkpoints().get_newest(),
+        };
         let task = match &self.stage {
             _ if self.duplicate_marker.is_set() => RecoveryTask::Halted,
             Stage::Active if !self.archives.damage.is_empty() => RecoveryTask::Repair,
             Stage::Active => RecoveryTask::Idle,
             Stage::Attesting(round) => round.build_task(context.signer.network.get_committee()),
-            Stage::Reporting { challenge, reports, .. } => RecoveryTask::Report {
-                challenge: *challenge,
-                announcements: context.ledger.get_incarnations().get_announcements(),
-                steps: (reports.iter().filter(|_| is_loaded))
-                    .filter_map(|(reporter, report)| Some((*reporter, report.get_step()?)))
-                    .collect(),
-                checkpoint: context.ledger.get_checkpoints().get_newest(),
-            },
+            Stage::Confirming { challenge, confirmations, .. } => {
+                let steps = iter_others(context)
+                    .filter_map(|reporter| Some((reporter, confirmations.get_step(reporter)?)));
+                build_report_task(challenge, steps.collect())
+            }
+            Stage::Reporting { challenge, reports } => {
+                let steps = (reports.iter().filter(|_| is_loaded))
+                    .filter_map(|(reporter, report)| Some((*reporter, report.get_step()?)));
+                build_report_task(challenge, steps.collect())
+            }
         };
         context.outbox.queue_reply_after_commit(permit, Response::Task(task));
     }
+}
+
+fn announce_incarnation(Context { ledger, signer, .. }: &mut Context, incarnation: Incarnation) {
+    ledger.record_announcement(signer.sign_statement(&(), incarnation));
+}
+
+fn create_challenge(context: &mut Context) -> Challenge {
+    Challenge { subject: context.signer.index, nonce: context.rng.random() }
 }
 
 /// Returns whether `vote` is this validator's own, from after the end of its log.

@@ -79,11 +79,6 @@ impl Report {
         }
     }
 
-    /// Requests every page again. Their chain hash confirms `applied_prefix`.
-    pub fn restart_pages(&mut self) {
-        *self = Self { applied_prefix: self.applied_prefix, ..Self::default() };
-    }
-
     /// Requests a page again if its archive position seems unreachable: its signer may have
     /// been faulty then, and be correct now. The next page's chain hash confirms `applied_prefix`.
     pub fn restart_if_stalled(&mut self, now: Duration) {
