@@ -30,10 +30,11 @@ Beside one lost disk, that ended a network of four without any liar: in the simu
 | --- | --- |
 | A returning log waits until q − 1 others have recorded its incarnation. | An earlier model's trace at n = 7: a confirmer loses its disk in between. |
 | The second round keeps the first round's reports. | Two certificates: `new_range_must_get_new_reports`. |
-| The watermark records the second announcement. | Two certificates: `announcement_outside_the_watermarks_range_must_not_be_recorded`. |
+| The watermark records a multiple of 1,000. | Two certificates: `announcement_outside_the_watermarks_range_must_not_be_recorded`. |
 | One round for a host without a watermark. | Case 2: `reports_must_precede_the_choice_of_a_range`. Searches with 4 switches and 1 loss, or 6 and none, missed it. |
 | The returning log counts as its own reporter. | Not modelled. Two such logs would wait for each other's reports. |
 | The first announcement needs no confirmation. | Two attempts get 2 ahead of every honest validator: `incarnation_must_be_confirmed_before_its_successor_is_recorded`. |
+| The watermark records the number that the first round repeats. | Two certificates, if a replacement host had a copy of it: `watermark_does_not_continue_the_incarnation_of_a_host_with_its_copy`. |
 | One rate limit for both announcements. | Two relay tests that require a recovery within 1 s failed. Each round now has its own. |
 
 **Model.** No state violated an invariant. With old watermarks, a loss may restore any incarnation that was ever announced. "Progress" also checks in each state that

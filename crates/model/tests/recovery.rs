@@ -2,7 +2,9 @@
 
 use std::num::NonZeroUsize;
 
-use quorumpay_model::{Config, ConfigError, Outcome, Protocol, Replay, Rule, Search, check_model, invariant};
+use quorumpay_model::{
+    Config, ConfigError, Outcome, Protocol, Replay, Rule, Search, check_model, invariant,
+};
 
 fn build_config(validator_count: usize, max_loss_count: u8, max_restart_count: u8) -> Config {
     Config { validator_count, max_loss_count, max_restart_count, ..Config::WITHOUT_FAULTS }

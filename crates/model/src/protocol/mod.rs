@@ -320,7 +320,8 @@ impl Protocol {
             }
             Action::StartNextRound { validator } => {
                 let recovering = &mut validators[validator];
-                let (incarnation, phase) = self.choose_next_round(recovering, recovering.view.0[validator]);
+                let (incarnation, phase) =
+                    self.choose_next_round(recovering, recovering.view.0[validator]);
                 recovering.phase = phase;
                 if self.has_rule(Rule::ReportsAfterRange) {
                     recovering.replies = MessageSet::default();
@@ -397,7 +398,10 @@ impl Protocol {
 
     fn announce_incarnation(&self, state: &mut State, validator: usize, incarnation: u8) {
         state.validators[validator].view.record_incarnation(validator, incarnation);
-        self.record_announcement(&mut state.validators[validator].host, incarnation);
+        // The first round only repeats an incarnation, which may be that of a replacement host.
+        if state.validators[validator].phase != Phase::FirstRound {
+            self.record_announcement(&mut state.validators[validator].host, incarnation);
+        }
         state.validators[validator].announcements.insert(incarnation);
         state.announced.record_incarnation(validator, incarnation);
     }

@@ -33,7 +33,9 @@ impl Protocol {
         let validator = inactive.min_by_key(|&index| get_phase(index).is_recovering())?;
         let mut actions = Vec::new();
         match get_phase(validator) {
-            Phase::Polling | Phase::Checking => self.list_polling_steps(state, validator, &mut actions),
+            Phase::Polling | Phase::Checking => {
+                self.list_polling_steps(state, validator, &mut actions)
+            }
             _ => self.list_reporting_steps(state, validator, &mut actions),
         }
         actions.into_iter().find(|action| !matches!(action, Action::ReportPage { .. }))

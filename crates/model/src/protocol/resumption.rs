@@ -92,8 +92,9 @@ impl Protocol {
             if host.names_old_log || !self.has_rule(Rule::WatermarkNamesLog) {
                 actions.push(Action::ReturnLog { validator });
             } else if phase == Phase::Active
- && !self.config.checks_progress
-                && self.compute_next_range_start(old_log.view.0[validator]) == self.compute_next_range_start(view.0[validator])
+                && !self.config.checks_progress
+                && self.compute_next_range_start(old_log.view.0[validator])
+                    == self.compute_next_range_start(view.0[validator])
             {
                 actions.push(Action::RollBackHost { validator });
             }

@@ -103,7 +103,11 @@ fn recovery_with_an_old_watermark_fences_every_resumed_incarnation() {
             cluster.collect_votes(&[0, 2], &b);
 
             assert!(cluster.assemble_certificate(&b).is_some());
-            assert_eq!(cluster.assemble_certificate(&a), None, "{page_counts:?}, {watermark_index}");
+            assert_eq!(
+                cluster.assemble_certificate(&a),
+                None,
+                "{page_counts:?}, {watermark_index}"
+            );
         }
     }
 }
@@ -160,6 +164,20 @@ fn own_announcements_do_not_hide_a_replacement_host_that_has_voted() {
 }
 
 #[test]
+fn watermark_does_not_continue_the_incarnation_of_a_host_with_its_copy() {
+    let mut cluster = Cluster::start(4, 1);
+    let mut images = cluster.save_images(0);
+    cluster.wipe_and_announce(0, &[1, 2]);
+    let copy = std::mem::replace(&mut images[2], cluster.nodes[0].watermark.save_image());
+    cluster.nodes[0].watermark.load_image(&copy);
+    cluster.wipe_and_recover(0, &[1, 2]);
+    cluster.load_images(0, &images);
+    cluster.wipe_and_announce(0, &[1, 2]);
+
+    assert_eq!(restart_with_images(&mut cluster, &images[..2], 1), Phase::Recovering);
+}
+
+#[test]
 fn recovery_fences_a_resumed_incarnation_that_no_other_validator_has_seen() {
     for lose_disks in [Cluster::wipe_node, Cluster::replace_host] {
         let mut cluster = Cluster::start(4, 1);
@@ -180,7 +198,7 @@ fn recovery_fences_a_resumed_incarnation_that_no_other_validator_has_seen() {
 
 /// Returns whether a start of validator 0 succeeds if every disk operation after the first
 /// `operation_count` fails.
-fn try_start(cluster: &Cluster, operation_count: u8) -> bool {
+pub fn try_start(cluster: &Cluster, operation_count: u8) -> bool {
     let (node, test) = (&cluster.nodes[0], &cluster.test);
     node.machine.lose_power_after(operation_count.into());
     let (network, settings) = (test.network.clone(), node.settings.clone());
