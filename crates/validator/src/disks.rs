@@ -46,7 +46,9 @@ impl Disks {
         let copy = Self { data, archive, watermark };
         let verify_copy = || {
             copy.scrub_archives(u64::MAX)?;
-            copy.check_snapshot_archives(Log::inspect(&copy.get_log_disks())?.first_chunk)
+            copy.check_archives(&read_snapshot_log(
+                Log::inspect(&copy.get_log_disks())?.first_chunk,
+            )?)
         };
         // During a recovery, the watermark names another log.
         let (is_recovering, watermark) = (self.has_retained_archives()?, self.read_watermark()?);
@@ -104,7 +106,10 @@ impl Disks {
 
     /// [`Self::find_intact_files`], with a view of those files.
     fn find_intact_view(&self) -> Result<(Self, Vec<Directory>), OpenError> {
-        let check_present_files = || self.check_files().map(|()| (self.clone(), Vec::new()));
+        // It is read before the log, which a running validator extends first.
+        let record_count = self.count_original_records()?;
+        let check_present_files =
+            || self.check_files(record_count).map(|()| (self.clone(), Vec::new()));
         let Some(watermark) = self.read_watermark()? else { return check_present_files() };
         let [log, archives] = self.get_retained_files();
         let (data, archive) =
@@ -119,7 +124,7 @@ impl Disks {
             archive.map(|archive| (Self { archive, ..self.clone() }, vec![Directory::Archive])),
         );
         for (disks, directories) in candidates {
-            match disks.check_files() {
+            match disks.check_files(record_count) {
                 Err(OpenError::Incomplete { .. }) => {}
                 result => return result.map(|()| (disks, directories)),
             }
@@ -245,12 +250,39 @@ impl Disks {
         }
     }
 
-    /// An error names [`Directory::Archive`] only if the log is intact.
-    fn check_files(&self) -> Result<(), OpenError> {
-        let (Inspection { integrity, first_chunk }, logged_table) =
-            Log::inspect_payloads(&self.get_log_disks(), |table, payload| {
-                *table = LedgerLoader::find_checkpoint_table(payload).or(*table);
-            })?;
+    /// Returns the length of the record archive from before the present recovery, if there is one.
+    pub(crate) fn count_original_records(&self) -> Result<u64, StorageError> {
+        let [_, archives] = self.get_retained_files();
+        let retained = archives.open_view(self.read_watermark()?)?;
+        count_archived_records(retained.as_deref().unwrap_or(&*self.archive))
+    }
+
+    /// An error names [`Directory::Archive`] only if the log matches the watermark.
+    fn check_files(&self, archived_count: u64) -> Result<(), OpenError> {
+        let (watermark, snapshot_log) = self.check_log(archived_count)?;
+        // The first start creates the archives, before its first commit.
+        if watermark.get_commit_count() > 0 {
+            for (_, name) in self.get_archives() {
+                self.read_archive_chain(name, 0)?;
+            }
+        }
+        self.check_archives(&snapshot_log).map(drop)
+    }
+
+    /// Checks that the log matches the watermark and has written `archived_count` records. Returns the
+    /// watermark, and the positions in the snapshot.
+    pub(crate) fn check_log(
+        &self,
+        archived_count: u64,
+    ) -> Result<(CommitPosition, ChangeLog), OpenError> {
+        let (Inspection { integrity, first_chunk }, (logged_table, logged_count)) =
+            Log::inspect_payloads(
+                &self.get_log_disks(),
+                |(table, count): &mut (_, u64), payload| {
+                    *table = LedgerLoader::find_checkpoint_table(payload).or(*table);
+                    *count += Changes::count_records(payload);
+                },
+            )?;
         let watermark = Log::read_watermark(&*self.watermark)
             .map_err(|error| OpenError::from_storage(Directory::Watermark, error))?;
         if let Integrity::Lost(reason) = integrity {
@@ -260,19 +292,18 @@ impl Disks {
         if let Some(table) = logged_table {
             LedgerLoader::check_installation(first_chunk.as_deref(), &table)?;
         }
-        // The first start creates the archives, before its first commit.
-        if watermark.get_commit_count() > 0 {
-            for (_, name) in self.get_archives() {
-                self.read_archive_chain(name, 0)?;
-            }
+        let snapshot_log = read_snapshot_log(first_chunk)?;
+        let record_count =
+            snapshot_log.get_archive_cursor().get_record_count().saturating_add(logged_count);
+        // A record is archived only after its commit is durable.
+        if record_count < archived_count {
+            let reason = format!(
+                "the archive has {archived_count} records and the log only {record_count}: the log \
+                 and the watermark were rolled back, or the archive belongs to another log"
+            );
+            return Err(OpenError::Incomplete { directory: Directory::Archive, reason });
         }
-        self.check_snapshot_archives(first_chunk)
-    }
-
-    fn check_snapshot_archives(&self, first_chunk: Option<Vec<u8>>) -> Result<(), OpenError> {
-        let snapshot_log =
-            first_chunk.as_deref().map(LedgerLoader::read_snapshot_log).transpose()?;
-        self.check_archives(&snapshot_log.unwrap_or_default()).map(drop)
+        Ok((watermark, snapshot_log))
     }
 
     /// Checks that the archives have the entries that a snapshot has recorded in `snapshot_log`, and
@@ -305,9 +336,7 @@ impl Disks {
             }
             logged_count += Changes::count_records(payload);
         }
-        let archived_count =
-            Archive::read_segment_bounds(&*self.archive, RECORD_ARCHIVE)?.pop_last();
-        Ok(archived_count > Some(snapshot_count.saturating_add(logged_count))
+        Ok(count_archived_records(&*self.archive)? > snapshot_count.saturating_add(logged_count)
             || (snapshot_count == 0 && self.has_foreign_records()?))
     }
 
@@ -345,6 +374,17 @@ impl Disks {
         Archive::check_files(self.archive.clone(), name, length)
             .map_err(|error| OpenError::from_storage(Directory::Archive, error))
     }
+}
+
+fn count_archived_records(disk: &dyn Disk) -> Result<u64, StorageError> {
+    match Archive::read_segment_bounds(disk, RECORD_ARCHIVE) {
+        Err(error) if error.is_not_found() => Ok(0),
+        bounds => Ok(bounds?.pop_last().unwrap_or(0)),
+    }
+}
+
+fn read_snapshot_log(first_chunk: Option<Vec<u8>>) -> Result<ChangeLog, LoadError> {
+    Ok(first_chunk.as_deref().map(LedgerLoader::read_snapshot_log).transpose()?.unwrap_or_default())
 }
 
 /// Fails if the log payload `payload` follows an installation that the snapshot with `first_chunk` lacks.

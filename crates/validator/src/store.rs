@@ -132,18 +132,26 @@ impl LedgerStore {
             (load_genesis(), search.join().expect("no file contents panic the search"))
         });
         let genesis = genesis?;
-        match intact_files.or_else(|error| disks.repair_files(error)) {
-            Ok(directories) => disks.reinstate_files(&directories)?,
+        let log_check = match intact_files.or_else(|error| disks.repair_files(error)) {
+            Ok(directories) => Ok(disks.reinstate_files(&directories)?),
             Err(OpenError::Incomplete { directory, .. }) if loss_policy == LossPolicy::Recover => {
                 match disks.read_watermark()? {
                     Some(_) => disks.retain_files(directory)?,
                     // No log can return, so only records that this one lacks are worth a copy.
                     None => disks.sync_directories()?,
                 }
+                match directory {
+                    // The watermark does not show a rollback that includes it.
+                    Directory::Archive => {
+                        disks.check_log(disks.count_original_records()?).map(drop)
+                    }
+                    Directory::Data | Directory::Watermark => Ok(()),
+                }
             }
             Err(error) => return Err(error),
-        }
-        let (ledger, store, log_bytes) = match Self::load(genesis, disks, &settings, rng.random()) {
+        };
+        let loaded = log_check.and_then(|()| Self::load(genesis, disks, &settings, rng.random()));
+        let (ledger, store, log_bytes) = match loaded {
             Err(error @ OpenError::Incomplete { .. }) if loss_policy == LossPolicy::Recover => {
                 tracing::warn!(%error, "the stored state is unusable; recovering from genesis");
                 Self::reset(load_genesis()?, disks, &settings, rng.random())?
@@ -226,15 +234,18 @@ impl LedgerStore {
         let retention = Retention::new([&records, &locks], disks.archive.clone(), settings)?;
         records.set_data_file_size(retention.get_segment_bytes());
         records.set_segment_bounds(segment_bounds);
-        let mut log_bytes = 0;
+        let (mut log_bytes, mut changes) = (0, Changes::default());
         while let Some(payload) = replay.read_payload()? {
             log_bytes += get_frame_size(payload.len()) as u64;
-            append_entries(&mut records, &mut locks, &loader.replay_payload(payload)?)?;
+            append_entries(&mut records, &mut locks, &changes)?;
+            changes = loader.replay_payload(payload)?;
         }
-        records.set_segment_bounds(BTreeSet::new());
         let mut ledger = loader.finish_replay()?;
         tracing::info!(log_bytes, "replayed the log");
         let (log, integrity) = replay.finish()?;
+        // The last frame is durable only now. Archived records that the log lacks would indicate a rollback.
+        append_entries(&mut records, &mut locks, &changes)?;
+        records.set_segment_bounds(BTreeSet::new());
         if !has_snapshot && log_bytes == 0 {
             ledger.record_network_id();
         }
@@ -242,6 +253,8 @@ impl LedgerStore {
             tracing::warn!(%reason, "the log may lack votes that were sent; recovering");
             ledger.set_recovering(true);
         } else {
+            // A power loss must not bring back archive segments of an abandoned recovery without the marker.
+            disks.archive.sync_directory()?;
             disks.remove_retained_files()?;
         }
         let store = Self::new(disks, retention, log, records, locks);

@@ -7,10 +7,11 @@ use std::{
 };
 
 use quorumpay_driver::Operation;
-use quorumpay_protocol::{recovery::ReportPage,
+use quorumpay_protocol::{
     Batch, BatchCertificate, BatchTree, CertificateError, IncarnationVector, IndexSet, Record,
     SignedTransfer, Vote, VoteBody, VoteList, codec,
     message::{Envelope, Request, Response},
+    recovery::ReportPage,
     verify_votes,
 };
 use quorumpay_validator::Role;

@@ -1,9 +1,14 @@
 //! Copies that take the place of a validator's files.
 
 use quorumpay_protocol::recovery::Phase;
-use quorumpay_storage::{Disk, replace_file};
+use quorumpay_storage::{Disk, OpenMode, replace_file};
+use quorumpay_validator::OpenError;
 
-use crate::{standby::start_with_every_file, support::Cluster};
+use crate::{
+    returning_log::try_start,
+    standby::{open_store, start_with_every_file},
+    support::Cluster,
+};
 
 #[test]
 fn archive_file_that_a_copy_replaces_is_reported_and_a_restart_restores_its_entries() {
@@ -27,26 +32,82 @@ fn archive_file_that_a_copy_replaces_is_reported_and_a_restart_restores_its_entr
 }
 
 #[test]
-#[should_panic(expected = "known issue: two votes for one slot")]
-fn known_issue_rollback_that_only_the_archives_show_starts_no_recovery() {
-    let mut cluster = Cluster::start(4, 2);
-    let [data, _, watermark] = cluster.save_images(0);
-    let ([first, second], other) = (cluster.sign_equivocation(), cluster.sign_transfer(1, 1));
-    cluster.collect_votes(&[1, 2], &other);
-    cluster.apply_certificate(0, &other);
-    cluster.collect_votes(&[0], &first);
-    let node = &mut cluster.nodes[0];
-    // Only the process is killed, so the archives keep their unsynced records.
-    let archive = node.archive.save_image();
-    node.stop();
-    cluster.load_images(0, &[data, archive, watermark]);
-    cluster.nodes[0].start();
-    if cluster.get_phase(0) != Phase::Recovering {
-        let names = cluster.nodes[0].archive.list_files().unwrap();
-        assert!(names.iter().any(|name| name.starts_with("discarded.")), "{names:?}");
-        cluster.pass_start_up_check(0);
+fn rollback_that_only_the_archives_show_needs_a_recovery_after_a_kill_at_any_step() {
+    for start_cluster in [start_with_every_file, || Cluster::start(4, 6)] {
+        assert!((0..=u8::MAX).any(|operation_count| {
+            let mut cluster = start_cluster();
+            let [data, _, watermark] = cluster.save_images(0);
+            let [first, second] = [1, 2].map(|amount| cluster.sign_transfer(3, amount));
+            let other = cluster.sign_transfer(4, 1);
+            cluster.collect_votes(&[1, 2], &other);
+            cluster.apply_certificate(0, &other);
+            cluster.collect_votes(&[0, 1], &first);
+            cluster.nodes[0].stop();
+            let images = [data, cluster.nodes[0].archive.save_image(), watermark];
+            cluster.load_images(0, &images);
+            assert!(matches!(open_store(&cluster), Err(OpenError::Incomplete { .. })));
+            assert!(cluster.save_images(0) == images, "a file was modified");
+
+            let has_started = try_start(&cluster, operation_count);
+            cluster.nodes[0].machine.cancel_power_loss();
+            cluster.nodes[0].start();
+            // The archives that the recovery has rebuilt so far fit the old log.
+            cluster.restart_node(0);
+            assert_eq!(cluster.get_phase(0), Phase::Recovering, "operation {operation_count}");
+            cluster.recover_node(0, &[1, 2]);
+            assert_eq!(cluster.request_vote(0, &second), None);
+            let expected = &images[1]["archive.records.data.000000000000"];
+            let files = cluster.nodes[0].archive.save_image();
+            assert!(
+                files
+                    .iter()
+                    .any(|(name, actual)| name.starts_with("discarded.") && actual == expected)
+            );
+            has_started
+        }));
     }
-    assert_eq!(cluster.request_vote(0, &second), None, "known issue: two votes for one slot");
+}
+
+#[test]
+fn log_returns_from_a_recovery_on_the_longer_archives_of_another_validator() {
+    let mut cluster = Cluster::start(4, 1);
+    let transfer = cluster.sign_transfer(0, 1);
+    cluster.collect_votes(&[1, 2], &transfer);
+    cluster.apply_certificate(1, &transfer);
+    let [own, foreign] = [0, 1].map(|index| cluster.nodes[index].archive.save_image());
+    cluster.nodes[0].archive.load_image(&foreign);
+    cluster.restart_node(0);
+    cluster.deliver_attestations(0, &[1, 2]);
+    cluster.forge_confirmations(0);
+    cluster.deliver_reports(0, &[1]);
+
+    cluster.nodes[0].archive.load_image(&own);
+    cluster.restart_node(0);
+    cluster.pass_start_up_check(0);
+}
+
+#[test]
+fn power_loss_during_the_replay_of_an_unsynced_frame_is_no_rollback() {
+    let mut cluster = Cluster::start(4, 2);
+    let [locked, applied] = [0, 1].map(|account| cluster.sign_transfer(account, 1));
+    cluster.collect_votes(&[0], &locked);
+    let images = cluster.save_images(0);
+    cluster.collect_votes(&[1, 2], &applied);
+    cluster.apply_certificate(0, &applied);
+    cluster.nodes[0].stop();
+    let (node, name) = (&cluster.nodes[0], "log.segment.000000000001");
+    let segment = &node.data.save_image()[name];
+    // A power loss drops only some unsynced writes.
+    for _ in 0..16 {
+        assert!((0..=u8::MAX).any(|operation_count| {
+            cluster.load_images(0, &images);
+            node.data.open_file(name, OpenMode::Write).unwrap().write_all_at(segment, 0).unwrap();
+            let has_started = try_start(&cluster, operation_count);
+            node.machine.power_cycle();
+            open_store(&cluster).unwrap();
+            has_started
+        }));
+    }
 }
 
 #[test]

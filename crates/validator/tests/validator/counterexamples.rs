@@ -4,7 +4,7 @@
 use quorumpay_protocol::{
     ArchivePosition, CheckpointRank, Incarnation, RecordId, ValidatorIndex,
     message::{Rejection, Request, Response},
-    recovery::{Challenge, ReportPage, Phase, RecoveryInput, RecoveryTask, ReportStep},
+    recovery::{Challenge, Phase, RecoveryInput, RecoveryTask, ReportPage, ReportStep},
 };
 use quorumpay_validator::{RequestSource, Role};
 
@@ -179,7 +179,9 @@ fn page_without_the_announcement_or_of_another_challenge_confirms_nothing() {
     for (challenge, announcements) in [(current, Vec::new()), (other, announcements)] {
         let (start, checkpoint) = (ReportPage::CONFIRMATION_START, CheckpointRank::ZERO);
         let request = Request::Report { challenge, announcements, start, checkpoint };
-        let Response::Report(page) = cluster.send_request(1, request) else { panic!("expected a page") };
+        let Response::Report(page) = cluster.send_request(1, request) else {
+            panic!("expected a page")
+        };
         cluster.submit_input(0, RecoveryInput::Page(page));
         assert_eq!(cluster.get_status(0).incarnation, announcement.body);
     }

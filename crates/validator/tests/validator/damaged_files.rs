@@ -216,20 +216,24 @@ fn deleted_snapshot_is_written_again() {
 #[test]
 fn archive_of_another_log_is_set_aside_although_no_snapshot_refers_to_it() {
     let foreign = start_with_records().nodes[0].archive.save_image();
-    for record_count in [0, 1] {
-        let mut cluster = Cluster::start(4, 1);
+    for record_count in [0, 1, RECORD_COUNT] {
+        let mut cluster = Cluster::start(4, RECORD_COUNT);
         for transfer in cluster.sign_transfers(0..record_count) {
             cluster.collect_votes(&[0, 1], &transfer);
             cluster.apply_certificate(0, &transfer);
         }
-        let node = &mut cluster.nodes[0];
-        for (image, expected) in
-            [(node.archive.save_image(), None), (foreign.clone(), foreign.get(RECORD_DATA))]
-        {
+        for (image, expected) in [
+            (cluster.nodes[0].archive.save_image(), None),
+            (foreign.clone(), foreign.get(RECORD_DATA)),
+        ] {
+            let node = &mut cluster.nodes[0];
             node.archive.load_image(&image);
             node.restart();
+            if cluster.get_phase(0) == Phase::Recovering {
+                cluster.recover_node(0, &[1, 2]);
+            }
             assert_eq!(
-                node.archive.save_image().get(&format!("discarded.1.{RECORD_DATA}")),
+                cluster.nodes[0].archive.save_image().get(&format!("discarded.1.{RECORD_DATA}")),
                 expected
             );
         }
@@ -278,35 +282,4 @@ fn start_without_a_watermark_needs_no_room_for_a_copy_of_the_archives() {
     node.start();
     let status = node.get_status();
     assert_eq!((status.phase, status.record_count), (Phase::Recovering, 1));
-}
-
-#[test]
-fn rollback_of_the_log_and_the_watermark_keeps_later_records_after_a_kill_at_any_step() {
-    for mut cluster in [start_with_every_file(), Cluster::start(4, 6)] {
-        let node = &cluster.nodes[0];
-        let (data, watermark) = (node.data.save_image(), node.watermark.save_image());
-        let transfer = cluster.sign_transfer(4, 1);
-        cluster.collect_votes(&[1, 2], &transfer);
-        cluster.apply_certificate(0, &transfer);
-        let node = &cluster.nodes[0];
-        node.data.load_image(&data);
-        node.watermark.load_image(&watermark);
-        let (images, expected) = (cluster.save_images(0), &node.archive.save_image()[RECORD_DATA]);
-        for operation_count in 0.. {
-            cluster.load_images(0, &images);
-            node.machine.lose_power_after(operation_count);
-            let is_complete = open_store(&cluster).is_ok();
-            node.machine.cancel_power_loss();
-            assert_eq!(open_store(&cluster).unwrap().validator.get_status().phase, Phase::Checking);
-            let is_kept = node
-                .archive
-                .save_image()
-                .iter()
-                .any(|(name, actual)| name.starts_with("discarded.") && actual == expected);
-            assert!(is_kept, "operation {operation_count}");
-            if is_complete {
-                break;
-            }
-        }
-    }
 }

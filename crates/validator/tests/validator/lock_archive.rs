@@ -113,7 +113,13 @@ fn backup_has_the_locks_that_are_pruned_while_it_runs() {
         .create_backup(Arc::new(ChangingDisk { disk: backup.clone(), images }))
         .unwrap();
 
-    node.archive.load_image(&backup.save_image());
+    // The later records would show that the log is rolled back.
+    let mut files = backup.save_image();
+    files.retain(|name, _| name.starts_with("archive.locks."));
+    files.extend(
+        earlier[1].clone().into_iter().filter(|(name, _)| name.starts_with("archive.records.")),
+    );
+    node.archive.load_image(&files);
     cluster.restart_node(0);
     cluster.pass_start_up_check(0);
     assert_eq!(read_open_slots(&mut cluster), expected);

@@ -74,7 +74,10 @@ impl Host {
                     page,
                     process.parts.validator.get_ledger(),
                 )?;
-                coverage.add(Counter::LaterReportPages, (1..ReportPage::CONFIRMATION_START).contains(&page.body.start).into());
+                coverage.add(
+                    Counter::LaterReportPages,
+                    (1..ReportPage::CONFIRMATION_START).contains(&page.body.start).into(),
+                );
                 coverage.add(
                     Counter::ReportsOfSuffixes,
                     (page.body.suffix_start.position.0 > 0).into(),

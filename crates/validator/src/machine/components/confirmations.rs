@@ -19,7 +19,9 @@ impl Confirmations {
     /// Counts a page of this round, whose announcements the ledger has recorded.
     pub fn add_page(&mut self, context: &Context, reporter: ValidatorIndex, page: &ReportPage) {
         let (view, subject) = (build_view(&page.announcements), context.signer.index);
-        if view.get_incarnation(subject) == context.ledger.get_incarnations().get_incarnation(subject) {
+        if view.get_incarnation(subject)
+            == context.ledger.get_incarnations().get_incarnation(subject)
+        {
             self.reporters.insert(reporter, view.get_incarnation(reporter));
         }
     }
@@ -28,11 +30,14 @@ impl Confirmations {
     /// incarnation, and may have forgotten the subject's.
     pub fn count_compatible(&mut self, context: &Context) -> usize {
         let incarnations = context.ledger.get_incarnations();
-        self.reporters.retain(|reporter, confirmed_in| *confirmed_in >= incarnations.get_incarnation(*reporter));
+        self.reporters.retain(|reporter, confirmed_in| {
+            *confirmed_in >= incarnations.get_incarnation(*reporter)
+        });
         self.reporters.len()
     }
 
     pub fn get_step(&self, reporter: ValidatorIndex) -> Option<ReportStep> {
-        (!self.reporters.contains_key(&reporter)).then_some(ReportStep::Page { start: ReportPage::CONFIRMATION_START })
+        (!self.reporters.contains_key(&reporter))
+            .then_some(ReportStep::Page { start: ReportPage::CONFIRMATION_START })
     }
 }

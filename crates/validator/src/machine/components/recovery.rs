@@ -156,7 +156,8 @@ impl Recovery {
         announcements: Vec<Announcement>,
     ) -> Result<(), Rejection> {
         for announcement in announcements {
-            let key = (announcement.signer, is_range_start(announcement.body), announcement.body.0 % 2);
+            let key =
+                (announcement.signer, is_range_start(announcement.body), announcement.body.0 % 2);
             let last_time = self.announcement_times.get(&key);
             let is_allowed = announcement.signer == context.signer.index
                 || last_time.is_none_or(|time| *time + MIN_ANNOUNCEMENT_INTERVAL <= context.now);
@@ -203,7 +204,9 @@ impl Recovery {
                 self.handle_attestation(context, *attestation)
             }
             RecoveryInput::Page(page) => {
-                if let Stage::Confirming { challenge, .. } | Stage::Reporting { challenge, .. } = self.stage {
+                if let Stage::Confirming { challenge, .. } | Stage::Reporting { challenge, .. } =
+                    self.stage
+                {
                     let network = context.signer.network.clone();
                     return context.outbox.start_job(Job::new(permit.class, move || {
                         JobResult::Resume(Task::AdoptPage(
@@ -364,14 +367,19 @@ impl Recovery {
 
     /// Announces the next incarnation once a quorum has confirmed the present one.
     fn review_confirmations(&mut self, context: &mut Context) {
-        let Stage::Confirming { confirmations, is_first_round, .. } = &mut self.stage else { return };
-        if confirmations.count_compatible(context) < context.signer.network.get_committee().get_quorum() {
+        let Stage::Confirming { confirmations, is_first_round, .. } = &mut self.stage else {
+            return;
+        };
+        if confirmations.count_compatible(context)
+            < context.signer.network.get_committee().get_quorum()
+        {
             return;
         }
         let confirmed = context.ledger.get_incarnations().get_incarnation(context.signer.index);
         let Some(incarnation) = self.range.choose_incarnation(confirmed) else {
             // A reused incarnation would not fence the forgotten votes, so the recovery never ends.
-            self.stage = Stage::Reporting { challenge: create_challenge(context), reports: BTreeMap::new() };
+            self.stage =
+                Stage::Reporting { challenge: create_challenge(context), reports: BTreeMap::new() };
             return tracing::error!(
                 incarnation = confirmed.0,
                 "the validator's key has signed the highest incarnation; it is compromised"
