@@ -12,6 +12,8 @@
 Correcting bits in `decode_envelope` itself was rejected: other crates use it for objects of any size.
 
 **Tests.** `crates/validator/tests/validator/damaged_files.rs`, and `log_without_the_snapshot_of_its_installation_starts_a_recovery`.
+The original script of the last row raced, because a recovery from records can beat the download. With peers that prune, it shows the bug in 3 of 3 runs of 0.3.0,
+and in 0 of 3 with the fix.
 
 **Cost.** A start decodes the log's entries twice, and a scrub pass reads the log; neither was timed. Every recovery in an existing directory leaves the last segment of each archive as a discarded file.
 

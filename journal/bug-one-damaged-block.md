@@ -27,11 +27,30 @@ preloaded library that returns `EIO`. The last three rows came from reading, and
 ## Cost
 
 A transient `EIO` in a snapshot or in an archive's last entry now puts a start into standby, as a failed checksum does, instead of ending it.
-No format or message has changed.
+
+## Locks and adjacent records
+
+Models that reviewed those fixes found the first four rows. The last came from reading the search, and its test reproduced it.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| A destroyed or stale lock blocked another validator's recovery | A report cannot omit it, and only records were refetched | The relay queries the slot at a peer | `destroyed_lock_or_abstention_is_refetched_and_blocks_no_recovery`, `stale_lock_is_never_reported` |
+| That validator stayed ready | Nothing linked an entry to its slot | A paged scan or a failed report does, and `/ready` fails while the slot is open | `damaged_lock_counts_only_while_its_slot_is_open` |
+| `damaged_items` stayed 1 after the original bytes were back | Known damage was never read again | Each pass and each repair reads it, for records and chunks too | `damage_without_a_copy_is_reported_until_the_original_bytes_return` |
+| Adjacent records without payload and index record were not refetched | The search tried single ids | It tries runs of up to 129 | `adjacent_destroyed_records_are_refetched` |
+| A peer could abort a relay that searched for a record | Its list's position overflowed | Such a list ends the search | `list_at_the_largest_position_does_not_end_the_relay` |
+
+A lock's copy is written only if its signature and the fingerprint in memory verify. A transfer of a proof or an abstention needs the id of its index record.
+The ledger does not change, and each report still verifies what it reads. `stale_lock_is_never_reported` required a blocked recovery; it still does
+while peers serve the stale or a forged transfer, and otherwise requires the original bytes.
+
+A run is written at once. One by one, shorter copies could leave an old payload where the rebuild expects the next record.
+
+**Cost.** `Damage` and `Replacement` have new variants. A relay of 0.3.0 cannot decode the damage of a lock.
 
 ## Open
 
-- Two adjacent records that have both lost payload and index record are not refetched: `known_issue_adjacent_destroyed_records_are_not_refetched`.
-  Nor is a record of which no peer has a copy that fits. Until a checkpoint covers such a record, its validator cannot compute one.
-- A lock's payload is not refetched: `known_issue_destroyed_lock_blocks_a_recovery`. The report cannot omit it, because it may be the only honest
-  copy of a vote that the recovering validator has forgotten.
+- A run is refetched only from a peer with the same order: `known_issue_adjacent_destroyed_records_need_a_peer_with_their_order`. One hash is all that remains
+  of k ids and their order, so a search would have to try k! orders of every subset. Until a checkpoint covers such records, their validator cannot compute one.
+- Nothing replaces an entry of which no peer has a copy that fits, or a proof's transfer whose id is lost too. The operator recovers that validator.
+- A damaged entry of a settled slot fails backups until the lock archive is compacted. Only a report notices a stale entry.

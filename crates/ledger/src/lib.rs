@@ -44,7 +44,7 @@ pub use crate::{
     converter::{RecordConverter, encode_archived_record},
     cut::{CutError, CutState, RowSorter},
     error::{Inconsistency, LoadError},
-    format::{decode_lock_entry, measure_lock_entry},
+    format::{decode_lock_entry, encode_lock_entry, measure_lock_entry},
     importer::{ImportError, RecordImporter},
     installation::InstallationPlan,
     ledger::{Counts, Ledger},
@@ -54,7 +54,8 @@ pub use crate::{
         checkpoints::{CheckpointTable, CoveredPrefix, Installation},
         incarnations::IncarnationTable,
         locks::{
-            LockReader, LockedId, MAX_RECENT_LOCK_AGE, RecentLock, SlotLocation, TransferLocation,
+            LockIdentity, LockReader, LockedId, MAX_RECENT_LOCK_AGE, RecentLock, SlotLocation,
+            TransferLocation,
         },
         openings::OpeningAllowance,
     },

@@ -2,7 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{ArchivePosition, EncodedRecord, RecordId, StateRoot, checkpoint::Chunk};
+use crate::{
+    ArchivePosition, EncodedRecord, RecordId, Slot, StateRoot, checkpoint::Chunk, codec::read_list,
+    message::SlotStatus,
+};
 
 /// Damaged data of which other validators may have a copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -16,6 +19,8 @@ pub enum Damage {
         root: StateRoot,
         index: u32,
     },
+    /// A transfer of the lock or of the proof of an open slot.
+    Lock(Slot),
 }
 
 /// Another validator's copy. The validator verifies it, and ignores it unless that data is damaged.
@@ -23,4 +28,7 @@ pub enum Damage {
 pub enum Replacement {
     Record(ArchivePosition, EncodedRecord),
     Chunk(StateRoot, Chunk),
+    Lock(Slot, SlotStatus),
+    /// All of a run of adjacent records whose ids are unknown.
+    Records(ArchivePosition, #[borsh(deserialize_with = "read_list")] Vec<EncodedRecord>),
 }

@@ -1,11 +1,15 @@
-//! Fetches other validators' copies of the records and checkpoint chunks that the own one has found
+//! Fetches other validators' copies of the records, locks and checkpoint chunks that the own one has found
 //! damaged. Each attempt takes a random item to a random peer, so neither can block the others.
 
 use std::time::Duration;
 
 use quorumpay_follower::PAGE_LENGTH;
 use quorumpay_protocol::{
-    ArchivePosition, ChainHash, CheckpointRank, RecordId, StateRoot, ValidatorIndex,
+    ArchivePosition, ChainHash, CheckpointRank, EncodedRecord, RecordId, Slot, StateRoot,
+    ValidatorIndex,
+    access::SlotQuery,
+    codec::get_encoded_length,
+    limits::MAX_FRAME_BYTES,
     message::{RecordIds, Request, Response},
     repair::{Damage, Replacement},
 };
@@ -21,18 +25,24 @@ const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::fr
 /// Archives have nearly the same order, so a record is about as far from the end in each. A search
 /// covers half a million records on either side of that position.
 const MAX_SEARCHED_PAGES: u64 = 256;
+/// The index records of three blocks. A search computes this many hashes for each listed id.
+const MAX_RUN_LENGTH: usize = 129;
+/// The copies of a run share one frame.
+const MAX_RUN_BYTES: usize = MAX_FRAME_BYTES - 1024;
 
 type NextRequest = (ValidatorIndex, (Request, RequestKind));
 
 pub(crate) enum RequestKind {
     /// With the damage that the request's replacement is for.
     Repair(Option<Damage>),
-    /// These three ask the own validator for the neighbors of a record whose id is lost.
+    /// These three ask the own validator for the neighbors of a run whose ids are lost.
     PreviousChain(RecordLocation),
     NextRecord(RecordLocation, ChainHash),
     NextChain(RecordLocation, ChainHash, RecordId),
     Search(RecordSearch),
-    FetchRecord(RecordSearch),
+    /// With the run's position at the peer, and the copies that have arrived.
+    FetchRecord(RecordSearch, ArchivePosition, Vec<EncodedRecord>),
+    FetchLock(Slot),
     FetchChunk(StateRoot, u32),
 }
 
@@ -41,12 +51,14 @@ pub(crate) struct RecordLocation {
     position: ArchivePosition,
     /// The number of records from `position` to the end of the own archive.
     distance: u64,
+    /// The length of the run from `position`.
+    count: usize,
 }
 
 #[derive(Clone, Copy)]
 enum SearchKey {
     Id(RecordId),
-    /// The chain hashes before the record, and after its successor.
+    /// The chain hashes before the run, and after its successor.
     Neighbors {
         previous_chain: ChainHash,
         next_id: RecordId,
@@ -55,11 +67,12 @@ enum SearchKey {
 }
 
 impl SearchKey {
-    fn matches_id(&self, id: &RecordId) -> bool {
+    fn matches_ids(&self, ids: &[RecordId]) -> bool {
         match self {
-            Self::Id(expected) => id == expected,
+            Self::Id(expected) => ids == [*expected],
             Self::Neighbors { previous_chain, next_id, next_chain } => {
-                previous_chain.extend(id).extend(next_id) == *next_chain
+                ids.iter().chain([next_id]).fold(*previous_chain, |chain, id| chain.extend(id))
+                    == *next_chain
             }
         }
     }
@@ -85,13 +98,26 @@ impl RecordSearch {
         Some((choose_peer(context)?, (build_list_request(0, 0), RequestKind::Search(search))))
     }
 
+    /// Returns the request for the rest of the run at `start` of the peer's archive.
+    fn build_fetch(
+        self,
+        start: ArchivePosition,
+        copies: Vec<EncodedRecord>,
+    ) -> (Request, RequestKind) {
+        let positions = (copies.len()..self.location.count).map(|offset| start + offset as u64);
+        (Request::FetchRecords(positions.collect()), RequestKind::FetchRecord(self, start, copies))
+    }
+
     /// Returns the request that follows `list`. Pages alternate between both sides of the first.
     fn handle_list(mut self, list: &RecordIds) -> Option<(Request, RequestKind)> {
-        if let Some(offset) = list.ids.iter().position(|id| self.key.matches_id(id)) {
-            let request = Request::FetchRecords(vec![list.start.position + offset as u64]);
-            return Some((request, RequestKind::FetchRecord(self)));
+        let count = self.location.count;
+        // A liar's positions may overflow.
+        list.start.position.0.checked_add(list.ids.len() as u64)?;
+        if let Some(offset) = list.ids.windows(count).position(|ids| self.key.matches_ids(ids)) {
+            return Some(self.build_fetch(list.start.position + offset as u64, Vec::new()));
         }
-        let (end, length) = (list.archive_end.0, PAGE_LENGTH as u64);
+        // Pages overlap, so that one has the whole run.
+        let (end, length) = (list.archive_end.0, (PAGE_LENGTH + 1 - count) as u64);
         let first_page =
             *self.first_page.get_or_insert(end.saturating_sub(self.location.distance) / length);
         while self.page_count < MAX_SEARCHED_PAGES {
@@ -100,7 +126,9 @@ impl RecordSearch {
                 0 => first_page.checked_sub(self.page_count / 2),
                 _ => Some(first_page + self.page_count / 2),
             };
-            if let Some(start) = page.map(|page| page * length).filter(|start| *start < end) {
+            if let Some(start) =
+                page.and_then(|page| page.checked_mul(length)).filter(|start| *start < end)
+            {
                 return Some((build_list_request(start, PAGE_LENGTH), RequestKind::Search(self)));
             }
         }
@@ -153,7 +181,8 @@ impl RepairClient {
                 Some(first)
             }
             (RequestKind::PreviousChain(location), Some(Response::RecordIds(list))) => {
-                let request = Request::FetchRecords(vec![location.position + 1]);
+                let request =
+                    Request::FetchRecords(vec![location.position + location.count as u64]);
                 Some((
                     own_validator,
                     (request, RequestKind::NextRecord(location, list.start.chain)),
@@ -164,7 +193,8 @@ impl RepairClient {
                     let hashed =
                         record.decode().ok()?.compute_hashes(context.network.get_id()).ok()?;
                     let kind = RequestKind::NextChain(location, chain, hashed.compute_id());
-                    Some((own_validator, (build_list_request(location.position.0 + 2, 0), kind)))
+                    let end = location.position.0 + location.count as u64 + 1;
+                    Some((own_validator, (build_list_request(end, 0), kind)))
                 })
             }
             (
@@ -178,14 +208,32 @@ impl RepairClient {
             (RequestKind::Search(search), Some(Response::RecordIds(list))) => {
                 search.handle_list(&list).map(|request| (validator, request))
             }
-            (RequestKind::FetchRecord(search), Some(Response::Records(mut records))) => {
-                let id = if let SearchKey::Id(id) = search.key { Some(id) } else { None };
-                let position = search.location.position;
-                records.pop().and_then(|record| {
-                    submit_copy(
-                        Damage::Record { position, id },
-                        Replacement::Record(position, record),
-                    )
+            (
+                RequestKind::FetchRecord(search, start, mut copies),
+                Some(Response::Records(records)),
+            ) if !records.is_empty() => {
+                copies.extend(records);
+                let RecordLocation { position, count, .. } = search.location;
+                match search.key {
+                    _ if get_encoded_length(&copies) > MAX_RUN_BYTES || copies.len() > count => {
+                        None
+                    }
+                    _ if copies.len() < count => {
+                        Some((validator, search.build_fetch(start, copies)))
+                    }
+                    SearchKey::Id(id) => submit_copy(
+                        Damage::Record { position, id: Some(id) },
+                        Replacement::Record(position, copies.remove(0)),
+                    ),
+                    SearchKey::Neighbors { .. } => submit_copy(
+                        Damage::Record { position, id: None },
+                        Replacement::Records(position, copies),
+                    ),
+                }
+            }
+            (RequestKind::FetchLock(slot), Some(Response::Slots(mut statuses))) => {
+                statuses.pop().and_then(|status| {
+                    submit_copy(Damage::Lock(slot), Replacement::Lock(slot, status))
                 })
             }
             (RequestKind::FetchChunk(root, index), Some(Response::Chunk(Some(chunk)))) => {
@@ -205,18 +253,19 @@ impl RepairClient {
 /// Returns the first request for one item of the own validator's `response`, if it has any.
 fn start_attempt<K>(context: &mut Context<K>, response: Response) -> Option<NextRequest> {
     let Response::Damage { items, archive_end } = response else { return None };
-    // Only the intact index records of both neighbors identify a record.
+    // Only the intact index records of both neighbors identify a run.
     let runs = items.chunk_by(|left, right| match *left {
         Damage::Record { position, id: None } => {
             *right == Damage::Record { position: position + 1, id: None }
         }
         _ => false,
     });
-    let repairable = Vec::from_iter(runs.filter(|run| run.len() == 1));
-    match repairable.choose(&mut context.random)?[0] {
+    let repairable = Vec::from_iter(runs.filter(|run| run.len() <= MAX_RUN_LENGTH));
+    let run = repairable.choose(&mut context.random)?;
+    match run[0] {
         Damage::Record { position, id } => {
             let distance = position.count_records_until(archive_end);
-            let location = RecordLocation { position, distance };
+            let location = RecordLocation { position, distance, count: run.len() };
             match id {
                 Some(id) => RecordSearch::start(context, location, SearchKey::Id(id)),
                 None => {
@@ -224,6 +273,10 @@ fn start_attempt<K>(context: &mut Context<K>, response: Response) -> Option<Next
                     Some((context.own_validator, (request, RequestKind::PreviousChain(location))))
                 }
             }
+        }
+        Damage::Lock(slot) => {
+            let request = Request::QuerySlots(vec![SlotQuery { slot, proof: None }]);
+            Some((choose_peer(context)?, (request, RequestKind::FetchLock(slot))))
         }
         Damage::Chunk { root, index } => {
             let request =

@@ -6,7 +6,7 @@
 //! | header of the log or of an archive, footer of a checkpoint | from memory | |
 //! | log frame | none | a new snapshot |
 //! | record | one bit, or the index record | another validator's copy |
-//! | archived lock | one bit, or the index record | none |
+//! | archived lock | one bit, or the index record | another validator's copy, while the slot is open |
 //! | checkpoint chunk | none | another validator's copy |
 
 use std::sync::{Arc, atomic::Ordering::SeqCst};
@@ -65,6 +65,7 @@ impl Scrubber {
 
     /// Verifies everything once: first what a restart needs, then the history from new to old.
     pub fn run_pass(&mut self, host: &mut impl ScrubHost) -> Result<(), Stopped> {
+        self.archives.remove_readable_damage();
         self.scrub_headers();
         self.scrub_snapshot(host)?;
         self.scrub_log(host)?;
@@ -86,7 +87,13 @@ impl Scrubber {
             self.scrub_until_intact(kind, entries, host)?;
             self.scrub_until_intact(kind, (archive.get_start().number..start).rev(), host)?;
         }
-        let count = self.archives.list_damage().len() + self.archives.damage.locks.lock().len();
+        let (slots, others): (Vec<_>, Vec<_>) = self
+            .archives
+            .list_damage()
+            .into_iter()
+            .partition(|item| matches!(item, Damage::Lock(_)));
+        // A slot's entry is among the damaged ones too, unless it is stale.
+        let count = others.len() + slots.len().max(self.archives.damage.locks.lock().len());
         gauge!("quorumpay_validator_damaged_items").set(count as f64);
         Ok(())
     }
@@ -232,7 +239,10 @@ impl Scrubber {
                     "an archive entry is damaged; check the disk"
                 );
                 match kind {
-                    ArchiveKind::Locks => self.archives.damage.locks.lock().extend([number]),
+                    ArchiveKind::Locks => {
+                        self.archives.damage.locks.lock().insert(number);
+                        self.archives.damage.unresolved_locks.lock().insert(number);
+                    }
                     ArchiveKind::Records => {
                         let id = archive.read_index(number, 1).ok().map(|ids| RecordId(ids[0].0));
                         self.archives.damage.insert_damage(Damage::Record { position, id });

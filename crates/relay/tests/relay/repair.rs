@@ -2,14 +2,20 @@
 
 use std::{ops::Range, time::Duration};
 
-use quorumpay_protocol::{message::Request, recovery::Phase};
-use quorumpay_storage::{BLOCK_SIZE, Disk, OpenMode};
+use quorumpay_protocol::{
+    SignedTransfer,
+    message::{Request, Response, SlotStatus},
+    recovery::{Phase, RecoveryInput, RecoveryTask},
+};
+use quorumpay_storage::{BLOCK_SIZE, Disk, DiskImage, OpenMode};
+use quorumpay_testkit::Role;
 use quorumpay_validator::{ScrubHost, Stopped};
 
-use crate::cluster::Cluster;
+use crate::{cluster::Cluster, pruning::wipe_validator};
 
 const INDEX: &str = "archive.records.index";
 const DATA: &str = "archive.records.data.000000000000";
+const LOCK_FILES: [&str; 2] = ["archive.locks.data.000000000000", "archive.locks.index"];
 const RECORD_COUNT: u64 = 100;
 const INDEX_RECORD_BYTES: u64 = 96;
 /// The relay asks its validator for damage every 5 s.
@@ -117,6 +123,7 @@ fn destroy_records(cluster: &Cluster, numbers: Range<u64>) {
 fn unrepairable_records_do_not_block_later_repairs() {
     let mut cluster = start_with_records();
     destroy_records(&cluster, 1..60);
+    withhold_copies(&mut cluster, None);
     let expected = cluster.nodes[0].archive.save_image();
     erase_index_records(&cluster, INDEX, 70..73);
     run_scrub(&mut cluster);
@@ -138,71 +145,176 @@ fn unrepairable_records_do_not_block_catch_up() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: adjacent destroyed records are not refetched")]
-fn known_issue_adjacent_destroyed_records_are_not_refetched() {
+fn adjacent_destroyed_records_are_refetched() {
+    for numbers in [50..52, 1..60] {
+        let mut cluster = start_with_records();
+        let expected = cluster.nodes[0].archive.save_image();
+        destroy_records(&cluster, numbers);
+        run_scrub(&mut cluster);
+        cluster.run_for(5 * REPAIR_TIMEOUT);
+        assert!(cluster.nodes[0].archive.save_image() == expected);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: no peer has the order of the destroyed records")]
+fn known_issue_adjacent_destroyed_records_need_a_peer_with_their_order() {
     let mut cluster = start_with_records();
-    let expected = cluster.nodes[0].archive.save_image();
-    destroy_records(&cluster, 50..52);
+    let [first, second] = [2, 3].map(|sender| cluster.build_records(sender, 0..1, 1).remove(0));
+    cluster.apply_records(0..1, &[first.clone(), second.clone()]);
+    cluster.apply_records(1..4, &[second, first]);
+    cluster.apply_records(0..4, &cluster.build_records(2, 1..3, 1));
+    destroy_records(&cluster, RECORD_COUNT..RECORD_COUNT + 2);
     run_scrub(&mut cluster);
     cluster.run_for(5 * REPAIR_TIMEOUT);
     assert!(
-        cluster.nodes[0].archive.save_image()[DATA] == expected[DATA],
-        "known issue: adjacent destroyed records are not refetched"
+        !has_damage(&mut cluster),
+        "known issue: no peer has the order of the destroyed records"
     );
 }
 
-/// Gives each validator a permanent lock, applies `damage`, and returns whether validator 3 then
-/// recovers from a lost disk, for which it needs the report of validator 0.
-fn recover_after_lock_damage(damage: impl FnOnce(&Cluster)) -> bool {
+#[test]
+fn list_at_the_largest_position_does_not_end_the_relay() {
+    let mut cluster = start_with_records();
+    for node in &mut cluster.nodes[1..] {
+        node.interceptor = Some(Box::new(|_, mut response| {
+            if let Response::RecordIds(list) = &mut response {
+                list.start.position.0 = u64::MAX;
+            }
+            Some(response)
+        }));
+    }
+    corrupt_payload(&cluster, 50);
+    run_scrub(&mut cluster);
+    cluster.run_for(REPAIR_TIMEOUT);
+    cluster.nodes.iter_mut().for_each(|node| node.interceptor = None);
+    cluster.run_for(2 * REPAIR_TIMEOUT);
+    assert!(!has_damage(&mut cluster));
+}
+
+fn has_damage(cluster: &mut Cluster) -> bool {
+    let response = cluster.send_request(0, Role::Relay, Request::Recover(RecoveryInput::Poll));
+    response == Response::Task(RecoveryTask::Repair)
+}
+
+fn has_damaged_lock(cluster: &mut Cluster) -> bool {
+    cluster.nodes[0].get_components().validator.has_damaged_lock()
+}
+
+/// Makes the peers serve no record, and `lock` for every slot.
+fn withhold_copies(cluster: &mut Cluster, lock: Option<SignedTransfer>) {
+    for node in &mut cluster.nodes[1..] {
+        let status = SlotStatus::Open { lock: lock.clone().map(Box::new), proof: None };
+        node.interceptor = Some(Box::new(move |_, response| match response {
+            Response::Records(_) => Some(Response::Records(Vec::new())),
+            Response::Slots(_) => Some(Response::Slots(vec![status.clone()])),
+            response => Some(response),
+        }));
+    }
+}
+
+/// Gives each validator a permanent lock and a proof. Validator 0 locks the amount 1.
+fn start_with_locks() -> Cluster {
     let mut cluster = Cluster::start(4);
     for (validators, amount) in [(0..2, 1), (2..4, 2)] {
         cluster.lock_transfers(validators, &[cluster.test.sign_transfer(1, 0, &[(2, amount)])]);
     }
     cluster.run_for(Duration::from_secs(20));
-    damage(&cluster);
-    run_scrub(&mut cluster);
-    cluster.stop_validator(3);
-    cluster.nodes[3].data.wipe();
-    cluster.nodes[3].archive.wipe();
-    cluster.start_validator(3);
+    cluster
+}
+
+/// Returns whether validator `index` recovers from a lost disk, for which it needs every other's report.
+fn recover_validator(cluster: &mut Cluster, index: usize) -> bool {
+    wipe_validator(cluster, index);
     cluster.run_for(5 * REPAIR_TIMEOUT);
-    cluster.get_status(3).phase == Phase::Active
+    cluster.get_status(index).phase == Phase::Active
+}
+
+fn write_files(cluster: &Cluster, image: &DiskImage, names: &[&str]) {
+    for name in names {
+        let file = cluster.nodes[0].archive.open_file(name, OpenMode::Write).unwrap();
+        file.write_all_at(&image[*name], 0).unwrap();
+    }
 }
 
 #[test]
 fn stale_lock_is_never_reported() {
     let mut other = Cluster::start(4);
+    let [lock, stale_lock] = [1, 3].map(|amount| other.test.sign_transfer(1, 0, &[(2, amount)]));
     other.stop_relay(0);
-    other.lock_transfers(0..1, &[other.test.sign_transfer(1, 0, &[(2, 3)])]);
+    other.lock_transfers(0..1, std::slice::from_ref(&stale_lock));
     other.run_for(Duration::from_secs(20));
     let stale = other.nodes[0].archive.save_image();
-    let names = ["archive.locks.data.000000000000", "archive.locks.index"];
-    for names in [&names[..1], &names] {
-        assert!(
-            !recover_after_lock_damage(|cluster| {
-                for name in names {
-                    let file = cluster.nodes[0].archive.open_file(name, OpenMode::Write).unwrap();
-                    file.write_all_at(&stale[*name], 0).unwrap();
-                }
-            }),
-            "{names:?}"
-        );
+    let forged_lock = SignedTransfer { signature: stale_lock.signature, ..lock.clone() };
+    for names in [&LOCK_FILES[..1], &LOCK_FILES] {
+        for copy in [&stale_lock, &forged_lock, &lock] {
+            let mut cluster = start_with_locks();
+            let expected = cluster.nodes[0].archive.save_image();
+            withhold_copies(&mut cluster, Some(copy.clone()));
+            write_files(&cluster, &stale, names);
+            run_scrub(&mut cluster);
+            let is_recovered = recover_validator(&mut cluster, 3);
+            let is_repaired = cluster.nodes[0].archive.save_image() == expected;
+            let actual = [is_recovered, is_repaired, !has_damaged_lock(&mut cluster)];
+            assert_eq!(actual, [*copy == lock; 3], "{names:?}");
+        }
     }
 }
 
 #[test]
 fn index_record_of_a_lock_is_rebuilt() {
-    assert!(recover_after_lock_damage(|_| ()));
-    assert!(recover_after_lock_damage(|cluster| {
-        erase_index_records(cluster, "archive.locks.index", 0..1)
-    }));
+    for numbers in [0..0, 0..1] {
+        let mut cluster = start_with_locks();
+        withhold_copies(&mut cluster, None);
+        erase_index_records(&cluster, LOCK_FILES[1], numbers);
+        run_scrub(&mut cluster);
+        assert!(recover_validator(&mut cluster, 3));
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue: a destroyed lock blocks a recovery")]
-fn known_issue_destroyed_lock_blocks_a_recovery() {
-    let is_recovered = recover_after_lock_damage(|cluster| {
-        cluster.nodes[0].archive.corrupt_byte("archive.locks.data.000000000000", 10)
-    });
-    assert!(is_recovered, "known issue: a destroyed lock blocks a recovery");
+fn destroyed_lock_or_abstention_is_refetched_and_blocks_no_recovery() {
+    for (is_abstaining, index_numbers) in [(false, 0..0), (false, 0..1), (true, 0..0)] {
+        let mut cluster = start_with_locks();
+        assert!(!is_abstaining || recover_validator(&mut cluster, 0));
+        let expected = cluster.nodes[0].archive.save_image();
+        for offset in [10, expected[LOCK_FILES[0]].len() as u64 - 10] {
+            cluster.nodes[0].archive.corrupt_byte(LOCK_FILES[0], offset);
+        }
+        erase_index_records(&cluster, LOCK_FILES[1], index_numbers);
+        run_scrub(&mut cluster);
+        assert!(recover_validator(&mut cluster, 3));
+        assert!(cluster.nodes[0].archive.save_image() == expected && !has_damage(&mut cluster));
+    }
+}
+
+#[test]
+fn damage_without_a_copy_is_reported_until_the_original_bytes_return() {
+    for name in [LOCK_FILES[0], DATA] {
+        let mut cluster = start_with_locks();
+        cluster.apply_records(0..4, &cluster.build_records(2, 0..1, 1));
+        let original = cluster.nodes[0].archive.save_image();
+        withhold_copies(&mut cluster, None);
+        cluster.nodes[0].archive.corrupt_byte(name, 10);
+        run_scrub(&mut cluster);
+        cluster.run_for(REPAIR_TIMEOUT);
+        assert!(has_damage(&mut cluster));
+        assert_eq!(has_damaged_lock(&mut cluster), name != DATA);
+
+        write_files(&cluster, &original, &[name]);
+        cluster.run_for(2 * REPAIR_TIMEOUT);
+        assert!(!has_damage(&mut cluster) && !has_damaged_lock(&mut cluster));
+    }
+}
+
+#[test]
+fn damaged_lock_counts_only_while_its_slot_is_open() {
+    let mut cluster = start_with_locks();
+    withhold_copies(&mut cluster, None);
+    cluster.nodes[0].archive.corrupt_byte(LOCK_FILES[0], 10);
+    run_scrub(&mut cluster);
+    cluster.wait_until(REPAIR_TIMEOUT, has_damaged_lock);
+    cluster.apply_records(0..4, &cluster.build_records(1, 0..1, 1));
+    cluster.run_for(REPAIR_TIMEOUT);
+    assert!(!has_damaged_lock(&mut cluster));
 }

@@ -137,35 +137,50 @@ impl ArchiveReader {
     pub fn replace_payload(&self, number: u64, payload: &[u8]) -> Result<bool> {
         let old = self.read_records(number, 1)?.remove(0);
         let entry = ArchiveEntry { id: old.id, chain: old.chain, payload: payload.into() };
-        self.write_entry(number, old.start, old.payload_length.into(), &entry)
+        self.write_entries(number, old.start, old.payload_length.into(), &[entry])
     }
 
-    /// Durably replaces the payload and the index record of the flushed entry `number`, and returns
-    /// false if it does not fit. The index records on both sides are intact.
-    pub fn replace_entry(&self, number: u64, entry: &ArchiveEntry) -> Result<bool> {
+    /// Durably replaces the payloads and the index records of the flushed entries from `number`, and
+    /// returns false unless they fit in one data file. The index records on both sides are intact, or else
+    /// that of the archive's last entry.
+    pub fn replace_entries(&self, number: u64, entries: &[ArchiveEntry]) -> Result<bool> {
+        let next_number = number + entries.len() as u64;
+        let segment_end = self.0.layout.lock().find_segment(number)?.entries.end;
+        if entries.is_empty() || next_number > segment_end.min(self.get_length()) {
+            return Ok(false);
+        }
         let (start, file) = self.open_unindexed_payload(number)?;
-        let end = match self.read_records(number + 1, 1)?.pop() {
-            None => return Ok(false),
+        let end = match self.read_records(next_number, 1)?.pop() {
+            None => self.read_records(next_number - 1, 1)?[0].get_end().offset,
             Some(next) if next.start.file_number == start.file_number => next.start.offset,
             Some(_) => file.get_length()?,
         };
-        self.write_entry(number, start, end.saturating_sub(start.offset), entry)
+        self.write_entries(
+            number,
+            start,
+            end.min(file.get_length()?).saturating_sub(start.offset),
+            entries,
+        )
     }
 
-    fn write_entry(
+    fn write_entries(
         &self,
-        number: u64,
-        start: DataLocation,
+        first_number: u64,
+        mut start: DataLocation,
         capacity: u64,
-        entry: &ArchiveEntry,
+        entries: &[ArchiveEntry],
     ) -> Result<bool> {
-        let mut bytes = entry.payload.clone();
+        let mut bytes = Vec::from_iter(entries.iter().flat_map(|entry| &entry.payload).copied());
         if bytes.len() as u64 > capacity {
             return Ok(false);
         }
         bytes.resize(capacity as usize, PADDING_BYTE);
         self.write_durably(&self.0.names.get_data_name(start.file_number), start.offset, &bytes)?;
-        self.write_index_record(number, start, entry).map(|()| true)
+        for (number, entry) in (first_number..).zip(entries) {
+            self.write_index_record(number, start, entry)?;
+            start.offset += entry.payload.len() as u64;
+        }
+        Ok(true)
     }
 
     /// Durably rewrites the index record of the flushed entry `number`, whose predecessor's is intact.

@@ -27,7 +27,7 @@ use super::{
         proposals::{record_proposal, verify_proposal},
         record_queries::{RecordFormat, fetch_records, find_certificate, list_records},
         recovery::Recovery,
-        repairs::repair_damage,
+        repairs::{DamagedSlotSearch, repair_damage},
         report_server::{ReportServer, record_request_view},
         vote_pipeline::{VotePipeline, release_votes},
     },
@@ -74,6 +74,7 @@ pub struct Validator {
     checkpoints: CheckpointSigner,
     checkpoint_receiver: CheckpointReceiver,
     lock_compactor: LockCompactor,
+    damaged_slot_search: DamagedSlotSearch,
     double_signing: Arc<DoubleSigningDetector>,
     is_disk_full: bool,
     is_commit_blocked: bool,
@@ -112,6 +113,7 @@ impl Validator {
             report_server: ReportServer::new(settings.report_page_length),
             checkpoint_receiver: CheckpointReceiver::new(archives.clone()),
             lock_compactor: LockCompactor::new(archives.locks.clone()),
+            damaged_slot_search: DamagedSlotSearch::default(),
             checkpoints: CheckpointSigner::new(archives.clone(), &settings),
             archive_server: ArchiveServer::new(archives),
             double_signing: Arc::new(double_signing),
@@ -251,6 +253,11 @@ impl Validator {
             lock_count: counts.locks,
             proof_count: counts.proofs,
         }
+    }
+
+    /// Returns whether a stored transfer of an open slot is known to be unreadable or stale.
+    pub fn has_damaged_lock(&self) -> bool {
+        !self.archive_server.get_archives().damage.list_slots().is_empty()
     }
 
     /// Returns whether every admitted request has been answered.
@@ -616,13 +623,15 @@ impl Validator {
         let is_compacting =
             self.get_availability().can_write() && self.lock_compactor.run_step(&mut self.context);
         let ledger = &mut self.context.ledger;
+        let damage = &self.archive_server.get_archives().damage;
+        let is_searching = self.damaged_slot_search.run_step(ledger, damage);
         if self.housekeeping_time.is_zero() {
             ledger.retry_deferred_transfers();
         }
         let has_backlog = !self.is_disk_full && !self.is_log_lost && ledger.archive_old_locks(now);
         self.housekeeping_time = match has_backlog {
             true if ledger.get_locks().exceeds_memory_bound() => now,
-            false if !is_compacting => now + HOUSEKEEPING_INTERVAL,
+            false if !is_compacting && !is_searching => now + HOUSEKEEPING_INTERVAL,
             _ => now + BACKLOG_HOUSEKEEPING_INTERVAL,
         };
     }

@@ -10,6 +10,8 @@ use super::{disk_health::DiskHealth, input::Inputs, monitoring, shared_machine::
 /// How long the task runs before the connections on its thread, if there are any, get their turn.
 const TIME_SLICE: Duration = Duration::from_micros(200);
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);
+const DAMAGED_LOCK_MESSAGE: &str = "an open slot has a corrupt or stale entry in the lock archive, which can \
+    block the recoveries of others. Recover this validator unless its relay finds a copy";
 
 pub struct StateTask {
     /// The other threads hold weak references, and so end with this task.
@@ -50,15 +52,18 @@ impl StateTask {
                 is_finished =
                     state.stop_deadline.is_some_and(|time| validator.is_idle() || now >= time);
                 if now >= status_time {
-                    (status, status_time) = (Some(validator.get_status()), now + STATUS_INTERVAL);
+                    status = Some((validator.get_status(), validator.has_damaged_lock()));
+                    status_time = now + STATUS_INTERVAL;
                 }
             });
             match serves_gateways {
                 true => first_input = machine.run_jobs(jobs),
                 false => router.start_jobs(jobs),
             }
-            if let Some(status) = status {
-                let fault = disk_health.describe_fault();
+            if let Some((status, has_damaged_lock)) = status {
+                let fault = disk_health
+                    .describe_fault()
+                    .or_else(|| has_damaged_lock.then(|| DAMAGED_LOCK_MESSAGE.into()));
                 monitoring::record_status(&status, fault.as_deref(), &readiness);
                 match &fault {
                     _ if fault == logged_fault => {}

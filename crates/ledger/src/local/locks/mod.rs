@@ -15,7 +15,7 @@ mod table;
 
 pub use self::{
     packed::{Format1Slot, PackedSlot, TruncatedSlot},
-    reader::{LockReader, SlotLocation},
+    reader::{LockIdentity, LockReader, SlotLocation},
     recent::MAX_RECENT_LOCK_AGE,
     relocation::ArchivedTransfer,
     slot::{FingerprintKey, LockedId, RecentLock, TransferLocation},

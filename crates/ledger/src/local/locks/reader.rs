@@ -86,6 +86,16 @@ impl LockReader<'_> {
         }
     }
 
+    /// Returns what [`Self::identify_lock`] and [`Self::list_locks`] do, if `slot` has an archived lock or
+    /// abstention.
+    pub fn find_archived_lock(&self, slot: &Slot) -> Option<(LockIdentity, Vec<TransferLocation>)> {
+        let account = self.accounts.get_table().find(&slot.sender)?;
+        let archived = self.locks.get_archived_slot(self.accounts, account)?;
+        let identity = self.identify_lock(account);
+        (identity.slot == *slot && archived.is_locked())
+            .then(|| (identity, archived.locate_reported_transfers()))
+    }
+
     pub fn locate_slots(&self, slots: &[Slot]) -> Vec<SlotLocation> {
         let senders = self.find_senders(slots);
         slots.iter().zip(senders).map(|(slot, sender)| self.locate_slot(slot, sender)).collect()
@@ -141,10 +151,7 @@ impl LockReader<'_> {
                 Some((account, self.locks.get_archived_slot(self.accounts, account)?))
             })
             .filter(|(_, slot)| slot.is_locked() && slot.log_position <= cutoff)
-            .map(|(account, slot)| match slot.is_abstaining {
-                true => (account, slot.locate_proof().into_iter().flatten().collect()),
-                false => (account, slot.locate_lock().into_iter().collect()),
-            })
+            .map(|(account, slot)| (account, slot.locate_reported_transfers()))
             .take(limit)
             .collect();
         let end = archived.next();

@@ -104,6 +104,14 @@ impl ArchivedSlot {
         self.entry.filter(|_| !self.is_abstaining).map(TransferLocation::Archive)
     }
 
+    /// Locates the locked transfer, or both transfers of an abstention.
+    pub fn locate_reported_transfers(&self) -> Vec<TransferLocation> {
+        match self.is_abstaining {
+            true => self.locate_proof().into_iter().flatten().collect(),
+            false => self.locate_lock().into_iter().collect(),
+        }
+    }
+
     pub fn locate_proof(&self) -> Option<[TransferLocation; 2]> {
         self.proof.map(|entries| entries.map(TransferLocation::Archive))
     }

@@ -119,14 +119,8 @@ impl ReportServer {
                     page.next = Some(account.0);
                     break;
                 }
-                let transfers = (locations.into_iter())
-                    .map(|location| archives.read_transfer(location))
-                    .collect::<anyhow::Result<Vec<_>>>()?;
-                anyhow::ensure!(
-                    identity.matches_transfers(signer.network.get_id(), &transfers),
-                    "the lock archive has another transfer than the lock of {:?}",
-                    identity.slot
-                );
+                let transfers =
+                    archives.read_lock(signer.network.get_id(), &identity, locations)?;
                 byte_count += transfers.iter().map(get_encoded_length).sum::<usize>();
                 page.locks.extend(transfers);
             }

@@ -5,16 +5,17 @@ use std::{collections::BTreeMap, sync::Arc};
 use parking_lot::Mutex;
 use quorumpay_checkpoint::CheckpointStore;
 use quorumpay_ledger::{
-    CheckpointTable, CoveredPrefix, SlotLocation, TransferLocation, decode_lock_entry,
+    CheckpointTable, CoveredPrefix, LockIdentity, SlotLocation, TransferLocation, decode_lock_entry,
 };
 use quorumpay_protocol::{
-    ArchivePosition, ChainHash, CheckpointRank, EquivocationProof, LockPosition, RecordId,
-    SignedTransfer, Slot, StateRoot,
+    ArchivePosition, ChainHash, CheckpointRank, EquivocationProof, LockPosition, NetworkId,
+    RecordId, SignedTransfer, Slot, StateRoot,
     checkpoint::Chunk,
     codec::get_encoded_length,
     limits::TARGET_LIST_BYTES,
     message::{RecordIds, SlotStatus},
     recovery::ArchiveCursor,
+    repair::Damage,
 };
 use quorumpay_storage::{ArchiveReader, StorageError};
 
@@ -109,6 +110,25 @@ impl MeteredArchives {
         };
         self.read_bytes += get_encoded_length(&transfer);
         Ok(transfer)
+    }
+
+    /// Reads and verifies the transfers that a report has for one slot, or else records its damage.
+    pub fn read_lock(
+        &mut self,
+        network_id: &NetworkId,
+        identity: &LockIdentity,
+        locations: Vec<TransferLocation>,
+    ) -> anyhow::Result<Vec<SignedTransfer>> {
+        let transfers = locations.into_iter().map(|location| self.read_transfer(location));
+        let result = transfers.collect::<anyhow::Result<Vec<_>>>().and_then(|transfers| {
+            anyhow::ensure!(
+                identity.matches_transfers(network_id, &transfers),
+                "the lock archive has another transfer than the lock of {:?}",
+                identity.slot
+            );
+            Ok(transfers)
+        });
+        result.inspect_err(|_| self.archives.damage.insert_damage(Damage::Lock(identity.slot)))
     }
 
     /// Returns the slots of one page of the lock archive, from entry `start`. An unreadable entry is

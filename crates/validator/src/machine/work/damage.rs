@@ -11,13 +11,13 @@ use quorumpay_ledger::{
     AccountFinder, RecordConverter, decode_lock_entry, encode_archived_record, measure_lock_entry,
 };
 use quorumpay_protocol::{
-    ArchivePosition, ChainHash, LockPosition, Network, RecordId,
+    ArchivePosition, ChainHash, EncodedRecord, LockPosition, Network, RecordId, Slot,
     limits::{MAX_FRAME_BYTES, MAX_LIST_LENGTH},
     repair::{Damage, Replacement},
 };
 use quorumpay_storage::{ArchiveEntry, ArchiveReader};
 
-use super::archives::Archives;
+use super::{archives::Archives, damaged_slot::DamagedSlot};
 
 /// One 4 KiB sector touches this many index records.
 const MAX_REBUILT_RECORDS: usize = 44;
@@ -28,6 +28,8 @@ pub(crate) struct DamageSet {
     items: Mutex<BTreeSet<Damage>>,
     /// The numbers of the damaged entries of the lock archive.
     pub locks: Mutex<BTreeSet<u64>>,
+    /// Those of `locks` whose slots the state thread has yet to search for.
+    pub unresolved_locks: Mutex<BTreeSet<u64>>,
     /// Held during the I/O of a replacement.
     replacement: Mutex<()>,
     is_snapshot_damaged: AtomicBool,
@@ -47,8 +49,20 @@ impl DamageSet {
         !has_locks && self.items.lock().is_empty()
     }
 
-    fn remove_repaired(&self, damage: Damage) {
+    pub fn list_slots(&self) -> Vec<Slot> {
+        let get_slot = |damage: &Damage| match damage {
+            Damage::Lock(slot) => Some(*slot),
+            Damage::Record { .. } | Damage::Chunk { .. } => None,
+        };
+        self.items.lock().iter().filter_map(get_slot).collect()
+    }
+
+    pub fn remove_damage(&self, damage: Damage) {
         self.items.lock().remove(&damage);
+    }
+
+    fn remove_repaired(&self, damage: Damage) {
+        self.remove_damage(damage);
         report_repair(damage);
     }
 
@@ -73,15 +87,36 @@ impl Archives {
         items.retain(|damage| match damage {
             Damage::Record { position, .. } => position.0 >= start,
             Damage::Chunk { root, .. } => self.checkpoints.find_file(root).is_some(),
+            Damage::Lock(_) => true,
         });
         items.iter().copied().collect()
+    }
+
+    /// Forgets the damage of entries and chunks that are readable again.
+    pub fn remove_readable_damage(&self) {
+        for damage in self.list_damage() {
+            let is_readable = match damage {
+                Damage::Record { position, .. } => self.records.read_entry(position.0).is_ok(),
+                Damage::Chunk { root, index } => self
+                    .checkpoints
+                    .find_file(&root)
+                    .is_some_and(|file| file.read_rows(index).is_ok()),
+                Damage::Lock(_) => false,
+            };
+            if is_readable {
+                self.damage.remove_damage(damage);
+            }
+        }
+        let mut readable = self.damage.locks.lock().clone();
+        readable.retain(|number| self.locks.read_entry(*number).is_ok());
+        self.damage.locks.lock().retain(|number| !readable.contains(number));
     }
 
     /// Returns the position after the last damaged record, or 0.
     pub fn find_damage_end(&self) -> ArchivePosition {
         let get_end = |damage: &Damage| match damage {
             Damage::Record { position, .. } => Some(*position + 1),
-            Damage::Chunk { .. } => None,
+            Damage::Chunk { .. } | Damage::Lock(_) => None,
         };
         self.damage.items.lock().iter().rev().find_map(get_end).unwrap_or_default()
     }
@@ -115,51 +150,68 @@ impl Archives {
         }
     }
 
-    /// Replaces the record at `position`, whose id is lost, if `id` fits the next record's chain hash.
+    /// Replaces the records from `position`, whose ids are lost, if `copies` fit the next one's chain hash.
     fn replace_unidentified(
         &self,
         position: ArchivePosition,
-        id: RecordId,
-        payload: Vec<u8>,
+        copies: Vec<(RecordId, Vec<u8>)>,
     ) -> anyhow::Result<bool> {
-        let chain = ChainHash(self.records.read_chain(position.0)?).extend(&id);
-        let next = self.records.read_index(position.0 + 1, 1)?.pop();
-        let entry = ArchiveEntry { id: id.0, chain: chain.0, payload };
+        let mut chain = ChainHash(self.records.read_chain(position.0)?);
+        let entries = Vec::from_iter(copies.into_iter().map(|(id, payload)| {
+            chain = chain.extend(&id);
+            ArchiveEntry { id: id.0, chain: chain.0, payload }
+        }));
+        let next = self.records.read_index(position.0 + entries.len() as u64, 1)?.pop();
         Ok(next.is_some_and(|(next_id, expected)| chain.extend(&RecordId(next_id)).0 == expected)
-            && self.records.replace_entry(position.0, &entry)?)
+            && self.records.replace_entries(position.0, &entries)?)
     }
 
+    /// `slots` are the damaged ones.
     pub fn apply_replacement(
         &self,
         network: &Network,
         finder: &AccountFinder,
+        slots: &[DamagedSlot],
         replacement: Replacement,
     ) -> anyhow::Result<()> {
         let _replacement = self.damage.replacement.lock();
-        let is_damaged = |damage| self.damage.items.lock().contains(&damage);
-        let repaired = match replacement {
+        let is_damaged = |damage: &Damage| self.damage.items.lock().contains(damage);
+        let verify_record = |record: EncodedRecord| {
+            let verified = record.decode()?.verify(network)?;
+            anyhow::Ok((verified.compute_id(), encode_archived_record(finder, verified.record)))
+        };
+        match replacement {
             Replacement::Record(position, record) => {
-                let verified = record.decode()?.verify(network)?;
-                let id = verified.compute_id();
-                let payload = encode_archived_record(finder, verified.record);
-                let [identified, unidentified] =
-                    [Some(id), None].map(|id| Damage::Record { position, id });
-                if is_damaged(identified) {
-                    self.records.replace_payload(position.0, &payload)?.then_some(identified)
-                } else {
-                    (is_damaged(unidentified)
-                        && self.replace_unidentified(position, id, payload)?)
-                    .then_some(unidentified)
+                let (id, payload) = verify_record(record)?;
+                let damage = Damage::Record { position, id: Some(id) };
+                if is_damaged(&damage) && self.records.replace_payload(position.0, &payload)? {
+                    self.damage.remove_repaired(damage);
+                }
+            }
+            Replacement::Records(position, records) => {
+                let run =
+                    Vec::from_iter((position.0..u64::MAX).take(records.len()).map(|number| {
+                        Damage::Record { position: ArchivePosition(number), id: None }
+                    }));
+                let copies = records.into_iter().map(verify_record).collect::<Result<_, _>>()?;
+                if !run.is_empty()
+                    && run.iter().all(is_damaged)
+                    && self.replace_unidentified(position, copies)?
+                {
+                    run.into_iter().for_each(|damage| self.damage.remove_repaired(damage));
                 }
             }
             Replacement::Chunk(root, chunk) => {
                 let damage = Damage::Chunk { root, index: chunk.index };
-                (is_damaged(damage) && self.checkpoints.replace_chunk(&root, &chunk)?)
-                    .then_some(damage)
+                if is_damaged(&damage) && self.checkpoints.replace_chunk(&root, &chunk)? {
+                    self.damage.remove_repaired(damage);
+                }
             }
-        };
-        if let Some(damage) = repaired {
-            self.damage.remove_repaired(damage);
+            Replacement::Lock(slot, status) => {
+                if let Some(damaged) = slots.iter().find(|damaged| damaged.slot == slot) {
+                    damaged.restore_entries(self, network.get_id(), status)?;
+                }
+            }
         }
         Ok(())
     }
@@ -181,7 +233,7 @@ fn rebuild_records(
     numbers.filter(rebuild_record).take(MAX_REBUILT_RECORDS).collect()
 }
 
-fn report_repair(damage: impl std::fmt::Debug) {
+pub(super) fn report_repair(damage: impl std::fmt::Debug) {
     tracing::warn!(?damage, "repaired damaged data");
     crate::scrub::record_repair();
 }

@@ -6,6 +6,7 @@ pub(super) mod certificates;
 pub(super) mod checkpoint_builder;
 mod cut_reader;
 pub(super) mod damage;
+pub(super) mod damaged_slot;
 pub(super) mod download;
 pub(super) mod pages;
 pub(super) mod proofs;
