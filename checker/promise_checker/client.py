@@ -72,10 +72,17 @@ REJECTED_RESPONSE, VOTE_RESPONSE, APPLIED_RESPONSE, READ_RESPONSE = 0, 2, 3, 4
 UNRESOLVED_PREFIX = 10
 PAYMENT_FILE_VARIANT = b"\x01"
 REPLY_MESSAGE = 1
+GET_CERTIFICATE_REQUEST, CERTIFICATE_RESPONSE = b"\x05", 6
+TRANSFER_PROOF = b"\x01"
 
 
 class UnresolvedPrefixError(ProtocolError):
     """A rejection that only a `PrefixedVote` may get."""
+
+
+def encode_transfer_proof(signed: SignedTransfer) -> bytes:
+    shape, nonce = encode_integer(signed.transfer.header.shape, 2), signed.transfer.nonce
+    return TRANSFER_PROOF + shape + nonce + signed.transfer.compute_output_root() + signed.signature
 
 
 def parse_account(body: Json) -> Account:
@@ -187,16 +194,32 @@ class Client:
         else:
             _, body = await self.send_request(f"{url}/v1/transfers/bulk", {"transfers": bodies})
             status = None
-        submissions = []
+        submissions, end = [], monotonic()
         results = body.get("results", [body] * len(bodies))
-        for (transfer, _), result in zip(transfers, results, strict=True):
+        for signed, result in zip(transfers, results, strict=True):
             parts = [result.get("result") or result["code"], result.get("reason")]
             name = "/".join(filter(None, parts))
             found = result.get("certificate")
             certificate = self.parse_certificate(found) if found else None
-            submissions.append(Submission(transfer, start, monotonic(), status, name, certificate))
+            is_unknown = name == "pending/outcome_unknown"
+            server_count = await self.count_certificate_servers(signed) if is_unknown else 0
+            submissions.append(
+                Submission(signed.transfer, start, end, status, name, certificate, server_count)
+            )
         self.record.submissions += submissions
         return submissions
+
+    async def is_certificate_served(self, validator: int, signed: SignedTransfer) -> bool | None:
+        """Returns whether `validator` has a certificate for the slot, or None without an answer."""
+        query = signed.transfer.slot.encode() + b"\x01" + encode_transfer_proof(signed)
+        request = GET_CERTIFICATE_REQUEST + query
+        decoder = await self.call_validator(validator, request, CERTIFICATE_RESPONSE)
+        return bool(decoder.read_integer(1)) if decoder else None
+
+    async def count_certificate_servers(self, signed: SignedTransfer) -> int:
+        honest = set(self.network.validators) - self.record.liars
+        calls = (self.is_certificate_served(validator, signed) for validator in honest)
+        return (await asyncio.gather(*calls)).count(True)
 
     async def submit_certificate(self, url: str, certificate: Certificate) -> int | None:
         transfer, proof = certificate

@@ -13,10 +13,9 @@ from .encoding import Decoder
 from .protocol import Certificate, SignedTransfer, parse_address
 from .record import BitFlip, Intent, Retention
 from .senders import Senders
-from .stranger import GET_CERTIFICATE_REQUEST, encode_transfer_proof
 
 LIST_CHECKPOINTS_REQUEST = b"\x1b"
-CERTIFICATE_RESPONSE, CHECKPOINTS_RESPONSE = 6, 21
+CHECKPOINTS_RESPONSE = 21
 # Beyond each file's envelope, and within the first entry of an archive.
 FLIPPED_BYTE_OFFSET = 100
 SNAPSHOT_FILES = "snapshot.[0-9]*[0-9]"
@@ -72,10 +71,8 @@ class PruningObserver:
         read = await self.client.read_validator(validator, [slot.sender])
         if not read or not read.accounts[slot.sender].next_sequence:
             return None
-        request = GET_CERTIFICATE_REQUEST + slot.encode() + b"\1" + encode_transfer_proof(marker)
-        if decoder := await self.client.call_validator(validator, request, CERTIFICATE_RESPONSE):
-            return "retained" if decoder.read_integer(1) else "pruned"
-        return None
+        is_served = await self.client.is_certificate_served(validator, marker)
+        return None if is_served is None else "retained" if is_served else "pruned"
 
     async def wait_for_marker(
         self, validators: Sequence[int], marker: SignedTransfer, *states: str

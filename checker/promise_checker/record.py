@@ -47,6 +47,8 @@ class Submission(NamedTuple):
     result: str
     """The result, with the `reason` after a slash; or `no_response`; or the problem's `code`."""
     certificate: Certificate | None
+    certificate_server_count: int = 0
+    """After `outcome_unknown`, the honest validators that served the slot's certificate."""
 
 
 class Handover(NamedTuple):

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 
 from nacl.signing import SigningKey
 
-from .client import REJECTED_RESPONSE
+from .client import GET_CERTIFICATE_REQUEST, REJECTED_RESPONSE, encode_transfer_proof
 from .encoding import Domain, compute_hash, encode_integer, encode_list
 from .protocol import SignedTransfer, Slot, compute_transfer_id
 from .record import AccessAttempt, Intent
@@ -28,9 +28,9 @@ DELEGATE_REQUESTS = {
     "FetchCompactRecords": b"\x11" + FIRST_POSITION,
     "GetDelegation": b"\x14" + bytes(32),
 }
-QUERY_SLOTS_REQUEST, GET_CERTIFICATE_REQUEST, GATEWAY_QUERY_SLOT = b"\x04", b"\x05", b"\x03"
+QUERY_SLOTS_REQUEST, GATEWAY_QUERY_SLOT = b"\x04", b"\x03"
 GATEWAY_FAILED_REPLY = 6
-QUERY_PROOF, TRANSFER_PROOF = b"\x00", b"\x01"
+QUERY_PROOF = b"\x00"
 QUERY_NONCE = bytes(16)
 HISTORY_SCOPE = b"\x00"
 OWNER_QUERY = "the owner's query"
@@ -38,11 +38,6 @@ OWNER_QUERY = "the owner's query"
 
 def encode_slot_scope(sequence: int) -> bytes:
     return b"\x01" + encode_integer(sequence, 8)
-
-
-def encode_transfer_proof(signed: SignedTransfer) -> bytes:
-    shape, nonce = encode_integer(signed.transfer.header.shape, 2), signed.transfer.nonce
-    return TRANSFER_PROOF + shape + nonce + signed.transfer.compute_output_root() + signed.signature
 
 
 class Stranger:

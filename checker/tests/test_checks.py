@@ -102,11 +102,12 @@ def add_checkpoint(time_s: int, accounts: dict[bytes, Account], *signers: int) -
     }
 
 
-def lose_outcome(time: float) -> Changes:
+def lose_outcome(time: float, server_count: int = 0) -> Changes:
     """The purchase is in the checkpoints of times 6 and 8, and only the indexer serves it."""
     result = {"result": "pending/outcome_unknown", "status": 409, "certificate": None}
     later = add_checkpoint(8, FINAL_ACCOUNTS | {TREASURY: Account(900, 2, 1)})
-    return change_submission(end=time, **result) | add_certificate(PURCHASE) | later
+    submission = change_submission(end=time, certificate_server_count=server_count, **result)
+    return submission | add_certificate(PURCHASE) | later
 
 
 FIRST_CHECKPOINT, SECOND_CHECKPOINT = CORRECT.checkpoints
@@ -200,6 +201,7 @@ FALSIFICATIONS: dict[str, list[Changes]] = {
         change_submission(result="pending/outcome_unknown", status=409),
         change_submission(result="storage_failure", status=500),
         lose_outcome(7),
+        lose_outcome(9, server_count=2),
     ],
     "wallets_pay_exactly_once": [
         add_certificate(SECOND_FUNDING),
@@ -254,6 +256,9 @@ FALSIFICATIONS: dict[str, list[Changes]] = {
     ],
     "checkpoints_are_current": [
         add_checkpoint(6, FUNDED_ACCOUNTS),
+        add_checkpoint(8, FUNDED_ACCOUNTS)
+        | add_read({ALICE: Account(70, 2, 1)})
+        | {"rounds": [ROUND._replace(faults=(Fault("wipe", "validator-0", 7.9),))]},
         {"final_checkpoint": SHIFTED_ACCOUNTS},
     ],
     "archives_are_pruned": [

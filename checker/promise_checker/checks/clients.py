@@ -43,7 +43,9 @@ def is_result_true(evidence: Evidence, submission: Submission) -> bool:
             signing = evidence.record.signings.get(later) if later else None
             has_later = signing is not None and signing.time < submission.end
             is_final = transfer.slot in evidence.final_transfers
-            return has_later or (is_final and evidence.may_be_pruned(transfer.slot, submission.end))
+            is_pruned = is_final and evidence.may_be_pruned(transfer.slot, submission.end)
+            lacking_count = len(evidence.network.validators) - submission.certificate_server_count
+            return has_later or (is_pruned and lacking_count >= evidence.network.quorum)
         case _:
             return True
 

@@ -52,7 +52,7 @@ def check_checkpoints_are_ordered(evidence: Evidence) -> Iterator[str]:
 def check_checkpoints_are_current(evidence: Evidence) -> Iterator[str]:
     """A checkpoint has what its honest signers had applied at its time, and the last one has all.
 
-    A read from before a disk loss is not compared: a recovery may restore its transfers as locks.
+    After a disk loss, a recovery may restore each account's last transfer as a lock.
     """
     record = evidence.record
     reads = sorted(evidence.list_complete_reads(), key=lambda read: read.end)
@@ -61,10 +61,9 @@ def check_checkpoints_are_current(evidence: Evidence) -> Iterator[str]:
         latest = {read.validator: read for read in reads if read.end < time}
         for signer in ({vote.signer for vote in votes} - record.liars) & latest.keys():
             losses = evidence.list_disk_losses(f"validator-{signer}")
-            if any(latest[signer].start < loss < time for loss in losses):
-                continue
+            max_lag = int(any(latest[signer].start < loss < time for loss in losses))
             for address, account in latest[signer].accounts.items():
-                if rows.get(address, Account()).next_sequence < account.next_sequence:
+                if rows.get(address, Account()).next_sequence + max_lag < account.next_sequence:
                     yield f"{checkpoint} is behind its signer {signer} for {address.hex()}"
     for read in record.final_reads[:1] if record.has_pruning else ():
         if record.final_checkpoint != {key: row for key, row in read.accounts.items() if any(row)}:
