@@ -22,7 +22,9 @@ Refusing any address in a cell of several lines would refuse a note such as "for
 address must be a whole field. Conditions are formulas, so a conditional number format is an error whenever it would change
 the value.
 
-Colors and column widths are still ignored: they hide a value, but display no other one. The memos that differed from
+A column or row too small for one digit counts as hidden. A wider column that displays `###` does not: libraries write such files by default, and a reader sees that a value is there.
+Colors are ignored. Legibility depends on themes, table styles, shapes and the formulas of conditional fills, so a check without a spreadsheet engine would
+refuse ordinary files with white text, and still miss others. The memos that differed from
 LibreOffice by a minute are unchanged, because ours is the time that was entered.
 
 ## Tests
@@ -31,7 +33,7 @@ In `crates/cli/src/table/tests`: `open_quotation_mark_drops_no_row`, `address_ab
 `unquoted_number_with_commas_is_ambiguous`, `conditional_format_that_changes_a_value_is_an_error` and
 `repeated_column_matters_only_in_a_sheet_with_addresses`. `payroll_behind_an_unfinished_payment_is_not_sent` shows the exit
 code. A test had required that `4,200,ADDRESS` pays 4; it now requires the error.
-`known_issue_amount_in_a_narrow_column` is an expected failure.
+`column_or_row_that_displays_no_digit_is_hidden` has the sizes, and `known_issue_amount_in_the_color_of_its_background` is an expected failure.
 
 ## Cost
 

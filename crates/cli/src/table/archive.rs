@@ -25,6 +25,10 @@ const MAX_STYLES_BYTES: usize = 4 << 20;
 const MAX_SHARED_STRINGS: usize = 4 << 20;
 /// Each amount is displayed under each of them. Excel allows about 200 number formats in all.
 const MAX_CONDITIONAL_CODES: usize = 256;
+/// In digits, with a padding of 0.71. A narrower column displays no digit, so it counts as hidden.
+const MIN_COLUMN_WIDTH: f64 = 1.7;
+/// In points. A lower row has at most 3 pixels, so it counts as hidden.
+const MIN_ROW_HEIGHT: f64 = 3.0;
 
 pub struct Archive<'a>(ZipArchive<Cursor<&'a [u8]>>);
 
@@ -81,9 +85,9 @@ impl<'a> Archive<'a> {
     }
 
     pub fn read_layout(&mut self, sheet_name: &str) -> Result<SheetLayout, TableError> {
-        let is_hidden = |element: &BytesStart, size_name| {
+        let is_hidden = |element: &BytesStart, size_name, min_size: f64| {
             matches!(get_attribute(element, "hidden").as_deref(), Some("1" | "true"))
-                || parse_attribute(element, size_name) == Some(0.0)
+                || parse_attribute(element, size_name).is_some_and(|size: f64| size < min_size)
         };
         let (mut layout, mut is_row_hidden) = (SheetLayout::default(), false);
         let (mut follows_cell_start, mut follows_range_start) = (false, false);
@@ -100,12 +104,12 @@ impl<'a> Archive<'a> {
             let (Event::Start(element) | Event::Empty(element)) = event else { return };
             let name = element.local_name().into_inner();
             match (name, layout.cells.last_mut()) {
-                ("col", _) if is_hidden(element, "width") => {
+                ("col", _) if is_hidden(element, "width", MIN_COLUMN_WIDTH) => {
                     let bounds =
                         parse_attribute(element, "min").zip(parse_attribute(element, "max"));
                     layout.hidden_columns.extend(bounds.map(|(first, last)| first..=last));
                 }
-                ("row", _) => is_row_hidden = is_hidden(element, "ht"),
+                ("row", _) => is_row_hidden = is_hidden(element, "ht", MIN_ROW_HEIGHT),
                 ("c", _) => layout.cells.push(CellFlags { has_formula: false, is_row_hidden }),
                 // Validation rules after the last cell have `f` elements too.
                 ("f", Some(cell)) if follows_cell_start => cell.has_formula = true,

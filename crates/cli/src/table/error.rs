@@ -36,7 +36,7 @@ pub enum RowError {
     UncalculatedCell(&'static str),
     #[error("the {0} is covered by a merged cell; unmerge it")]
     CoveredCell(&'static str),
-    #[error("it is hidden or filtered out; show it, or delete it")]
+    #[error("it is hidden or filtered out, or too low to read; show it, or delete it")]
     HiddenRow,
     #[error(
         "the amount is {stored}, but is displayed as {displayed:?}; change its number format, or use ROUND"
@@ -104,7 +104,9 @@ pub enum TableError {
          one with --sheet; {COLUMN_ADVICE}"
     )]
     InactiveSheet { active: String, other: String, columns: String },
-    #[error("column {column} of sheet {sheet:?} would be used, but is hidden; show it")]
+    #[error(
+        "column {column} of sheet {sheet:?} would be used, but is hidden or too narrow to read; show it"
+    )]
     HiddenColumn { sheet: String, column: String },
     #[error(
         "sheets {0:?} and {1:?} both have an address and an amount column; choose one with --sheet"

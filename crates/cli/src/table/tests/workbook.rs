@@ -270,11 +270,22 @@ fn conditional_format_that_changes_a_value_is_an_error() {
     }
 }
 
-/// A spreadsheet displays `#` for it.
+#[test]
+fn column_or_row_that_displays_no_digit_is_hidden() {
+    for (width, height, is_hidden) in [(1.0, 15.0, true), (9.0, 0.75, true), (2.0, 3.0, false)] {
+        let result = parse_sheet(&format!(
+            "<c/></row><row ht='{height}'>|$A|<c><v>4</v></c>~<cols><col min='2' max='2' width='{width}'/></cols>"
+        ));
+        assert_eq!(result.is_err(), is_hidden, "{width} {height}: {result:?}");
+        assert!(result.err().is_none_or(|message| message.contains("hidden")));
+    }
+}
+
 #[test]
 #[should_panic(expected = "known issue: an illegible amount is paid")]
-fn known_issue_amount_in_a_narrow_column() {
-    let result = parse_sheet("$A|<c><v>4200</v></c>~<cols><col min='2' max='2' width='1'/></cols>");
+fn known_issue_amount_in_the_color_of_its_background() {
+    let run = "<r><rPr><color rgb='FFFFFFFF'/></rPr><t>4200</t></r>";
+    let result = parse_sheet(&format!("$A|<c t='inlineStr'><is>{run}</is></c>"));
     assert!(result.is_err(), "known issue: an illegible amount is paid");
 }
 
