@@ -56,3 +56,14 @@ Tests: further cases of split numbers, `literals_around_general_are_displayed` a
 
 The model also noticed that `payroll_behind_an_unfinished_payment_is_not_sent` had been changed to stop the network, without a recorded
 reason. It pauses the validators again.
+
+## Third fix
+
+A model that tested the clients found four more. Each is a further case of the tests above.
+
+| input | result | fix |
+| --- | --- | --- |
+| Two joined exports with different delimiters or columns | The first was a title | An address beside a number is an error above the header, in any column |
+| `May 31, 2027,4200.50`, with an omitted last cell | 2,027 was paid | A year after a comma and a space, before a number, is ambiguous |
+| `4200,50 May salary` | 4,200 was paid | Only a day from 1 to 31 makes it a date. `4200,15 May` still pays 4,200, as a valid CSV row says |
+| An open quotation mark before the total | The total was not checked | A file must not end inside a quoted cell |

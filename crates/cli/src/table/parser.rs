@@ -5,12 +5,13 @@ use unicode_normalization::UnicodeNormalization;
 
 use super::{
     TableOptions, TableSummary,
-    amount::parse_amount,
+    amount::{is_number, parse_amount},
+    delimited::DELIMITERS,
     display::display_amount,
     error::{RowError, RowErrors, TableError},
     header::{Header, normalize_label},
-    quoting::{check_cell_boundaries, check_quotes, find_split_number},
-    row::{CellKind, Row, is_address, is_blank},
+    quoting::{check_cell_boundaries, check_quotes, find_split_date, find_split_number},
+    row::{CellKind, Row, is_address, is_blank, trim_cell},
 };
 
 const TOTAL_LABELS: [&str; 4] = ["total", "totals", "grand total", "sum"];
@@ -53,7 +54,9 @@ impl<'a, F: FnMut(u64, Output) -> Result<(), RowError>> RowParser<'a, F> {
             return Ok(());
         }
         if row.number <= header.row_number {
-            if row.cells.get(header.address).is_some_and(|cell| is_address(cell, self.prefix)) {
+            if row.cells.get(header.address).is_some_and(|cell| is_address(cell, self.prefix))
+                || resembles_payment(row, self.prefix)
+            {
                 self.errors.push(row.number, RowError::AboveHeader(header.row_number));
             }
             return Ok(());
@@ -63,7 +66,11 @@ impl<'a, F: FnMut(u64, Output) -> Result<(), RowError>> RowParser<'a, F> {
             return Ok(());
         }
         let separator = self.options.decimal_separator;
-        let split_number = is_csv.then(|| find_split_number(header, row, separator)).flatten();
+        let split_number = is_csv
+            .then(|| {
+                find_split_number(header, row, separator).or_else(|| find_split_date(header, row))
+            })
+            .flatten();
         match (self.parse_row(header, row), split_number) {
             (Err(error @ RowError::TooManyRows(_)), _) => return Err(TableError::Limit(error)),
             (result, Some(text)) => {
@@ -148,6 +155,14 @@ fn parse_memo_cell(row: &Row, index: usize) -> Result<Memo, RowError> {
         let text: String = row.display_cell(index, "memo")?.nfc().collect();
         Ok(Memo::new(text.as_bytes())?)
     })
+}
+
+/// Returns whether `row` has an address and a number, in any columns and with any delimiter.
+fn resembles_payment(row: &Row, prefix: AddressPrefix) -> bool {
+    let iter_fields =
+        || row.cells.iter().flat_map(|cell| cell.split(|byte| DELIMITERS.contains(byte)));
+    iter_fields().any(|field| is_address(field, prefix))
+        && iter_fields().any(|field| is_number(trim_cell(&String::from_utf8_lossy(field)), None))
 }
 
 /// The label of a total is in the address column or, if that cell is empty, in any other.

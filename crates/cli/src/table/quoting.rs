@@ -1,5 +1,7 @@
 //! Detects missing quotation marks in a CSV row, which would change an amount or hide rows.
 
+use std::ops::Range;
+
 use quorumpay_protocol::AddressPrefix;
 
 use super::{
@@ -12,10 +14,11 @@ use super::{
 
 /// The largest amount has seven groups in the Indian notation.
 const MAX_NUMBER_CELLS: usize = 7;
+const YEARS: Range<u16> = 1900..2100;
 const MONTH_PREFIXES: [&str; 12] =
     ["jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"];
 
-/// Fails if a cell contains further rows, or the address of the row in which it starts.
+/// Fails if a cell contains further rows, the address of the row in which it starts, or the end of the file.
 pub fn check_quotes(row: &Row, prefix: AddressPrefix) -> Result<(), RowError> {
     let contains_rows = |cell: &[u8]| {
         let Some(offset) = memchr::memchr(b'\n', cell) else { return false };
@@ -26,7 +29,14 @@ pub fn check_quotes(row: &Row, prefix: AddressPrefix) -> Result<(), RowError> {
             && (fields.any(|field| is_address(field, prefix))
                 || words.any(|word| prefix.parse_address(word).is_ok()))
     };
-    if row.cells.iter().any(contains_rows) { Err(RowError::UnclosedQuote) } else { Ok(()) }
+    // The reader appends a line feed to the file.
+    let is_open = row.cells.iter().next_back().is_some_and(|cell| cell.ends_with(b"\n"))
+        && !row.source.ends_with(b"\n\"\n");
+    if is_open || row.cells.iter().any(contains_rows) {
+        Err(RowError::UnclosedQuote)
+    } else {
+        Ok(())
+    }
 }
 
 /// Fails if the row has more cells than the header.
@@ -78,6 +88,18 @@ pub fn find_split_number(
     })
 }
 
+/// Finds an unquoted date such as `May 31, 2027`, whose year is in the amount's column, before a number.
+pub fn find_split_date(header: &Header, row: &Row) -> Option<String> {
+    let get_text = |index| str::from_utf8(row.cells.get(index)?).ok();
+    let index = header.amount.checked_sub(1).filter(|index| *index != header.address)?;
+    let year = get_text(header.amount)?;
+    year.strip_prefix(' ').filter(|year| year.parse().is_ok_and(|year| YEARS.contains(&year)))?;
+    get_text(header.amount + 1).filter(|text| is_number(trim_cell(text), None))?;
+    let day = get_text(index).filter(|text| text.contains(|c: char| c.is_ascii_digit()))?;
+    let date = format!("{day},{year}");
+    memchr::memmem::find(&row.source, date.as_bytes()).map(|_| date)
+}
+
 /// Removes the text after a group of three digits and its fraction, as in `200.50$ May salary`.
 /// A reference such as `001-2027` or `123.456.789` is no such group.
 fn strip_memo(text: &str) -> &str {
@@ -93,7 +115,7 @@ fn strip_memo(text: &str) -> &str {
 }
 
 /// Removes what can be a currency: before the digits, a sign or a code such as `R$`, `usd` or `USDC`;
-/// after them, any text but the name of a month.
+/// after them, any text but the month of a valid day.
 fn strip_currency(text: &str) -> &str {
     let is_affix = |c: char| !c.is_ascii_digit() && c != ',';
     let (prefix, rest) = text.split_at(text.len() - text.trim_start_matches(is_affix).len());
@@ -103,5 +125,11 @@ fn strip_currency(text: &str) -> &str {
         MONTH_PREFIXES.iter().any(|month| affix.starts_with(month))
     };
     let is_word = prefix.chars().filter(|c| c.is_alphabetic()).count() > "USDC".len();
-    if is_word || is_month(prefix) || is_month(suffix) { text } else { number }
+    let is_invalid_day = number
+        .rsplit(',')
+        .next()
+        .unwrap_or(number)
+        .parse()
+        .is_ok_and(|day: u8| !(1..=31).contains(&day));
+    if is_word || is_month(prefix) || (is_month(suffix) && !is_invalid_day) { text } else { number }
 }

@@ -138,6 +138,8 @@ fn unquoted_number_with_commas_is_ambiguous() {
         ("address,amount,memo", "$A,4,200 salary 2027-05"),
         ("amount,memo,address", "4,200.50,$A"),
         ("amount,memo,address", "4,200,$A"),
+        ("address,amount,memo", "$A,4200,50 May salary"),
+        ("address,date,amount,memo", "$A,May 31, 2027,4200.50"),
     ] {
         let message = parse_template(&format!("{header}\n{row}\n")).unwrap_err();
         assert!(message.contains("one number or several cells"), "{row}: {message}");
@@ -155,6 +157,9 @@ fn numeric_memo_is_accepted_where_it_cannot_continue_the_amount() {
         "address,id,amount,memo\n$A,17,4,May 2027",
         "address,amount,memo\n$A,4,2027-05",
         "address,amount,memo\n$A,4,15 May",
+        "address, name, amount, memo\n$A, Ana, 4.00, 1047",
+        "address,name,amount,memo\n$A,Ana, 4.00 ,1047",
+        "address,name,amount,memo\n$A,Ana, 4.00,1047",
         "address,amount,memo\n$A,4,001-2027",
         "address,id,amount,memo\n$A,101A,4.00,1047",
         "address;amount;memo\n$A;4;200",
@@ -245,6 +250,7 @@ fn open_quotation_mark_drops_no_row() {
         ("name,address,amount\n\"Ben Okoro,$A,200\n\"Cy Tan\",$B,300", 2),
         ("unit;address;amount\nSales;$B;100\n\";$A;200\n\";$B;300", 3),
         ("address,amount,\"name\n$A,1,Ana\n$B,2,\"Ben\"\n$B,3,Cy", 1),
+        ("address,amount,memo\n$B,200,May\n$A,1000,\"May\nTotal,300\n", 3),
     ] {
         let message = parse_template(template).unwrap_err();
         assert!(message.contains(&format!("row {row_number}: a cell contains")), "{message}");
@@ -257,6 +263,11 @@ fn open_quotation_mark_drops_no_row() {
 fn address_above_the_header_is_an_error() {
     let message = parse_template("Ana,$A,10\nname,address,amount\nOlga,$B,10").unwrap_err();
     assert!(message.contains("row 1: it has an address, but is above the header"), "{message}");
+    for first_table in ["address;amount\n$A;200", "wallet,net\n$A,200"] {
+        let template = format!("{first_table}\nname,address,amount\nOlga,$B,10");
+        let message = parse_template(&template).unwrap_err();
+        assert!(message.contains("row 2: it has an address, but is above"), "{message}");
+    }
     for title in ["Paid from $A", "Payer,,$A"] {
         let template = format!("{title}\nname,address,amount\nOlga,$B,10");
         assert_eq!(parse_template(&template).unwrap().len(), 1);
