@@ -14,6 +14,8 @@ watermark at f + 1 running validators would then end the network.
 **Also looked at.** Votes and checkpoint signatures stop within about two seconds of such a move. Those from between the copy and then are a
 [rollback of the whole machine](bug-limits-of-the-fault-model.md), because no process can notice that its files are being copied.
 
-**Tests.** `directory_is_reachable_only_at_its_path` and `validator_signs_a_report_unless_its_log_and_its_watermark_are_both_replaced_by_copies`.
+**Tests.** `directory_is_reachable_only_at_its_path` and `validator_signs_no_report_after_a_copy_replaces_its_log_or_its_watermark`.
 
 **Cost.** One `open` and four `stat` calls for each commit. More than f running validators that lose both files can no longer recover one after another.
+
+**Later.** One reachable file [was not enough](bug-copied-watermark-forgets-a-report.md).

@@ -5,6 +5,9 @@ use std::io::ErrorKind;
 
 use quorumpay_storage::{Disk, OpenMode};
 
+/// The operator creates this file to declare that the watermark has no copy.
+pub(crate) const UNIQUE_WATERMARK_MARKER_NAME: &str = "no-watermark-copy";
+
 /// Something that a restart needs, and would not find.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct FileLoss {

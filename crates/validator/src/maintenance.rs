@@ -7,13 +7,13 @@ use std::{
 
 use quorumpay_ledger::count_base_rows;
 use quorumpay_storage::{
-    ArchiveReader, BLOCK_SIZE, CommitPosition, SegmentAllocator, SnapshotWriter, StorageError,
-    WATERMARK_NAME, list_snapshot_files,
+    ArchiveReader, BLOCK_SIZE, CommitPosition, Disk, OpenMode, SegmentAllocator, SnapshotWriter,
+    StorageError, WATERMARK_NAME, list_snapshot_files,
 };
 
 use crate::{
     Disks, Event, FileLoss, Retention, Settings,
-    lost_files::find_missing_file,
+    lost_files::{UNIQUE_WATERMARK_MARKER_NAME, find_missing_file},
     machine::{Archives, DamageSet},
     store::StoreStatus,
 };
@@ -163,6 +163,22 @@ impl Maintenance {
             let cause = format!("file {} was replaced", self.find_replaced_archive_file()?);
             Some(FileLoss { cause, is_log_lost: false })
         })
+    }
+
+    /// Stops the reports to recoveries while `is_log_lost`, unless the operator has created the marker.
+    pub fn record_log_loss(&self, is_log_lost: bool) {
+        let disks = [&*self.disks.watermark, &*self.disks.data];
+        let has_marker =
+            |disk: &&dyn Disk| disk.open_file(UNIQUE_WATERMARK_MARKER_NAME, OpenMode::Read).is_ok();
+        let marked_disk = disks.into_iter().find(has_marker);
+        self.store_status.is_watermark_unique.store(is_log_lost && marked_disk.is_some(), SeqCst);
+        self.store_status.is_log_lost.store(is_log_lost, SeqCst);
+        // The declaration says nothing about the next loss.
+        if let Some(disk) = marked_disk.filter(|_| !is_log_lost)
+            && let Err(error) = disk.remove_file(UNIQUE_WATERMARK_MARKER_NAME)
+        {
+            tracing::warn!(%error, "cannot remove `{UNIQUE_WATERMARK_MARKER_NAME}`");
+        }
     }
 
     fn find_replaced_archive_file(&self) -> Option<String> {

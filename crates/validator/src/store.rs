@@ -65,9 +65,21 @@ pub(crate) struct StoreStatus {
     pub has_unlinked_file: AtomicBool,
     /// Whether the watermark names this log.
     pub is_log_complete: AtomicBool,
-    /// Whether the last commit has reached neither the watermark nor the log that a restart would open.
-    /// A restart on copies of both would then notice no loss.
+    /// Whether the last commit has missed the watermark or the log that a restart would open.
     pub is_commit_unreachable: AtomicBool,
+    /// The last argument of [`Maintenance::record_log_loss`].
+    pub is_log_lost: AtomicBool,
+    /// Whether the operator has declared, since that loss, that the watermark has no copy.
+    pub is_watermark_unique: AtomicBool,
+}
+
+impl StoreStatus {
+    /// After a file loss, a restart on copies would forget a recorded announcement without a recovery.
+    pub fn can_sign_reports(&self) -> bool {
+        let has_lost_file =
+            self.is_commit_unreachable.load(SeqCst) || self.is_log_lost.load(SeqCst);
+        !has_lost_file || self.is_watermark_unique.load(SeqCst)
+    }
 }
 
 /// What a durable commit releases.
@@ -299,9 +311,7 @@ impl LedgerStore {
     }
 
     fn check_reachability(&self) {
-        // A new segment does not make up for a commit that an earlier one lacks.
-        let is_unreachable = !self.log.is_watermark_reachable()
-            && (self.status.is_commit_unreachable.load(SeqCst) || !self.log.is_segment_reachable());
+        let is_unreachable = !self.log.is_watermark_reachable() || !self.log.is_segment_reachable();
         self.status.is_commit_unreachable.store(is_unreachable, SeqCst);
     }
 

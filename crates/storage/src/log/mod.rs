@@ -250,10 +250,11 @@ impl Log {
         self.watermark.is_file_reachable()
     }
 
-    /// Returns whether a restart would open the segment that commits go to.
+    /// Returns whether a restart would open the segment that commits go to, if there is one.
     pub fn is_segment_reachable(&self) -> bool {
         let name = get_segment_name(self.position.segment);
-        is_file_reachable(self.segment.as_deref(), self.allocator.get_disk(), &name)
+        self.segment.is_none()
+            || is_file_reachable(self.segment.as_deref(), self.allocator.get_disk(), &name)
     }
 
     /// Returns whether a file that commits go to has been deleted or replaced.

@@ -46,8 +46,8 @@ enum LedgerUse {
     /// The request may append to the log, so the disk must have room.
     Writes,
     /// It writes only another validator's announcement, which a recovery of this one learns again. So
-    /// validators that have lost either the log or the watermark can still recover one after another.
-    /// The report's job refuses if both are lost, because no recovery need follow.
+    /// validators that have lost their logs can still recover one after another. The report's job refuses
+    /// unless that recovery is certain.
     Reports,
 }
 

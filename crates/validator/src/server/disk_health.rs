@@ -4,7 +4,10 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use crate::{Event, FileLoss, Maintenance, directories::DirectoryLocks};
+use crate::{
+    Event, FileLoss, Maintenance, directories::DirectoryLocks,
+    lost_files::UNIQUE_WATERMARK_MARKER_NAME,
+};
 
 /// The time between two searches for lost files.
 pub const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -47,6 +50,7 @@ impl DiskHealth {
     pub fn check_files(&self, maintenance: &mut Maintenance) -> Vec<Event> {
         let loss = self.locks.find_replaced_directory().or_else(|| maintenance.find_lost_file());
         let is_log_lost = loss.as_ref().is_some_and(|loss| loss.is_log_lost);
+        maintenance.record_log_loss(is_log_lost);
         *self.loss.lock() = loss;
         let mut events = vec![Event::LogLost(is_log_lost)];
         if !is_log_lost {
@@ -70,7 +74,9 @@ impl DiskHealth {
             format!(
                 "{cause}. Put it back (only the original, never a copy or a backup), or else restart \
                  the validator, which starts a recovery unless it then finds its files. Delete a \
-                 copied watermark first. Restart only one such validator at a time"
+                 copied watermark first. Restart only one such validator at a time. If the recovery of \
+                 another waits for this one, delete every copy of this one's watermark, and then \
+                 create the file `{UNIQUE_WATERMARK_MARKER_NAME}` beside its key"
             )
         })
     }

@@ -1,6 +1,9 @@
 //! Copies that take the place of a validator's files.
 
-use quorumpay_protocol::recovery::Phase;
+use quorumpay_protocol::{
+    message::{Rejection, Response},
+    recovery::Phase,
+};
 use quorumpay_storage::{Disk, OpenMode, replace_file};
 use quorumpay_validator::OpenError;
 
@@ -111,23 +114,45 @@ fn power_loss_during_the_replay_of_an_unsynced_frame_is_no_rollback() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: two certificates for one slot")]
-fn known_issue_restart_on_a_copied_watermark_forgets_a_report() {
-    let mut cluster = Cluster::start(4, 1);
-    let [first, second] = cluster.sign_equivocation();
-    let copies = cluster.save_images(1);
-    let data = &cluster.nodes[1].data;
-    data.list_files().unwrap().iter().for_each(|name| data.remove_file(name).unwrap());
-    cluster.collect_votes(&[0], &first);
-    cluster.wipe_and_recover(0, &[1, 2]);
-    cluster.nodes[1].stop();
-    cluster.load_images(1, &copies);
-    cluster.nodes[1].start();
-    cluster.pass_start_up_check(1);
-    cluster.collect_votes(&[1], &first);
-    cluster.collect_votes(&[0, 2], &second);
+fn validator_signs_no_report_that_a_restart_on_a_copied_watermark_would_forget() {
+    for is_data_deleted in [true, false] {
+        let mut cluster = Cluster::start(4, 1);
+        let [first, second] = cluster.sign_equivocation();
+        let (copies, node) = (cluster.save_images(1), &cluster.nodes[1]);
+        let disk = if is_data_deleted { &node.data } else { &node.watermark };
+        disk.list_files().unwrap().iter().for_each(|name| disk.remove_file(name).unwrap());
+        cluster.collect_votes(&[0], &first);
+        cluster.wipe_and_start_second_round(0, &[1, 2]);
+        assert_eq!(cluster.request_page(0, 1, 0), Response::Rejected(Rejection::NotActive));
+        cluster.nodes[1].stop();
+        cluster.load_images(1, &copies);
+        cluster.nodes[1].start();
+        cluster.pass_start_up_check(1);
+        cluster.recover_node(0, &[1, 2]);
+        cluster.collect_votes(&[1], &first);
+        cluster.collect_votes(&[0, 2], &second);
 
-    assert!(cluster.assemble_certificate(&second).is_some());
-    let certificate = cluster.assemble_certificate(&first);
-    assert_eq!(certificate, None, "known issue: two certificates for one slot");
+        assert!(cluster.assemble_certificate(&second).is_some());
+        assert_eq!(cluster.assemble_certificate(&first), None);
+    }
+}
+
+#[test]
+fn declaration_that_the_watermark_has_no_copy_permits_reports_during_one_loss() {
+    let mut cluster = Cluster::start(4, 1);
+    cluster.wipe_and_announce(0, &[1, 2]);
+    for disk in [&cluster.nodes[1].data, &cluster.nodes[1].watermark].map(Clone::clone) {
+        for (creates_marker, is_log_lost, expects_report) in
+            [(false, true, false), (true, true, true), (false, false, true), (false, true, false)]
+        {
+            if creates_marker {
+                replace_file(&disk, "no-watermark-copy", &[]).unwrap();
+            }
+            cluster.nodes[1].get_components().maintenance.record_log_loss(is_log_lost);
+            assert_eq!(
+                matches!(cluster.request_page(0, 1, 0), Response::Report(_)),
+                expects_report
+            );
+        }
+    }
 }

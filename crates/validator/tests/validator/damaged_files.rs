@@ -184,8 +184,8 @@ fn validator_does_not_vote_after_its_log_segment_is_replaced_by_a_copy() {
 }
 
 #[test]
-fn validator_signs_a_report_unless_its_log_and_its_watermark_are_both_replaced_by_copies() {
-    for (replaced, expects_report) in [(0..1, true), (1..2, true), (0..2, false)] {
+fn validator_signs_no_report_after_a_copy_replaces_its_log_or_its_watermark() {
+    for (replaced, expects_report) in [(0..0, true), (0..1, false), (1..2, false), (0..2, false)] {
         let mut cluster = Cluster::start(4, 1);
         let node = &cluster.nodes[1];
         for (disk, name) in

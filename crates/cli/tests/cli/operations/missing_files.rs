@@ -251,6 +251,7 @@ async fn validators_whose_files_are_deleted_stop_voting_and_recover_one_after_an
         deployment.wait_for_reason(host, "validator", "Put it back").await;
     }
     deployment.wait_for_voting_count(2).await;
+    deployment.run_script(&get_state_directory(1), "touch keys/no-watermark-copy");
 
     for host in HOSTS {
         deployment.stop_process(host, "validator");
@@ -280,6 +281,7 @@ async fn validators_whose_directories_are_deleted_recover_one_after_another() {
         deployment.wait_for_reason(host, "validator", "Put it back").await;
     }
     deployment.wait_for_voting_count(2).await;
+    deployment.run_script(&get_state_directory(1), "touch keys/no-watermark-copy");
 
     for host in HOSTS {
         deployment.stop_process(host, "validator");

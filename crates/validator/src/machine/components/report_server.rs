@@ -1,6 +1,6 @@
 //! Reports this validator's locks and archive position to one that recovers.
 
-use std::{collections::BTreeMap, sync::atomic::Ordering::SeqCst};
+use std::collections::BTreeMap;
 
 use quorumpay_ledger::{AccountIndex, CoveredPrefix};
 use quorumpay_protocol::{
@@ -99,7 +99,7 @@ impl ReportServer {
         let store_status = server.get_archives().store_status.clone();
         server.queue_query_after_commit(context, permit, move |archives| {
             // A restart could otherwise forget the subject's announcement without a recovery.
-            if store_status.is_commit_unreachable.load(SeqCst) {
+            if !store_status.can_sign_reports() {
                 return Ok(Response::Rejected(Rejection::NotActive));
             }
             let (suffix_start, checkpoint) = archives.read_suffix_start(prefix)?;
