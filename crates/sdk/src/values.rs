@@ -34,6 +34,7 @@ pub enum Value {
     SlotReport(SlotReport),
     Progress(Progress),
     UnfinishedPayments(Vec<UnfinishedPayment>),
+    FailedPayments(Vec<FailedPayment>),
 }
 
 impl Value {
@@ -370,6 +371,28 @@ impl UnfinishedPayment {
             amount: output.amount.0,
             memo: ByteBuf::from(output.memo.as_bytes()),
             is_signed: unfinished.is_signed,
+        }
+    }
+}
+
+#[derive(Serialize)]
+pub struct FailedPayment {
+    key: String,
+    recipient: String,
+    amount: u64,
+    memo: ByteBuf,
+    error: SdkError,
+}
+
+impl FailedPayment {
+    pub fn new(network: &Network, failed: &core::FailedPayment) -> Self {
+        let core::Payment { key, output } = &failed.payment;
+        Self {
+            key: key.as_str().into(),
+            recipient: network.format_address(&output.recipient),
+            amount: output.amount.0,
+            memo: ByteBuf::from(output.memo.as_bytes()),
+            error: failed.to_error().into(),
         }
     }
 }

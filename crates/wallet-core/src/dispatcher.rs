@@ -9,9 +9,9 @@ use quorumpay_protocol::{Certificate, CertificateFile, limits::MAX_OUTPUTS};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::{
-    Action, ActionResult, Effects, IdempotencyKey, Payment, PaymentStatus, PendingPayment,
-    Progress, Receipt, RestorePolicy, Store, UnfinishedPayment, WalletError, WalletHandle,
-    WalletMachine,
+    Action, ActionResult, Effects, FailedPayment, IdempotencyKey, Payment, PaymentStatus,
+    PendingPayment, Progress, Receipt, RestorePolicy, Store, UnfinishedPayment, WalletError,
+    WalletHandle, WalletMachine,
 };
 
 /// The commands of one step: enough to fill a transfer. Further callers wait.
@@ -23,6 +23,8 @@ pub(crate) enum Command {
     Enqueue(Vec<Payment>),
     EnqueueWithDeadline(Payment, Duration),
     ListUnfinished(oneshot::Sender<Vec<UnfinishedPayment>>),
+    ListFailed(oneshot::Sender<Vec<FailedPayment>>),
+    ForgetFailed(Vec<IdempotencyKey>),
     Cancel(Vec<IdempotencyKey>),
     ConfirmRepeats(Vec<IdempotencyKey>),
     MarkReported(Vec<IdempotencyKey>),
@@ -124,6 +126,8 @@ impl<S: Store> Dispatcher<S> {
                 Command::Import(certificates) => (certificates.iter())
                     .for_each(|each| state.prefetch_unresolved(each.transfer.get_slot().sequence)),
                 Command::ListUnfinished(_)
+                | Command::ListFailed(_)
+                | Command::ForgetFailed(_)
                 | Command::ConfirmRepeats(_)
                 | Command::MarkReported(_)
                 | Command::AcceptMissingHistory
@@ -193,6 +197,8 @@ impl<S: Store> Dispatcher<S> {
             Command::ListUnfinished(responder) => {
                 drop(responder.send(self.machine.list_unfinished()))
             }
+            Command::ListFailed(responder) => drop(responder.send(self.machine.list_failed())),
+            Command::ForgetFailed(keys) => self.machine.forget_failed(&keys),
             Command::Cancel(keys) => self.machine.cancel_payments(&keys)?,
             Command::ConfirmRepeats(keys) => self.machine.confirm_repeats(keys),
             Command::MarkReported(keys) => self.machine.mark_reported(&keys),

@@ -6,8 +6,8 @@ use quorumpay_protocol::{Certificate, CertificateFile, Slot};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
-    IdempotencyKey, Payment, Progress, Receipt, RestorePolicy, RestoreState, UnfinishedPayment,
-    WalletError,
+    FailedPayment, IdempotencyKey, Payment, Progress, Receipt, RestorePolicy, RestoreState,
+    UnfinishedPayment, WalletError,
     dispatcher::{Call, Command},
     pending_payment::{PendingPayment, ProgressReceiver, get_stop_reason},
 };
@@ -69,6 +69,19 @@ impl WalletHandle {
         let (responder, payments) = oneshot::channel();
         self.send_command(Command::ListUnfinished(responder)).await?;
         payments.await.map_err(|_| get_stop_reason(&self.progress))
+    }
+
+    /// Returns the stored payments that have failed, oldest first, whether or not a call has returned that.
+    /// Each stays until [`Self::forget_failed`], or until another payment with its key is stored.
+    pub async fn list_failed(&self) -> Result<Vec<FailedPayment>, WalletError> {
+        let (responder, payments) = oneshot::channel();
+        self.send_command(Command::ListFailed(responder)).await?;
+        payments.await.map_err(|_| get_stop_reason(&self.progress))
+    }
+
+    /// Durably removes the payments with `keys` from [`Self::list_failed`].
+    pub async fn forget_failed(&self, keys: Vec<IdempotencyKey>) -> Result<(), WalletError> {
+        self.send_command(Command::ForgetFailed(keys)).await.map(drop)
     }
 
     /// Durably drops the unsigned payments with `keys` and frees those keys, or fails with

@@ -23,7 +23,9 @@ pub use machine::{
     StateQuery, StateReply, StoreContents, StoreUpgrade, StoredStatus, VerifiedExistence,
     WalletMachine, import_store, initialize_store, verify_existence, verify_slot_report,
 };
-pub use payment::{IdempotencyKey, Payment, PaymentStatus, Receipt, UnfinishedPayment};
+pub use payment::{
+    FailedPayment, IdempotencyKey, Payment, PaymentStatus, Receipt, UnfinishedPayment,
+};
 pub use pending_payment::PendingPayment;
 pub use signing::{AccountKey, SIGNER_TIMEOUT, sign_account_query, sign_proposal};
 pub use store::{Fence, MemoryStore, Store, WriteBatch};

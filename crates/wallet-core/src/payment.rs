@@ -90,6 +90,37 @@ pub struct UnfinishedPayment {
     pub is_signed: bool,
 }
 
+/// A stored payment that has ended without a receipt, and not by a cancellation.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FailedPayment {
+    pub payment: Payment,
+    pub(crate) cause: FailureCause,
+}
+
+/// The stored form of the [`WalletError`] of the same name.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum FailureCause {
+    Indeterminate,
+    InsufficientFunds { opening_fee: Amount, balance: Amount },
+    InvalidRecipient,
+    SignerFailed(String),
+}
+
+impl FailedPayment {
+    /// Returns the error that a call for the payment got, or would have got.
+    pub fn to_error(&self) -> WalletError {
+        let Payment { key, output } = &self.payment;
+        match self.cause.clone() {
+            FailureCause::Indeterminate => WalletError::Indeterminate(key.clone()),
+            FailureCause::InsufficientFunds { opening_fee, balance } => {
+                WalletError::InsufficientFunds { amount: output.amount, opening_fee, balance }
+            }
+            FailureCause::InvalidRecipient => WalletError::InvalidRecipient,
+            FailureCause::SignerFailed(cause) => WalletError::SignerFailed(cause),
+        }
+    }
+}
+
 /// The proof that a payment is final.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Receipt {

@@ -522,3 +522,14 @@ def test_payment_behind_a_missing_transfer_is_blocked(devnet, open_wallet, payme
         with expect_error("indeterminate"):
             wallet.cancel_payments([payment.key])
         assert wallet.list_unfinished() == []
+
+
+def test_refusal_without_a_waiting_call_is_listed(open_wallet, payment):
+    with open_wallet() as wallet:
+        wallet.enqueue([replace(payment, amount=BALANCE + 1)])
+        wallet.synchronize(TIMEOUT_S)
+    with open_wallet() as wallet:
+        [failed] = wallet.list_failed()
+        assert (failed.key, failed.error.code) == (payment.key, "insufficient_funds")
+        wallet.forget_failed([failed.key])
+        assert wallet.list_failed() == []

@@ -35,6 +35,7 @@ export { buildRandomizedTransfer, computeTransferId, signTransfer } from "./tran
 export type { Credit, Output, SignedTransfer, Transfer } from "./transfer.js";
 export { Wallet } from "./wallet.js";
 export type {
+  FailedPayment,
   KeyOrigin,
   Payment,
   Progress,

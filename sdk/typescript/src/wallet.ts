@@ -2,9 +2,10 @@
 
 import { type AnyCertificate, type Receipt, tagCertificate } from "./certificate.js";
 import type { Client } from "./client.js";
+import { buildError, type CoreError } from "./core.js";
 import { type Signer, SigningKey } from "./crypto.js";
 import { Deferred, type WalletRequest } from "./engine.js";
-import { FormatError, GatewayError, WalletError } from "./errors.js";
+import { FormatError, GatewayError, type QuorumPayError, WalletError } from "./errors.js";
 import type { Store } from "./store.js";
 import { convertCredit, type Credit } from "./transfer.js";
 
@@ -30,6 +31,12 @@ export interface Payment extends Credit {
 export interface UnfinishedPayment extends Payment {
   readonly memo: Uint8Array;
   readonly isSigned: boolean;
+}
+
+/** A stored payment that has ended with `error`. */
+export interface FailedPayment extends Payment {
+  readonly memo: Uint8Array;
+  readonly error: QuorumPayError;
 }
 
 /** A summary of a wallet's state. */
@@ -132,6 +139,18 @@ export class Wallet {
    */
   cancelPayments(keys: readonly string[]): Promise<void> {
     return this.sendKeys("cancel_payments", keys);
+  }
+
+  /** Returns the stored payments that have failed, even while no call waited, oldest first. */
+  async listFailed(): Promise<FailedPayment[]> {
+    const values: (Omit<FailedPayment, "error"> & { error: CoreError })[] =
+      await this.executeCall("list_failed");
+    return values.map((value) => ({ ...value, error: buildError(value.error) }));
+  }
+
+  /** Removes these payments from `listFailed`, as storing a payment with their key does. */
+  forgetFailed(keys: readonly string[]): Promise<void> {
+    return this.sendKeys("forget_failed", keys);
   }
 
   /** Waits until no payment is unfinished and the proven balance is fresh. */

@@ -459,3 +459,17 @@ test("only the first payment to an address has a fee", async (context) => {
   assert.equal((await wallet.pay(payment, WAIT)).openingFee, 7n);
   assert.equal((await wallet.pay({ ...payment, key: "second" }, WAIT)).openingFee, 0n);
 });
+
+test("refusal without a waiting call is listed", async (context) => {
+  const { payment, openWallet } = await createFixture(context);
+  const first = await openWallet();
+  assert.equal((await first.enqueue([{ ...payment, amount: BALANCE + 1n }])).length, 1);
+  await first.synchronize(WAIT);
+  await first.close();
+  const wallet = await openWallet();
+  const [failed] = await wallet.listFailed();
+  assert(failed?.error instanceof qp.WalletError);
+  assert.deepEqual([failed.amount, failed.error.code], [BALANCE + 1n, "insufficient_funds"]);
+  await wallet.forgetFailed([payment.key]);
+  assert.deepEqual(await wallet.listFailed(), []);
+});

@@ -2,10 +2,11 @@
 
 use std::{fs, net::TcpListener, process::Stdio, sync::Arc, thread::sleep, time::Instant};
 
+use quorumpay_client::{Client, ClientConfig, Route};
 use quorumpay_protocol::{
     Address, Amount, CertificateFile, Memo, Network, Output, testing::TestNetwork,
 };
-use quorumpay_wallet::{KeyOrigin, Payment, WalletDirectory};
+use quorumpay_wallet::{KeyOrigin, Payment, Wallet, WalletDirectory};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -434,6 +435,33 @@ fn command_fails_once_if_the_wallet_refuses_an_earlier_payment() {
     let payroll = "wallet payroll may.csv --run-id may --yes --wallet bob";
     assert!(shell.expect_error(1, payroll).contains("refused 1 payment(s)"));
     assert_eq!(shell.run_command(payroll)["already_paid"]["row_count"], 1);
+}
+
+#[test]
+fn refusal_that_no_command_has_printed_is_reported_once() {
+    let shell = Shell::start_devnet();
+    let alice = shell.create_funded_wallet("alice", 1);
+    let network = Arc::new(Network::load(&shell.get_path("devnet/network.toml")).unwrap());
+    let pay = format!("pay --to {alice} --amount 1");
+    for (command, exit_code) in [("resume", 5), ("restore", 1), (&pay, 0)] {
+        enqueue_amounts(&shell, "alice", &alice, [("large", Amount(2_000_000))]);
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let directory = WalletDirectory::open(shell.get_path("alice")).unwrap();
+            let client = Client::connect(network.clone(), ClientConfig::new(Route::Gateways));
+            let wallet =
+                Wallet::start(directory.open_machine(network.clone(), None).unwrap(), client);
+            wallet.synchronize().await.unwrap();
+            wallet.close().await;
+        });
+        for (command, expected) in
+            [("pending", (0, true)), (command, (exit_code, true)), ("resume", (0, false))]
+        {
+            let output =
+                shell.build_command(&format!("wallet {command} --wallet alice")).output().unwrap();
+            let is_printed = String::from_utf8(output.stderr).unwrap().contains("failed: 2.000000");
+            assert_eq!((output.status.code().unwrap(), is_printed), expected, "{command}");
+        }
+    }
 }
 
 #[test]

@@ -19,7 +19,7 @@ use crate::{
     host::{Event, Host, Id, convert_milliseconds},
     store::HostStore,
     transport::Signer,
-    values::{AnyCertificate, Bytes32, Credit, UnfinishedPayment, Value},
+    values::{AnyCertificate, Bytes32, Credit, FailedPayment, UnfinishedPayment, Value},
 };
 
 #[derive(Deserialize)]
@@ -49,6 +49,8 @@ pub enum WalletCall {
     Enqueue { payments: Vec<(String, Credit)> },
     ListUnfinished {},
     CancelPayments { keys: Vec<String> },
+    ListFailed {},
+    ForgetFailed { keys: Vec<String> },
     Synchronize { timeout_ms: Option<f64> },
     Restore { accept_quorum: bool, timeout_ms: Option<f64> },
     ConfirmRepeats { keys: Vec<String> },
@@ -180,6 +182,12 @@ impl Wallet {
             WalletCall::CancelPayments { keys } => {
                 handle.cancel_payments(parse_keys(&keys)?).await?
             }
+            WalletCall::ListFailed {} => {
+                let payments = handle.list_failed().await?;
+                let values = payments.iter().map(|payment| FailedPayment::new(network, payment));
+                return Ok(Value::FailedPayments(values.collect()));
+            }
+            WalletCall::ForgetFailed { keys } => handle.forget_failed(parse_keys(&keys)?).await?,
             WalletCall::Synchronize { timeout_ms } => {
                 return Ok(Value::Progress(
                     self.limit_wait(timeout_ms, handle.synchronize()).await?.into(),

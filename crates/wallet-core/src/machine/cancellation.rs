@@ -1,9 +1,9 @@
-//! Lists the unfinished payments, and cancels unsigned ones.
+//! Lists the unfinished and the failed payments, and cancels unsigned ones.
 
 use std::collections::BTreeSet;
 
 use super::{InFlight, WalletMachine};
-use crate::{IdempotencyKey, Store, UnfinishedPayment, WalletError};
+use crate::{FailedPayment, IdempotencyKey, Store, UnfinishedPayment, WalletError};
 
 impl<S: Store> WalletMachine<S> {
     /// Returns the unfinished payments in the order in which they will be made.
@@ -13,6 +13,17 @@ impl<S: Store> WalletMachine<S> {
         let describe =
             |(index, payment)| UnfinishedPayment { payment, is_signed: index < signed_count };
         payments.enumerate().map(describe).collect()
+    }
+
+    /// Returns the stored payments that have failed, oldest first. Each stays until
+    /// [`Self::forget_failed`], or until another payment with its key is stored.
+    pub fn list_failed(&self) -> Vec<FailedPayment> {
+        self.state.iter_failures().cloned().collect()
+    }
+
+    /// Removes the payments with `keys` from [`Self::list_failed`].
+    pub fn forget_failed(&mut self, keys: &[IdempotencyKey]) {
+        keys.iter().for_each(|key| self.state.remove_failure(key));
     }
 
     /// Ends the unsigned payments with `keys` as [`WalletError::Cancelled`], and frees their keys. It

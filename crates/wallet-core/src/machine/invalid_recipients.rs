@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use quorumpay_protocol::{SignedTransfer, limits::MAX_OUTPUTS};
 
 use super::{RestoreState, WalletMachine, state_query::VerifiedAccountState};
-use crate::{Payment, Store, WalletError};
+use crate::{Payment, Store, payment::FailureCause};
 
 impl<S: Store> WalletMachine<S> {
     /// Ends those that the next transfer would hold.
@@ -18,7 +18,7 @@ impl<S: Store> WalletMachine<S> {
             }
             let invalid = payments.iter().filter(|each| !Payment::are_recipients_valid(&[each]));
             let keys = BTreeSet::from_iter(invalid.map(|payment| payment.key.clone()));
-            self.refuse_payments(keys, &WalletError::InvalidRecipient);
+            self.refuse_payments(keys, &FailureCause::InvalidRecipient);
         }
     }
 

@@ -14,7 +14,10 @@ use super::{
     ActionResult, InFlight, Obstacle, QueueEnds, RestorePolicy, RestoreState, StateQuery,
     WalletMachine, state::StoredStatus, state_query::VerifiedAccountState,
 };
-use crate::{IdempotencyKey, Payment, Receipt, RequestError, Store, WalletError};
+use crate::{
+    FailedPayment, IdempotencyKey, Payment, Receipt, RequestError, Store, WalletError,
+    payment::FailureCause,
+};
 
 /// The first delay is about the time that validators need to apply a certificate.
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(2));
@@ -40,7 +43,7 @@ impl<S: Store> WalletMachine<S> {
                 ActionResult::Sign(Err(cause)),
             ) if now >= deadline => {
                 // A timeout is no refusal, so the payments that never expire stay queued.
-                self.refuse_payments(provisional_keys, &WalletError::SignerFailed(cause.clone()));
+                self.refuse_payments(provisional_keys, &FailureCause::SignerFailed(cause.clone()));
                 Err(Obstacle::Request(RequestError::new("signer_failed", cause)))
             }
             (Some(InFlight::Sign { transfer, .. }), ActionResult::Sign(signature)) => {
@@ -145,7 +148,7 @@ impl<S: Store> WalletMachine<S> {
         let kept_count = if self.is_device() { usize::MAX } else { self.state.get_loaded_count() };
         let ended = self.iter_unfinished().take(payment_count).skip(kept_count);
         let keys = ended.map(|payment| payment.key.clone()).collect();
-        self.refuse_payments(keys, &WalletError::SignerFailed(cause.clone()));
+        self.refuse_payments(keys, &FailureCause::SignerFailed(cause.clone()));
         match kept_count {
             0 => Ok(()),
             _ => Err(Obstacle::Request(RequestError::new("signer_failed", cause))),
@@ -285,6 +288,7 @@ impl<S: Store> WalletMachine<S> {
             let is_unfunded =
                 |payment: &Payment| Some(payment.output.amount) > balance.checked_sub(opening_fee);
             let is_earlier = self.state.get_queue_numbers().start < queue_ends.durable;
+            let is_stored = !self.state.get_queue().is_empty();
             let refused = match self.state.get_queue().front() {
                 Some(first) if is_earlier && is_unfunded(first) => self.state.pop_payment(None),
                 Some(_) => None,
@@ -293,9 +297,11 @@ impl<S: Store> WalletMachine<S> {
                 }),
             };
             let Some(payment) = refused else { return };
-            let amount = payment.output.amount;
-            let error = WalletError::InsufficientFunds { amount, opening_fee, balance };
-            self.results.push((payment.key, Err(error)));
+            self.fail_payment(
+                payment,
+                FailureCause::InsufficientFunds { opening_fee, balance },
+                is_stored,
+            );
         }
     }
 
@@ -368,9 +374,21 @@ impl<S: Store> WalletMachine<S> {
     }
 
     /// Ends the unsigned stored payments with `keys`, and frees those keys.
-    pub(super) fn refuse_payments(&mut self, keys: BTreeSet<IdempotencyKey>, error: &WalletError) {
-        self.state.remove_payments(|payment| keys.contains(&payment.key));
-        self.results.extend(keys.into_iter().map(|key| (key, Err(error.clone()))));
+    pub(super) fn refuse_payments(&mut self, keys: BTreeSet<IdempotencyKey>, cause: &FailureCause) {
+        let is_refused = |payment: &Payment| keys.contains(&payment.key);
+        let refused =
+            Vec::from_iter(self.iter_unfinished().filter(|each| is_refused(each)).cloned());
+        self.state.remove_payments(is_refused);
+        refused.into_iter().for_each(|payment| self.fail_payment(payment, cause.clone(), true));
+    }
+
+    /// Reports a payment that has left its queue.
+    fn fail_payment(&mut self, payment: Payment, cause: FailureCause, is_stored: bool) {
+        let failed = FailedPayment { payment, cause };
+        self.results.push((failed.payment.key.clone(), Err(failed.to_error())));
+        if is_stored {
+            self.state.record_failure(failed);
+        }
     }
 
     pub(super) fn finish_as_indeterminate(&mut self, payment_count: usize) {
@@ -379,8 +397,9 @@ impl<S: Store> WalletMachine<S> {
 
     /// Ends the first `payment_count` payments as indeterminate. Without a `status`, their keys become free.
     fn end_payments(&mut self, payment_count: usize, status: Option<StoredStatus>) {
-        for payment in std::iter::from_fn(|| self.state.pop_payment(status)).take(payment_count) {
-            self.results.push((payment.key.clone(), Err(WalletError::Indeterminate(payment.key))));
+        for _ in 0..payment_count {
+            let Some(payment) = self.state.pop_payment(status) else { return };
+            self.fail_payment(payment, FailureCause::Indeterminate, true);
         }
     }
 

@@ -175,13 +175,22 @@ fn invalid_missing_sequences_are_a_corrupt_store() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a refusal is not stored")]
-fn known_issue_refusal_of_a_stored_payment_leaves_no_trace() {
+fn refusal_of_a_stored_payment_is_listed_until_it_is_forgotten_or_its_key_is_used() {
     let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
-    let (mut machine, payments) =
-        (model.open_machine(store.clone()).unwrap(), [build_payment("a", 101)]);
+    let mut machine = model.open_machine(store.clone()).unwrap();
+    let payments = ["d", "c", "b", "a"].map(|key| build_payment(key, 101));
     machine.enqueue(&payments).unwrap();
-    assert_eq!(model.run_machine(&mut machine).len(), 1);
-    let reopened = model.open_machine(store).unwrap();
-    assert_eq!(reopened.iter_payments().count(), 1, "known issue: a refusal is not stored");
+    let expected = model.run_machine(&mut machine).remove(0).1.unwrap_err().to_string();
+
+    let mut machine = model.open_machine(store.clone()).unwrap();
+    let failures = machine.list_failed();
+    assert!(failures.iter().map(|failed| &failed.payment).eq(&payments));
+    assert_eq!(failures[0].to_error().to_string(), expected);
+    machine.forget_failed(&[payments[1].key.clone()]);
+    machine.enqueue(&[build_payment("b", 1)]).unwrap();
+    model.credit_wallet(1000);
+    model.run_machine(&mut machine);
+    assert_eq!(model.get_paid_memos(), ["b"]);
+    let remaining = model.open_machine(store).unwrap().list_failed();
+    assert_eq!(remaining, [0, 3].map(|index| failures[index].clone()));
 }

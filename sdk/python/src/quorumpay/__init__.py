@@ -1,6 +1,6 @@
 """A QuorumPay wallet that pays exactly once, and offline verification of payments."""
 
-from ._session import Payment, Progress, UnfinishedPayment
+from ._session import FailedPayment, Payment, Progress, UnfinishedPayment
 from .access import build_transfer_proof, sign_query
 from .amount import format_amount, parse_amount
 from .async_wallet import AsyncWallet
@@ -26,6 +26,7 @@ __all__ = [
     "AsyncWallet",
     "Certificate",
     "Client",
+    "FailedPayment",
     "FormatError",
     "GatewayError",
     "Network",

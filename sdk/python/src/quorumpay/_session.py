@@ -10,12 +10,12 @@ from dataclasses import dataclass
 from typing import Any, Literal
 from weakref import WeakValueDictionary
 
-from ._core import check_amount
+from ._core import build_error, check_amount
 from ._runtime import get_runtime, start_thread
 from .certificate import Receipt
 from .client import Client
 from .crypto import AsyncSigner, Signer, SigningKey
-from .errors import FormatError, GatewayError, WalletError
+from .errors import FormatError, GatewayError, QuorumPayError, WalletError
 from .store import Store
 
 KeyOrigin = Literal["generated", "imported"]
@@ -44,6 +44,13 @@ class UnfinishedPayment(Payment):
     """A payment that the wallet holds. It can be cancelled until it is signed."""
 
     is_signed: bool
+
+
+@dataclass(frozen=True, kw_only=True)
+class FailedPayment(Payment):
+    """A stored payment that has ended with `error`."""
+
+    error: QuorumPayError
 
 
 @dataclass(frozen=True)
@@ -121,6 +128,10 @@ class Session:
 
     async def list_unfinished(self) -> list[UnfinishedPayment]:
         return [UnfinishedPayment(**value) for value in await self.execute_call("list_unfinished")]
+
+    async def list_failed(self) -> list[FailedPayment]:
+        values = await self.execute_call("list_failed")
+        return [FailedPayment(**each | {"error": build_error(each["error"])}) for each in values]
 
     async def send_keys(self, name: str, keys: Sequence[str]) -> None:
         if isinstance(keys, str):

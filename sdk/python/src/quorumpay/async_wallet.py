@@ -5,7 +5,7 @@ from collections.abc import Coroutine, Sequence
 from typing import Any, Self, TypeVar
 
 from ._runtime import start_coroutine
-from ._session import KeyOrigin, Payment, Progress, Session, UnfinishedPayment
+from ._session import FailedPayment, KeyOrigin, Payment, Progress, Session, UnfinishedPayment
 from .certificate import AnyCertificate, Receipt, tag_certificate
 from .client import Client
 from .crypto import AsyncSigner, Signer
@@ -58,6 +58,12 @@ class AsyncWallet:
 
     async def cancel_payments(self, keys: Sequence[str]) -> None:
         await _start_call(self._session.send_keys("cancel_payments", keys))
+
+    async def list_failed(self) -> list[FailedPayment]:
+        return await _start_call(self._session.list_failed())
+
+    async def forget_failed(self, keys: Sequence[str]) -> None:
+        await _start_call(self._session.send_keys("forget_failed", keys))
 
     async def synchronize(self, timeout_s: float | None = None) -> Progress:
         return await _start_call(self._session.read_progress("synchronize", timeout_s=timeout_s))

@@ -5,7 +5,7 @@ from concurrent.futures import Future
 from typing import Self
 
 from ._runtime import start_coroutine
-from ._session import KeyOrigin, Payment, Progress, Session, UnfinishedPayment
+from ._session import FailedPayment, KeyOrigin, Payment, Progress, Session, UnfinishedPayment
 from .certificate import AnyCertificate, Receipt, tag_certificate
 from .client import Client
 from .crypto import Signer
@@ -69,6 +69,14 @@ class Wallet:
         After dropping one that an unknown transfer may have made, it raises `indeterminate`.
         """
         start_coroutine(self._session.send_keys("cancel_payments", keys)).result()
+
+    def list_failed(self) -> list[FailedPayment]:
+        """Returns the stored payments that have failed, even while no call waited, oldest first."""
+        return start_coroutine(self._session.list_failed()).result()
+
+    def forget_failed(self, keys: Sequence[str]) -> None:
+        """Removes these payments from `list_failed`, as storing a payment with their key does."""
+        start_coroutine(self._session.send_keys("forget_failed", keys)).result()
 
     def synchronize(self, timeout_s: float | None = None) -> Progress:
         """Waits until no payment is unfinished and the proven balance is fresh."""

@@ -11,7 +11,10 @@ use serde::Serialize;
 
 use super::{
     repeats::confirm_repeats,
-    resume::{PaymentView, describe_resumed_payments, list_printed_keys, run_after_payments},
+    resume::{
+        PaymentView, describe_resumed_payments, forget_failures, list_printed_keys,
+        run_after_payments,
+    },
     session::{Session, SessionArguments},
     unreported::mark_reported,
 };
@@ -93,7 +96,9 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     confirm_repeats(&mut machine, payments, &statuses, arguments.allow_repeat)?;
     let others = machine.iter_unfinished().filter(|other| other.key != payment.key);
     let others: Vec<Payment> = others.cloned().collect();
-    run_after_payments(&session, machine, console, &others, async |wallet, results| {
+    // This command has a new result for the key.
+    machine.forget_failed(std::slice::from_ref(&payment.key));
+    run_after_payments(&session, machine, console, others, async |wallet, results| {
         let results = match results {
             // Exit code 6 would say that the wallet holds this payment too.
             Err(error) if error.get_kind() == ErrorKind::Unfinished && !is_repeat => {
@@ -104,7 +109,7 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
             }
             results => results?,
         };
-        let (resumed, notice) = describe_resumed_payments(&session.network, &others, &results);
+        let (resumed, notice) = describe_resumed_payments(&session.network, results);
         if !resumed.is_empty() {
             console.print_notice(notice);
         }
@@ -119,6 +124,7 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
             result => result,
         };
         session.deliver_certificates(wallet, console).await;
+        forget_failures(wallet, vec![(payment.clone(), result.clone())]).await;
         let receipt = result?;
 
         if is_repeat {

@@ -9,6 +9,7 @@ use quorumpay_wallet::{
 use serde::Serialize;
 use serde_json::json;
 
+use super::resume::PaymentView;
 use crate::{
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},
@@ -57,6 +58,11 @@ impl WalletArguments {
 
 pub fn list_payments(arguments: WalletArguments, console: Console) -> CommandResult {
     let machine = arguments.open_machine()?;
+    for failed in machine.list_failed() {
+        let view =
+            PaymentView::new(machine.get_network(), &failed.payment, &Err(failed.to_error()));
+        console.print_notice(format_args!("{:?}, {view}", failed.payment.key));
+    }
     print_payments(machine.get_network(), "unfinished", machine.list_unfinished(), console)
 }
 

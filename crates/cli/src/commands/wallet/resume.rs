@@ -3,10 +3,9 @@
 use std::fmt;
 
 use anyhow::anyhow;
-use futures::FutureExt;
 use quorumpay_protocol::{Amount, Network, Sequence, TransferId};
 use quorumpay_wallet::{
-    FileStore, IdempotencyKey, Payment, PaymentStatus, PendingPayment, Receipt, RestoreState,
+    FailedPayment, FileStore, IdempotencyKey, Payment, PaymentStatus, Receipt, RestoreState,
     Wallet, WalletError, WalletMachine,
 };
 use serde::Serialize;
@@ -87,45 +86,57 @@ impl fmt::Display for PaymentView {
     }
 }
 
-/// Runs the wallet until the earlier `payments` finish or time out, and then `operation` with that
-/// result. After a timeout it prints their failures, because the store keeps no refused payment.
+/// Runs the wallet until the earlier `payments` finish or time out, and then `operation`. That must print
+/// the results that it gets, which begin with the failures that no command has printed.
 pub fn run_after_payments(
     session: &Session,
     machine: WalletMachine<FileStore>,
     console: Console,
-    payments: &[Payment],
-    operation: impl AsyncFnOnce(&Wallet, CommandResult<Vec<PaymentResult>>) -> CommandResult,
+    payments: Vec<Payment>,
+    operation: impl AsyncFnOnce(&Wallet, CommandResult<&[(Payment, PaymentResult)]>) -> CommandResult,
 ) -> CommandResult {
-    let mut unreported = Vec::new();
-    let result = session.run_wallet(machine, async |wallet| {
-        // Each payment gets a second handle, which a timeout does not consume.
-        let mut handles = wallet.enqueue([payments, payments].concat()).await?;
-        unreported = handles.split_off(payments.len());
-        let mut results = Vec::with_capacity(payments.len());
-        for pending in handles {
-            match session.wait_for(wallet, pending.wait_for_receipt()).await {
-                Ok(Err(error @ WalletError::Blocked(_))) => {
-                    return operation(wallet, Err(error.into())).await;
+    let mut results = convert_failures(machine.list_failed());
+    session.run_wallet(machine, async |wallet| {
+        for (pending, payment) in wallet.enqueue(payments.clone()).await?.into_iter().zip(payments)
+        {
+            let error = match session.wait_for(wallet, pending.wait_for_receipt()).await {
+                Ok(Err(error @ WalletError::Blocked(_))) => error.into(),
+                Err(timeout) => timeout,
+                Ok(result) => {
+                    results.push((payment, result));
+                    continue;
                 }
-                Ok(result) => results.push(result),
-                Err(timeout) => return operation(wallet, Err(timeout)).await,
-            }
+            };
+            let result = operation(wallet, Err(error)).await;
+            return report_failures(session, wallet, console, result).await;
         }
-        unreported.clear();
-        operation(wallet, Ok(results)).await
-    });
-    report_failures(session, console, payments, unreported, result)
+        let result = operation(wallet, Ok(&results)).await;
+        forget_failures(wallet, results).await;
+        result
+    })
+}
+
+fn convert_failures(failures: Vec<FailedPayment>) -> Vec<(Payment, PaymentResult)> {
+    failures.iter().map(|failed| (failed.payment.clone(), Err(failed.to_error()))).collect()
+}
+
+/// Takes the `results` that this command reports. After an error here, the next command prints their
+/// failures again.
+pub async fn forget_failures(wallet: &Wallet, results: Vec<(Payment, PaymentResult)>) {
+    let keys =
+        results.into_iter().filter_map(|(payment, result)| result.is_err().then_some(payment.key));
+    let _ = wallet.forget_failed(keys.collect()).await;
 }
 
 /// Returns the views of payments that an earlier command left unfinished, and their summary as text.
 pub fn describe_resumed_payments(
     network: &Network,
-    payments: &[Payment],
-    results: &[PaymentResult],
+    results: &[(Payment, PaymentResult)],
 ) -> (Vec<PaymentView>, String) {
-    let pairs = payments.iter().zip(results);
-    let views: Vec<_> =
-        pairs.map(|(payment, result)| PaymentView::new(network, payment, result)).collect();
+    let views: Vec<_> = results
+        .iter()
+        .map(|(payment, result)| PaymentView::new(network, payment, result))
+        .collect();
     let mut text =
         format!("resumed {} payment(s) that an earlier command left unfinished", views.len());
     for view in iter_listed_views(&views) {
@@ -151,37 +162,29 @@ pub fn run_with_earlier_payments<T>(
     console: Console,
     operation: impl AsyncFnOnce(&Wallet) -> CommandResult<T>,
 ) -> CommandResult<T> {
-    let (payments, mut handles) = (Vec::from_iter(machine.iter_unfinished().cloned()), Vec::new());
-    let result = session.run_wallet(machine, async |wallet| {
-        handles = wallet.enqueue(payments.clone()).await?;
-        operation(wallet).await
-    });
-    report_failures(session, console, &payments, handles, result)
+    session.run_wallet(machine, async |wallet| {
+        let result = operation(wallet).await;
+        report_failures(session, wallet, console, result).await
+    })
 }
 
-/// Prints the failures among the `handles` of earlier `payments`, and adds them to the command's `result`.
-fn report_failures<T>(
+/// Prints the failures that no command has reported, and adds them to the command's `result`.
+async fn report_failures<T>(
     session: &Session,
+    wallet: &Wallet,
     console: Console,
-    payments: &[Payment],
-    handles: Vec<PendingPayment>,
     result: CommandResult<T>,
 ) -> CommandResult<T> {
-    let results = handles.into_iter().map(|handle| handle.wait_for_receipt().now_or_never());
-    let (failed, errors): (Vec<_>, Vec<_>) = (payments.iter().cloned().zip(results))
-        .filter_map(|(payment, result)| Some((payment, result?)))
-        .filter(|(_, result)| {
-            use WalletError::{Indeterminate, InsufficientFunds, InvalidRecipient};
-            matches!(result, Err(Indeterminate(_) | InsufficientFunds { .. } | InvalidRecipient))
-        })
-        .unzip();
-    if failed.is_empty() {
+    // A wallet that has stopped keeps them for the next command.
+    let failures = convert_failures(wallet.list_failed().await.unwrap_or_default());
+    if failures.is_empty() {
         return result;
     }
-    console.print_notice(describe_resumed_payments(&session.network, &failed, &errors).1);
-    // The key of an indeterminate payment keeps that status, but a refused one leaves no trace.
-    let refused_count =
-        errors.iter().filter(|error| !matches!(error, Err(WalletError::Indeterminate(_)))).count();
+    console.print_notice(describe_resumed_payments(&session.network, &failures).1);
+    let refused_count = (failures.iter())
+        .filter(|(_, error)| !matches!(error, Err(WalletError::Indeterminate(_))))
+        .count();
+    forget_failures(wallet, failures).await;
     let message = format!(
         "the wallet has refused {refused_count} payment(s) of an earlier command, and will not make them"
     );
@@ -215,21 +218,20 @@ pub fn run(arguments: SessionArguments, console: Console) -> CommandResult {
     );
     let payments: Vec<Payment> = finals.chain(machine.iter_unfinished()).cloned().collect();
     let last_certificate = machine.read_last_certificate()?;
-    run_after_payments(&session, machine, console, &payments, async |wallet, results| {
+    run_after_payments(&session, machine, console, payments, async |wallet, results| {
         let results = results?;
         session.deliver_certificates(wallet, console).await;
+        let (views, mut text) = describe_resumed_payments(&session.network, results);
+        if let Some(error) = results.iter().find_map(|(_, result)| result.as_ref().err()) {
+            console.print_notice(text);
+            return Err(error.clone().into());
+        }
         // Without a payment, only a state query shows that this copy is outdated.
-        let progress = match payments.is_empty() {
+        let progress = match results.is_empty() {
             true => session.wait_for(wallet, wallet.synchronize()).await??,
             false => wallet.get_progress()?,
         };
-
-        let (views, mut text) = describe_resumed_payments(&session.network, &payments, &results);
-        if let Some(error) = results.into_iter().find_map(Result::err) {
-            console.print_notice(text);
-            return Err(error.into());
-        }
-        if payments.is_empty() {
+        if results.is_empty() {
             text = "no payment is unfinished".into();
             if let Some(last) = last_certificate
                 .as_ref()

@@ -2,8 +2,9 @@
 //!
 //! Changes are staged in memory until [`State::commit`], so one commit covers a certificate, the
 //! payments that arrived meanwhile and the next signed transfer. Opening reads only the unfinished
-//! payments, whatever the length of the history.
+//! and the failed payments, whatever the length of the history.
 
+mod failures;
 mod upgrade;
 
 use std::{
@@ -13,6 +14,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use failures::Failures;
 use quorumpay_protocol::{
     Address, Amount, Certificate, CertificateFile, NetworkId, Output, Sequence, SignedTransfer,
     Transfer, TransferId, codec,
@@ -67,6 +69,10 @@ enum StoreKey<'a> {
     Proposal,
     /// For each other device, the lowest sequence of a request for a pause that is not served yet.
     MinPauseSequences,
+    /// The range that has the numbers of all failures.
+    FailureNumbers,
+    /// The [`FailedPayment`](crate::FailedPayment) with this number.
+    Failure([u8; 8]),
 }
 
 /// What keeps a wallet from signing although it has not proved to be outdated.
@@ -189,6 +195,7 @@ pub(crate) struct State<S> {
     /// The leading payments of the queue that the store had at its opening, as a copy of it may.
     loaded_count: usize,
     unreported: Vec<IdempotencyKey>,
+    failures: Failures,
     /// The unfinished payments. If `pending` exists, its outputs are the first of them.
     queue: VecDeque<Payment>,
     pending: Option<SignedTransfer>,
@@ -231,6 +238,7 @@ impl<S: Store> State<S> {
             committed_restrictions: restrictions,
             loaded_count: 0,
             unreported: staged.read(&store, StoreKey::Unreported)?.unwrap_or_default(),
+            failures: Failures::default(),
             queue: VecDeque::new(),
             pending: staged.read(&store, StoreKey::Pending)?,
             proposal: staged.read(&store, StoreKey::Proposal)?,
@@ -257,6 +265,7 @@ impl<S: Store> State<S> {
             state.queue.push_back(state.read_payment(number)?.0);
         }
         state.loaded_count = state.queue.len();
+        state.load_failures()?;
         state.finish_payment_taken_for_fee()?;
         Ok(state)
     }
@@ -323,6 +332,7 @@ impl<S: Store> State<S> {
     }
 
     pub fn push_payment(&mut self, payment: Payment) {
+        self.remove_failure(&payment.key);
         let number = self.header.queue_end;
         self.header.queue_end += 1;
         self.staged.write(StoreKey::Number(&payment.key), &number);
@@ -511,6 +521,7 @@ impl<S: Store> State<S> {
         }
         self.write_certificate(transfer_id, certificate);
         for (output_index, payment) in (0..).zip(own.payments) {
+            self.remove_failure(&payment.key);
             let key = StoreKey::Payment((own.first_number + u64::from(output_index)).to_be_bytes());
             self.staged.write(key, &(payment, StoredStatus::Final { sequence, output_index }));
         }

@@ -29,7 +29,7 @@ use serde::Serialize;
 
 use super::{
     repeats::confirm_repeats,
-    resume::run_with_earlier_payments,
+    resume::{forget_failures, run_with_earlier_payments},
     session::{Session, SessionArguments},
 };
 use crate::{
@@ -285,16 +285,16 @@ impl<'a> Run<'a> {
             }
         }
 
-        let handles = wallet.enqueue(std::mem::take(&mut self.payments)).await?;
+        let handles = wallet.enqueue(self.payments.clone()).await?;
         self.unpaid_opening_fees = Amount::ZERO;
         for result in self.results.iter_mut().filter(|result| result.status == RowStatus::Unpaid) {
             result.status = RowStatus::Unfinished;
         }
         let style = ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} rows final")?;
         let progress_bar = ProgressBar::new(handles.len() as u64).with_style(style);
-        let mut first_error = None;
+        let mut failures = Vec::new();
         let results = self.results.iter_mut().filter(|result| result.status != RowStatus::Skipped);
-        for (handle, result) in handles.into_iter().zip(results) {
+        for ((handle, result), payment) in handles.into_iter().zip(results).zip(&self.payments) {
             match self.session.wait_for(wallet, handle.wait_for_receipt()).await? {
                 Ok(_) if result.status == RowStatus::AlreadyPaid => {}
                 Ok(receipt) => {
@@ -308,13 +308,16 @@ impl<'a> Run<'a> {
                         Blocked(_) | Corrupt(_) | Fenced | Io(_) | Stopped => {}
                         _ => result.status = RowStatus::Unpaid,
                     }
-                    first_error.get_or_insert(error);
+                    failures.push((payment.clone(), Err(error)));
                 }
             }
             progress_bar.inc(1);
         }
         progress_bar.finish_and_clear();
-        first_error.map_or(Ok(()), Err)?;
+        if let Some((_, Err(error))) = failures.first().cloned() {
+            forget_failures(wallet, failures).await;
+            return Err(error.into());
+        }
         self.session.deliver_certificates(wallet, console).await;
         Ok(())
     }
