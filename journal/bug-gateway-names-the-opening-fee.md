@@ -16,9 +16,13 @@ a payment (bug-stored-payments-deleted.md).
 
 **Regression.** A model that reviewed the fix paid 6,000 new recipients with a parsed network file. The wallet signed 1,904 payments without
 their fees, which blocked the account for hours. Python's test fixture had hidden that by changing to the file's bytes. A gateway can imitate a
-parsed file exactly, so its fee still cannot be paid. Instead, no wallet opens with a mapping that has endpoints and charges a fee, and the error names
-the remedy. A forged body thus chooses only between that error and no fee. The fixture parses the file again, except in the three tests that pay a
-fee, and `test_parsed_network_file_with_a_fee_opens_no_wallet` shows the error.
+parsed file exactly, so its fee still cannot be paid. We first refused to open a wallet with a mapping that has endpoints and charges a fee. That
+broke programs for 0.3.0 that never owed one.
 
-**Cost.** On a network with a fee, a program that parses the file itself opens no wallet until it calls `Network.load` or `Network.parse`. The id still does not cover
-the fee, so the file must come from a trusted source: covering it would change the id of every existing network.
+Such a wallet now opens and reads its recipients. Only a payment that needs a fee fails, unsigned, with an error that names the remedy. A forged body thus chooses only
+between that error and no fee. Test: `test_parsed_network_file_refuses_only_what_needs_a_fee`.
+
+**Not fixed.** A program that parses the file itself opens no account until it calls `Network.load` or `Network.parse`. A parsed file and a forged body
+are the same argument to the same constructor, and no signature covers the fee, so paying it for one pays it for the other. Capping it at the default would still let a
+gateway collect it. Covering the fee with the id would change the id of every existing network, which every signature includes:
+`known_issue_network_id_does_not_cover_the_fee`.

@@ -131,6 +131,7 @@ fn classify_wallet_error(error: &WalletError) -> ErrorKind {
         | ZeroAmount
         | InvalidRecipient
         | ReservedMemo
+        | UntrustedFee
         | WrongNetwork { .. }
         | WrongDevice { .. }
         | AlreadySigned(_)

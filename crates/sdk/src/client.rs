@@ -75,7 +75,7 @@ pub enum ClientCall {
 pub struct Client {
     pub host: Host,
     pub network: Arc<Network>,
-    pub has_untrusted_fee: bool,
+    pub untrusted_fee_account: Option<Address>,
     urls: Vec<String>,
     ranking: GatewayRanking,
     timeout: Duration,
@@ -89,7 +89,7 @@ pub struct Client {
 
 impl Client {
     pub fn new(network: HostNetwork, options: ClientOptions) -> Result<Self, SdkError> {
-        let HostNetwork { network, has_untrusted_fee } = network;
+        let HostNetwork { network, untrusted_fee_account } = network;
         let ClientOptions { gateway_urls: urls, timeout_ms } = options;
         if urls.is_empty() {
             let cause = "no gateway: pass their URLs, or add `http_url` to the network file";
@@ -104,7 +104,7 @@ impl Client {
         Ok(Self {
             host,
             network,
-            has_untrusted_fee,
+            untrusted_fee_account,
             urls,
             ranking,
             timeout,

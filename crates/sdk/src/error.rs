@@ -66,6 +66,10 @@ impl From<WalletError> for SdkError {
             InvalidKeyLength(_) | ReservedMemo | ZeroAmount => {
                 return Self::report_malformed(error);
             }
+            UntrustedFee => {
+                let name = select_name("Network.load", "Network.parse");
+                return Self::report_malformed(format_args!("{error}. Use `{name}`"));
+            }
             InvalidCertificate(error) => return error.into(),
             AlreadySigned(_) => "already_signed",
             Blocked(_) => "blocked",

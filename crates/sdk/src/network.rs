@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use quorumpay_input::parse_toml;
-use quorumpay_protocol::{Network, NetworkError};
+use quorumpay_protocol::{Address, Network, NetworkError};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use serde_json::{Map, Value};
@@ -25,13 +25,13 @@ pub enum NetworkSource {
 #[derive(Clone)]
 pub struct HostNetwork {
     pub network: Arc<Network>,
-    /// Whether a parsed network file charges a fee, which its wallets expect to pay but cannot.
-    pub(crate) has_untrusted_fee: bool,
+    /// The ignored `fee_account` of a parsed network file that charges a fee.
+    pub(crate) untrusted_fee_account: Option<Address>,
 }
 
 impl NetworkSource {
     pub fn parse(&self) -> Result<HostNetwork, SdkError> {
-        let mut has_ignored_account = false;
+        let mut ignored_account = None;
         let file = match self {
             Self::Toml(bytes) if bytes.len() > MAX_FILE_BYTES => Err(SdkError::report_malformed(
                 format_args!("network file exceeds the limit of {MAX_FILE_BYTES} bytes"),
@@ -41,14 +41,15 @@ impl NetworkSource {
                 let description: Map<String, Value> = serde_json::from_str(text)?;
                 let endpoint =
                     description.get("validators").and_then(|list| list.pointer("/0/endpoint"));
-                has_ignored_account = endpoint.is_some()
-                    && description.get("fee_account").is_some_and(Value::is_string);
+                ignored_account = endpoint.and(description.get("fee_account")).cloned();
                 serde_json::from_value(convert_description(description))?
             }
         };
         let network = Arc::new(Network::new(file)?);
-        let has_untrusted_fee = has_ignored_account && network.get_opening_fee().amount.0 > 0;
-        Ok(HostNetwork { network, has_untrusted_fee })
+        let untrusted_fee_account = ignored_account
+            .filter(|_| network.get_opening_fee().amount.0 > 0)
+            .and_then(|account| network.parse_address(account.as_str()?).ok());
+        Ok(HostNetwork { network, untrusted_fee_account })
     }
 }
 
@@ -127,5 +128,20 @@ mod tests {
         };
         assert!(has_fee(NetworkSource::Toml(ByteBuf::from(file.to_toml()))));
         assert!(!has_fee(NetworkSource::Json(serde_json::to_string(&file).unwrap())));
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: the network id does not cover the fee")]
+    fn known_issue_network_id_does_not_cover_the_fee() {
+        let vectors: Value =
+            serde_json::from_str(include_str!("../../../test-vectors/network.json")).unwrap();
+        let network = Network::from_toml(vectors["network_file"].as_str().unwrap()).unwrap();
+        let mut file = network.get_file().clone();
+        file.fee_account = Some(network.format_address(&Address(file.validators[0].public_key)));
+        assert_ne!(
+            Network::new(file).unwrap().get_id(),
+            network.get_id(),
+            "known issue: the network id does not cover the fee"
+        );
     }
 }

@@ -104,6 +104,7 @@ pub(crate) enum FailureCause {
     InsufficientFunds { opening_fee: Amount, balance: Amount },
     InvalidRecipient,
     SignerFailed(String),
+    UntrustedFee,
 }
 
 impl FailedPayment {
@@ -117,6 +118,7 @@ impl FailedPayment {
             }
             FailureCause::InvalidRecipient => WalletError::InvalidRecipient,
             FailureCause::SignerFailed(cause) => WalletError::SignerFailed(cause),
+            FailureCause::UntrustedFee => WalletError::UntrustedFee,
         }
     }
 }

@@ -481,13 +481,17 @@ def test_recipient_behind_a_full_transfer_is_read_from_the_store(devnet, open_wa
         assert wallet.synchronize(TIMEOUT_S).proven_balance == 5000 - 4096 - 2 * 107
 
 
-def test_parsed_network_file_with_a_fee_opens_no_wallet(devnet, open_wallet, payment):
-    client = qp.Client(devnet.build_network(opening_fee="0.000007"))
-    assert client.read_account(payment.recipient).balance == 0
-    with pytest.raises(qp.FormatError, match=r"Network\.load"):
-        open_wallet(client=client)
-    with open_wallet() as wallet:
-        assert wallet.list_unfinished() == []
+def test_parsed_network_file_refuses_only_what_needs_a_fee(devnet, key, open_wallet, payment):
+    address = devnet.network.format_address(key.public_key)
+    with open_wallet(client=qp.Client(devnet.build_network(opening_fee="0.000007"))) as wallet:
+        refused, paid = wallet.enqueue([payment, replace(payment, key="own", recipient=address)])
+        assert len(paid.result(TIMEOUT_S).certificate.transfer.outputs) == 1
+        for call in (refused.result, partial(wallet.pay, payment)):
+            with pytest.raises(qp.FormatError, match=r"Network\.load"):
+                call(TIMEOUT_S)
+    network = devnet.build_network(opening_fee="0.000007", fee_account=address)
+    with open_wallet(client=qp.Client(network)) as wallet:
+        assert wallet.pay(payment, TIMEOUT_S).certificate.transfer.sequence == 1
 
 
 def test_fee_in_a_gateway_description_is_not_paid(devnet, open_wallet, payment):

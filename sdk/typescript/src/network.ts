@@ -22,7 +22,7 @@ export class Network {
   /**
    * Takes a parsed network file, or its bytes. For the body of `/v1/network`, also compare `id`.
    * A wallet pays opening fees only with the file's bytes or text: an object may come from a gateway.
-   * `Wallet.open` refuses a parsed file that charges a fee.
+   * With a parsed file, a payment that needs a fee throws a `FormatError`.
    */
   constructor(description: unknown) {
     const convertValue = (_: string, value: unknown) =>

@@ -73,14 +73,6 @@ impl Wallet {
         id: Id,
         options: WalletOptions,
     ) -> Result<Arc<Self>, SdkError> {
-        // Transfers without their fees cannot be cancelled, and can block the account for hours.
-        if client.has_untrusted_fee {
-            return Err(SdkError::report_malformed(
-                "a wallet cannot pay the opening fee of a parsed network file, because a gateway \
-                 could forge its `fee_account`; pass the file to `Network.load` in Python, or its \
-                 text to `Network.parse` in TypeScript",
-            ));
-        }
         let (host, network) = (client.host.clone(), client.network.clone());
         let (signer, key) = match options.key {
             KeySource::Seed(seed) => {
@@ -105,6 +97,10 @@ impl Wallet {
             || WalletMachine::open(network.clone(), key.clone(), store.clone(), rand::random());
         let mut machine = store.repeat_until_cached(open_machine).await??;
         options.device.map(|device| machine.set_device(device)).transpose()?;
+        // Transfers without their fees cannot be cancelled, and can block the account for hours.
+        if client.untrusted_fee_account.is_some_and(|account| account != signer.get_address()) {
+            machine.refuse_openings();
+        }
         machine.commit_changes()?;
         store.flush_changes().await?;
 

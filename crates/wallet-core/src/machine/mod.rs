@@ -107,6 +107,7 @@ pub struct WalletMachine<S> {
     provisional: ProvisionalQueue,
     confirmed_keys: BTreeSet<IdempotencyKey>,
     recipient_reads: RecipientReads,
+    refuses_openings: bool,
     /// Whether each recipient of the last fee quote has an account. It is never iterated.
     quoted_existence: HashMap<Address, bool>,
     nonce_generator: ChaCha20Rng,
@@ -162,6 +163,7 @@ impl<S: Store> WalletMachine<S> {
             provisional: ProvisionalQueue::default(),
             confirmed_keys: BTreeSet::new(),
             recipient_reads: RecipientReads::default(),
+            refuses_openings: false,
             quoted_existence: HashMap::new(),
             nonce_generator: ChaCha20Rng::from_seed(seed),
             restore: if needs_restore { RestoreState::Needed } else { RestoreState::NotNeeded },

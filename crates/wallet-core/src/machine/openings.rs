@@ -47,6 +47,16 @@ pub fn verify_existence(
 }
 
 impl<S: Store> WalletMachine<S> {
+    /// Ends each unsigned payment to a recipient without an account with [`WalletError::UntrustedFee`]. For a
+    /// network that charges a fee, but whose `fee_account` the caller has removed.
+    pub fn refuse_openings(&mut self) {
+        self.refuses_openings = true;
+    }
+
+    pub(super) fn is_refused_opening(&self, output: &Output) -> bool {
+        self.refuses_openings && self.is_absent(&output.recipient)
+    }
+
     /// Starts a quote of the fees for `recipients`. Returns those that need a signed read,
     /// whose result goes to [`Self::extend_fee_quote`].
     pub fn start_fee_quote(
@@ -148,6 +158,7 @@ impl<S: Store> WalletMachine<S> {
                 || outputs.len() + usize::from(next_fee.is_some()) == MAX_OUTPUTS
                 // Receipts and histories take a later output with this memo for the fee.
                 || (!outputs.is_empty() && output.memo.as_bytes() == OpeningFee::MEMO.as_bytes())
+                || self.is_refused_opening(output)
                 || self.needs_read(&output.recipient)?
             {
                 break;
@@ -180,7 +191,8 @@ impl<S: Store> WalletMachine<S> {
     fn needs_read(&self, recipient: &Address) -> Result<bool, WalletError> {
         Ok(!self.quoted_existence.contains_key(recipient)
             && !self.recipient_reads.absent.contains(recipient)
-            && self.build_fee_output(1).is_some_and(|fee| fee.recipient != *recipient)
+            && (self.refuses_openings
+                || self.build_fee_output(1).is_some_and(|fee| fee.recipient != *recipient))
             && !self.state.is_existing_account(recipient)?)
     }
 

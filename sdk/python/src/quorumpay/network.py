@@ -31,7 +31,7 @@ class Network:
         """Takes a network file, parsed or not. For the body of `/v1/network`, also compare `id`.
 
         A wallet pays opening fees only with the file's bytes: a mapping may come from a gateway.
-        `Wallet` refuses a parsed file that charges a fee.
+        With a parsed file, a payment that needs a fee raises `FormatError`.
         """
         self._description = description
         if isinstance(description, bytes):
