@@ -10,4 +10,7 @@ learns of B, and it then votes for neither. A's certificate stays valid, but onl
 The recovering validator has the same log and gets the same reported locks in both tests, and no attestation shows a vote that only the sender holds.
 So a recovery cannot both keep the lock and end the fault of a duplicate.
 
+The second run needs no duplicate either. The validator's data is copied with its lock on A. It loses its disk, recovers before any other has locked A, and votes for B. It then moves to a new host with that copy.
+Only the watermark, which is missing, could show that the log is old.
+
 **Expected failure.** `known_issue_recovery_on_an_intact_log_abstains_from_an_equivocators_transfer`.

@@ -42,16 +42,22 @@ all validators become active once the misplaced logs return. That check fails if
 
 | n | losses | misplacements | range | other | states |
 | --- | --- | --- | --- | --- | --: |
-| 4 | 1 | 2 | 5 | old watermarks | 5,925,447 |
-| 4 | 2 | 1 | 5 | old watermarks | 2,028,057 |
-| 4 | 1 | 2 | 9 | progress | 746,092 |
-| 4 | 0 | 1 | 3 | 2 switches, 1 restart | 1,903,190 |
-| 7 | 2 | 0 | 3 | old watermarks | 861,655 |
+| 4 | 1 | 2 | 5 | old watermarks | 6,171,606 |
+| 4 | 2 | 1 | 5 | old watermarks | 2,160,039 |
+| 4 | 1 | 1 | 5 | old watermarks, 2 switches | 18,812,297 |
+| 4 | 2 | 0 | 5 | old watermarks, 3 switches | 17,526,136 |
+| 4 | 1 | 0 | 3 | 4 switches of 2 validators | 4,418,782 |
+| 7 | 1 | 1 | 5 | old watermarks | 16,139,508 |
+| 7 | 2 | 0 | 3 | old watermarks | 877,386 |
+| 4 | 1 | 3 | 9 | progress | 19,259,766 |
+| 7 | 1 | 1 | 9 | progress | 2,111,383 |
 
 **Tests.** `recovery_with_an_old_watermark_fences_every_resumed_incarnation` for case 1, `outdated_attestations_do_not_make_a_recovery_reuse_an_incarnation` for case 2, and
 `log_resumes_beside_a_lost_disk_after_any_page_but_the_last` for the halt. The tests of the reports' rules forge the confirmations, so
 that they still cover the round that decides. The simulator's seed 1527 reported a lost lock where a recovery on an intact log had turned that lock into an
 abstention. Its check now accepts an abstention, in which a validator votes for nothing.
+
+On real processes, a network of four resumed in 30 of 30 runs with a wrong path beside a lost disk, 10 in each round. A validator also recovered from three peers of 0.3.0, with and without its watermark.
 
 **Cost.** Two more round trips to q validators, or one without a watermark. A recovery adds 2 to the incarnation instead of 1. No message or stored format changes.
 

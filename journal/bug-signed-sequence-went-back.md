@@ -12,6 +12,9 @@ Cost: a recovered validator withholds every account that was frozen at the time,
 from an audit or a checkpoint. [Partial reads](bug-withheld-account-fails-reads.md) keep that from affecting other accounts and its payers, but a wallet of
 0.3.0 cannot pay such an account.
 
+No rule of recovery avoids that. `known_issue_recovered_validator_withholds_a_frozen_account` gives the validator the same reports as the test above. More reports do not help:
+of two halves of 40 validators, either is a quorum together with 13 liars of the other.
+
 **The certificates.** A recovering validator acknowledged certificates, and a log that returned replaced them. It now takes certificates only from its own
 relay, which notices the other archive and fetches them again.
 

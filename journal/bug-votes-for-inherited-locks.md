@@ -10,4 +10,6 @@
 **Cost.** A recovered validator admits up to twice as many unpaid openings, while it has inherited locks.
 
 **Still open.** A liar can report enough unpaid locks to drain the second allowance. A recovery cannot tell them from a final transfer, which may also have a single honest reporter.
+A vote for all of them would be the (f + 1)-th, which admits any number of free accounts at every validator. An allowance for each reporter was not built: it multiplies the liars' share by f, and
+frozen locks with unpaid openings drain an honest reporter's too.
 Expected failure: `known_issue_reported_unpaid_locks_delay_another_inherited_lock`.

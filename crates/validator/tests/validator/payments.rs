@@ -3,6 +3,7 @@
 use quorumpay_protocol::{
     Amount, PaymentCertificate,
     message::{ApplyResult, Request, Response},
+recovery::RecoveryInput,
 };
 
 use crate::support::Cluster;
@@ -44,4 +45,26 @@ fn transfer_of_either_kind_is_found_in_a_lock_or_in_an_equivocation_proof() {
             assert_eq!(cluster.get_status(index).applied_count, 0);
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: an abstention keeps only two transfers")]
+fn known_issue_recoveries_drop_the_transfer_of_a_payment_certificate() {
+    let mut cluster = Cluster::start(4, 1);
+    let [paid, second, third] =
+        [5, 6, 7].map(|amount| cluster.test.sign_transfer(0, 0, &[(8, 1), (9, amount)]));
+    cluster.collect_votes(&[0, 1], &paid);
+    for subject in 0..2 {
+        let reporters = [1 - subject, 2];
+        cluster.wipe_and_start_second_round(subject, &reporters);
+        let mut page = cluster.fetch_page(subject, 3, 0).body;
+        page.locks = vec![second.clone(), third.clone()];
+        let (challenge, _) = cluster.get_challenge(subject);
+        let page = cluster.forge_statement(3, &challenge, page);
+        cluster.submit_input(subject, RecoveryInput::Page(page.into()));
+        cluster.recover_node(subject, &reporters);
+    }
+    let payment = cluster.test.certify_transfer(&paid).extract_payment(1).unwrap();
+    let is_applied = (0..3).any(|index| apply_payment(&mut cluster, index, &payment).get_applied_id().is_some());
+    assert!(is_applied, "known issue: an abstention keeps only two transfers");
 }

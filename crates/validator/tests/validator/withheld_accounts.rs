@@ -70,3 +70,19 @@ fn equivocators_sequence_does_not_decrease_with_the_only_disk_that_has_its_certi
     cluster.apply_certificate(0, &a);
     assert_eq!(read_sequence(&mut cluster, 0), Ok(Sequence(1)));
 }
+
+/// Validator 0 gets the same reports as in the previous test, where it must not sign the sequence 0.
+#[test]
+#[should_panic(expected = "known issue: a frozen account stays withheld")]
+fn known_issue_recovered_validator_withholds_a_frozen_account() {
+    let mut cluster = Cluster::start(4, 1);
+    for voter in 0..3 {
+        cluster.collect_votes(&[(voter + 1) % 3], &cluster.sign_transfer(0, voter as u64 + 1));
+    }
+    cluster.wipe_and_recover(0, &[1, 2]);
+    assert_eq!(
+        read_sequence(&mut cluster, 0),
+        Ok(Sequence::ZERO),
+        "known issue: a frozen account stays withheld"
+    );
+}

@@ -1,0 +1,20 @@
+# Recoveries can drop the transfer that a payee's certificate needs (open)
+
+**Found by** a model that checked the promises, on real processes.
+
+**How it shows.** Validators 0, 1 and the liar 3 certify a transfer with two outputs. The payer submits nothing, and gives the payee the certificate of one output. Validators 0 and 1 lose their disks,
+one after the other, and the liar first reports two other transfers of that slot. The payee's certificate is then declined for good. The whole certificate would still apply.
+
+**Cause.** That certificate has only hashes of the other outputs, so a validator needs the transfer. An abstention keeps the first two that it sees.
+
+**No fix was built.** Without a limit on the kept transfers, liars can fill a recovering validator's disk, because the payer signs as many as they want. With a limit, the certified one can be dropped:
+
+| rule | flaw |
+| --- | --- |
+| Keep the transfers with the most reporters. | The certified one may have one reporter among q, and a decoy f. |
+| Keep k transfers of each reporter. | The recovered validator then holds up to k × q, and the next recovery takes only k of them. |
+| Keep only transfers with a vote of their reporter. | The voters' disks are lost, so reports would have to carry every earlier vote. That changes the messages and the lock archive, and a liar gets new votes with each incarnation. |
+
+The payee is safe once `wallet receive` has succeeded, because q validators have then applied the transfer.
+
+**Expected failure.** `known_issue_recoveries_drop_the_transfer_of_a_payment_certificate`.
