@@ -8,4 +8,15 @@ Test: `unit_of_each_history_store_waits_for_its_volume`.
 The process itself cannot tell an empty mount point from the replacement of a lost volume, on which it must start again. Without systemd, a `location` whose parent exists
 only on the volume is refused while that is absent.
 
-Cost: none.
+## While it runs
+
+A model that tested the operator's tools unmounted the volume for 5 s, or replaced it with a copy of that age. About 33 of 109 transfers were then absent from the export and from
+Parquet, without an error, and the validator had pruned them. Both writers kept their cursor in memory, and checked only that the directory existed.
+
+A process that has seen `records` or `_progress` in its directory now writes nothing while that is absent. A segment needs its predecessor, and a Parquet range the expected
+`_progress`; otherwise the writer continues from what the store has. Comparing the device number was rejected, because a remount can change it.
+An unmount between the check and the write can still misplace one object. What an older copy lacks is exported again only if the validator has not pruned it; otherwise it counts as a discontinuity.
+
+Tests: `export_has_no_hole_after_its_directory_was_empty_or_outdated` and `no_file_is_missing_after_the_location_was_empty_and_then_outdated`.
+
+Cost: one read of `_progress` for each range. Replacing a lost volume with an empty one needs a restart.

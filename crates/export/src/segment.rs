@@ -96,10 +96,12 @@ impl SegmentStore {
 
     /// Returns the next free number, and the last readable header, whose segment is durable.
     pub(crate) async fn find_end(&self) -> Result<(u64, Option<SegmentHeader>)> {
+        self.objects.check_required_entry()?;
         let mut next_number = 0;
         for group in self.objects.list_numbers(DIRECTORY).await?.into_iter().rev() {
             for number in self.objects.list_numbers(&get_group_name(group)).await?.into_iter().rev()
             {
+                self.objects.require_entry(DIRECTORY);
                 next_number = next_number.max(number.saturating_add(1));
                 if let Some(header) = self.read_header_unless_damaged(number).await? {
                     self.objects.sync_object(&get_segment_name(number)).await?;
@@ -123,11 +125,17 @@ impl SegmentStore {
         Ok(result.inspect_err(|error| tracing::error!("{error:#}")).ok())
     }
 
-    /// Fails if the segment exists, so two exporters with one location overwrite nothing.
+    /// Fails if the segment exists, so two exporters with one location overwrite nothing. It also fails
+    /// if a directory lacks the previous segment, because an older copy has replaced it.
     pub(crate) async fn create_segment(&self, number: u64, segment: Segment) -> Result<()> {
         let parts = vec![encode_envelope(MAGIC, &segment.header), codec::encode(&segment.records)];
         drop(segment);
-        self.objects.create_object(&get_segment_name(number), parts).await
+        if let Some(previous) = number.checked_sub(1) {
+            self.objects.check_entry(&get_segment_name(previous))?;
+        }
+        self.objects.create_object(&get_segment_name(number), parts).await?;
+        self.objects.require_entry(DIRECTORY);
+        Ok(())
     }
 
     /// Reads the header alone.

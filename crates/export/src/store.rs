@@ -5,7 +5,7 @@ use std::{
     io,
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
@@ -108,6 +108,7 @@ impl StoreConfig {
 pub struct ObjectStore {
     objects: Arc<dyn object_store::ObjectStore>,
     location: Arc<str>,
+    required_entry: Arc<OnceLock<&'static str>>,
 }
 
 impl ObjectStore {
@@ -139,11 +140,28 @@ impl ObjectStore {
                 bail!("`location` is {location:?}, expected a directory or s3://BUCKET/PREFIX")
             }
         };
-        Ok(Self { objects, location: location.into() })
+        Ok(Self { objects, location: location.into(), required_entry: Arc::default() })
     }
 
     pub fn get_location(&self) -> &str {
         &self.location
+    }
+
+    /// Makes each later write to a directory fail while that lacks `name`, as the mount point of an
+    /// unmounted volume does.
+    pub fn require_entry(&self, name: &'static str) {
+        self.required_entry.get_or_init(|| name);
+    }
+
+    pub(crate) fn check_required_entry(&self) -> Result<()> {
+        self.check_entry(self.required_entry.get().unwrap_or(&""))
+    }
+
+    /// Fails if the store is a directory that lacks `name`. A bucket's lifecycle rule may delete any object.
+    pub(crate) fn check_entry(&self, name: &str) -> Result<()> {
+        let is_present = self.get_directory().is_none_or(|directory| directory.join(name).exists());
+        ensure!(is_present, "{}/{name} no longer exists; mount its volume", self.location);
+        Ok(())
     }
 
     /// Creates or replaces the object `name`.
@@ -200,8 +218,7 @@ impl ObjectStore {
 
     async fn put_object(&self, name: &str, payload: PutPayload, mode: PutMode) -> Result<()> {
         // The library would create the directory again, on whatever volume is there now.
-        let is_present = self.get_directory().is_none_or(|directory| directory.is_dir());
-        ensure!(is_present, "the directory {} no longer exists", self.location);
+        self.check_required_entry()?;
         let result = self.objects.put_opts(&name.into(), payload, mode.into()).await;
         result.map(drop).with_context(|| self.describe_failure("write", name))
     }

@@ -78,6 +78,11 @@ impl ParquetWriter {
                 };
                 let files;
                 (end, files) = self.store.run_blocking(encode).await?;
+                ensure!(
+                    self.load_progress().await?.0 == start,
+                    "{}/{PROGRESS_NAME} was replaced",
+                    self.objects.get_location()
+                );
                 self.save_progress((start, end)).await?;
                 for (name, bytes) in files {
                     self.objects.publish_object(&name, bytes).await?;
@@ -104,6 +109,7 @@ impl ParquetWriter {
             }
             return Ok((log_start.get_record_count(), log_start));
         };
+        self.objects.require_entry(PROGRESS_NAME);
         let (start, end): Progress = decode_envelope(PROGRESS_MAGIC, PROGRESS_NAME, &bytes)?;
         ensure!(
             start >= log_start.get_record_count()
@@ -135,7 +141,11 @@ impl ParquetWriter {
     }
 
     async fn save_progress(&self, progress: Progress) -> Result<()> {
-        self.objects.write_object(PROGRESS_NAME, encode_envelope(PROGRESS_MAGIC, &progress)).await
+        self.objects
+            .write_object(PROGRESS_NAME, encode_envelope(PROGRESS_MAGIC, &progress))
+            .await?;
+        self.objects.require_entry(PROGRESS_NAME);
+        Ok(())
     }
 }
 

@@ -4,7 +4,10 @@ use std::{fs, process::Command};
 
 use quorumpay_harness::{cluster::ClusterOptions, process_id::ProcessId};
 use quorumpay_indexer::IndexerClient;
-use quorumpay_protocol::{VoteBody, message::Request, testing::TestNetwork};
+use quorumpay_protocol::{
+    VoteBody, message::Request, recovery::ArchiveCursor, testing::TestNetwork,
+};
+use quorumpay_storage::decode_envelope;
 
 use super::MERCHANT;
 use crate::{
@@ -107,6 +110,44 @@ async fn duckdb_statement_has_each_payment_once_after_a_failed_write_and_expiry(
     );
     assert_eq!(query_statement(&shell, &address), expected);
     test.cluster.stop().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_file_is_missing_after_the_location_was_empty_and_then_outdated() {
+    let add_indexer = |options| ClusterOptions { indexer_count: 1, ..options };
+    let (test, shell) = (TestCluster::start_with_options(4, &[9], add_indexer).await, Shell::new());
+    let [location, volume] = ["payments", "volume"].map(|name| shell.get_path(name));
+    let store = toml::toml! { location = (location.display().to_string()) };
+    let indexer = test.cluster.get_process(ProcessId::indexer(0));
+    restart_indexer(indexer, |config| {
+        config.parquet = Some(store.try_into().unwrap());
+        config.parquet_interval_s = 1.try_into().ok();
+    })
+    .await;
+    let wait_for_progress = async |record_count: u64| {
+        wait_until(async || {
+            let bytes = fs::read(location.join("_progress")).ok()?;
+            let progress: (u64, ArchiveCursor) = decode_envelope(*b"QPPQ", "", &bytes).unwrap();
+            (progress.0 == record_count).then_some(bytes)
+        })
+        .await
+    };
+    let get_path = |number: u64| location.join(format!("date=2027-01-01/{number:020}.parquet"));
+    apply_transfer(&test, (0, 0), &[(MERCHANT, 1)], LAST_MS_OF_DAY).await;
+    let old_progress = wait_for_progress(1).await;
+    apply_transfer(&test, (0, 1), &[(MERCHANT, 1)], LAST_MS_OF_DAY).await;
+    wait_for_progress(2).await;
+
+    fs::remove_file(get_path(1)).unwrap();
+    fs::write(location.join("_progress"), old_progress).unwrap();
+    fs::rename(&location, &volume).unwrap();
+    fs::create_dir(&location).unwrap();
+    apply_transfer(&test, (0, 2), &[(MERCHANT, 1)], LAST_MS_OF_DAY).await;
+    let name = "quorumpay_indexer_parquet_errors_total";
+    wait_until(async || (indexer.fetch_metric(name).await.ok()? >= 2.0).then_some(())).await;
+    fs::rename(&volume, &location).expect("nothing was written to the empty directory");
+    wait_for_progress(3).await;
+    assert_eq!([0, 1, 2].map(|number| get_path(number).exists()), [true, true, false]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
