@@ -21,6 +21,9 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
 /// How often the timeouts of an operation are postponed while its bytes are in transit. The slowest
 /// link carries several packets in this time.
 const TRANSIT_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a download keeps an operation from its second gateway. The first may be sending padding, and
+/// a command has 30 s. A reply that it completes later still counts.
+const MAX_FIRST_DOWNLOAD_TIME: Duration = Duration::from_secs(10);
 /// A slot report with two of the largest transfers, of 440 KB each.
 const MAX_SLOT_REPORT_BYTES: usize = 880_000;
 /// How long a shed operation waits for its gateway before it may use another's spare capacity: from
@@ -52,6 +55,8 @@ pub enum State {
 pub struct Attempt {
     position: SendPosition,
     reply_deadline: Duration,
+    /// The time after which the size of the request explains no missing acknowledgment.
+    upload_deadline: Duration,
     /// The time after which the sizes of the request and the reply explain no more delay.
     transit_deadline: Duration,
     transit_check_time: Duration,
@@ -170,13 +175,17 @@ impl OpenOperation {
             }
             _ => 0,
         };
-        let download_time = Duration::from_secs(reply_bytes as u64 / MIN_BYTES_PER_SECOND);
-        let transit_deadline = now + connection.estimate_upload_time(position) + download_time;
+        let mut download_time = Duration::from_secs(reply_bytes as u64 / MIN_BYTES_PER_SECOND);
+        let upload_deadline = now + connection.estimate_upload_time(position);
         self.recipient_mask |= 1 << (self.gateway % 64);
+        if self.recipient_mask.count_ones() == 1 && set.gateways.len() > 1 {
+            download_time = download_time.min(MAX_FIRST_DOWNLOAD_TIME);
+        }
         self.state = State::Sent(Attempt {
             position,
             reply_deadline: now + REPLY_TIMEOUT,
-            transit_deadline,
+            upload_deadline,
+            transit_deadline: upload_deadline + download_time,
             transit_check_time: now + TRANSIT_CHECK_INTERVAL,
         });
     }
@@ -309,9 +318,11 @@ impl OpenOperation {
             && attempt.transit_check_time <= now.min(attempt.transit_deadline)
             && let Some(connection) = set.gateways[self.gateway].get_connection()
         {
+            let is_uploading = attempt.transit_check_time <= attempt.upload_deadline
+                && !connection.is_acknowledged(attempt.position);
             attempt.transit_check_time += TRANSIT_CHECK_INTERVAL;
-            let is_in_transit = !connection.is_acknowledged(attempt.position)
-                || connection.is_receiving_since(now.saturating_sub(REPLY_TIMEOUT));
+            let is_in_transit =
+                is_uploading || connection.is_receiving_since(now.saturating_sub(REPLY_TIMEOUT));
             if is_in_transit && !connection.is_silent() {
                 attempt.reply_deadline += TRANSIT_CHECK_INTERVAL;
                 self.deadline += TRANSIT_CHECK_INTERVAL;

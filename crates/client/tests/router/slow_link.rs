@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use quorumpay_client::Operation;
+use quorumpay_client::{Failure, Operation, Reply, RouterEvent, stream::FrameBuilder};
 use quorumpay_protocol::{
-    AccountState, Sequence, Signed, ValidatorIndex,
+    AccountState, Sequence, Signed, Slot, ValidatorIndex,
     access::SlotProof,
     limits::{MAX_OUTPUTS, MAX_SIGNED_READ_ADDRESSES},
     message::{ReadReply, ReadRequest},
@@ -97,4 +97,38 @@ fn large_signed_read_is_requested_once() {
     model.run_until_idle();
     let latency = model.get_latency(tag);
     assert!((6000..7000).contains(&latency), "{latency}");
+}
+
+/// Returns the latency of a slot query whose first gateway only causes an event every 200 ms.
+fn query_despite_events(build_event: impl Fn() -> RouterEvent) -> u64 {
+    let mut model = Model::with_config(|config| config.home_gateway = Some(0));
+    model.submit_read();
+    model.run_until_idle();
+    model.gateways[0].fault = Some(Fault::Paused);
+    for delay in (0..100_000).step_by(200) {
+        model.queue_event(model.now + delay, build_event());
+    }
+    let key = TestNetwork::derive_account_key(0);
+    let slot = Slot { sender: (&key).into(), sequence: Sequence::ZERO };
+    let proof = SlotProof::sign(model.network.get_id(), &key, slot.sequence, Duration::ZERO);
+    model.sign_slot_report(slot);
+    let tag = model.submit_operation(Operation::QuerySlot { slot, proof, nonce: [0; 16] });
+    model.run_until_idle();
+    model.get_latency(tag)
+}
+
+#[test]
+fn unrelated_frames_do_not_count_as_a_large_reply() {
+    let latency = query_despite_events(|| {
+        let mut builder = FrameBuilder::default();
+        builder.push_replies([(1 << 40, Reply::Failed(Failure::NoQuorum))]);
+        RouterEvent::Frame(0, builder.take_frames().remove(0))
+    });
+    assert!(latency < 4000, "{latency}");
+}
+
+#[test]
+fn endless_frame_does_not_hold_an_operation_at_its_first_gateway() {
+    let latency = query_despite_events(|| RouterEvent::Progress(0));
+    assert!(latency < 14_000, "{latency}");
 }
