@@ -28,6 +28,7 @@ Rejected: signing without an agreement when validators seem too old. That answer
 | `simultaneous_devices_both_pay` | It was the expected failure. |
 | `wallet/tests/machine/agreement.rs`, and `proposals.rs` of the ledger and the driver | Interleavings, liars, restores, backups, durability, bounds and old validators |
 | `simultaneous_devices_make_each_payment_once` | Real processes, in the CLI and both SDKs |
+| `sdk/python/tests/simultaneous_devices.py` | The scenario below, with up to 50 kills of a wallet and 10 of a validator. With the 0.3.0 CLI it freezes in the first round. |
 | Simulator | Seeds 0 to 1,499 pass. In the last 1,000, devices made 4,074 payments, and proposed the other's transfer 196 times. |
 
 A script ran four validators, one of which refused every vote, and two devices that were each 50 ms of round trip from opposite halves.

@@ -40,6 +40,11 @@ npm run --silent lint
 npm --silent test
 cp examples/pay-order.mjs "$work_directory"
 
+echo "== Simultaneous devices"
+cd "$sdk_directory/python"
+printf '%s\n' CliDevice PythonDevice TypeScriptDevice |
+    xargs -P 3 -n 1 .venv/bin/pytest --quiet tests/simultaneous_devices.py -k
+
 echo "== Installed packages"
 cd "$work_directory"
 cp "$sdk_directory/python/examples/pay_order.py" .
