@@ -51,8 +51,17 @@ Test: `computation_that_outlasts_a_short_turn_at_every_validator_is_certified`. 
 | A signer that the quorum needs is slower than every turn | `known_issue_required_signer_that_is_slower_than_a_turn_stops_checkpoints` |
 | More than f clocks are wrong | `known_issue_more_than_f_wrong_clocks_stop_checkpoints` |
 
-Validators pick one cut from their clocks alone, and compute one at a time. Turns that grow after each failure would help a slow signer, but would
-multiply what liars cost, and would differ from the turns of release 0.3.0 during an upgrade. Groups of turns do not help a single slow signer: the others sign a newer cut meanwhile. None of the three loses data.
+Validators pick one cut from their clocks alone, and compute one at a time. None of the three loses data or stops payments.
+Two fixes were built, and measured in virtual time with turns of 3 s. Each passed the first or second test, and neither was kept.
+
+| attempt | result |
+| --- | --- |
+| Move to the next publisher if the cut has fewer transfers than the base | Two liars of seven that claimed one transfer too many still cost both turns. Such a cut looks like an honest one whose last record is in transit |
+| After each f + 1 failed turns, double the group of turns, up to eight, through which an attempt continues and a signer keeps its signature | A needed signer with four or two steps in each turn gave a checkpoint in turn 11 or 12, instead of none in 64. One with a single step still gave none. After an outage of two relays, the first checkpoint took up to 7.4 turns instead of 0.4 |
+
+The second only moves the limit, and would let each liar hold eight turns after an outage. A validator cannot tell a slow signer from an absent or lying one.
+With f faulty validators, that signer is one fault more than the network tolerates. For the first, a liar can also give each half another valid cut, so any fixed order of
+publishers needs f + 1 turns.
 
 ## Still open: liars that imitate a slow link
 
