@@ -2,13 +2,13 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use parking_lot::Mutex;
 
 use super::index::{ArchiveNames, IndexRecord, MAGIC, RECORD_SIZE, get_record_offset};
 use super::layout::{ArchiveStart, Layout, Segment};
-use crate::disk::{SYNC_STEP_SIZE, ignore_absence, open_required, try_read_at};
+use crate::disk::{SYNC_STEP_SIZE, UnlinkedFile, ignore_absence, open_required, try_read_at};
 use crate::error::ignore_data_loss;
 use crate::format::{compute_checksum, encode_envelope};
 use crate::{Disk, File, OpenMode, Result, StorageError};
@@ -112,6 +112,8 @@ pub(super) struct ArchiveState {
     open_segments: Mutex<VecDeque<Arc<SegmentFiles>>>,
     /// The last find of [`ArchiveReader::find_replaced_file`], which may have left `open_segments`.
     replaced_segment: Mutex<Option<Arc<SegmentFiles>>>,
+    /// One segment in memory takes the entries that follow the deletion of the directory.
+    has_unlinked_segment: AtomicBool,
     pub(super) unsynced_bytes: AtomicU64,
     /// The first entry of the last read that has failed.
     pub(super) failed_read: Mutex<Option<u64>>,
@@ -142,7 +144,13 @@ impl ArchiveState {
         first_entry: u64,
         file_number: u32,
     ) -> Result<Arc<SegmentFiles>> {
-        let files = Arc::new(SegmentFiles::open(self, first_entry, file_number, OpenMode::Create)?);
+        let files = Arc::new(match SegmentFiles::open(self, first_entry, file_number, OpenMode::Create) {
+            Err(error) if error.is_not_found() && !self.disk.is_reachable() && !self.has_unlinked_segment.swap(true, SeqCst) => {
+                let [index, data]: [Arc<UnlinkedFile>; 2] = Default::default();
+                SegmentFiles { first_entry, file_number, index, data }
+            }
+            result => result?,
+        });
         self.keep_segment_open(files.clone());
         self.written_files.lock().push(files.clone());
         self.layout.lock().segments.push_back(Segment {
@@ -175,6 +183,7 @@ impl ArchiveReader {
             written_files: Mutex::default(),
             open_segments: Mutex::default(),
             replaced_segment: Mutex::default(),
+            has_unlinked_segment: false.into(),
             unsynced_bytes: 0.into(),
             failed_read: Mutex::default(),
             header_lock: Mutex::default(),

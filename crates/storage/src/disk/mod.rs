@@ -10,6 +10,7 @@ mod inode;
 mod memory;
 mod os;
 mod overlay;
+mod unlinked;
 mod unreadable;
 
 use std::collections::BTreeSet;
@@ -20,6 +21,7 @@ use std::io;
 pub use memory::{DiskImage, MemoryDisk, MemoryMachine};
 pub use os::{FileLock, OsDisk};
 pub use overlay::OverlayDisk;
+pub(crate) use unlinked::UnlinkedFile;
 pub use unreadable::overwrite_damaged_bytes;
 pub(crate) use unreadable::{is_unreadable, read_with_zeroed_blocks};
 

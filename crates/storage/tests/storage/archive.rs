@@ -246,14 +246,16 @@ fn known_issue_older_deleted_segments_are_unreadable() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a deleted directory takes no new segment")]
-fn known_issue_entry_that_starts_a_segment_in_a_deleted_directory_is_unreadable() {
+fn deleted_directory_takes_one_more_segment_in_memory() {
     let directory = tempfile::tempdir().unwrap();
     let disk = std::sync::Arc::new(OsDisk::new(directory.path()));
     let mut archive = Archive::open(disk, "a", 0).unwrap();
     directory.close().unwrap();
-    let result = append_payloads(&mut archive, &make_payloads(0..1));
-    assert!(result.is_ok(), "known issue: a deleted directory takes no new segment");
+    append_payloads(&mut archive, &make_payloads(0..1)).unwrap();
+    append_payloads(&mut archive, &make_payloads(1..3)).unwrap();
+    archive.set_data_file_size(1);
+    assert!(expect_error(append_payloads(&mut archive, &make_payloads(3..4))).is_not_found());
+    assert_eq!(read_archive(&archive.get_reader()).unwrap(), make_payloads(0..3));
 }
 
 #[test]
