@@ -30,7 +30,7 @@ A transient `EIO` in a snapshot or in an archive's last entry now puts a start i
 
 ## Locks and adjacent records
 
-Models that reviewed those fixes found the first four rows. The last came from reading the search, and its test reproduced it.
+Models that reviewed those fixes found these.
 
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
@@ -38,13 +38,14 @@ Models that reviewed those fixes found the first four rows. The last came from r
 | That validator stayed ready | Nothing linked an entry to its slot | A paged scan or a failed report does, and `/ready` fails while the slot is open | `damaged_lock_counts_only_while_its_slot_is_open` |
 | `damaged_items` stayed 1 after the original bytes were back | Known damage was never read again | Each pass and each repair reads it, for records and chunks too | `damage_without_a_copy_is_reported_until_the_original_bytes_return` |
 | Adjacent records without payload and index record were not refetched | The search tried single ids | It tries runs of up to 129 | `adjacent_destroyed_records_are_refetched` |
-| A peer could abort a relay that searched for a record | Its list's position overflowed | Such a list ends the search | `list_at_the_largest_position_does_not_end_the_relay` |
 
 A lock's copy is written only if its signature and the fingerprint in memory verify. A transfer of a proof or an abstention needs the id of its index record.
 The ledger does not change, and each report still verifies what it reads. `stale_lock_is_never_reported` required a blocked recovery; it still does
 while peers serve the stale or a forged transfer, and otherwise requires the original bytes.
 
 A run is written at once. One by one, shorter copies could leave an old payload where the rebuild expects the next record.
+
+**A wrong guess.** A liar's list seemed to overflow a position, and a test showed the panic. That test had bypassed the decoder, which bounds positions.
 
 **Cost.** `Damage` and `Replacement` have new variants. A relay of 0.3.0 cannot decode the damage of a lock.
 

@@ -111,8 +111,6 @@ impl RecordSearch {
     /// Returns the request that follows `list`. Pages alternate between both sides of the first.
     fn handle_list(mut self, list: &RecordIds) -> Option<(Request, RequestKind)> {
         let count = self.location.count;
-        // A liar's positions may overflow.
-        list.start.position.0.checked_add(list.ids.len() as u64)?;
         if let Some(offset) = list.ids.windows(count).position(|ids| self.key.matches_ids(ids)) {
             return Some(self.build_fetch(list.start.position + offset as u64, Vec::new()));
         }
@@ -126,9 +124,7 @@ impl RecordSearch {
                 0 => first_page.checked_sub(self.page_count / 2),
                 _ => Some(first_page + self.page_count / 2),
             };
-            if let Some(start) =
-                page.and_then(|page| page.checked_mul(length)).filter(|start| *start < end)
-            {
+            if let Some(start) = page.map(|page| page * length).filter(|start| *start < end) {
                 return Some((build_list_request(start, PAGE_LENGTH), RequestKind::Search(self)));
             }
         }

@@ -173,25 +173,6 @@ fn known_issue_adjacent_destroyed_records_need_a_peer_with_their_order() {
     );
 }
 
-#[test]
-fn list_at_the_largest_position_does_not_end_the_relay() {
-    let mut cluster = start_with_records();
-    for node in &mut cluster.nodes[1..] {
-        node.interceptor = Some(Box::new(|_, mut response| {
-            if let Response::RecordIds(list) = &mut response {
-                list.start.position.0 = u64::MAX;
-            }
-            Some(response)
-        }));
-    }
-    corrupt_payload(&cluster, 50);
-    run_scrub(&mut cluster);
-    cluster.run_for(REPAIR_TIMEOUT);
-    cluster.nodes.iter_mut().for_each(|node| node.interceptor = None);
-    cluster.run_for(2 * REPAIR_TIMEOUT);
-    assert!(!has_damage(&mut cluster));
-}
-
 fn has_damage(cluster: &mut Cluster) -> bool {
     let response = cluster.send_request(0, Role::Relay, Request::Recover(RecoveryInput::Poll));
     response == Response::Task(RecoveryTask::Repair)

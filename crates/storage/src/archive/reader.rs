@@ -144,13 +144,18 @@ impl ArchiveState {
         first_entry: u64,
         file_number: u32,
     ) -> Result<Arc<SegmentFiles>> {
-        let files = Arc::new(match SegmentFiles::open(self, first_entry, file_number, OpenMode::Create) {
-            Err(error) if error.is_not_found() && !self.disk.is_reachable() && !self.has_unlinked_segment.swap(true, SeqCst) => {
-                let [index, data]: [Arc<UnlinkedFile>; 2] = Default::default();
-                SegmentFiles { first_entry, file_number, index, data }
-            }
-            result => result?,
-        });
+        let files =
+            Arc::new(match SegmentFiles::open(self, first_entry, file_number, OpenMode::Create) {
+                Err(error)
+                    if error.is_not_found()
+                        && !self.disk.is_reachable()
+                        && !self.has_unlinked_segment.swap(true, SeqCst) =>
+                {
+                    let [index, data]: [Arc<UnlinkedFile>; 2] = Default::default();
+                    SegmentFiles { first_entry, file_number, index, data }
+                }
+                result => result?,
+            });
         self.keep_segment_open(files.clone());
         self.written_files.lock().push(files.clone());
         self.layout.lock().segments.push_back(Segment {
