@@ -13,3 +13,19 @@ With only the longer state query, 4,000 rows through 4 validators at 256 kbit/s 
 
 **Cost.** With more than f hung validators, a direct state query takes 60 s instead of 5 s. One frame still has 60 s, so a direct
 client cannot upload a full payroll to 40 validators at that rate.
+
+## Over HTTPS
+
+**Found by** a model that tested the clients behind `tc`. At 64 kbit/s, four restores imported none of 64 transfers, and a till delivered none of 30 certificates.
+
+**Cause.** A batch opened a connection for each request at once. No timeout sees the bytes of a TLS handshake, so all timed out together, and each retry began anew.
+
+**Fix.** Lookups and deliveries start two at a time, and add one for each answer within 0.5 s. The restore then took 11 s in Python and 12 s in TypeScript (one run each).
+A failure ends a batch of lookups, so the SDKs now ask all indexers at once, as Rust does. We rejected a window for the whole client, in which
+a few stuck wallets would block the others, and a longer timeout, which would delay every failover.
+
+The same model kept a device from paying with a gateway that padded each valid reply for 15 s. A wallet now demotes a gateway whose answer outlasts the base timeout.
+
+**Tests.** `test_batch_starts_with_few_connections`, `only_fast_requests_raise_the_window_and_a_failure_closes_it` and `test_gateway_that_pads_valid_replies_goes_last`.
+
+**Cost.** 32 lookups take five round trips instead of one, and 16 if each takes over 0.5 s. On a slow link, large requests alternate between gateways.

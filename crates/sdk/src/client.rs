@@ -145,6 +145,19 @@ impl Client {
         self.demote_gateway(self.list_gateways(address)[0]);
     }
 
+    /// Also returns whether `operation` has outlasted the timeout without a failover. Each byte extends a
+    /// request's timeout, so a gateway can delay every valid reply by padding it.
+    pub async fn detect_slow_gateway<T>(
+        &self,
+        address: Address,
+        operation: impl Future<Output = T>,
+    ) -> (T, bool) {
+        let (index, start_time) = (self.list_gateways(address)[0], self.host.get_time());
+        let result = operation.await;
+        let is_late = self.host.get_time() > start_time + self.timeout;
+        (result, is_late && self.list_gateways(address)[0] == index)
+    }
+
     /// Runs an account's `operation` on one gateway at a time, until it has a result.
     pub async fn try_gateways<'a, T, F: Future<Output = Result<T, RequestError>>>(
         &'a self,

@@ -11,6 +11,7 @@ mod limits;
 mod machine;
 mod payment;
 mod pending_payment;
+mod request_window;
 mod signing;
 mod store;
 
@@ -27,5 +28,7 @@ pub use payment::{
     FailedPayment, IdempotencyKey, Payment, PaymentStatus, Receipt, UnfinishedPayment,
 };
 pub use pending_payment::PendingPayment;
+#[doc(hidden)]
+pub use request_window::join_with_slow_start;
 pub use signing::{AccountKey, SIGNER_TIMEOUT, sign_account_query, sign_proposal};
 pub use store::{Fence, MemoryStore, Store, WriteBatch};

@@ -6,5 +6,5 @@ pub const MAX_QUEUED_PAYMENTS: usize = 1_000_000;
 /// Received certificates share one stored value, which this keeps to 28 MB at most.
 pub(crate) const MAX_RECEIVED_CERTIFICATES: usize = 64;
 
-/// Concurrent lookups, and one commit: at a round trip of 80 ms, an indexer's default rate limit.
+/// The lookups of one batch, and one commit: at a round trip of 80 ms, an indexer's default rate limit.
 pub const MAX_FETCHED_CERTIFICATES: usize = 32;

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use futures::{StreamExt, TryFutureExt, future::join_all, stream::FuturesUnordered};
+use futures::{StreamExt, TryFutureExt, stream::FuturesUnordered};
 use quorumpay_indexer::{ClientError, Credential, IndexerClient};
 use quorumpay_protocol::{Certificate, Network, Sequence, Slot, access::QueryScope};
 use quorumpay_service::Clock;
 use tokio::time::{Instant, sleep};
 
-use crate::{RequestError, fetch_network_time, signer::AccountSigner};
+use crate::{RequestError, fetch_network_time, join_with_slow_start, signer::AccountSigner};
 
 /// For an import, without progress. It includes the waits for the indexer's rate limit.
 pub(crate) const IMPORT_TIMEOUT: Duration = Duration::from_secs(15);
@@ -82,7 +82,7 @@ impl<'a> HistoryClient<'a> {
     }
 
     /// Returns an unverified certificate for the account's slot at each of `sequences`, or `None` if
-    /// the indexer does not retain that slot.
+    /// the indexer does not retain that slot. After an error, the last results may be missing.
     pub async fn fetch_certificates(
         &mut self,
         sequences: &[u64],
@@ -106,7 +106,10 @@ impl<'a> HistoryClient<'a> {
             .map_or_else(|| Clock::new().now(), |(time, start)| time + start.elapsed());
         let query = self.signer.sign_query(QueryScope::History, now).await?;
         self.client.set_credential(Credential::Query(query));
-        Ok(join_all(sequences.iter().map(|sequence| self.fetch_certificate(*sequence))).await)
+        let requests = Vec::from_iter(sequences.iter().map(|each| self.fetch_certificate(*each)));
+        let start = Instant::now();
+        Ok(join_with_slow_start(&mut requests.into_iter(), || start.elapsed(), Result::is_err)
+            .await)
     }
 
     async fn fetch_certificate(&self, sequence: u64) -> anyhow::Result<Option<Certificate>> {

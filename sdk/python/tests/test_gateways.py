@@ -1,8 +1,11 @@
 """Gateways that lie, fail or are slow."""
 
 import base64
+import json
+import re
 import signal
 import socket
+import threading
 import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
@@ -303,3 +306,46 @@ def test_payment_with_a_pruned_certificate_is_not_repeated(
         wait_until(lambda: wallet.restore(timeout_s=TIMEOUT_S).missing_transfer_count == 0)
         assert wallet.pay(payment, TIMEOUT_S).certificate.transfer.sequence == 0
         assert wallet.synchronize(TIMEOUT_S).proven_balance == BALANCE - 100
+
+
+@pytest.mark.parametrize("is_restore", [True, False])
+def test_batch_starts_with_few_connections(
+    devnet, open_wallet, payment, payee_key, proxy, is_restore
+):
+    with open_wallet() as wallet:
+        receipts = [wallet.pay(replace(payment, key=str(index)), TIMEOUT_S) for index in range(8)]
+        wallet.deliver_certificates(TIMEOUT_S)
+    proxy.intercept = lambda *_: None
+    with open_wallet("payee", urls=[proxy.url], signer=payee_key) as wallet:
+        for receipt in receipts:
+            with expect_error("timeout"):
+                wallet.receive_certificate(receipt.certificate, 0)
+    paths, barrier = [], threading.Barrier(len(receipts))
+
+    def record_burst(path, forward):
+        with suppress(threading.BrokenBarrierError):
+            # A lookup, or the read with which a delivery starts.
+            if re.search("/transfers/|sequence=[1-8]", path):
+                barrier.wait(2)
+                paths.append(path)
+        return forward()
+
+    proxy.intercept = record_burst
+    if is_restore:
+        proxy.gateway_url = devnet.network.indexer_urls[0]
+        client = qp.Client(devnet.build_network(indexers=[proxy.url]), timeout_s=TIMEOUT_S)
+        with open_wallet("restored", client=client, origin="imported") as wallet:
+            wait_until(lambda: wallet.restore(timeout_s=TIMEOUT_S).missing_transfer_count == 0)
+    else:
+        client = qp.Client(devnet.network, [proxy.url], timeout_s=TIMEOUT_S)
+        with open_wallet("payee", client=client, signer=payee_key) as wallet:
+            wallet.deliver_certificates(TIMEOUT_S)
+    assert (paths, barrier.broken) == ([], True)
+
+
+def test_gateway_that_pads_valid_replies_goes_last(devnet, open_wallet, payment, proxy, urls):
+    proxy.bytes_per_s = 20_000
+    proxy.intercept = lambda _, forward: json.dumps(forward()).encode().ljust(90_000)
+    with open_wallet(client=qp.Client(devnet.network, urls, timeout_s=4)) as wallet:
+        wallet.pay(payment, TIMEOUT_S)
+    assert proxy.submissions == []

@@ -1,15 +1,18 @@
 //! Performs the actions of the wallet core over HTTP.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use futures::{
-    TryFutureExt,
+    StreamExt, TryFutureExt,
     future::{join_all, try_join},
+    stream::FuturesUnordered,
 };
 use parking_lot::Mutex;
 use quorumpay_driver::{Failure, Outcome};
 use quorumpay_protocol::{Certificate, Sequence, SignedTransfer};
-use quorumpay_wallet_core::{Action, ActionResult, RequestError, StateQuery, sign_proposal};
+use quorumpay_wallet_core::{
+    Action, ActionResult, RequestError, StateQuery, join_with_slow_start, sign_proposal,
+};
 
 use crate::{
     client::{Client, NOT_RETAINED},
@@ -46,17 +49,7 @@ pub async fn perform_action(client: &Client, signer: &Signer, action: Action) ->
             replies.await.map(|replies| ActionResult::ReadRecipients(Ok(replies)))
         }
         Action::FetchCertificates(sequences) => {
-            let urls = &client.network.get_file().indexers;
-            let results =
-                fetch_certificates(client, urls, signer, sequences.clone().collect()).await;
-            match &results[..] {
-                [Err(error), ..] if error.code != NOT_RETAINED && !urls.is_empty() => {
-                    Err(error.clone())
-                }
-                _ => Ok(ActionResult::FetchCertificates(
-                    results.into_iter().map_while(Result::ok).collect(),
-                )),
-            }
+            search_indexers(client, signer, sequences).await.map(ActionResult::FetchCertificates)
         }
         Action::Deliver { certificates, nonce } => {
             let mut deliveries = Vec::new();
@@ -66,7 +59,10 @@ pub async fn perform_action(client: &Client, signer: &Signer, action: Action) ->
                         gateway.deliver_certificate(file, *nonce)
                     }));
             }
-            let results = join_all(deliveries).await;
+            let (mut deliveries, get_time) = (deliveries.into_iter(), || client.host.get_time());
+            let mut results = join_with_slow_start(&mut deliveries, get_time, Result::is_err).await;
+            // A certificate that always fails must not block the others.
+            results.extend(join_all(deliveries).await);
             match &results[..] {
                 [Err(error), others @ ..] if others.iter().all(Result::is_err) => {
                     Err(error.clone())
@@ -134,28 +130,50 @@ async fn query_state(
     result.await.or_else(|error| partial.lock().take().ok_or(error))
 }
 
-/// Returns each certificate that the indexers at `urls` have, or store within [`CATCH_UP_TIMEOUT`].
+/// Returns the certificates of a prefix of `sequences`, from the fastest indexer that has the first. The
+/// result is empty only if every indexer has answered that it does not retain it.
+async fn search_indexers(
+    client: &Client,
+    signer: &Signer,
+    sequences: &Range<u64>,
+) -> Result<Vec<Certificate>, RequestError> {
+    let (mut searches, mut result) = (FuturesUnordered::new(), Ok(Vec::new()));
+    for url in &client.network.get_file().indexers {
+        searches.push(fetch_certificates(client, url, signer, sequences.clone().collect()));
+    }
+    while let Some(results) = searches.next().await {
+        match results.first() {
+            Some(Ok(_)) => return Ok(results.into_iter().map_while(Result::ok).collect()),
+            Some(Err(error)) if error.code != NOT_RETAINED => result = Err(error.clone()),
+            _ => {}
+        }
+    }
+    result
+}
+
+pub fn is_indexer_failure(result: &Result<Certificate, RequestError>) -> bool {
+    matches!(result, Err(error) if error.code != NOT_RETAINED)
+}
+
+/// Returns each certificate that the indexer at `url` has, or stores within [`CATCH_UP_TIMEOUT`]. After a
+/// failure, the last results may be missing.
 pub async fn fetch_certificates(
     client: &Client,
-    urls: &[String],
+    url: &str,
     signer: &Signer,
     sequences: Vec<u64>,
 ) -> Vec<Result<Certificate, RequestError>> {
-    let host = &client.host;
-    let deadline = host.get_time() + CATCH_UP_TIMEOUT;
+    let (host, urls) = (&client.host, &[url.to_owned()]);
     let fetch_certificate = |sequence| async move {
+        let deadline = host.get_time() + CATCH_UP_TIMEOUT;
         loop {
-            match client.fetch_certificate(urls, signer, Sequence(sequence)).await {
-                Err(error)
-                    if error.code != NOT_RETAINED
-                        && !urls.is_empty()
-                        && host.get_time() < deadline =>
-                {
-                    host.sleep_until(host.get_time() + POLL_INTERVAL).await;
-                }
-                result => return result,
+            let result = client.fetch_certificate(urls, signer, Sequence(sequence)).await;
+            if !is_indexer_failure(&result) || host.get_time() >= deadline {
+                return result;
             }
+            host.sleep_until(host.get_time() + POLL_INTERVAL).await;
         }
     };
-    join_all(sequences.into_iter().map(fetch_certificate)).await
+    let mut requests = sequences.into_iter().map(fetch_certificate);
+    join_with_slow_start(&mut requests, || host.get_time(), is_indexer_failure).await
 }

@@ -2,7 +2,14 @@
 
 mod actions;
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures::{FutureExt, future::Fuse};
 use quorumpay_protocol::{Address, SigningKey};
@@ -15,7 +22,7 @@ use tokio::sync::Notify;
 
 use crate::{
     SdkError,
-    client::{Client, NOT_RETAINED},
+    client::Client,
     host::{Event, Host, Id, convert_milliseconds},
     store::HostStore,
     transport::Signer,
@@ -117,7 +124,8 @@ impl Wallet {
     }
 
     async fn run_steps(self: Arc<Self>, mut dispatcher: Dispatcher<HostStore>, store: HostStore) {
-        let host = &self.client.host;
+        let (host, address) = (&self.client.host, self.signer.get_address());
+        let was_slow = &AtomicBool::new(false);
         let mut in_flight = pin!(Fuse::terminated());
         loop {
             let input = tokio::select! {
@@ -142,11 +150,18 @@ impl Wallet {
                 Err(error) => return dispatcher.stop_with_error(error),
             }
             let Ok(action) = dispatcher.publish_step(step) else { return };
-            if dispatcher.get_machine().get_route_failure_count() > failure_count && !is_demoted {
-                self.client.demote_current_gateway(self.signer.get_address());
+            let has_failed = dispatcher.get_machine().get_route_failure_count() > failure_count;
+            if (was_slow.swap(false, Relaxed) || has_failed) && !is_demoted {
+                self.client.demote_current_gateway(address);
             }
             if let Some(action) = action {
-                in_flight.set(actions::perform_action(&self.client, &self.signer, action).fuse());
+                let result = actions::perform_action(&self.client, &self.signer, action);
+                let timed = self.client.detect_slow_gateway(address, result);
+                let record_speed = |(result, is_slow)| {
+                    was_slow.store(is_slow, Relaxed);
+                    result
+                };
+                in_flight.set(timed.map(record_speed).fuse());
             }
         }
     }
@@ -220,13 +235,11 @@ impl Wallet {
     /// Succeeds even if the indexers lack some of the other copies' transfers.
     async fn restore(&self, policy: RestorePolicy) -> Result<Progress, WalletError> {
         self.handle.restore_sequence(policy).await?;
-        for urls in self.client.network.get_file().indexers.chunks(1) {
+        for url in &self.client.network.get_file().indexers {
             for sequences in self.handle.get_progress()?.into_missing_batches() {
                 let results =
-                    actions::fetch_certificates(&self.client, urls, &self.signer, sequences).await;
-                let has_failed = results
-                    .iter()
-                    .any(|result| matches!(result, Err(error) if error.code != NOT_RETAINED));
+                    actions::fetch_certificates(&self.client, url, &self.signer, sequences).await;
+                let has_failed = results.iter().any(actions::is_indexer_failure);
                 self.handle.import_certificates(results.into_iter().flatten().collect()).await?;
                 if has_failed {
                     break;
