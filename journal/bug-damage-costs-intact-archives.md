@@ -24,7 +24,7 @@ A model that reviewed the storage fixes showed this on real processes.
 | symptom | cause | fix | test |
 | --- | --- | --- | --- |
 | Without a watermark, a start filled the archive disk and exited. The fix had caused this. | It copied the last segment, although the log had every record. | It copies only if the archive has records that the log lacks. A copy that does not fit is not begun, and the start waits with the reason in `/ready`. | `start_without_a_watermark_needs_no_room_for_a_copy_of_the_archives`, `detach_without_room_for_its_copies_names_their_size_and_changes_nothing` |
-| After a rollback of the data and key directories, a start cut 216,001 bytes of records to 8,903. | The log counted as intact, so nothing was retained. | Every start makes that comparison. | `rollback_of_the_log_and_the_watermark_keeps_later_records_after_a_kill_at_any_step` |
+| After a rollback of the data and key directories, a start cut 216,001 bytes of records to 8,903. | The log counted as intact, so nothing was retained. | Every start makes that comparison. | `rollback_that_only_the_archives_show_needs_a_recovery_after_a_kill_at_any_step` |
 | An archive's first entry caused a false header repair, or failed a backup. The fix had exposed this. | The index was truncated, and its header written again. | An intact header is never truncated, also at a start. | `header_is_intact_at_each_step_of_an_opening_and_of_the_first_entry` |
 
 **Cost.** A start reads and decodes the log once more. That was not timed.

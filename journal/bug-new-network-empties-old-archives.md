@@ -23,4 +23,4 @@ A model that reviewed the storage fixes showed this on real processes.
 
 **Fix.** Those archives are retained by hard links, as in a recovery, and the index is replaced atomically.
 
-**Test.** `rollback_of_the_log_and_the_watermark_keeps_later_records_after_a_kill_at_any_step`, whose second case has no snapshot.
+**Test.** `rollback_that_only_the_archives_show_needs_a_recovery_after_a_kill_at_any_step`, whose second case has no snapshot.

@@ -52,6 +52,9 @@ all validators become active once the misplaced logs return. That check fails if
 | 4 | 1 | 3 | 9 | progress | 19,259,766 |
 | 7 | 1 | 1 | 9 | progress | 2,111,383 |
 
+The search with n = 7, 2 losses, 1 misplacement and old watermarks was stopped after about 21 CPU minutes. A temporary variant without votes finished it, in 3,372,627 states: every recovery
+completed above all incarnations in which its validator had been active. That check failed without the second increment.
+
 **Tests.** `recovery_with_an_old_watermark_fences_every_resumed_incarnation` for case 1, `outdated_attestations_do_not_make_a_recovery_reuse_an_incarnation` for case 2, and
 `log_resumes_beside_a_lost_disk_after_any_page_but_the_last` for the halt. The tests of the reports' rules forge the confirmations, so
 that they still cover the round that decides. The simulator's seed 1527 reported a lost lock where a recovery on an intact log had turned that lock into an
