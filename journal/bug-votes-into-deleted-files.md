@@ -29,6 +29,9 @@ A model that reviewed the storage fixes showed this on real processes.
 
 **Cost.** Up to 64 descriptors for each archive, within the reserve for files.
 
-**Still open.** Descriptors are bounded, so an older deleted segment is unreadable (`known_issue_older_deleted_segments_are_unreadable`). An entry that starts a segment
-in the second before a deleted directory is detected stays buffered, so that validator counts as full and signs no report
-(`known_issue_entry_that_starts_a_segment_in_a_deleted_directory_is_unreadable`). Both matter only if more than f validators lose files at once.
+**A segment that starts after the deletion.** Its entries stayed buffered, so the validator counted as full and signed no report. One such segment of each archive
+now stays in memory, which costs up to its size (`deleted_directory_takes_one_more_segment_in_memory`).
+
+**Still open.** An older deleted segment is unreadable (`known_issue_older_deleted_segments_are_unreadable`). Only an open descriptor or a mapping keeps a deleted file,
+and an unpruned archive has any number of segments, so every bound has this case. Mappings would also turn a read error into `SIGBUS`, and `rm -r` removes hard links too.
+A recovery needs such a segment only if no checkpoint covers it, and more than f validators have lost files at once.
