@@ -46,7 +46,8 @@ pub struct DelegateCredential {
 }
 
 impl DelegateCredential {
-    /// Reads the key file and the delegation beside it, which must be valid now.
+    /// Reads the key file and the delegation beside it, which must not have expired. Its lifetime is left
+    /// to the validators, because a local clock that is behind makes any lifetime too long.
     pub fn load(key_path: &Path, committee: &Committee) -> Result<Self, CredentialError> {
         let key = load_key_file(key_path).map_err(CredentialError::Key)?;
         let path = get_delegation_path(key_path);
@@ -58,7 +59,7 @@ impl DelegateCredential {
         let body = DelegationBody { public_key, expires_at };
         let delegation = Delegation { signer: validator, body, signature };
         match delegation.check_access(committee, &key.get_public_key(), Clock::new().now()) {
-            Ok(()) => Ok(Self { key, delegation }),
+            Ok(()) | Err(AccessError::LifetimeTooLong { .. }) => Ok(Self { key, delegation }),
             Err(error) => Err(CredentialError::Invalid { path, error }),
         }
     }

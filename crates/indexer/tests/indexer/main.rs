@@ -2,6 +2,7 @@
 
 mod access;
 mod api;
+mod clocks;
 mod damage;
 mod exports;
 mod gaps;

@@ -1,5 +1,6 @@
 //! `quorumpay wallet history`. It does not need the wallet's lock.
 
+mod order;
 mod reader;
 mod row;
 mod verifier;
