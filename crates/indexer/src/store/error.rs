@@ -37,7 +37,12 @@ pub enum StoreError {
     LostRecord(u64),
     #[error("files in {0} have been deleted or replaced")]
     RemovedFiles(PathBuf),
-    #[error("`indexes` has a format version before 4")]
+    #[error(
+        "the store is corrupt: {0} is missing, incomplete or damaged; restore a copy of \
+         `data_directory`, or start with an empty one"
+    )]
+    DamagedFile(PathBuf),
+    #[error("`indexes` is damaged, or has a format version before 4")]
     OutdatedIndexes,
     #[error("the store is corrupt: {0}")]
     Corrupt(String),

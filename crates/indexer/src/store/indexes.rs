@@ -11,6 +11,7 @@ use super::{
     Position, Result, StoreError,
     journal::recover_journals,
     log::LogEntry,
+    manifests::verify_manifests,
     options::{ExpiryFilter, get_paged_options},
     read_value,
     table::{Key, Table},
@@ -55,14 +56,18 @@ pub struct Indexes {
 
 impl Indexes {
     pub fn open(directory: &Path, cache_bytes: u64, expiry_filter: &ExpiryFilter) -> Result<Self> {
-        // The replay of the log makes up for any commit that is lost here.
-        recover_journals(directory, Some(ArchiveCursor::default()))?;
         let tables = &["ids", "debits", "credits", DATED_CREDITS];
+        // The replay of the log makes up for any commit that is lost here.
+        let recover = |_| recover_journals(directory, Some(ArchiveCursor::default()));
+        // Format version 3 has one keyspace fewer.
+        match verify_manifests(directory, tables.len() + 1).and_then(recover) {
+            Err(StoreError::DamagedFile(_) | StoreError::DamagedJournal { .. }) => {
+                return Err(StoreError::OutdatedIndexes);
+            }
+            result => result?,
+        };
         let builder = expiry_filter.configure_database(directory, tables)?;
         let database = builder.cache_size(cache_bytes).worker_threads(COMPACTION_THREADS).open()?;
-        if database.keyspace_exists("credits") && !database.keyspace_exists(DATED_CREDITS) {
-            return Err(StoreError::OutdatedIndexes);
-        }
         let metadata = database.keyspace("metadata", KeyspaceCreateOptions::default)?;
         let salt = read_value(&metadata, SALT_KEY)?.unwrap_or_else(rand::random::<[u8; 16]>);
         metadata.insert(SALT_KEY, salt)?;

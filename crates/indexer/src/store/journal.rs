@@ -95,19 +95,25 @@ fn list_journals(directory: &Path) -> Result<Vec<(u64, PathBuf)>> {
 
 /// Removes a torn write after `synced_end` from the active journal in `directory`, and fails if an
 /// earlier commit is damaged. Without `synced_end`, a torn write is left to the database.
-pub fn recover_journals(directory: &Path, synced_end: Option<ArchiveCursor>) -> Result<()> {
-    let journals = list_journals(directory)?;
+///
+/// Returns the number of the first record in each journal that has one.
+pub fn recover_journals(directory: &Path, synced_end: Option<ArchiveCursor>) -> Result<Vec<u64>> {
+    let (journals, mut first_records) = (list_journals(directory)?, Vec::new());
     for (index, (_, path)) in journals.iter().enumerate() {
         let bytes = fs::read(path)?;
-        let mut rest = &bytes[..];
-        while let Some(next) = skip_commit(rest) {
-            rest = next;
+        let (mut rest, mut first_record) = (&bytes[..], None);
+        while let Some((record_number, next)) = skip_commit(rest) {
+            (rest, first_record) = (next, first_record.or(record_number));
         }
+        first_records.extend(first_record);
         let offset = bytes.len() - rest.len();
+        // A journal is full and synced before the next one is created.
+        let is_sealed = index + 1 < journals.len();
+        if is_sealed && offset == 0 {
+            return Err(StoreError::DamagedJournal { path: path.clone(), offset });
+        }
         // A new journal is filled with zeros.
         let Some(last_index) = rest.iter().rposition(|byte| *byte != 0) else { continue };
-        // A journal is synced before the next one is created.
-        let is_sealed = index + 1 < journals.len();
         let is_synced = match synced_end {
             Some(end) => contains_tag(&rest[..=last_index], end),
             None => contains_synced_commit(&rest[..=last_index]),
@@ -120,7 +126,7 @@ pub fn recover_journals(directory: &Path, synced_end: Option<ArchiveCursor>) -> 
             file.sync_all()?;
         }
     }
-    Ok(())
+    Ok(first_records)
 }
 
 /// Returns the value that identifies the commit with `end` in a journal. The chain hash itself would
@@ -149,20 +155,29 @@ fn contains_synced_commit(bytes: &[u8]) -> bool {
     suffixes.any(starts_records) && suffixes.any(|suffix| skip_commit(suffix).is_some())
 }
 
-/// Returns what follows the first commit in `bytes`, if that is intact in the format of fjall 3.
-fn skip_commit(mut bytes: &[u8]) -> Option<&[u8]> {
+/// If the first commit in `bytes` is intact in the format of fjall 3, returns the number of its first
+/// record, if any, and what follows the commit.
+fn skip_commit(mut bytes: &[u8]) -> Option<(Option<u64>, &[u8])> {
     let (START_TAG, item_count, _sequence) = <(u8, u32, u64)>::deserialize(&mut bytes).ok()? else {
         return None;
     };
-    let items = bytes;
+    let (items, mut has_record_id, mut record_number) = (bytes, false, None);
     for _ in 0..item_count {
         // An uncompressed value or tombstone.
         let [ITEM_TAG, 0 | 1, 0] = <[u8; 3]>::deserialize(&mut bytes).ok()? else { return None };
         let (_keyspace, key_length, value_length, stored_length) =
             <(u64, u16, u32, u32)>::deserialize(&mut bytes).ok()?;
+        // A header follows the record ids. No key of the metadata starts with a zero.
+        if has_record_id
+            && let Some(&key @ [0, ..]) = bytes.first_chunk::<8>().filter(|_| key_length == 8)
+        {
+            record_number.get_or_insert(u64::from_be_bytes(key));
+        }
+        has_record_id |= key_length == 32;
         let rest = bytes.get(usize::from(key_length) + value_length as usize..);
         bytes = rest.filter(|_| stored_length == value_length)?;
     }
     let expected = (END_TAG, xxh3_64(&items[..items.len() - bytes.len()]), TRAILER);
-    (<(u8, u64, [u8; 4])>::deserialize(&mut bytes).ok()? == expected).then_some(bytes)
+    (<(u8, u64, [u8; 4])>::deserialize(&mut bytes).ok()? == expected)
+        .then_some((record_number, bytes))
 }

@@ -20,6 +20,7 @@ mod indexes;
 mod journal;
 mod log;
 mod lookups;
+mod manifests;
 mod options;
 mod position;
 mod queries;
@@ -391,7 +392,7 @@ fn open_database<T>(
     disk.sync_directory()?;
     match open(&path) {
         Err(StoreError::OutdatedIndexes) => {
-            tracing::info!("rebuilding the indexes for format version 4");
+            tracing::info!("rebuilding the indexes, which are damaged or precede format version 4");
             fs::rename(&path, &temporary_path)?;
             disk.sync_directory()?;
             open_database(disk, directory, name, open)

@@ -1,6 +1,10 @@
 //! Damage in the log's journals, and the permissions of the store.
 
-use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf};
+use std::{
+    fs,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+};
 
 use itertools::Itertools;
 use quorumpay_protocol::recovery::ArchiveCursor;
@@ -133,4 +137,62 @@ async fn damage_is_told_from_a_torn_write_without_a_synced_end() {
     fs::write(&path, &intact[..ends[2] - 20]).unwrap();
     fixture.restart_indexer();
     assert_eq!(fixture.read_feed(None).await.0, [1, 2]);
+}
+
+/// The ways to damage the directory of a keyspace.
+const KEYSPACE_FAULTS: [fn(&Path); 3] = [
+    |keyspace| {
+        let current = fs::read(keyspace.join("current")).unwrap();
+        let number = u64::from_le_bytes(*current.first_chunk().unwrap());
+        let path = keyspace.join(format!("v{number}"));
+        let mut manifest = fs::read(&path).unwrap();
+        // The number of levels.
+        manifest[10] ^= 1;
+        fs::write(path, manifest).unwrap();
+    },
+    |keyspace| fs::remove_file(keyspace.join("current")).unwrap(),
+    |keyspace| fs::remove_dir_all(keyspace).unwrap(),
+];
+
+#[tokio::test(flavor = "multi_thread")]
+async fn indexes_with_a_damaged_keyspace_are_rebuilt() {
+    let mut fixture = Fixture::start();
+    fixture.publish_entries(0, [fixture.certify_payments(1..=20)]).await;
+    for (damage_keyspace, number) in KEYSPACE_FAULTS.into_iter().cartesian_product(0..6) {
+        fixture.stop_indexer().await;
+        damage_keyspace(&fixture.get_path(&format!("data/indexes/keyspaces/{number}")));
+        fixture.restart_indexer();
+        assert_eq!(fixture.read_feed(None).await.0.len(), 20, "keyspace {number}");
+        assert_eq!(fixture.get_route(1, "transfers/0").await.0, 200, "keyspace {number}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn log_with_a_damaged_keyspace_is_refused_at_every_start() {
+    for (damage_keyspace, number) in KEYSPACE_FAULTS.into_iter().cartesian_product([0, 1, 6]) {
+        let mut fixture = Fixture::start();
+        fixture.stop_indexer().await;
+        damage_keyspace(&fixture.get_path(&format!("data/log/keyspaces/{number}")));
+        assert_is_refused(&fixture, "the store is corrupt");
+        // As in a store of an earlier release.
+        fs::remove_file(fixture.get_path("data/log/synced_end")).unwrap();
+        (0..2).for_each(|_| assert_is_refused(&fixture, "the store is corrupt"));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sealed_journal_that_is_short_empty_or_missing_is_refused() {
+    let mut fixture = Fixture::start();
+    fixture.stop_indexer().await;
+    // The indexes then cover every record, so a start replays none.
+    fixture.config.buffered_payments = 1.try_into().ok();
+    fixture.restart_indexer();
+    let (path, intact, ends) = write_journal(&mut fixture).await;
+    fs::write(path.with_file_name("1.jnl"), &intact[ends[1]..]).unwrap();
+    for (length, expected) in [(ends[0], "lost the synced record 1"), (0, "0.jnl is damaged")] {
+        fs::write(&path, &intact[..length]).unwrap();
+        assert_is_refused(&fixture, expected);
+    }
+    fs::remove_file(&path).unwrap();
+    assert_is_refused(&fixture, "the store is corrupt");
 }

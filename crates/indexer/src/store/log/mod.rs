@@ -25,6 +25,7 @@ pub use self::gaps::{AccountGap, Comparison, GapFill};
 use super::{
     Position, RecordNumbers, Result, StoreError,
     journal::{SyncedEnd, build_commit_tag, recover_journals},
+    manifests::verify_manifests,
     options::{ExpiryFilter, get_paged_options},
     read_required, read_value,
 };
@@ -34,6 +35,15 @@ use crate::vote_time::{SortedVotes, select_sort_time_ms, to_timestamp};
 /// shared refused sets and expiry, and its decoders read the values of version 2. Version 4 adds the
 /// unexpired sequences, the synced end and the index of credits by date.
 const FORMAT_VERSION: u8 = 4;
+/// Each keyspace, with the format version that added it.
+const KEYSPACES: [(&str, u8); 6] = [
+    ("metadata", 1),
+    ("headers", 1),
+    ("record_ids", 1),
+    ("transfers", 2),
+    ("outputs", 2),
+    ("gaps", 3),
+];
 const COMMIT_TAG_KEY: &str = "commit_tag";
 const IDENTITY_KEY: &str = "identity";
 /// Distinguishes the position of a stored record in [`RecordLog::record_ids`].
@@ -152,10 +162,22 @@ impl RecordLog {
         expiry_filter: ExpiryFilter,
     ) -> Result<Self> {
         let expected_end = SyncedEnd::read_end(directory)?;
-        recover_journals(directory, expected_end)?;
+        // The end is written only after every keyspace has been created.
+        let has_existed = verify_manifests(directory, expected_end.map_or(0, |_| KEYSPACES.len()))?;
+        let journal_starts = recover_journals(directory, expected_end)?;
         let builder = expiry_filter.configure_database(directory, &["record_ids"])?;
         let database = builder.cache_size(cache_bytes).open()?;
         let open_keyspace = |name| database.keyspace(name, get_paged_options);
+        let check_keyspaces = |version| {
+            let is_lost = |(name, first_version)| {
+                has_existed && first_version <= version && !database.keyspace_exists(name)
+            };
+            match KEYSPACES.into_iter().any(is_lost) {
+                true => Err(StoreError::DamagedFile(directory.join("keyspaces"))),
+                false => Ok(()),
+            }
+        };
+        check_keyspaces(1)?;
         let metadata = open_keyspace("metadata")?;
         let identity = (FORMAT_VERSION, network_id);
         let version = match read_value(&metadata, IDENTITY_KEY)?.unwrap_or(identity) {
@@ -167,6 +189,7 @@ impl RecordLog {
                 return Err(StoreError::UnsupportedVersion { expected: FORMAT_VERSION, actual });
             }
         };
+        check_keyspaces(version)?;
         let (headers, record_ids) = (open_keyspace("headers")?, open_keyspace("record_ids")?);
         let (chunks, segments) = (open_keyspace("transfers")?, open_keyspace("outputs")?);
         let gaps = open_keyspace("gaps")?;
@@ -189,12 +212,25 @@ impl RecordLog {
         if version == 1 {
             log.convert_old_chunks()?;
         }
+        log.check_journal_ends(journal_starts)?;
         log.metadata.insert(IDENTITY_KEY, codec::encode(&identity))?;
         // A commit that a kill interrupted before its sync is about to become visible.
         log.database.persist(PersistMode::SyncAll)?;
         log.delete_expired_records()?;
         log.delete_old_chunks()?;
         Ok(log)
+    }
+
+    /// Fails unless the record before each of `journal_starts` is whole. If a journal is short or missing,
+    /// each keyspace loses its last writes to that journal, and so a part of that record.
+    fn check_journal_ends(&self, journal_starts: Vec<u64>) -> Result<()> {
+        let start = self.lock_start().get_record_count();
+        for end in journal_starts.into_iter().chain([self.expected_count]) {
+            if end > start && self.read_entry(end - 1)?.is_none() {
+                return Err(StoreError::LostRecord(end - 1));
+            }
+        }
+        Ok(())
     }
 
     /// Fails if the log once had records after `end`, where its replay has ended.

@@ -1,0 +1,50 @@
+//! Verifies the files that list a database's tables, before it opens.
+//!
+//! The database ignores their checksums, and deletes each table and keyspace that they do not list.
+
+use std::{fs, io::ErrorKind, path::Path};
+
+use quorumpay_protocol::codec;
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::{Result, StoreError};
+
+/// The keyspace with the names of the others.
+const CATALOG: &str = "0";
+
+/// Returns whether `directory` has a database, and fails unless that has `min_keyspace_count` keyspaces
+/// and only intact manifests.
+pub fn verify_manifests(directory: &Path, min_keyspace_count: usize) -> Result<bool> {
+    if fs::read_dir(directory)?.next().is_none() {
+        return Ok(false);
+    }
+    let (keyspaces, mut keyspace_count) = (directory.join("keyspaces"), 0);
+    read_file(&directory.join("version"))?;
+    verify_manifest(&keyspaces.join(CATALOG))?;
+    for entry in fs::read_dir(&keyspaces)? {
+        let path = entry?.path();
+        // An interrupted creation or deletion leaves a directory without `current`.
+        if !path.ends_with(CATALOG) && path.is_dir() && path.join("current").try_exists()? {
+            verify_manifest(&path)?;
+            keyspace_count += 1;
+        }
+    }
+    (keyspace_count >= min_keyspace_count).then_some(true).ok_or(StoreError::DamagedFile(keyspaces))
+}
+
+/// In the format of fjall 3, `current` has the number of the manifest, its checksum and the checksum's type.
+fn verify_manifest(keyspace: &Path) -> Result<()> {
+    let path = keyspace.join("current");
+    let Ok((number, checksum, 0)) = codec::decode::<(u64, u128, u8)>(&read_file(&path)?) else {
+        return Err(StoreError::DamagedFile(path));
+    };
+    let path = keyspace.join(format!("v{number}"));
+    (xxh3_128(&read_file(&path)?) == checksum).then_some(()).ok_or(StoreError::DamagedFile(path))
+}
+
+fn read_file(path: &Path) -> Result<Vec<u8>> {
+    fs::read(path).map_err(|error| match error.kind() {
+        ErrorKind::NotFound => StoreError::DamagedFile(path.into()),
+        _ => error.into(),
+    })
+}
