@@ -1,12 +1,16 @@
 //! Reads the records of an export that the store lacks. Each export has its own task, so one that
 //! fails or hangs delays no other.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    path::Path,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorumpay_export::SegmentStore;
-use quorumpay_protocol::recovery::ArchiveCursor;
+use quorumpay_export::{ObjectStore, SegmentStore, StoreConfig};
+use quorumpay_protocol::{Network, recovery::ArchiveCursor};
 use tokio::{
     sync::{Notify, watch},
     time::{Instant, timeout},
@@ -33,15 +37,36 @@ struct ReadSegments {
 
 pub struct ExportReader {
     store: Arc<HistoryStore>,
-    export: SegmentStore,
+    network: Arc<Network>,
+    config: StoreConfig,
+    export: OnceLock<SegmentStore>,
     pass_request: Notify,
     /// When the last finished pass started. It is sent again after each segment that was read.
     progress: watch::Sender<Option<Instant>>,
 }
 
 impl ExportReader {
-    pub fn new(store: Arc<HistoryStore>, export: SegmentStore) -> Self {
-        Self { store, export, pass_request: Notify::new(), progress: watch::Sender::new(None) }
+    /// An absent directory, as on an unmounted volume, is opened by a later pass.
+    pub fn new(
+        store: Arc<HistoryStore>,
+        network: Arc<Network>,
+        config: &StoreConfig,
+    ) -> Result<Self> {
+        let (export, pass_request, progress) = Default::default();
+        let reader =
+            Self { store, network, config: config.clone(), export, pass_request, progress };
+        if config.location.contains("://") || Path::new(&config.location).exists() {
+            reader.open_export()?;
+        }
+        Ok(reader)
+    }
+
+    fn open_export(&self) -> Result<&SegmentStore> {
+        if let Some(export) = self.export.get() {
+            return Ok(export);
+        }
+        let objects = ObjectStore::open(&self.config)?;
+        Ok(self.export.get_or_init(|| SegmentStore { objects, network: self.network.clone() }))
     }
 
     /// Returns only when the store fails.
@@ -67,11 +92,12 @@ impl ExportReader {
 
     /// Commits every unread segment. One that fails stays unread, so the next pass tries it again.
     async fn backfill_records(&self) -> Result<()> {
-        let key = format!("segments/{}", self.export.objects.get_location());
+        let key = format!("segments/{}", self.open_export()?.objects.get_location());
         let mut read = self.load_read_segments(&key).await?;
         for mut unread in Vec::from_iter(read.numbers.gaps(&(0..u64::MAX))) {
             while !unread.is_empty()
-                && let numbers @ [.., last] = &self.export.list_segments(unread.start).await?[..]
+                && let numbers @ [.., last] =
+                    &self.open_export()?.list_segments(unread.start).await?[..]
             {
                 for &number in numbers.iter().take_while(|number| **number < unread.end) {
                     match self.commit_segment(number).await {
@@ -96,19 +122,19 @@ impl ExportReader {
     async fn load_read_segments(&self, key: &str) -> Result<ReadSegments> {
         let read: ReadSegments = self.store.get_log().load_metadata(key)?;
         let Some(last) = read.numbers.last() else { return Ok(read) };
-        let header = self.export.read_header_unless_damaged(last.end - 1).await?;
+        let header = self.open_export()?.read_header_unless_damaged(last.end - 1).await?;
         let is_same = header.is_some_and(|header| header.compute_end() == read.last_end);
         Ok(if is_same { read } else { ReadSegments::default() })
     }
 
     /// Commits the segment `number` if it has an unknown record, and returns its end.
     async fn commit_segment(&self, number: u64) -> Result<ArchiveCursor> {
-        let header = self.export.read_header(number).await?;
+        let header = self.open_export()?.read_header(number).await?;
         let (end, ids) = (header.compute_end(), header.ids);
         let id_count = ids.len();
         let find_known = move |store: &HistoryStore| store.get_log().find_known_records(&ids);
         if self.store.run_blocking(find_known).await?.len() < id_count {
-            let (_, records) = self.export.read_segment(number).await?;
+            let (_, records) = self.open_export()?.read_segment(number).await?;
             self.store
                 .run_blocking(|store| store.commit_records(records, RecordOrigin::Export))
                 .await?;

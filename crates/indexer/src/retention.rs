@@ -15,8 +15,8 @@ const MAX_MARK_INTERVAL: Duration = Duration::from_secs(60);
 
 pub struct Retention {
     duration: Duration,
-    /// No later record expires, because it is not in a Parquet file yet.
-    released_count: watch::Receiver<u64>,
+    /// No later record expires, because a Parquet file or the resubmission needs it.
+    released_counts: Vec<watch::Receiver<u64>>,
     /// When the clock was resumed, and its time in milliseconds then.
     clock_start: (Instant, u64),
     mark_time: Instant,
@@ -27,13 +27,13 @@ impl Retention {
     pub fn new(
         store: &HistoryStore,
         duration: Duration,
-        released_count: watch::Receiver<u64>,
+        released_counts: Vec<watch::Receiver<u64>>,
     ) -> Result<Self, StoreError> {
         let time_ms = store.get_log().resume_clock(read_unix_time().as_millis() as u64)?;
         let now = Instant::now();
         Ok(Self {
             duration,
-            released_count,
+            released_counts,
             clock_start: (now, time_ms),
             mark_time: now,
             expired_count: 0,
@@ -55,7 +55,10 @@ impl Retention {
             };
             self.expired_count = store.run_blocking(mark_arrival).await?;
         }
-        let end = self.expired_count.min(*self.released_count.borrow());
+        let end = self
+            .released_counts
+            .iter()
+            .fold(self.expired_count, |end, count| end.min(*count.borrow()));
         store.run_blocking(move |store| store.get_log().expire_records(end)).await
     }
 }
@@ -84,8 +87,7 @@ mod tests {
                 .unwrap();
             store.get_log().mark_arrival(mark_time.as_millis() as u64, 1).unwrap();
             for is_expired in [false, true] {
-                let mut retention =
-                    Retention::new(&store, 30 * DAY, watch::channel(u64::MAX).1).unwrap();
+                let mut retention = Retention::new(&store, 30 * DAY, Vec::new()).unwrap();
                 tokio::time::advance(20 * DAY).await;
                 assert_eq!(retention.expire_records(&store).await.unwrap(), is_expired);
             }

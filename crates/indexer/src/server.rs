@@ -4,7 +4,7 @@ use std::{net::SocketAddr, num::NonZeroUsize, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use quorumpay_client::DelegateCredential;
-use quorumpay_export::{ObjectStore, SegmentStore};
+use quorumpay_export::ObjectStore;
 use quorumpay_http::HttpListener;
 use quorumpay_protocol::{Network, ValidatorIndex};
 use quorumpay_service::{
@@ -146,9 +146,8 @@ fn start_tasks(
         tasks.spawn(ParquetWriter { network, store, objects, interval, written_count }.run());
     }
     let open_export = |export| {
-        let objects = ObjectStore::open(export).context("configuration table `exports`")?;
-        let export = SegmentStore { objects, network: sources.network.clone() };
-        anyhow::Ok(Arc::new(ExportReader::new(sources.store.clone(), export)))
+        let reader = ExportReader::new(sources.store.clone(), sources.network.clone(), export);
+        reader.map(Arc::new).context("configuration table `exports`")
     };
     let exports: Vec<_> = config.exports.iter().map(open_export).collect::<Result<_, _>>()?;
     for export in &exports {
@@ -156,9 +155,10 @@ fn start_tasks(
     }
     tasks.spawn(sources.clone().monitor_readiness());
     tasks.spawn(sources.clone().reload_credential(config.key.clone()));
-    let start_retention = |duration| Retention::new(&sources.store, duration, released_count);
-    let retention = config.get_retention().map(start_retention).transpose()?;
     let resubmitter = Resubmitter::new(sources.network.clone(), sources.store.clone())?;
+    let released_counts = vec![released_count, resubmitter.released_count.subscribe()];
+    let start_retention = |duration| Retention::new(&sources.store, duration, released_counts);
+    let retention = config.get_retention().map(start_retention).transpose()?;
     let follower =
         Follower::new(sources.clone(), validators.clone(), resubmitter.confirmations.clone())?;
     let tracker = GapTracker { sources, validators, exports, retention, stale_ranks: Vec::new() };

@@ -34,6 +34,8 @@ const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 /// About 3,000 transfers, so a round's two batches are 3% of a validator's peak load.
 const MAX_BATCH_BYTES: usize = 256 << 10;
 const MAX_BATCH_LENGTH: usize = 256;
+/// The retention keeps this many unsettled records, so that a lagging resubmission cannot fill the disk.
+const MAX_KEPT_RECORDS: usize = 16_384;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Records with their numbers in the log.
@@ -43,6 +45,8 @@ pub struct Resubmitter {
     network: Arc<Network>,
     store: Arc<HistoryStore>,
     pub confirmations: Arc<Mutex<Confirmations>>,
+    /// The number of records that may expire.
+    pub released_count: watch::Sender<u64>,
     /// The newest unconfirmed records, and the next ones of a cyclic sweep over the older ones.
     batches: watch::Sender<Arc<[Batch; 2]>>,
 }
@@ -56,6 +60,7 @@ impl Resubmitter {
             network,
             store,
             confirmations: Arc::new(confirmations.into()),
+            released_count: Default::default(),
             batches: Default::default(),
         })
     }
@@ -78,6 +83,7 @@ impl Resubmitter {
             sleep(ROUND_INTERVAL).await;
             let settled =
                 self.confirmations.lock().settle_records(Instant::now(), numbers.start).clone();
+            self.released_count.send_replace(count_released_records(&settled, numbers.end));
             exported.extend(self.store.take_exported_numbers());
             settled.iter().for_each(|range| exported.remove(range.clone()));
             let unsaved = (settled != saved).then(|| Vec::from_iter(settled.clone()));
@@ -169,6 +175,12 @@ impl Resubmitter {
     }
 }
 
+/// Returns the first of the newest [`MAX_KEPT_RECORDS`] unsettled records before `end`, or else `end`.
+fn count_released_records(settled: &NumberSet, end: u64) -> u64 {
+    let unsettled = Vec::from_iter(settled.gaps(&(0..end)));
+    unsettled.into_iter().flatten().rev().take(MAX_KEPT_RECORDS).last().unwrap_or(end)
+}
+
 /// Returns the records of a prefix of `numbers`, without expired and unreadable ones, and the next number.
 fn read_batch(store: &HistoryStore, numbers: impl Iterator<Item = u64>) -> (Batch, Option<u64>) {
     let (log, mut batch, mut byte_count) = (store.get_log(), Batch::new(), 0);
@@ -188,4 +200,40 @@ fn read_batch(store: &HistoryStore, numbers: impl Iterator<Item = u64>) -> (Batc
         batch.push((number, record));
     }
     (batch, None)
+}
+
+#[cfg(test)]
+mod tests {
+    use quorumpay_protocol::testing::TestNetwork;
+
+    use super::*;
+    use crate::store::{RecordOrigin, tests::open_store};
+
+    #[test]
+    #[should_panic(expected = "known issue: an unsettled record expires")]
+    fn known_issue_record_expires_behind_too_many_unsettled_ones() {
+        let (settled, end) = (NumberSet::from_iter([0..5, 6..9]), 8 + MAX_KEPT_RECORDS as u64);
+        assert_eq!(count_released_records(&settled, end), 5);
+        let released_count = count_released_records(&settled, end + 1);
+        assert_eq!(released_count, 5, "known issue: an unsettled record expires");
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue: the resubmission falls behind")]
+    async fn known_issue_round_omits_records_beyond_its_rate() {
+        let (directory, keys) = (tempfile::tempdir().unwrap(), TestNetwork::new(4, &[1]));
+        let (store, record_count) = (open_store(directory.path()), 2 * MAX_BATCH_LENGTH + 1);
+        let records = (0..record_count as u64).map(|sequence| {
+            let record = keys.certify_batch(&[keys.sign_transfer(0, sequence, &[(1, 1)])]);
+            record.verify(&keys.network).unwrap()
+        });
+        store.commit_records(records.collect(), RecordOrigin::Source).unwrap();
+        let resubmitter = Resubmitter::new(keys.network.clone(), store).unwrap();
+        let mut batches = resubmitter.batches.subscribe();
+        let submitted_count = tokio::select! {
+            result = resubmitter.run_rounds() => panic!("{result:?}"),
+            round = batches.wait_for(|round| !round[0].is_empty()) => round.unwrap().concat().len(),
+        };
+        assert_eq!(submitted_count, record_count, "known issue: the resubmission falls behind");
+    }
 }

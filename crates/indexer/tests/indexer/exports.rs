@@ -246,3 +246,17 @@ async fn refused_checkpoint_repeats_no_chunk_and_is_replaced_by_the_next_one() {
         })
         .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn export_whose_directory_is_absent_at_the_start_is_read_later() {
+    let mut fixture = Fixture::start();
+    fixture.stop_indexer().await;
+    fixture.append_payments(0..3);
+    fixture.export_archive().await;
+    (0..4).for_each(|source| fixture.prune_archive(source, 2));
+    fixture.config.exports = vec![fixture.build_store_config("mounted")];
+    fixture.restart_indexer();
+    fixture.wait_for_credits(1, 2).await;
+    std::fs::rename(fixture.get_path("export"), fixture.get_path("mounted")).unwrap();
+    fixture.wait_for_credits(3, 0).await;
+}

@@ -59,3 +59,21 @@ async fn newest_record_of_a_source_precedes_older_and_exported_ones_in_every_rou
     wait_until(|| fixture.archives[3].lock().submitted.len() >= 9).await;
     assert!(count_submissions(&fixture, 3, &entry) >= 3);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn record_expires_only_after_a_quorum_has_applied_it() {
+    let mut fixture = Fixture::start();
+    fixture.stop_indexer().await;
+    fixture.config.retention_s = 1.try_into().ok();
+    fixture.restart_indexer();
+    fixture.archives.iter().for_each(|archive| archive.lock().is_deferring = true);
+    let entry = fixture.certify_payments([1]);
+    fixture.publish_entries(0, [entry.clone()]).await;
+    let has_expired = async || fixture.read_feed(None).await.0.is_empty();
+    // Each round takes as long as the retention.
+    let is_overdue = async || count_submissions(&fixture, 3, &entry) >= 4 || has_expired().await;
+    wait_for_value(true, is_overdue).await;
+    assert!(!has_expired().await);
+    fixture.archives.iter().for_each(|archive| archive.lock().is_deferring = false);
+    wait_for_value(true, has_expired).await;
+}
