@@ -28,19 +28,43 @@ that its hints cause, and evidence refunds them. A liar so exhausts only its own
 
 Liars can still delay one lookup each by its timeout of about 100 ms, until the sender's connection is restricted.
 
-## Elsewhere
+## Hints without prompt evidence
 
-A relay supplies a missing predecessor or credit, and endorsements reverse a refused opening. The guess that this covers all other hints was
-wrong: a model that reviewed the fix closed the window in two more ways. **Both are open,** with expected failures.
+The guess that relays and endorsements resolve all other hints was wrong. A model that reviewed the fix closed the window in two more ways,
+and the search for the same mistake found a third.
 
-- One validator answers `AppliedEarlier` after the others have accepted. That hint has no evidence, and acceptors are not asked again, so the transfer stays for 10 s.
-- The conflicting transfers have 4,096 outputs, so fetching them takes long. Lookups now continue at once after a full response, which shortens this.
+- One validator answers `AppliedEarlier` after the others have accepted. That hint has no evidence, so the transfer stayed for 10 s.
+- The conflicting transfers have 4,096 outputs, so fetching them takes long.
+- One needed validator lacks a long transfer's predecessor, until its relay supplies that.
 
-A share of the window for each source address would cover both, and has not been tried.
+The window exists to bound the validators' queues of first votes, and these transfers are in no such queue. So a transfer that a quorum has voted
+on is now **blocked**, and leaves the window, if the connected validators cannot complete it, or if its refusers are healthy and the missing voters are not.
+It keeps its votes, retries and lookups. If healthy validators say that its slot is taken, it counts as unproductive, which restricts a client long before
+it has filled the 32 MiB for blocked transfers.
+
+That alone shed no payment beside large conflicts, but their votes still queued behind the lookups' responses.
+
+| step | slowest payment, virtual time |
+| --- | --: |
+| Blocked transfers, and one request for conflicts at a time | 157 ms |
+| Fewer slots per request after a long response | 115 ms |
+| A batch with every connected validator's vote no longer lengthens the batch interval, nor delays its first record for slots that are taken | under 100 ms |
+
+| failed attempt | result |
+| --- | --- |
+| Block whenever the missing voters are unhealthy | Liars beside a validator whose route grew by 600 ms blocked honest payments, and too many entered: a goodput of 59 to 74% in four seeds, against 92 to 95% |
+| Blocked batches never lengthen the batch interval | Liars beside a stalled validator caused many small batches: 46% |
+| One request for conflicts at a time at every validator | One of the 24 seeds with a `Mixed` liar fell to 76.5%, below its floor of 78%, which may be noise. The rule now applies only where it protects votes |
+
+Suspending such a transfer was rejected on paper: it would end after 2 s, so f liars could keep a slow link's vote from ever counting. A share of the
+window for each source address would not protect the clients behind one address.
+
+Beside a validator that is connected and silent, a transfer stays in the window until that one counts as unhealthy, and while its refusers do.
+The gateway cannot tell that case from liars beside a stall.
 
 ## Tests
 
-`crates/gateway/tests/machine/disputes.rs`, at n = 4, 10 and 40; all three fail without the fix.
+`crates/gateway/tests/machine/disputes.rs`, at n = 4, 10 and 40; all fail without their fix, except the one that bounds the blocked transfers.
 `false_hints_cause_a_bounded_number_of_lookups` guards the new budget.
 
 The overload scenario with a `Mixed` liar fell from 92.5% to 81.2% with this change. That was no regression: every response draws
@@ -49,4 +73,5 @@ seeds reach the 90% both times. That scenario now runs those 24 seeds, with a fl
 
 ## Cost
 
-A liar can cause 100 lookups per second at itself, beside its vote retries. No format changes.
+A liar can cause 100 lookups per second at itself, beside its vote retries. Liars that start when a needed validator stalls can add 4,096 transfers
+per gateway to its backlog. With exactly a quorum connected, each validator answers 256 conflicts per round trip. No format changes.

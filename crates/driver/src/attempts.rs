@@ -34,6 +34,8 @@ pub struct Attempt<T> {
     /// Whether more than f validators have refused it. It then ends with its last submitter, unless
     /// `is_retrying`.
     is_refused: bool,
+    /// Whether its submitters have been reported as unproductive.
+    is_unproductive: bool,
     /// Whether it has entered another batch since its last refusal.
     is_retrying: bool,
     /// The reply at a deadline.
@@ -100,6 +102,7 @@ impl<T: Clone> Attempts<T> {
                 entry.insert(Attempt {
                     submitters: SmallVec::from_buf([submitter]),
                     is_refused: false,
+                    is_unproductive: false,
                     is_retrying: false,
                     pending_reason: PendingReason::NoQuorum,
                     has_lookup: [false; 2],
@@ -118,8 +121,14 @@ impl<T: Clone> Attempts<T> {
     /// Records that more than f validators have refused the transfer, or one with evidence.
     pub fn record_refusal(&mut self, context: &mut Context<T>, id: &TransferId) {
         let Some(attempt) = self.attempts.get_mut(id) else { return };
-        attempt.is_retrying = false;
-        if !std::mem::replace(&mut attempt.is_refused, true) {
+        (attempt.is_refused, attempt.is_retrying) = (true, false);
+        self.record_unproductive(context, id);
+    }
+
+    /// Reports the submitters as unproductive, once for each attempt.
+    pub fn record_unproductive(&mut self, context: &mut Context<T>, id: &TransferId) {
+        let Some(attempt) = self.attempts.get_mut(id) else { return };
+        if !std::mem::replace(&mut attempt.is_unproductive, true) {
             let tags = attempt.submitters.iter().map(|submitter| submitter.tag.clone());
             context.output.unproductive.extend(tags);
         }

@@ -18,6 +18,7 @@ use std::{
 use quorumpay_protocol::{
     Network, SignedTransfer, Slot, SlotEvidence, ValidatorIndex,
     access::SlotQuery,
+    codec::get_encoded_length,
     cost::RequestClass,
     message::{Request, Response, SlotStatus},
 };
@@ -43,6 +44,8 @@ const MAX_QUEUED_DISPUTES: usize = MAX_QUEUED_LOOKUPS / 2;
 const MAX_QUEUED_LOW_PRIORITY_LOOKUPS: usize = MAX_QUEUED_LOOKUPS / 8;
 /// Slots in one request, whose verification takes about a millisecond.
 const MAX_SLOTS_PER_REQUEST: usize = 256;
+/// After a response with long transfers, the next request asks for about this much, because votes queue behind it.
+const TARGET_RESPONSE_BYTES: usize = 384 << 10;
 /// A validator gets twice its latency plus this, because it may read its disk.
 const TIMEOUT_MARGIN: Duration = Duration::from_millis(100);
 
@@ -102,6 +105,11 @@ pub struct Lookups {
     /// Indexed by [`LookupKind`].
     queues: [VecDeque<Lookup>; 2],
     requests: RequestTable<ValidatorIndex, Vec<Lookup>>,
+    /// The validators that get no request for conflicts until one ends, because their votes would queue behind
+    /// a megabyte for each: those that every quorum needs, and those whose last response had long transfers.
+    busy_sources: ValidatorSet,
+    /// For each validator, the most slots in its next request for conflicts.
+    slot_limits: Vec<usize>,
     /// The unanswered requests that have timed out.
     overdue: RequestTable<ValidatorIndex, ()>,
     /// By request id.
@@ -121,9 +129,11 @@ impl Lookups {
     pub fn new(network: Arc<Network>, timeout: Duration) -> Self {
         Self {
             verifier: Verifier::new(network.clone()),
+            slot_limits: vec![MAX_SLOTS_PER_REQUEST; network.get_committee().get_size()],
             network,
             queues: Default::default(),
             requests: RequestTable::default(),
+            busy_sources: ValidatorSet::default(),
             overdue: RequestTable::default(),
             searches: BTreeMap::new(),
             exhausted: Vec::new(),
@@ -168,6 +178,14 @@ impl Lookups {
         response: Response,
     ) -> Option<CertifiedTransfer> {
         if let Some(lookups) = self.requests.match_response(id, validator) {
+            self.release_source(validator, &lookups);
+            if let Response::Slots(statuses) = &response {
+                let slot_count = TARGET_RESPONSE_BYTES
+                    .saturating_mul(statuses.len())
+                    .div_ceil(get_encoded_length(statuses));
+                self.slot_limits[usize::from(validator)] =
+                    slot_count.clamp(1, MAX_SLOTS_PER_REQUEST);
+            }
             self.answer_lookups(lookups, response);
             return None;
         }
@@ -178,6 +196,12 @@ impl Lookups {
         self.overdue.match_response(id, validator)?;
         let Response::Certificate(Some(certificate)) = response else { return None };
         self.verifier.verify_certificate(&certificate)
+    }
+
+    fn release_source(&mut self, validator: ValidatorIndex, lookups: &[Lookup]) {
+        if lookups[0].kind == LookupKind::Conflict {
+            self.busy_sources.remove(validator);
+        }
     }
 
     fn answer_lookups(&mut self, lookups: Vec<Lookup>, response: Response) {
@@ -236,6 +260,7 @@ impl Lookups {
             if !deadline.is_zero() {
                 self.overdue.insert_request(id, peer, deadline + REQUEST_LIFETIME, ());
             }
+            self.release_source(peer, &state);
             state.into_iter().for_each(|lookup| self.continue_lookup(lookup));
         }
         let mut has_sent = false;
@@ -273,13 +298,25 @@ impl Lookups {
         self.results.extend(ended.map(|(_, search)| search.into_result()));
     }
 
-    /// Serves the first lookup of `kind`, and returns false if there is none or it must wait.
+    /// Serves the first lookup of `kind` that does not wait for `busy_sources`. Returns false if there is
+    /// none or it must wait.
     fn send_request<T>(&mut self, context: &mut Context<T>, kind: LookupKind) -> bool {
         let (queue, now) = (&mut self.queues[kind as usize], context.get_time());
-        let Some(first) = queue.front() else { return false };
+        if queue.is_empty() {
+            return false;
+        }
         let overdue = self.overdue.iter_peers().copied().collect();
-        let sources = (first.sources & context.peers.get_connected()) - overdue;
-        let available = sources & context.peers.get_available(RequestClass::Query);
+        let reachable = context.peers.get_connected() - overdue;
+        let busy =
+            if kind == LookupKind::Conflict { self.busy_sources } else { ValidatorSet::default() };
+        let is_ready = |lookup: &Lookup| {
+            (lookup.sources & busy).is_empty() || !((lookup.sources & reachable) - busy).is_empty()
+        };
+        let Some(ready_index) = queue.iter().position(is_ready) else { return false };
+        queue.rotate_left(ready_index);
+        let first = &queue[0];
+        let sources = first.sources & reachable;
+        let available = (sources - busy) & context.peers.get_available(RequestClass::Query);
         // Only an honest source is worth waiting for.
         let can_wait = sources.len() > context.get_max_faulty();
         if (available.is_empty() && !can_wait) || context.timer.poll_deadline(first.deadline) {
@@ -301,11 +338,16 @@ impl Lookups {
         let request = match kind {
             LookupKind::Certificate => Request::GetCertificate(lookups[0].build_query()),
             LookupKind::Conflict => {
-                for _ in 0..queue.len().min(MAX_SLOTS_PER_REQUEST - 1) {
+                let slot_limit = self.slot_limits[usize::from(validator)];
+                for _ in 0..queue.len().min(slot_limit - 1) {
                     match queue.pop_front_if(can_share) {
                         Some(lookup) => lookups.push(lookup),
                         None => queue.rotate_left(1),
                     }
+                }
+                let is_needed = context.peers.get_connected().len() <= context.get_quorum();
+                if is_needed || slot_limit < MAX_SLOTS_PER_REQUEST {
+                    self.busy_sources.insert(validator);
                 }
                 Request::QuerySlots(lookups.iter().map(Lookup::build_query).collect())
             }

@@ -75,7 +75,7 @@ pub struct DriverOutput<T> {
     /// Transfers that have started an attempt.
     pub new_transfer_count: usize,
     /// Submissions that turned out to be no new payment: duplicates, and transfers that more than f
-    /// validators have refused, or one with evidence. Each still gets its reply, now or later.
+    /// validators have refused, or one with evidence, or needed ones for good. Each still gets its reply, now or later.
     pub unproductive: Vec<T>,
     /// Failed slot queries, each with the size of the transfers that validators sent for it.
     pub discarded_bytes: Vec<(T, usize)>,

@@ -118,6 +118,7 @@ impl<T: Clone> Transfers<T> {
         match decision {
             Decision::Certified(record, holders) => self.complete_record(context, record, holders),
             Decision::Suspended(id) => self.attempts.record_refusal(context, &id),
+            Decision::Unproductive(id) => self.attempts.record_unproductive(context, &id),
             Decision::Expired(id) => {
                 self.attempts.send_outcome(context, &id, Outcome::Pending(PendingReason::NoQuorum));
             }

@@ -56,6 +56,8 @@ pub enum Decision {
     Expired(TransferId),
     /// It stays in its batch, although more than f validators refuse it.
     Suspended(TransferId),
+    /// It stays in its batch, although healthy validators that it needs say that its slot is taken.
+    Unproductive(TransferId),
 }
 
 /// What batches write to.
@@ -118,7 +120,7 @@ impl OpenBatch {
             request_count: 0,
             is_settled: false,
         };
-        batch.request_votes(context, &mut Vec::new());
+        batch.request_votes(context);
         batch
     }
 
@@ -147,6 +149,12 @@ impl OpenBatch {
 
     pub fn is_nearly_decided(&self) -> bool {
         self.leaves.get_open_count() <= self.leaves.get_count() / LEAVES_PER_REMAINDER
+    }
+
+    /// Returns whether a quorum has voted, and every connected validator.
+    pub fn has_all_votes<T>(&self, context: &Context<T>) -> bool {
+        self.tally.iter_votes().len() >= context.get_quorum()
+            && (context.peers.get_connected() - self.tally.get_voters()).is_empty()
     }
 
     pub fn is_open(&self) -> bool {
@@ -235,8 +243,8 @@ impl OpenBatch {
         }
     }
 
-    /// Asks for the votes that the open transfers lack. Each retry adds to `disputes`.
-    pub fn request_votes<T>(&mut self, context: &mut Context<T>, disputes: &mut Vec<Dispute>) {
+    /// Asks further validators for the votes that the open transfers lack.
+    pub fn request_votes<T>(&mut self, context: &mut Context<T>) {
         if self.leaves.get_open_count() == 0 {
             return;
         }
@@ -253,10 +261,20 @@ impl OpenBatch {
         };
         let recipients = self.round.poll_recipients(context, missing_count);
         self.send_open_transfers(context, recipients);
+    }
+
+    /// Handles the transfers with a refusal, if a retry is due.
+    pub fn poll_retry<T>(
+        &mut self,
+        context: &mut Context<T>,
+        results: &mut Results,
+        disputes: &mut Vec<Dispute>,
+    ) {
         if !self.hints.is_empty()
             && !self.round.poll_expected(&mut context.timer)
             && self.retry_timer.poll_retry(&mut context.timer)
         {
+            self.block_transfers(context, results);
             self.retry_refusers(context);
             disputes.extend(self.iter_disputes());
         }
@@ -315,7 +333,7 @@ impl OpenBatch {
                 return false;
             }
             if hints.refusers.len() > committee.get_max_faulty()
-                && leaves.get_state(index) == LeafState::Voting
+                && leaves.get_state(index) != LeafState::Suspended
             {
                 leaves.set_state(index, LeafState::Suspended, &mut results.open_bytes);
                 results.decisions.push(Decision::Suspended(leaves.get_id(index)));
@@ -324,10 +342,43 @@ impl OpenBatch {
         });
     }
 
+    /// Takes the transfers that wait for no first vote out of the caller's window, which exists to bound the
+    /// queues of those votes. A connected validator that is unhealthy may only be stalled, so its vote is
+    /// awaited unless the refusers are healthy.
+    fn block_transfers<T>(&mut self, context: &Context<T>, results: &mut Results) {
+        let (voters, quorum) = (self.tally.get_voters(), context.get_quorum());
+        if voters.len() < quorum {
+            return;
+        }
+        let (connected, healthy) =
+            (context.peers.get_connected(), context.peers.get_healthy(context.get_time()));
+        let prevents_quorum = |refusers, awaited| ((voters | awaited) - refusers).len() < quorum;
+        for (&index, hints) in &self.hints {
+            if (prevents_quorum(hints.refusers, connected)
+                || prevents_quorum(hints.refusers & healthy, healthy))
+                && self.leaves.try_block_leaf(index, &mut results.open_bytes)
+                && prevents_quorum(hints.find_permanent_refusers() & healthy, healthy)
+            {
+                results.decisions.push(Decision::Unproductive(self.leaves.get_id(index)));
+            }
+        }
+    }
+
     /// Returns whether to certify a part of the batch. Liars that help with a part must not set the rate: the
     /// validator that the rest needs would fall behind with the records, and then stall everything.
     fn poll_partial_record<T>(&mut self, context: &mut Context<T>) -> bool {
-        let has_all_votes = (context.peers.get_connected() - self.tally.get_voters()).is_empty();
+        let has_all_votes = self.has_all_votes(context);
+        let is_decided = |hints: &Hints| {
+            let has_quorum = |refusers| (hints.voters - refusers).len() >= context.get_quorum();
+            has_quorum(hints.refusers) || !has_quorum(hints.find_permanent_refusers())
+        };
+        // Neither another validator nor a retry would enlarge the batch's first record.
+        if has_all_votes
+            && self.hints.values().all(is_decided)
+            && self.leaves.get_certified().is_empty()
+        {
+            return true;
+        }
         (has_all_votes || context.timer.poll_deadline(self.round.get_hedge_time()))
             && self.record_timer.poll_retry(&mut context.timer)
     }

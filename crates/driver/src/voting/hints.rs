@@ -15,7 +15,7 @@ pub struct Hints {
     /// Those that refuse its recipients, and accept it when they are shown f + 1 accepting votes.
     pub unadmitted: ValidatorSet,
     small_order_count: usize,
-    applied_earlier_count: usize,
+    applied_earlier: ValidatorSet,
     gap_count: usize,
     insufficient_count: usize,
 }
@@ -29,7 +29,7 @@ impl Hints {
         self.refusers.insert(validator);
         match reason {
             RefusalReason::Applied => self.applied.insert(validator),
-            RefusalReason::AppliedEarlier => self.applied_earlier_count += 1,
+            RefusalReason::AppliedEarlier => self.applied_earlier.insert(validator),
             RefusalReason::Conflict => self.conflict.insert(validator),
             RefusalReason::SequenceGap => self.gap_count += 1,
             RefusalReason::InsufficientFunds => self.insufficient_count += 1,
@@ -55,7 +55,7 @@ impl Hints {
         let reasons = [
             (RefusalReason::InsufficientFunds, self.insufficient_count >= quorum),
             (RefusalReason::Applied, self.applied.len() >= honest_count),
-            (RefusalReason::AppliedEarlier, self.applied_earlier_count >= honest_count),
+            (RefusalReason::AppliedEarlier, self.applied_earlier.len() >= honest_count),
             (RefusalReason::Conflict, self.conflict.len() >= honest_count),
             (RefusalReason::SequenceGap, self.gap_count >= honest_count),
             (RefusalReason::OpeningFee, lacks_endorsers && unpaid_count >= honest_count),
@@ -65,6 +65,11 @@ impl Hints {
             ),
         ];
         reasons.into_iter().find_map(|(reason, is_confirmed)| is_confirmed.then_some(reason))
+    }
+
+    /// Returns the validators that say that the slot is applied or locked, which no retry changes.
+    pub fn find_permanent_refusers(&self) -> ValidatorSet {
+        self.applied | self.applied_earlier | self.conflict
     }
 
     /// Returns the validators whose refusal the accepting votes would reverse.

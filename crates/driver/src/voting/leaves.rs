@@ -11,8 +11,10 @@ use crate::candidate::{Candidate, Charge, OpenBytes};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum LeafState {
-    /// It counts in [`OpenBytes`].
+    /// It counts in [`OpenBytes::get_total`].
     Voting,
+    /// It has no quorum, and no healthy validator that has yet to vote could change that.
+    Blocked,
     /// More than f validators have refused it, for no common reason. It keeps its votes.
     Suspended,
     Certified,
@@ -22,7 +24,7 @@ pub enum LeafState {
 
 impl LeafState {
     pub fn is_open(self) -> bool {
-        matches!(self, Self::Voting | Self::Suspended)
+        matches!(self, Self::Voting | Self::Blocked | Self::Suspended)
     }
 }
 
@@ -80,10 +82,22 @@ impl Leaves {
         indexes.iter().map(|index| self.charges[index].byte_count as usize).sum()
     }
 
-    /// Moves the open leaf at `index` to any state but [`LeafState::Voting`].
+    /// Returns whether the leaf at `index` has moved from [`LeafState::Voting`] to [`LeafState::Blocked`].
+    pub fn try_block_leaf(&mut self, index: usize, open_bytes: &mut OpenBytes) -> bool {
+        let is_moved = self.states[index] == LeafState::Voting
+            && open_bytes.try_block_charge(self.charges[index]);
+        if is_moved {
+            self.states[index] = LeafState::Blocked;
+        }
+        is_moved
+    }
+
+    /// Suspends or closes the open leaf at `index`.
     pub fn set_state(&mut self, index: usize, state: LeafState, open_bytes: &mut OpenBytes) {
-        if std::mem::replace(&mut self.states[index], state) == LeafState::Voting {
-            open_bytes.remove_charge(self.charges[index]);
+        match std::mem::replace(&mut self.states[index], state) {
+            LeafState::Voting => open_bytes.remove_charge(self.charges[index]),
+            LeafState::Blocked => open_bytes.remove_blocked_charge(self.charges[index]),
+            _ => {}
         }
         self.open_count -= usize::from(!state.is_open());
     }

@@ -20,6 +20,7 @@ use quorumpay_protocol::{
     cost::RequestClass,
     message::{Rejection, Response},
 };
+use smallvec::SmallVec;
 use views::Announcements;
 
 use crate::{
@@ -170,11 +171,17 @@ impl Voting {
     pub fn request_votes<T>(&mut self, context: &mut Context<T>) -> Vec<Dispute> {
         self.double_votes.submit_evidence(context);
         let mut disputes = Vec::new();
-        self.batches.values_mut().for_each(|batch| batch.request_votes(context, &mut disputes));
-        let open_batches = self.batches.values().filter(|batch| !batch.is_nearly_decided());
-        for candidates in
-            self.batcher.poll_batches(context, open_batches.map(|batch| batch.start_time))
-        {
+        for batch in self.batches.values_mut() {
+            batch.request_votes(context);
+            batch.poll_retry(context, &mut self.results, &mut disputes);
+        }
+        let queued_batches = self
+            .batches
+            .values()
+            .filter(|batch| !batch.is_nearly_decided() && !batch.has_all_votes(context));
+        let start_times: SmallVec<[_; 2]> =
+            queued_batches.map(|batch| batch.start_time).take(2).collect();
+        for candidates in self.batcher.poll_batches(context, start_times.into_iter()) {
             let batch = OpenBatch::start(
                 context,
                 candidates,

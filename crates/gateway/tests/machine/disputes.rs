@@ -97,27 +97,86 @@ fn large_conflicts_are_decided_within_a_second() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a payment")]
-fn known_issue_large_conflicts_hold_the_window_while_they_are_fetched() {
+fn large_conflicts_do_not_hold_the_window_while_they_are_fetched() {
     let mut simulation = Simulation::new();
     let [_, tags] = run_large_conflicts(&mut simulation);
-    let latency = tags.iter().map(|tag| simulation.replies[tag].0).max().unwrap();
-    assert!(latency <= Duration::from_millis(100), "known issue: a payment takes {latency:?}");
+    let latency = simulation.get_max_final_latency(&tags);
+    assert!(latency <= Duration::from_millis(100), "a payment took {latency:?}");
 }
 
-#[test]
-#[should_panic(expected = "known issue: the transfer")]
-fn known_issue_transfer_that_one_validator_has_passed_holds_the_window() {
-    let mut simulation = Simulation::new();
-    disconnect_validators(&mut simulation, 3..4);
+/// Submits a long transfer whose successor validator 0 has applied. The rest of the first quorum accepts
+/// it, and then applies both.
+fn submit_passed_transfer<const N: usize>(simulation: &mut Simulation<N>, sender: usize) {
     let test = &simulation.cluster.test;
-    let transfers = [0, 1].map(|sequence| test.sign_transfer(0, sequence, &[(1, 1); 2000]));
+    let transfers = [0, 1].map(|sequence| test.sign_transfer(sender, sequence, &[(1, 1); 2000]));
     let records = transfers.clone().map(|signed| test.certify_batch(&[signed]));
     simulation.cluster.apply_records(0..1, &records);
     simulation.submit_operation(ClientId(1), build_submission(transfers[0].clone()));
     simulation.run_for(50);
+    simulation.cluster.apply_records(1..N - (N - 1) / 3, &records);
+}
+
+fn check_window_is_free<const N: usize>(simulation: &mut Simulation<N>) {
+    assert_eq!(simulation.machine.get_driver().get_open_bytes(TransferClass::Regular), 0);
+    let tags = simulation.run_load(50, |_, _| {});
+    simulation.run_until_idle();
+    assert!(simulation.get_max_final_latency(&tags) <= Duration::from_millis(60));
+}
+
+fn check_passed_transfers<const N: usize>() {
+    let mut simulation = Simulation::<N>::start();
+    disconnect_validators(&mut simulation, N - (N - 1) / 3..N);
+    submit_passed_transfer(&mut simulation, 0);
+    let transfer = simulation.cluster.test.sign_transfer(2, 0, &[(1, 1)]);
+    simulation.submit_operation(ClientId(1), build_submission(transfer));
+    simulation.run_for(1);
+    assert_ne!(simulation.machine.get_driver().get_open_bytes(TransferClass::Restricted), 0);
+    check_window_is_free(&mut simulation);
+}
+
+#[test]
+fn transfer_that_one_validator_has_passed_leaves_the_window_and_restricts_its_client() {
+    check_passed_transfers::<4>();
+    check_passed_transfers::<40>();
+}
+
+#[test]
+fn transfer_that_one_validator_has_passed_leaves_the_window_beside_a_silent_validator() {
+    let mut simulation = Simulation::new();
+    simulation.queueing_delays_ms[3] = 60_000;
+    submit_passed_transfer(&mut simulation, 0);
+    simulation.run_for(300);
+    check_window_is_free(&mut simulation);
+}
+
+#[test]
+fn transfer_whose_predecessor_one_validator_lacks_leaves_the_window_and_completes() {
+    let mut simulation = Simulation::new();
+    disconnect_validators(&mut simulation, 3..4);
+    let test = &simulation.cluster.test;
+    let [first, second] = [0, 1].map(|sequence| test.sign_transfer(0, sequence, &[(1, 1); 2000]));
+    let records = [test.certify_batch(&[first])];
     simulation.cluster.apply_records(1..3, &records);
-    simulation.run_for(3000);
-    let open_bytes = simulation.machine.get_driver().get_open_bytes(TransferClass::Regular);
-    assert_eq!(open_bytes, 0, "known issue: the transfer is in the payment window");
+    let tag = simulation.submit_operation(ClientId(1), build_submission(second));
+    let tags = simulation.run_load(500, |_, _| {});
+    simulation.cluster.apply_records(0..1, &records);
+    simulation.run_until_idle();
+    assert!(simulation.get_max_final_latency(&tags) <= Duration::from_millis(60));
+    assert!(simulation.get_max_final_latency(&[tag]) <= Duration::from_secs(1));
+}
+
+#[test]
+fn liar_beside_a_stalled_validator_gets_a_bounded_number_of_transfers_admitted() {
+    let mut simulation = Simulation::new();
+    simulation.queueing_delays_ms[3] = 60_000;
+    simulation.cluster.set_mutation(2, VoteMutation::RefuseAll(RefusalReason::SequenceGap));
+    simulation.run_load(1000, |simulation, _| {
+        for _ in 0..6 {
+            simulation.submit_payment();
+        }
+    });
+    simulation.run_until_idle();
+    // Of 7,000: the blocked transfers, and the minimum window.
+    let vote_count = simulation.count_requested_votes(0);
+    assert!(vote_count <= 4500, "{vote_count} transfers were admitted");
 }
