@@ -12,6 +12,7 @@
 mod admission;
 mod clients;
 mod fair_queue;
+mod large_replies;
 mod round_robin;
 mod verification;
 
@@ -22,12 +23,13 @@ use admission::{Admission, Class};
 pub use clients::ClientId;
 use clients::Clients;
 use fair_queue::FairQueue;
+use large_replies::{LARGE_REPLY_BYTES, LargeReplyBudget};
 use quorumpay_client::{
     Completion, Failure, Operation, Outcome, Refusal, Reply,
     driver::{Driver, DriverConfig, DriverOutput, FrameKind, RequestFrame},
 };
 use quorumpay_protocol::{Network, codec::get_encoded_length};
-use quorumpay_sansio::{Budget, Timer};
+use quorumpay_sansio::Timer;
 use rayon::ThreadPool;
 use verification::verify_in_parallel;
 
@@ -40,10 +42,6 @@ const EXPIRY_INTERVAL: Duration = Duration::from_millis(50);
 const QUEUE_CAPACITY: usize = 16 << 20;
 /// Finding a forgery in a batch costs about this many valid signatures.
 const FORGERY_WEIGHT: usize = 4;
-/// A reply is large if other transfers make it this much longer than its request.
-const LARGE_REPLY_BYTES: usize = 4 << 10;
-/// The large replies to restricted clients, and again to all others: ten of the largest transfers at once, and per second.
-const LARGE_REPLY_BUDGET: Budget = Budget::new(4 << 20, 4 << 20);
 
 /// An operation from its arrival to its last reply.
 #[derive(Clone, Debug)]
@@ -65,7 +63,7 @@ pub struct GatewayMachine<T> {
     admission: Admission,
     clients: Clients,
     /// Indexed by whether the client is restricted.
-    large_reply_budgets: [Budget; 2],
+    large_reply_budgets: [LargeReplyBudget; 2],
     verifier_threads: Option<ThreadPool>,
     /// Replies that did not come from the driver.
     completions: Vec<Completion<OpenOperation<T>>>,
@@ -96,7 +94,7 @@ impl<T: Clone + Send> GatewayMachine<T> {
             queues: Class::ALL.map(|_| FairQueue::new(QUEUE_CAPACITY)),
             admission: Admission::new(max_in_flight.saturating_mul(PAYMENT_BYTES)),
             clients: Clients::default(),
-            large_reply_budgets: [LARGE_REPLY_BUDGET; 2],
+            large_reply_budgets: Default::default(),
             verifier_threads,
             completions: Vec::new(),
             deferred_frames: Vec::new(),
@@ -309,7 +307,7 @@ impl<T: Clone + Send> GatewayMachine<T> {
         let byte_count = count_fetched_bytes(open, reply);
         if byte_count >= LARGE_REPLY_BYTES
             && !self.large_reply_budgets[usize::from(self.clients.is_restricted(now, open.client))]
-                .try_withdraw_cost(now, byte_count)
+                .try_withdraw_bytes(now, open.client, reply, byte_count)
         {
             *reply = match reply {
                 Reply::Outcome(_) => Reply::Outcome(Outcome::Overloaded),
