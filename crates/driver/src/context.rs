@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use quorumpay_protocol::{Network, message::Request};
+use quorumpay_protocol::{Network, ValidatorIndex, message::Request};
 use quorumpay_sansio::Timer;
 
 use crate::{
@@ -63,6 +63,12 @@ impl<T> Context<T> {
             let request = self.encode_request(Component::Status, Request::GetStatus);
             self.push_frame(validators, &request);
         }
+    }
+
+    /// This bypasses the windows too.
+    pub fn cancel_deferred_requests(&mut self, validator: ValidatorIndex) {
+        let request = self.encode_request(Component::Notifications, Request::CANCEL_DEFERRED);
+        self.push_frame(ValidatorSet::from_iter([validator]), &request);
     }
 
     pub fn send_notification(&mut self, validators: ValidatorSet, body: Request) {

@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
     Network, Transfer, ValidatorIndex, codec,
+    limits::LONG_REPLY_BYTES,
     message::{Envelope, Rejection, Request, Response},
 };
 use quorumpay_sansio::Timer;
@@ -123,12 +124,20 @@ impl<T: Clone> Driver<T> {
         let component = Component::from_request_id(id);
         let is_obsolete = component == Component::Voting && !transfers.voting.is_awaiting(id);
         let kind = match (component, &body) {
-            // A validator sheds a long reply and still sends short ones. Each query has its own backoff.
+            // A cancelled request says nothing about the others. Each query has its own backoff.
             (Component::Queries, Response::Rejected(Rejection::Overloaded)) => {
                 ResponseKind::Unserved
             }
             _ => ResponseKind::classify_response(&body, is_obsolete),
         };
+        // Further long replies would keep short queries out of the window, or arrive after their deadline.
+        if matches!(component, Component::Queries | Component::Lookups)
+            && self.monitors_activity
+            && context.peers.has_query_backlog(now, validator)
+            && codec::get_encoded_length(&body) > LONG_REPLY_BYTES
+        {
+            context.cancel_deferred_requests(validator);
+        }
         context.peers.record_response(now, validator, id, kind);
         match component {
             Component::Voting => transfers.voting.handle_response(context, validator, id, body),
@@ -179,7 +188,8 @@ impl<T: Clone> Driver<T> {
 /// What admission control and monitoring need to know.
 impl<T: Clone> Driver<T> {
     /// Returns the encoded size of the transfers that wait for votes, whether or not anyone still waits
-    /// for them. It excludes those that more than f validators have refused.
+    /// for them. It excludes those that more than f validators have refused, and a bounded number that no healthy
+    /// validator's first vote could complete.
     pub fn get_open_bytes(&self, class: TransferClass) -> usize {
         self.transfers.voting.get_open_bytes(class)
     }

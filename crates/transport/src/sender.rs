@@ -80,6 +80,17 @@ impl FrameSender {
         self.queue.state.lock().queued_bytes
     }
 
+    /// Waits until [`Self::get_queued_bytes`] is below `byte_count`, which must be positive.
+    pub async fn wait_until_queued_below(&self, byte_count: usize) {
+        loop {
+            let capacity_released = self.queue.capacity_released.notified();
+            if self.get_queued_bytes() < byte_count {
+                return;
+            }
+            capacity_released.await;
+        }
+    }
+
     /// Returns whether part of a frame that is still incomplete has arrived since the last call.
     pub fn take_frame_progress(&self) -> bool {
         self.queue.has_frame_progress.swap(false, Ordering::Relaxed)

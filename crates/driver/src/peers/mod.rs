@@ -39,6 +39,8 @@ const RETRY_BUDGET: Budget = Budget::new(250, 512);
 /// The lookups that one validator's unconfirmed hints may cause. Only those that it leaves without evidence
 /// stay charged, so a liar exhausts its own budget, and true hints are looked up at any rate.
 const DISPUTE_BUDGET: Budget = Budget::new(100, 512);
+/// Half of a gateway's timeout.
+const MAX_QUERY_LATENCY: Duration = Duration::from_secs(1);
 
 struct Peer {
     /// Indexed by [`RequestClass`].
@@ -139,6 +141,12 @@ impl Peers {
 
     pub fn get_available(&self, class: RequestClass) -> ValidatorSet {
         self.available[class as usize]
+    }
+
+    /// Returns whether the unanswered queries at `validator` fill its window or are late.
+    pub fn has_query_backlog(&self, now: Duration, validator: ValidatorIndex) -> bool {
+        let window = &self.get_peer(validator).windows[RequestClass::Query as usize];
+        window.is_full(now) || window.estimate_latency(now) > MAX_QUERY_LATENCY
     }
 
     pub fn handle_connected(&mut self, now: Duration, validator: ValidatorIndex) {

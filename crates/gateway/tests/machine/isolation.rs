@@ -273,6 +273,31 @@ fn failed_queries_for_large_slots_restrict_their_client_to_a_few_at_once() {
 }
 
 #[test]
+fn deferred_requests_are_cancelled_only_if_long_replies_fill_the_window_or_are_late() {
+    for (query_count, output_count, delay_ms, expected) in
+        [(200, 200, 100, true), (2, 200, 1500, true), (20, 200, 100, false), (200, 1, 1500, false)]
+    {
+        let mut simulation = Simulation::new();
+        simulation.queueing_delays_ms = [delay_ms; 4];
+        for sender in 0..query_count {
+            let signed =
+                simulation.cluster.test.sign_transfer(sender, 0, &vec![(1, 1); output_count]);
+            let (slot, proof) =
+                (*signed.transfer.get_slot(), SlotProof::Transfer((&signed).into()));
+            simulation.cluster.lock_transfers(0..4, &[signed]);
+            simulation.submit_operation(
+                FLOODING_CLIENT,
+                Operation::QuerySlot { slot, proof, nonce: [7; 16] },
+            );
+        }
+        simulation.run_until_idle();
+        let count =
+            simulation.sum_requests(0, |request| (*request == Request::CANCEL_DEFERRED).into());
+        assert_eq!(count > 0, expected, "{query_count} queries for {output_count} outputs");
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue: votes")]
 fn known_issue_new_connections_escape_the_restricted_share() {
     let mut simulation = Simulation::new();
@@ -288,6 +313,51 @@ fn known_issue_new_connections_escape_the_restricted_share() {
     simulation.get_max_final_latency(&tags);
     let refused_count = simulation.count_requested_votes(0) - tags.len();
     assert!(refused_count <= 10_000, "known issue: votes on {refused_count} future sequences");
+}
+
+#[test]
+fn new_wallets_pay_from_the_address_of_a_reconnecting_flood() {
+    let (mut simulation, mut tags) = (Simulation::new(), Vec::new());
+    for index in 0..80 {
+        let [flooder, wallet] = [0, 1000].map(|offset| ClientId::new(1, offset + index as u64));
+        let test = &simulation.cluster.test;
+        let unfunded = test.sign_transfer(ACCOUNT_COUNT + index, 1, &[(1, 1); MAX_OUTPUTS]);
+        let payment = test.sign_transfer(index, 0, &[(1, 1)]);
+        simulation.submit_operation(flooder, build_submission(unfunded));
+        tags.push(simulation.submit_operation(wallet, build_submission(payment)));
+        simulation.run_for(25);
+    }
+    simulation.run_until_idle();
+    let is_final =
+        |tag: &&usize| matches!(simulation.replies[tag].1, Reply::Outcome(Outcome::Final(_)));
+    assert_eq!(tags[30..].iter().filter(is_final).count(), 50);
+}
+
+#[test]
+fn reconnecting_client_leaves_large_replies_for_other_sources_and_for_queries() {
+    let (mut simulation, mut tags) = (Simulation::new(), Vec::new());
+    let test = &simulation.cluster.test;
+    let [applied, locked] =
+        [0, 2].map(|sender| test.sign_transfer(sender, 0, &[(1, 1); MAX_OUTPUTS]));
+    let [replayed, other] =
+        [1, 2].map(|amount| build_submission(test.sign_transfer(0, 0, &[(1, amount)])));
+    let (slot, proof) = (*locked.transfer.get_slot(), SlotProof::Transfer((&locked).into()));
+    simulation.cluster.apply_records(0..4, &[test.certify_batch(&[applied])]);
+    simulation.cluster.lock_transfers(0..4, &[locked]);
+    for index in 0..400 {
+        simulation.submit_operation(ClientId::new(1, index), replayed.clone());
+        if index % 100 == 50 {
+            let query = Operation::QuerySlot { slot, proof, nonce: [7; 16] };
+            tags.push(simulation.submit_operation(ClientId::new(1, 1000 + index), query));
+            tags.push(simulation.submit_operation(ClientId::new(2, index), other.clone()));
+        }
+        simulation.run_for(5);
+    }
+    simulation.run_until_idle();
+    let is_served = |tag: &&usize| {
+        matches!(simulation.replies[tag].1, Reply::Slot(_) | Reply::Outcome(Outcome::Superseded(_)))
+    };
+    assert_eq!(tags.iter().filter(is_served).count(), tags.len());
 }
 
 #[test]

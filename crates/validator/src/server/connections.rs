@@ -5,14 +5,13 @@ use std::{sync::Arc, time::Instant};
 use anyhow::{Context, Result};
 use quorumpay_protocol::{
     Network, SigningKey, codec,
-    cost::{BASE_REQUEST_COST, RequestClass},
     limits::MAX_FRAME_BYTES,
-    message::{Envelope, Rejection, Request, Response, VALIDATOR_PROTOCOL},
+    message::{Envelope, Request, Response, VALIDATOR_PROTOCOL},
 };
 use quorumpay_service::{count_client_descriptors, raise_open_file_limit, read_unix_time};
 use quorumpay_transport::{
-    AcceptedConnection, ConnectionOptions, FrameBudget, FrameReceiver, Listener, ListenerOptions,
-    identify_source,
+    AcceptedConnection, ConnectionOptions, FrameBudget, FramePermit, FrameReceiver, Listener,
+    ListenerOptions, identify_source,
 };
 use tokio::runtime::Handle;
 
@@ -24,6 +23,7 @@ use super::{
     monitoring,
     senders::Senders,
     session::Session,
+    slot_requests::SlotRequests,
 };
 use crate::{
     ClientId, Config, ConsumerPosition, Event, IncomingRequest, PublicKey, RequestSource, Role,
@@ -32,9 +32,6 @@ use crate::{
 
 /// A relay keeps several full record lists in flight. A client further behind is disconnected.
 const MAX_QUEUED_REPLY_BYTES: usize = 16 << 20;
-/// A gateway's window cannot foresee the transfers in a reply about a slot. Shorter replies than this take
-/// at most a quarter of its send queue, and longer ones count against the window until they are sent.
-const LONG_REPLY_BYTES: usize = 2 * BASE_REQUEST_COST;
 
 pub struct Connections {
     network: Arc<Network>,
@@ -116,7 +113,9 @@ impl Connections {
                     None => (Role::Public, ClientId::Address(identify_source(peer_address.ip()))),
                 };
             let client = RequestSource { connection, role, client };
-            self.senders.insert_sender(client, sender);
+            let slot_requests =
+                (role == Role::Gateway).then(|| Arc::new(SlotRequests::new(sender.clone())));
+            self.senders.insert_sender(connection, sender, slot_requests.clone());
             let mut session = Session::new(client, peer_key, pools.clone());
             let consumers = self.consumers.iter().filter(|(listed, _)| Some(*listed) == key);
             session.positions = consumers.map(|(_, position)| position.clone()).collect();
@@ -132,7 +131,11 @@ impl Connections {
             };
             let (connections, inbox) = (self.clone(), inbox.clone());
             runtime.spawn(async move {
-                let Err(reason) = connections.read_requests(session, &mut receiver, &inbox).await;
+                let requests = slot_requests.as_deref();
+                let Err(reason) = tokio::select! {
+                    result = connections.read_requests(session, &mut receiver, requests, &inbox) => result,
+                    result = connections.repeat_requests(client, requests, &inbox) => result,
+                };
                 tracing::debug!(%peer_address, ?role, %reason, "closed a connection");
                 connections.senders.remove_sender(connection);
                 inbox.send(Input::Event(Event::Disconnected(connection))).await.ok();
@@ -145,6 +148,7 @@ impl Connections {
         &self,
         mut session: Session,
         receiver: &mut FrameReceiver,
+        slot_requests: Option<&SlotRequests>,
         inbox: &Inbox,
     ) -> Result<std::convert::Infallible> {
         let received_bytes = metrics::counter!("quorumpay_validator_received_bytes_total");
@@ -165,6 +169,10 @@ impl Connections {
                 if role == Role::Public {
                     self.coalescer.record_vote_request(batch.transfers.len());
                 }
+            }
+            if slot_requests.is_some_and(|requests| !requests.admit_request(&request, frame.len()))
+            {
+                continue;
             }
             let source = match session.identify_client(
                 self.network.get_committee(),
@@ -193,39 +201,28 @@ impl Connections {
         }
     }
 
+    /// Passes a listed gateway's deferred requests to the state machine again.
+    async fn repeat_requests(
+        &self,
+        source: RequestSource,
+        slot_requests: Option<&SlotRequests>,
+        inbox: &Inbox,
+    ) -> Result<std::convert::Infallible> {
+        let Some(slot_requests) = slot_requests else { return std::future::pending().await };
+        loop {
+            let (request, frame_bytes) = slot_requests.take_deferred_request().await;
+            let request = IncomingRequest::new(&self.network, source, request, frame_bytes);
+            let input = Input::Request(request, None, FramePermit::default());
+            inbox.send(input).await.ok().context("the validator has stopped")?;
+        }
+    }
+
     /// Sends `replies` without blocking, those of one connection together. Any thread may call it.
     pub fn send_replies(&self, mut replies: Vec<RoutedResponse>) {
         replies.sort_by_key(|reply| reply.connection);
         for group in replies.chunk_by(|left, right| left.connection == right.connection) {
-            self.senders.send_frames(
-                group[0].connection,
-                group.iter().map(|reply| self.encode_reply(reply).into()),
-            );
+            self.senders
+                .send_responses(group[0].connection, group.iter().map(|reply| &reply.response));
         }
-    }
-
-    /// Sheds a long reply about a slot, rather than overflow the queue that also holds a gateway's votes.
-    fn encode_reply(
-        &self,
-        &RoutedResponse { connection, ref response }: &RoutedResponse,
-    ) -> Vec<u8> {
-        let frame = codec::encode(response);
-        if frame.len() >= LONG_REPLY_BYTES
-            && matches!(
-                response.body,
-                Response::SignedSlot { .. }
-                    | Response::Acceptor(_)
-                    | Response::Slots(_)
-                    | Response::Certificate(_)
-            )
-            && self.senders.get_gateway_backlog(connection)
-                >= Some(RequestClass::Query.get_gateway_window())
-        {
-            let response =
-                Envelope { id: response.id, body: Response::Rejected(Rejection::Overloaded) };
-            return self.encode_reply(&RoutedResponse { connection, response });
-        }
-        monitoring::record_reply(&response.body, frame.len());
-        frame
     }
 }

@@ -22,6 +22,7 @@ mod scrubbing;
 mod senders;
 mod session;
 mod shared_machine;
+mod slot_requests;
 mod start_up;
 mod state;
 mod threads;
