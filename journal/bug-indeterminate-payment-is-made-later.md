@@ -19,5 +19,12 @@ Reusing `timeout` would make a retrying program spin, and `possible_repeat` says
 
 **Tests.** The last four in the wallet's `pruning.rs`, which all failed before, and `test_payment_behind_a_missing_transfer_is_blocked`.
 
-**Cost.** A new error code, where 0.3.0 deleted the payment with `possible_repeat`. Cancellation uses no network, so a backup that has not queried
-the validators yet cancels only its own copy of a payment.
+**Cost.** A new error code, where 0.3.0 deleted the payment with `possible_repeat`.
+
+## A backup cancelled a paid row
+
+A model that tested the clients read that `wallet cancel` used no network, so a backup reported rows as cancelled that the newer copy had paid. An SDK did the
+same before its first state query. Both now drop the payments, and then look for unknown transfers. A device's command fetches the certificates, to exclude other devices.
+Tests: `backup_reports_no_paid_row_as_cancelled` and `test_backup_reports_no_paid_order_as_cancelled`. Offline, a cancellation now waits for one timeout.
+
+**Not fixed.** Offline, a backup cannot be told from a current wallet, which must be able to cancel during an outage: `known_issue_offline_backup_cancels_a_paid_row`.

@@ -28,4 +28,4 @@ that was ever restored needs one more restore.
   these admits as many of an attacker's. `known_issue_transfer_signed_without_its_fee_waits_for_the_allowance` shows it. The runbook's upgrade caused it, and now
   sets the validators' fee last. With that order, both payrolls of the original case finish.
 - An earlier release keeps a payment after its timeout, and the upgraded wallet makes it. The store does not say whether the caller
-  gave up, and dropping it would lose accepted payments, which every release promises to make. `wallet pending` and `wallet cancel` send nothing.
+  gave up, and dropping it would lose accepted payments, which every release promises to make. `wallet pending` and `wallet cancel` send no transfer.

@@ -1,13 +1,14 @@
 //! The calls of a running wallet.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
+use futures::future::try_join;
 use quorumpay_protocol::{Certificate, CertificateFile, Slot};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
-    FailedPayment, IdempotencyKey, Payment, Progress, Receipt, RestorePolicy, RestoreState,
-    UnfinishedPayment, WalletError,
+    FailedPayment, IdempotencyKey, Obstacle, Payment, Progress, Receipt, RestorePolicy,
+    RestoreState, UnfinishedPayment, WalletError,
     dispatcher::{Call, Command},
     pending_payment::{PendingPayment, ProgressReceiver, get_stop_reason},
 };
@@ -87,8 +88,29 @@ impl WalletHandle {
     /// Durably drops the unsigned payments with `keys` and frees those keys, or fails with
     /// [`WalletError::AlreadySigned`] and drops none. After dropping a payment that an unknown transfer
     /// may have made, it fails with [`WalletError::Indeterminate`].
+    ///
+    /// Just after the opening, it waits until the check for such transfers has succeeded or failed once.
     pub async fn cancel_payments(&self, keys: Vec<IdempotencyKey>) -> Result<(), WalletError> {
-        self.send_command(Command::Cancel(keys)).await.map(drop)
+        let before = self.get_progress()?;
+        let cancellation = self.send_command(Command::Cancel(keys.clone()));
+        if before.is_sequence_confirmed {
+            return cancellation.await.map(drop);
+        }
+        let (queued, _) = try_join(self.list_unfinished(), cancellation).await?;
+        let keys = BTreeSet::from_iter(keys);
+        let Some(dropped) = queued.into_iter().find(|each| keys.contains(&each.payment.key)) else {
+            return Ok(());
+        };
+        let is_checked = |progress: &Progress| {
+            progress.is_sequence_confirmed
+                || progress.obstacle.is_some()
+                || progress.restore.is_stopped()
+        };
+        let after = self.wait_for_progress(is_checked).await?;
+        let has_unknown_transfer = after.restore == RestoreState::Needed
+            || after.missing_transfer_count > before.missing_transfer_count
+            || matches!(after.obstacle, Some(Obstacle::MissingCertificate { .. }));
+        (!has_unknown_transfer).then_some(()).ok_or(WalletError::Indeterminate(dropped.payment.key))
     }
 
     /// Waits until no payment is unfinished and the proven balance is fresh.

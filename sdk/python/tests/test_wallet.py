@@ -537,3 +537,26 @@ def test_refusal_without_a_waiting_call_is_listed(open_wallet, payment):
         assert (failed.key, failed.error.code) == (payment.key, "insufficient_funds")
         wallet.forget_failed([failed.key])
         assert wallet.list_failed() == []
+
+
+@pytest.mark.parametrize("device", [None, 0])
+def test_backup_reports_no_paid_order_as_cancelled(
+    devnet, open_wallet, payment, proxy, tmp_path, device
+):
+    with open_wallet(device=device) as wallet:
+        wallet.synchronize(TIMEOUT_S)
+    proxy.intercept = lambda *_: None
+    with open_wallet(urls=[proxy.url]) as wallet:
+        wallet.enqueue([payment])
+    shutil.copy(tmp_path / "wallet", tmp_path / "backup")
+    with open_wallet() as wallet:
+        wallet.synchronize(TIMEOUT_S)
+    is_online = threading.Event()
+    proxy.intercept = lambda _, forward: is_online.wait(TIMEOUT_S) and forward()
+    client = qp.Client(devnet.network, [proxy.url], timeout_s=TIMEOUT_S)
+    with open_wallet("backup", client=client) as wallet, ThreadPoolExecutor() as pool:
+        call = pool.submit(wallet.cancel_payments, [payment.key])
+        wait_until(lambda: not wallet.list_unfinished())
+        is_online.set()
+        with expect_error("indeterminate"):
+            call.result(TIMEOUT_S)

@@ -437,6 +437,46 @@ fn command_fails_once_if_the_wallet_refuses_an_earlier_payment() {
     assert_eq!(shell.run_command(payroll)["already_paid"]["row_count"], 1);
 }
 
+/// Returns the exit code of `cancel` in a copy of the wallet `alice`, after `payer` has paid the same row.
+fn cancel_in_backup(shell: &Shell, payer: &str, is_online: bool) -> Option<i32> {
+    let bob = shell.create_wallet("bob");
+    for wallet in ["alice", payer] {
+        enqueue_amounts(shell, wallet, &bob, [("a", Amount(1_000_000))]);
+    }
+    copy_wallet(shell, "alice", "backup");
+    shell.run_command(&format!("wallet resume --wallet {payer}"));
+    shell.wait_for_balance("bob", 1);
+    if !is_online {
+        shell.signal_processes("validator", Signal::KILL);
+    }
+    shell.build_command("wallet cancel --wallet backup a").output().unwrap().status.code()
+}
+
+#[test]
+fn backup_reports_no_paid_row_as_cancelled() {
+    for (is_device, payer, expected) in
+        [(false, "alice", 9), (true, "alice", 9), (true, "other", 0)]
+    {
+        let shell = Shell::start_devnet();
+        shell.create_funded_wallet("alice", 100);
+        if is_device {
+            copy_wallet(&shell, "alice", "other");
+            shell.run_command("wallet restore --wallet alice --device 0 --yes");
+            shell.run_command("wallet restore --wallet other --device 1 --yes");
+        }
+        assert_eq!(cancel_in_backup(&shell, payer, true), Some(expected), "{is_device}, {payer}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: an offline backup cancels a paid row")]
+fn known_issue_offline_backup_cancels_a_paid_row() {
+    let shell = Shell::start_devnet();
+    shell.create_funded_wallet("alice", 100);
+    let exit_code = cancel_in_backup(&shell, "alice", false);
+    assert_ne!(exit_code, Some(0), "known issue: an offline backup cancels a paid row");
+}
+
 #[test]
 fn refusal_that_no_command_has_printed_is_reported_once() {
     let shell = Shell::start_devnet();

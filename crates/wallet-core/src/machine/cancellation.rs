@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use super::{InFlight, WalletMachine};
-use crate::{FailedPayment, IdempotencyKey, Store, UnfinishedPayment, WalletError};
+use crate::{
+    FailedPayment, IdempotencyKey, Store, UnfinishedPayment, WalletError, payment::FailureCause,
+};
 
 impl<S: Store> WalletMachine<S> {
     /// Returns the unfinished payments in the order in which they will be made.
@@ -48,13 +50,17 @@ impl<S: Store> WalletMachine<S> {
         if let Some(InFlight::QueryState { queue_ends, .. }) = &mut self.in_flight {
             queue_ends.durable = queue_ends.durable.saturating_sub(durable.len() as u64);
         }
-        for key in keys {
+        for &key in &keys {
             if blocked.contains(key) {
                 self.results.push((key.clone(), Err(WalletError::Indeterminate(key.clone()))));
             } else if durable.contains(key) || self.provisional.remove_payment(key).is_some() {
                 self.results.push((key.clone(), Err(WalletError::Cancelled(key.clone()))));
             }
         }
-        blocked.first().map_or(Ok(()), |&key| Err(WalletError::Indeterminate(key.clone())))
+        let indeterminate = keys.into_iter().find(|key| {
+            let cause = self.state.get_failure(key).map(|failed| &failed.cause);
+            blocked.contains(key) || cause == Some(&FailureCause::Indeterminate)
+        });
+        indeterminate.map_or(Ok(()), |key| Err(WalletError::Indeterminate(key.clone())))
     }
 }

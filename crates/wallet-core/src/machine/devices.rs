@@ -93,7 +93,8 @@ impl<S: Store> WalletMachine<S> {
             && !self.is_from_other_device(transfer)
     }
 
-    pub(super) fn is_from_other_device(&self, transfer: &Transfer) -> bool {
+    /// Returns whether `transfer` has the number of another device than this wallet.
+    pub fn is_from_other_device(&self, transfer: &Transfer) -> bool {
         let number = get_device_number(transfer);
         self.state.get_device().is_some_and(|device| {
             transfer.get_slot().sequence >= device.first_sequence && number != Some(device.number)

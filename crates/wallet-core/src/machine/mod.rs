@@ -114,6 +114,7 @@ pub struct WalletMachine<S> {
     restore: RestoreState,
     in_flight: Option<InFlight>,
     needs_state_query: bool,
+    is_sequence_confirmed: bool,
     /// Whether a state query has found no lock since the last poll.
     is_slot_unlocked: bool,
     requested_device: Option<u8>,
@@ -169,6 +170,7 @@ impl<S: Store> WalletMachine<S> {
             restore: if needs_restore { RestoreState::Needed } else { RestoreState::NotNeeded },
             in_flight: None,
             needs_state_query: true,
+            is_sequence_confirmed: false,
             is_slot_unlocked: false,
             requested_device: None,
             agreement: Agreement::default(),
@@ -233,6 +235,7 @@ impl<S: Store> WalletMachine<S> {
             undelivered_count: self.get_undelivered_count(),
             undelivered_slots: self.list_undelivered_slots(),
             is_state_queried: !self.needs_state_query && !is_querying_state,
+            is_sequence_confirmed: self.is_sequence_confirmed,
             restore: self.restore,
             obstacle: self.get_obstacle(),
         }

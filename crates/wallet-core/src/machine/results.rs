@@ -226,6 +226,7 @@ impl<S: Store> WalletMachine<S> {
             self.needs_state_query = true;
             return Err(Obstacle::TooFewReplies { reply_count: usable_count, quorum });
         }
+        self.is_sequence_confirmed = true;
         if self.state.get_pending().is_some() {
             return Ok(());
         }

@@ -244,6 +244,8 @@ fn payment_that_a_snapshot_of_the_open_store_has_made_is_indeterminate() {
     model.run_machine(&mut model.open_machine(store.copy_contents()).unwrap());
     let results = model.run_machine(&mut original);
     assert!(matches!(results[..], [(_, Err(WalletError::Indeterminate(_)))]));
+    let cancellation = original.cancel_payments(&["a".parse().unwrap()]);
+    assert!(matches!(cancellation, Err(WalletError::Indeterminate(_))));
 }
 
 /// The model asserts that no slot gets two transfers.

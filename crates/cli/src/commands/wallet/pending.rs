@@ -1,10 +1,11 @@
-//! `quorumpay wallet pending` and `cancel`. Neither uses the network.
+//! `quorumpay wallet pending` and `cancel`. Neither sends a transfer, or needs the network.
 
 use std::{collections::HashSet, fmt::Write, path::PathBuf, sync::Arc};
 
 use quorumpay_protocol::Network;
 use quorumpay_wallet::{
     FileStore, IdempotencyKey, UnfinishedPayment, WalletDirectory, WalletError, WalletMachine,
+    has_unknown_transfer,
 };
 use serde::Serialize;
 use serde_json::json;
@@ -86,7 +87,7 @@ pub fn cancel_payments(arguments: CancelArguments, console: Console) -> CommandR
         return Err(CommandError::new(ErrorKind::InvalidInput, message));
     }
     machine.commit_changes()?;
-    if is_indeterminate {
+    if is_indeterminate || (!payments.is_empty() && check_other_copies(&machine, console)?) {
         let message = format!(
             "this wallet will not make the {} payment(s), but a missing transfer of another copy may have made some of them; check the account's history",
             payments.len()
@@ -94,6 +95,17 @@ pub fn cancel_payments(arguments: CancelArguments, console: Console) -> CommandR
         return Err(CommandError::new(ErrorKind::NeedsRestore, message));
     }
     print_payments(machine.get_network(), "cancelled", payments, console)
+}
+
+/// Returns whether another copy may have made the unsigned payments of `machine`.
+fn check_other_copies(machine: &WalletMachine<FileStore>, console: Console) -> CommandResult<bool> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    Ok(runtime.block_on(has_unknown_transfer(machine)).unwrap_or_else(|failure| {
+        console.print_notice(format_args!(
+            "warning: {failure}; if this wallet is a backup, a newer copy may have made the payments"
+        ));
+        false
+    }))
 }
 
 fn print_payments(

@@ -47,6 +47,10 @@ impl<S: Store> State<S> {
         self.failures.payments.values()
     }
 
+    pub fn get_failure(&self, key: &IdempotencyKey) -> Option<&FailedPayment> {
+        self.failures.payments.get(self.failures.numbers.get(key)?)
+    }
+
     pub fn record_failure(&mut self, failed: FailedPayment) {
         let Range { start, end } = self.failures.get_number_range();
         if end - start == MAX_FAILURES {
