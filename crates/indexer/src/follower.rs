@@ -14,7 +14,7 @@ use quorumpay_follower::{
     SourceFault,
 };
 use quorumpay_protocol::{
-    CheckpointRank, RecordId, ValidatorIndex,
+    ArchivePosition, CheckpointRank, RecordId, ValidatorIndex,
     message::{Rejection, Request, Response},
     recovery::ArchiveCursor,
 };
@@ -318,9 +318,10 @@ impl Follower {
             && let Some(connection) = link.connection.clone()
         {
             link.acknowledgment_time = now + ACKNOWLEDGMENT_INTERVAL;
+            let is_filtered = self.sources.store.is_filtered();
             self.tasks.push(Box::pin(async move {
-                let request = Request::AcknowledgeRecords(list_start.position);
-                timeout(REQUEST_TIMEOUT, connection.send_request(request)).await.ok();
+                let exchange = send_acknowledgment(&connection, list_start.position, is_filtered);
+                timeout(REQUEST_TIMEOUT, exchange).await.ok();
                 Event::Acknowledged
             }));
         }
@@ -415,4 +416,22 @@ impl Follower {
     fn get_link(&mut self, source: ValidatorIndex) -> &mut Link {
         self.links.get_mut(&source).expect("every source has a link")
     }
+}
+
+async fn send_acknowledgment(
+    connection: &ValidatorConnection,
+    end: ArchivePosition,
+    is_filtered: bool,
+) -> Result<(), ConnectionError> {
+    let request = match is_filtered {
+        false => Request::AcknowledgeRecords(end),
+        true => match connection.send_request(Request::PROPOSAL_PROBE).await? {
+            // Release 0.3.0 prunes without any consumer, so there an acknowledgment only keeps records.
+            Response::Slots(_) => Request::AcknowledgeRecords(end),
+            Response::Rejected(Rejection::Overloaded) => return Ok(()),
+            // A validator with a full disk rejects the probe, and needs the acknowledgment.
+            _ => Request::AcknowledgeFilteredRecords(end),
+        },
+    };
+    connection.send_request(request).await.map(drop)
 }

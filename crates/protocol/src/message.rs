@@ -146,10 +146,13 @@ pub enum Request {
     /// A device's proposal. Answered by [`Response::Acceptor`]. Release 0.3.0 closes the connection on it, so
     /// [`Self::PROPOSAL_PROBE`] comes first.
     Propose(Box<SignedProposal>),
+    /// [`Self::AcknowledgeRecords`] from a client that stores only some transfers. It keeps later records
+    /// from being pruned, but alone permits no pruning. [`Self::PROPOSAL_PROBE`] comes first.
+    AcknowledgeFilteredRecords(ArchivePosition),
 }
 
 impl Request {
-    /// Answered by [`Response::Done`] if the validator decodes [`Self::Propose`].
+    /// Answered by [`Response::Done`] if the validator decodes [`Self::Propose`] and the later requests.
     pub const PROPOSAL_PROBE: Self = Self::QuerySlots(Vec::new());
 
     /// Returns the transfers of a vote request. Those of a `PrefixedVote` may have truncated addresses.

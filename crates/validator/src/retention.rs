@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | the second-newest checkpoint does not cover it | a peer can obtain its transfers in no other way |
 //! | it holds the last record of the durable snapshot, or a later one | a restart verifies that record, and appends from there |
-//! | a consumer lacks it, or there is no consumer | history would be lost |
+//! | a consumer lacks it, or no consumer stores all transfers | history would be lost |
 //! | it follows a checkpoint that a peer downloads, unless the disk is nearly full | that peer would need another download |
 //!
 //! An explicit limit permits that loss: always without consumers, and otherwise on a nearly full disk.
@@ -44,11 +44,22 @@ pub(crate) const HISTORY_ADVICE: &str = "records are deleted only after an expor
 
 /// The end of the prefix of the record archive that an export or an indexer has stored.
 #[derive(Clone, Debug, Default)]
-pub struct ConsumerPosition(Arc<AtomicU64>);
+pub struct ConsumerPosition(Arc<Mutex<Acknowledgment>>);
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Acknowledgment {
+    end: ArchivePosition,
+    is_filtered: bool,
+}
 
 impl ConsumerPosition {
     pub fn set(&self, position: ArchivePosition) {
-        self.0.store(position.0, SeqCst);
+        *self.0.lock() = Acknowledgment { end: position, is_filtered: false };
+    }
+
+    /// Like [`Self::set`], for a consumer that stores only the transfers of some accounts.
+    pub fn set_filtered(&self, position: ArchivePosition) {
+        *self.0.lock() = Acknowledgment { end: position, is_filtered: true };
     }
 }
 
@@ -160,12 +171,16 @@ impl Retention {
 
         let CoveredPrefix { checkpoint, end } = bounds.covered;
         let safe_end = end.0.min(bounds.snapshot_record_count.saturating_sub(1));
-        let positions =
-            bounds.consumers.iter().map(|(name, position)| (position.0.load(SeqCst), &**name));
-        let absent_consumer = self.limit_bytes.is_none().then_some((0, "a key in `history_keys`"));
+        let consumers = Vec::from_iter(
+            bounds.consumers.iter().map(|(name, position)| (*position.0.lock(), &**name)),
+        );
+        let positions = consumers.iter().map(|(last, name)| (last.end.0, *name));
+        let are_all_filtered = consumers.iter().all(|(last, _)| last.is_filtered);
+        let absent_consumer = (self.limit_bytes.is_none() && are_all_filtered)
+            .then_some((0, "an exporter or an indexer without `accounts` in `history_keys`"));
         let (end, blocker) = positions
+            .chain(absent_consumer)
             .min()
-            .or(absent_consumer)
             .filter(|(position, _)| *position < safe_end)
             .map_or_else(
                 || (safe_end, "checkpoints".to_owned()),

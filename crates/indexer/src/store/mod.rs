@@ -183,6 +183,10 @@ impl HistoryStore {
         &self.log
     }
 
+    pub fn is_filtered(&self) -> bool {
+        self.filter.0.is_some()
+    }
+
     /// Returns the numbers of the records that are durable and have not expired.
     pub fn get_record_numbers(&self) -> Result<Range<u64>> {
         let end = self.writer.lock().as_ref().ok_or(StoreError::Poisoned)?.end;
@@ -467,6 +471,23 @@ pub(crate) mod tests {
         let store = open_store(directory.path());
         store.commit_records(vec![hashed], RecordOrigin::Source).unwrap();
         assert_eq!(store.log.read_vote_times(&[Position::default()]).unwrap(), [earlier_time_ms]);
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a lost journal goes unnoticed")]
+    fn known_issue_lost_journal_without_a_needed_record_goes_unnoticed() {
+        let directory = tempfile::tempdir().unwrap();
+        let comparison = Comparison { incomplete_account_count: 1, ..Comparison::default() };
+        open_store(directory.path()).log.save_comparison(comparison).unwrap();
+        let path = directory.path().join("log/0.jnl");
+        let length = fs::read(&path).unwrap().iter().rposition(|byte| *byte != 0).unwrap() + 1;
+        // Only the writes of the next start remain, as after a rotation.
+        drop(open_store(directory.path()));
+        fs::write(path.with_file_name("1.jnl"), &fs::read(&path).unwrap()[length..]).unwrap();
+        fs::remove_file(path).unwrap();
+        let count =
+            open_store(directory.path()).log.load_comparison().unwrap().incomplete_account_count;
+        assert_eq!(count, 1, "known issue: a lost journal goes unnoticed");
     }
 
     #[test]

@@ -3,10 +3,13 @@
 use std::{fs, time::Duration};
 
 use quorumpay_indexer::ClientError;
-use quorumpay_protocol::CertificateFile;
+use quorumpay_protocol::{
+    CertificateFile,
+    message::{Rejection, Response},
+};
 use serde_json::json;
 
-use crate::support::{Fixture, MERCHANT};
+use crate::support::{Fixture, MERCHANT, wait_for_value};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn cursor_expires_only_if_it_would_skip_a_payment() {
@@ -138,4 +141,23 @@ async fn known_issue_expired_id_is_not_told_from_an_unknown_one() {
     let status = reqwest::get(fixture.get_url(&path)).await.unwrap().status().as_u16();
     assert!(matches!(status, 404 | 410));
     assert_eq!(status, 410, "known issue: an expired id gets 404");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn filtered_indexer_claims_to_store_whole_records_only_to_release_0_3() {
+    let mut fixture = Fixture::start();
+    fixture.stop_indexer().await;
+    fixture.config.accounts = Some(vec![fixture.format_address(7)]);
+    fixture.archives[1].lock().probe_response = Some(Response::Rejected(Rejection::DiskFull));
+    fixture.archives[2].lock().probe_response = Some(Response::Slots(Vec::new()));
+    fixture.append_payments(0..3);
+    fixture.restart_indexer();
+    for (archive, expected) in fixture.archives.iter().zip([0, 0, 3]) {
+        wait_for_value(3, async || {
+            let archive = archive.lock();
+            archive.acknowledged_count.max(archive.filtered_count)
+        })
+        .await;
+        assert_eq!(archive.lock().acknowledged_count, expected);
+    }
 }

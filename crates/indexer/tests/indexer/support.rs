@@ -49,6 +49,8 @@ pub struct Archive {
     pub is_rejecting: bool,
     pub unreadable_position: Option<u64>,
     pub acknowledged_count: u64,
+    pub filtered_count: u64,
+    pub probe_response: Option<Response>,
     pub delegation_expiry: u64,
     /// The records of all `Apply` requests.
     pub submitted: Vec<EncodedRecord>,
@@ -96,6 +98,13 @@ impl Archive {
             Request::AcknowledgeRecords(end) => {
                 self.acknowledged_count = end.0;
                 response
+            }
+            Request::AcknowledgeFilteredRecords(end) => {
+                self.filtered_count = end.0;
+                response
+            }
+            _ if *request == Request::PROPOSAL_PROBE => {
+                self.probe_response.clone().unwrap_or(response)
             }
             Request::Apply(ref records) => {
                 self.submitted.extend_from_slice(records);

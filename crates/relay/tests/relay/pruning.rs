@@ -197,6 +197,25 @@ fn by_default_a_full_disk_keeps_all_records_until_a_consumer_acknowledges_them()
 }
 
 #[test]
+fn filtered_consumer_keeps_its_unread_records_and_alone_permits_no_pruning() {
+    let mut cluster = fill_disk_with_history(1, None);
+    let add_consumer = |cluster: &mut Cluster, name| {
+        cluster.nodes[0].get_components().maintenance.get_retention().add_consumer(name)
+    };
+    let indexer = add_consumer(&mut cluster, "indexer");
+    indexer.set_filtered(ArchivePosition(20));
+    assert_eq!(prune_and_check_disk(&mut cluster), (false, true));
+
+    indexer.set_filtered(ArchivePosition(0));
+    add_consumer(&mut cluster, "export").set(ArchivePosition(1000));
+    assert_eq!(prune_and_check_disk(&mut cluster), (false, true));
+
+    indexer.set_filtered(ArchivePosition(20));
+    assert_eq!(prune_and_check_disk(&mut cluster), (true, false));
+    assert!(get_archive_start(&mut cluster, 0) <= 20);
+}
+
+#[test]
 fn explicit_limit_frees_a_disk_that_unacknowledged_records_have_filled() {
     for has_consumer in [false, true] {
         // Pruning also needs a snapshot, and none is due.

@@ -316,6 +316,7 @@ impl Validator {
             IncomingBody::Other(
                 request @ (Request::Authorize(_)
                 | Request::AcknowledgeRecords(_)
+                | Request::AcknowledgeFilteredRecords(_)
                 | Request::ListRecords { .. }
                 | Request::FetchRecords(_)
                 | Request::FetchCompactRecords(_)),
@@ -486,7 +487,9 @@ impl Validator {
             }
             Request::Recover(input) => recovery.handle_input(context, permit, input),
             // The connection's session has handled these.
-            Request::Authorize(_) | Request::AcknowledgeRecords(_) => {
+            Request::Authorize(_)
+            | Request::AcknowledgeRecords(_)
+            | Request::AcknowledgeFilteredRecords(_) => {
                 context.outbox.send_reply_immediately(permit, ImmediateResponse::Done)
             }
             Request::GetDelegation { public_key } => {

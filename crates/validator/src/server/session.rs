@@ -65,6 +65,8 @@ impl Session {
     ) -> Result<RequestSource, Rejection> {
         if let Request::AcknowledgeRecords(end) = request {
             self.positions.iter().for_each(|position| position.set(*end));
+        } else if let Request::AcknowledgeFilteredRecords(end) = request {
+            self.positions.iter().for_each(|position| position.set_filtered(*end));
         }
         if let Request::Authorize(delegation) = request
             && self.delegation.as_ref() != Some(delegation)
