@@ -419,3 +419,26 @@ tests:
           - exp_labels: {instance: bad, severity: warning}
             exp_annotations:
               summary: The validator has applied transfers for an hour without storing the checkpoint that is due.
+
+  - interval: 1m
+    input_series:
+      - series: quorumpay_indexer_parquet_errors_total{instance="bad"}
+        values: 0+12x30
+      - series: quorumpay_indexer_incomplete_accounts{instance="bad"}
+        values: 0 3x30
+      - series: quorumpay_indexer_incomplete_accounts{instance="unchanged"}
+        values: 3x30
+    alert_rule_test:
+      - {alertname: QuorumPayParquetFailing, eval_time: 10m}
+      - alertname: QuorumPayParquetFailing
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning}
+            exp_annotations:
+              summary: The indexer has failed to write Parquet files for 15 minutes.
+      - alertname: QuorumPayHistoryGapGrew
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning}
+            exp_annotations:
+              summary: The indexer lacks payments of more accounts than it did within the last day.

@@ -157,6 +157,20 @@ groups:
         annotations:
           summary: The indexer's delegation expires within two weeks.
 
+      - alert: QuorumPayParquetFailing
+        expr: increase(quorumpay_indexer_parquet_errors_total[5m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The indexer has failed to write Parquet files for 15 minutes.
+
+      - alert: QuorumPayHistoryGapGrew
+        expr: quorumpay_indexer_incomplete_accounts > min_over_time(quorumpay_indexer_incomplete_accounts[1d])
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The indexer lacks payments of more accounts than it did within the last day.
+
       - alert: QuorumPayExportFailing
         expr: increase(quorumpay_exporter_errors_total[5m]) > 0
         for: 15m
