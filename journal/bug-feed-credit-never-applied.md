@@ -14,7 +14,7 @@ Tests: those of `crates/indexer/tests/indexer/resubmission.rs`, and `record_is_s
 
 Cost: no request while a quorum of sources lists each record within a second. Otherwise each validator gets up to 512 records and 512 KiB per second. That applies
 to records from exports, to the whole log of an earlier release, and to every record with fewer `sources` than a quorum. Such an indexer now connects to all validators,
-and falls behind above that rate. The retention does not wait for it, since an unreachable quorum would fill the disk.
+and falls behind above that rate. At first the retention did not wait for it, since an unreachable quorum would fill the disk.
 
 ## A new record behind an old log
 
@@ -25,3 +25,14 @@ brought since the start. Settling in bulk what a checkpoint covers was not tried
 Test: `newest_record_of_a_source_precedes_older_and_exported_ones_in_every_round`.
 
 Cost: an old log now uses both batches, so the whole limit. A record still waits for newer unconfirmed ones from sources, and after a restart for newer exported ones.
+
+## The retention deleted the only certificate
+
+A model that reviewed these limits found that order and rate only delay a credit, while expiry loses it. The retention now waits for the newest 16,384 unsettled
+records. Test: `record_expires_only_after_a_quorum_has_applied_it`.
+
+Waiting for all was rejected. An indexer with fewer sources than a quorum submits every record, so above 512 records per second it would never delete anything again.
+Lifting the rate would let each such indexer double every validator's load. Both limits stay, as `known_issue_round_omits_records_beyond_its_rate` and
+`known_issue_record_expires_behind_too_many_unsettled_ones`.
+
+Cost: records expire in order, so one that no quorum ever applies keeps all later ones on disk.

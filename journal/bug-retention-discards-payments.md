@@ -24,6 +24,9 @@ and `indexer_agrees_with_the_reference`.
 Cost: a payment outlives `retention_s` by the indexer's downtime, and by up to 60 s for each restart. The store has format version 4,
 which release 0.3.0 refuses.
 
+The original scripts then ended early: with a clock a year behind, the delegation seemed to last over 367 days, and the indexer refused to start. Only
+the validators need that limit, so loading a credential no longer applies it. Test: `indexer_starts_with_a_clock_that_is_years_before_its_delegation`.
+
 ## Gaps of release 0.3.0
 
 A model that reviewed the fix upgraded a store in which 10 transfers were missing, and their sender's 11th had expired. An export's 10 payments were dropped,

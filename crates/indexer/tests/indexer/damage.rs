@@ -196,3 +196,13 @@ async fn sealed_journal_that_is_short_empty_or_missing_is_refused() {
     fs::remove_file(&path).unwrap();
     assert_is_refused(&fixture, "the store is corrupt");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn emptied_journal_is_refused_after_every_record_has_expired() {
+    let mut fixture = Fixture::start();
+    fixture.publish_entries(0, [fixture.certify_payments([1])]).await;
+    fixture.expire_payments().await;
+    fixture.stop_indexer().await;
+    fs::write(fixture.get_path("data/log/0.jnl"), []).unwrap();
+    assert_is_refused(&fixture, "the store is corrupt");
+}

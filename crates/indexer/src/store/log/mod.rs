@@ -180,7 +180,8 @@ impl RecordLog {
         check_keyspaces(1)?;
         let metadata = open_keyspace("metadata")?;
         let identity = (FORMAT_VERSION, network_id);
-        let version = match read_value(&metadata, IDENTITY_KEY)?.unwrap_or(identity) {
+        let stored = read_value(&metadata, IDENTITY_KEY)?.or((!has_existed).then_some(identity));
+        let version = match stored.ok_or_else(|| StoreError::DamagedFile(directory.into()))? {
             (version @ 1..=FORMAT_VERSION, actual) if actual == network_id => version,
             (1..=FORMAT_VERSION, actual) => {
                 return Err(StoreError::WrongNetwork { expected: network_id, actual });
