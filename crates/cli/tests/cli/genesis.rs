@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, Permissions},
-    os::unix::fs::{PermissionsExt, symlink},
+    os::unix::fs::{MetadataExt, PermissionsExt, symlink},
 };
 
 use quorumpay_protocol::{Address, AddressPrefix};
@@ -308,11 +308,16 @@ fn update_keeps_a_link_and_the_mode_and_no_rebuild_undoes_it() {
     let keys = build_with_gateways(&shell);
     let path = shell.get_path("a/network.toml");
     fs::set_permissions(&path, Permissions::from_mode(0o646)).unwrap();
+    // Only root can give the file another owner.
+    std::os::unix::fs::chown(&path, Some(1), Some(1)).ok();
+    let get_owner = || path.metadata().map(|file| (file.uid(), file.gid())).unwrap();
+    let expected_owner = get_owner();
     symlink(&path, shell.get_path("link.toml")).unwrap();
     describe_operator(&shell, 0, "0.example:1");
     shell.run_command("genesis update --network link.toml 0.toml");
     assert!(!shell.read_file("a/network.toml").contains(&keys[0]));
     assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o646);
+    assert_eq!(get_owner(), expected_owner);
 
     shell.write_file("old.toml", shell.read_file("1.toml"));
     describe_operator(&shell, 1, "1.example:1");

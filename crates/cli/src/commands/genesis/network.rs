@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File},
-    io::{BufWriter, Write},
+    io::BufWriter,
     path::{Path, PathBuf},
 };
 
@@ -26,6 +26,7 @@ use super::{
 use crate::{
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},
+    output_file::write_output_file,
     table::TableOptions,
 };
 
@@ -278,15 +279,8 @@ pub fn set_fee(arguments: SetFeeArguments, console: Console) -> CommandResult {
     print_network(&network, None, console)
 }
 
-/// An existing file keeps its mode, and a symbolic link its target.
 fn write_network_file(path: &Path, network: &Network) -> anyhow::Result<()> {
-    let path = &path.canonicalize().unwrap_or_else(|_| path.into());
-    let mut file = create_temporary_file(path)?;
-    if let Ok(metadata) = path.metadata() {
-        file.as_file().set_permissions(metadata.permissions())?;
-    }
-    file.write_all(network.get_file().to_toml().as_bytes())?;
-    persist_file(file, path)
+    write_output_file(path, network.get_file().to_toml())
 }
 
 /// Creates a file beside `path` with the usual permissions: the processes that read these public
