@@ -26,7 +26,7 @@ use super::{
 use crate::{
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},
-    output_file::write_output_file,
+    output_file::replace_file,
     table::TableOptions,
 };
 
@@ -280,7 +280,7 @@ pub fn set_fee(arguments: SetFeeArguments, console: Console) -> CommandResult {
 }
 
 fn write_network_file(path: &Path, network: &Network) -> anyhow::Result<()> {
-    write_output_file(path, network.get_file().to_toml())
+    replace_file(path, network.get_file().to_toml())
 }
 
 /// Creates a file beside `path` with the usual permissions: the processes that read these public
