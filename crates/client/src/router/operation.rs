@@ -242,7 +242,8 @@ impl OpenOperation {
         let flow = self.get_flow(set);
         flow.record_shed(now, self.is_paced);
         if flow.has_result_since(now.saturating_sub(SELECTIVE_SHED_INTERVAL)) {
-            self.selective_shed_count += 1;
+            // Resending each new replay at the first priority could take all resends.
+            self.selective_shed_count += if self.is_paced { 1 } else { SHEDS_PER_PRIORITY };
             // Results pace the resends, and a growing backoff would only lose the operation its turn.
             self.failure_count = 0;
         }

@@ -56,6 +56,8 @@ pub enum Fault {
 pub struct Gateway {
     pub fault: Option<Fault>,
     pub window: usize,
+    /// How long each frame waits before the gateway reads it.
+    pub delay_millis: u64,
     pub payment_count: usize,
     pub probe_count: usize,
     pub is_open: bool,
@@ -268,9 +270,9 @@ impl Model {
     }
 
     fn run_gateway(&mut self, index: usize) {
-        let now = self.now;
+        let (now, delay_millis) = (self.now, self.gateways[index].delay_millis);
         while let Some((_, frame)) =
-            self.gateways[index].inbox.pop_front_if(|(time, _)| *time <= now)
+            self.gateways[index].inbox.pop_front_if(|(time, _)| *time + delay_millis <= now)
         {
             if frame == PROBE_FRAME {
                 self.gateways[index].probe_count += 1;

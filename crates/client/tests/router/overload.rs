@@ -74,15 +74,18 @@ fn shed_reads_divert_no_payment() {
     assert!(model.compute_percentile(0..6000, 100) < 1000);
 }
 
+/// Submits the peak load and `replay_rate` replays per millisecond, and returns the payments' tags.
+fn run_with_replays(model: &mut Model, replay_rate: usize, millis: u64) -> Vec<usize> {
+    Vec::from_iter((0..millis).flat_map(|_| {
+        (0..replay_rate).for_each(|_| _ = model.submit_transfer(REPLAY_SEQUENCE, 1));
+        model.run_load(PEAK_RATE, 1)
+    }))
+}
+
 #[test]
 fn replays_that_are_always_shed_neither_delay_nor_starve_payments() {
     let mut model = Model::new();
-    let run_mix = |model: &mut Model, millis| {
-        Vec::from_iter((0..millis).flat_map(|_| {
-            model.submit_transfer(REPLAY_SEQUENCE, 1);
-            model.run_load(PEAK_RATE, 1)
-        }))
-    };
+    let run_mix = |model: &mut Model, millis| run_with_replays(model, 1, millis);
     let steady = run_mix(&mut model, 4000);
     assert!(model.count_sends() < model.submit_times.len() * 12 / 10);
     run_mix(&mut model, 100);
@@ -104,4 +107,47 @@ fn excess_of_a_slow_gateway_uses_the_others() {
     model.run_until_idle();
     let latencies = [99, 100].map(|percent| model.compute_percentile(tags.clone(), percent));
     assert!(latencies[0] < 250 && latencies[1] < 1000, "{latencies:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: p99")]
+fn known_issue_slow_gateway_that_sheds_nothing_keeps_its_accounts() {
+    let mut model = Model::new();
+    model.run_load(PEAK_RATE / 2, 1000);
+    model.gateways[0].delay_millis = 800;
+    model.run_load(PEAK_RATE / 2, 30_000);
+    let tags = model.run_load(PEAK_RATE / 2, 5000);
+    model.run_until_idle();
+    let latency = model.compute_percentile(tags, 99);
+    assert!(latency < 1000, "{latency} ms");
+    assert!(latency < 250, "known issue: p99 is {latency} ms");
+}
+
+/// Returns the latencies of the payments of a stall of 300 ms and of the next second, beside a fifth as many
+/// replays, ascending.
+fn measure_stall_beside_many_replays() -> Vec<u64> {
+    let mut model = Model::new();
+    run_with_replays(&mut model, 4, 4100);
+    model.capacity = 0;
+    let mut tags = run_with_replays(&mut model, 4, 300);
+    model.capacity = CAPACITY;
+    tags.extend(run_with_replays(&mut model, 4, 1000));
+    run_with_replays(&mut model, 4, 6000);
+    let mut latencies = Vec::from_iter(tags.into_iter().map(|tag| model.get_latency(tag)));
+    latencies.sort_unstable();
+    latencies
+}
+
+#[test]
+fn many_shed_replays_do_not_take_the_resends_of_a_stall() {
+    let latencies = measure_stall_beside_many_replays();
+    let latency = latencies[latencies.len() * 99 / 100];
+    assert!(latency < 1500, "{latency} ms");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a payment")]
+fn known_issue_payment_that_is_shed_like_a_replay_waits_behind_the_replays() {
+    let latency = measure_stall_beside_many_replays().pop().unwrap();
+    assert!(latency < 5000, "known issue: a payment has no result after 5 s");
 }
