@@ -26,8 +26,3 @@ pub const MAX_FRAME_BYTES: usize = 6 << 20;
 pub const MAX_ARCHIVE_LENGTH: u64 = 1 << 40;
 /// A validator may defer a listed gateway's request about slots if its reply is longer than this.
 pub const LONG_REPLY_BYTES: usize = 4 << 10;
-
-impl crate::message::Request {
-    /// Has a listed gateway's deferred requests answered with `overloaded`. It has no effect in release 0.3.0.
-    pub const CANCEL_DEFERRED: Self = Self::SubmitProofs(Vec::new());
-}

@@ -154,6 +154,8 @@ pub enum Request {
 impl Request {
     /// Answered by [`Response::Done`] if the validator decodes [`Self::Propose`] and the later requests.
     pub const PROPOSAL_PROBE: Self = Self::QuerySlots(Vec::new());
+    /// Has a listed gateway's deferred requests answered with `overloaded`. It has no effect in release 0.3.0.
+    pub const CANCEL_DEFERRED: Self = Self::SubmitProofs(Vec::new());
 
     /// Returns the transfers of a vote request. Those of a `PrefixedVote` may have truncated addresses.
     pub fn get_batch(&self) -> Option<&Arc<Batch>> {
