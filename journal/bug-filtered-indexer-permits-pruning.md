@@ -15,5 +15,7 @@ selects that. A rejection must not, since a current validator with a full disk r
 
 **Tests.** `filtered_indexer_claims_to_store_whole_records_only_to_release_0_3` and `filtered_consumer_keeps_its_unread_records_and_alone_permits_no_pruning`.
 
-**Cost.** A new request, and a probe every 2 s for each source. An inactive validator of release 0.3.0 disconnects a filtered indexer at each
+With real processes, no validator pruned under the finder's load, and the payer got its certificate. With an exporter added to one validator, that one pruned.
+
+**Cost.** A validator whose only consumer is filtered fills its disk, like one without any. So the finder's script no longer finishes its load. A new request, and a probe every 2 s for each source. An inactive validator of release 0.3.0 disconnects a filtered indexer at each
 acknowledgment. A filtered indexer of release 0.3.0 cannot be told from a whole one, and permits pruning until it is upgraded.

@@ -31,6 +31,7 @@ and such pages can occupy one core and delay each other.
 
 That model also measured the check's cost: with 19,001 credits, `--limit 1` downloads 16 MB, and had not finished after 45 s at 1 Mbit/s. Release 0.3.0 took 0.05 s.
 The cost stays, and the command now announces it. Entries without certificates could be invented, and a time limit would let a dishonest indexer avoid the check by being slow.
+It does complete, because its timeout restarts while bytes arrive: in 154 s at 1 Mbit/s and 600 s at 256 kbit/s, in one run each.
 
 ## What stays open
 
