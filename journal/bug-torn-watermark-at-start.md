@@ -11,3 +11,11 @@
 **Test.** `start_overwrites_no_watermark_copy_unless_the_disk_is_full`.
 
 **Cost.** One rename and one directory sync for each start.
+
+## A second power loss
+
+A model that checked the promises tore a commit's watermark write, and then the next start's rewrite of the last frame. That frame alone shows that the damaged copy hides no
+commit, so the validator entered standby, in 3 of 3 runs.
+
+A watermark write follows its frame's sync. So beside a damaged copy, a start now syncs that frame without rewriting it. If the copy was damaged otherwise, and that frame's sync
+had failed too, a later power loss costs a recovery and no safety. Test: `power_loss_during_the_repair_of_a_torn_watermark_needs_no_recovery`.

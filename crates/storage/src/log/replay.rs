@@ -177,11 +177,14 @@ impl Replay {
         while self.read_payload()?.is_some() {}
         remove_obsolete_snapshots(&*self.disks.data, self.start)?;
         let end = self.frames.get_position();
+        let loss = self.find_loss(end);
         if self.watermark.is_none_or(|stored| stored.value.position != end) {
-            self.rewrite_last_frame(end)?;
+            // A torn watermark write has followed the frame's sync, and only that frame shows the tear.
+            let is_watermark_torn =
+                loss.is_none() && self.watermark.is_some_and(|stored| stored.is_other_copy_damaged);
+            self.sync_last_frame(end, !is_watermark_torn)?;
         }
         let Self { disks, config, nonce, watermark, start, .. } = &self;
-        let loss = self.find_loss(end);
         let mut log =
             Log::resume(disks, *config, *nonce, *watermark, start.segment, end, loss.is_none())?;
         if let Some(reason) = loss {
@@ -194,13 +197,15 @@ impl Replay {
 
     /// Only the last frame can be unsynced. A sync alone would not do: after a failed `fdatasync`,
     /// Linux keeps the pages readable but marks them clean.
-    fn rewrite_last_frame(&self, end: CommitPosition) -> Result<()> {
+    fn sync_last_frame(&self, end: CommitPosition, needs_rewrite: bool) -> Result<()> {
         let Some(offset) = self.last_frame_offset else { return Ok(()) };
         let segment = self.disks.data.open_file(&get_segment_name(end.segment), OpenMode::Write)?;
-        let length = end.offset.min(segment.get_length()?).saturating_sub(offset);
-        let mut frame = vec![0; length as usize];
-        segment.read_exact_at(&mut frame, offset)?;
-        segment.write_all_at(&frame, offset)?;
+        if needs_rewrite {
+            let length = end.offset.min(segment.get_length()?).saturating_sub(offset);
+            let mut frame = vec![0; length as usize];
+            segment.read_exact_at(&mut frame, offset)?;
+            segment.write_all_at(&frame, offset)?;
+        }
         Ok(segment.sync()?)
     }
 

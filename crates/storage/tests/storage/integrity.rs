@@ -57,6 +57,19 @@ fn torn_watermark_write_is_intact_and_repaired() {
 }
 
 #[test]
+fn power_loss_during_the_repair_of_a_torn_watermark_needs_no_recovery() {
+    for seed in 0..400 {
+        let fixture = Fixture::new(seed);
+        fixture.create_log(3);
+        fixture.key.corrupt_byte("watermark", NEWEST_COPY + 20);
+        fixture.machine.lose_power_after(seed % 10);
+        drop(fixture.open_log());
+        fixture.machine.power_cycle();
+        assert_eq!(fixture.restart(), (make_payloads(0..3), Intact), "seed {seed}");
+    }
+}
+
+#[test]
 fn damaged_watermark_copy_cannot_hide_a_lost_commit() {
     let fixture = Fixture::new(1);
     fixture.create_log(3);
