@@ -18,4 +18,5 @@ A model that checked the promises tore a commit's watermark write, and then the 
 commit, so the validator entered standby, in 3 of 3 runs.
 
 A watermark write follows its frame's sync. So beside a damaged copy, a start now syncs that frame without rewriting it. If the copy was damaged otherwise, and that frame's sync
-had failed too, a later power loss costs a recovery and no safety. Test: `power_loss_during_the_repair_of_a_torn_watermark_needs_no_recovery`.
+had failed too, a later power loss costs a recovery and no safety. Test: `start_after_a_torn_watermark_write_omits_the_rewrite_of_the_last_frame`.
+A first test with simulated power losses passed without the fix, because the simulated disk writes sectors atomically.

@@ -56,17 +56,20 @@ fn torn_watermark_write_is_intact_and_repaired() {
     assert_eq!(fixture.restart(), (make_payloads(0..3), Intact));
 }
 
+/// A power loss during that write could destroy the frame, which alone makes the log intact.
 #[test]
-fn power_loss_during_the_repair_of_a_torn_watermark_needs_no_recovery() {
-    for seed in 0..400 {
-        let fixture = Fixture::new(seed);
-        fixture.create_log(3);
-        fixture.key.corrupt_byte("watermark", NEWEST_COPY + 20);
-        fixture.machine.lose_power_after(seed % 10);
-        drop(fixture.open_log());
-        fixture.machine.power_cycle();
-        assert_eq!(fixture.restart(), (make_payloads(0..3), Intact), "seed {seed}");
-    }
+fn start_after_a_torn_watermark_write_omits_the_rewrite_of_the_last_frame() {
+    let count_operations = |is_torn| {
+        (0..100).find(|operation_count| {
+            let fixture = create_log_beyond_watermark();
+            if is_torn {
+                fixture.key.corrupt_byte("watermark", NEWEST_COPY + 20);
+            }
+            fixture.machine.lose_power_after(*operation_count);
+            fixture.open_log().is_ok_and(|(.., integrity)| integrity == Intact)
+        })
+    };
+    assert_eq!(count_operations(true).unwrap() + 1, count_operations(false).unwrap());
 }
 
 #[test]
