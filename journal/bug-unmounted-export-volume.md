@@ -13,7 +13,8 @@ only on the volume is refused while that is absent.
 A model that tested the operator's tools unmounted the volume for 5 s, or replaced it with a copy of that age. About 33 of 109 transfers were then absent from the export and from
 Parquet, without an error, and the validator had pruned them. Both writers kept their cursor in memory, and checked only that the directory existed.
 
-A process that has seen `records` or `_progress` in its directory now writes nothing while that is absent. A segment needs its predecessor, and a Parquet range the expected
+A process now creates `records` or `_progress` at its start, and writes nothing while that is absent. Requiring it only after the first write lost 35 of 140 transfers in a review.
+A segment needs its predecessor, and a Parquet range the expected
 `_progress`; otherwise the writer continues from what the store has. Comparing the device number was rejected, because a remount can change it.
 An unmount between the check and the write can still misplace one object. What an older copy lacks is exported again only if the validator has not pruned it; otherwise it counts as a discontinuity.
 

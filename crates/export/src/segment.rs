@@ -96,12 +96,11 @@ impl SegmentStore {
 
     /// Returns the next free number, and the last readable header, whose segment is durable.
     pub(crate) async fn find_end(&self) -> Result<(u64, Option<SegmentHeader>)> {
-        self.objects.check_required_entry()?;
+        self.objects.require_subdirectory(DIRECTORY)?;
         let mut next_number = 0;
         for group in self.objects.list_numbers(DIRECTORY).await?.into_iter().rev() {
             for number in self.objects.list_numbers(&get_group_name(group)).await?.into_iter().rev()
             {
-                self.objects.require_entry(DIRECTORY);
                 next_number = next_number.max(number.saturating_add(1));
                 if let Some(header) = self.read_header_unless_damaged(number).await? {
                     self.objects.sync_object(&get_segment_name(number)).await?;
@@ -133,9 +132,7 @@ impl SegmentStore {
         if let Some(previous) = number.checked_sub(1) {
             self.objects.check_entry(&get_segment_name(previous))?;
         }
-        self.objects.create_object(&get_segment_name(number), parts).await?;
-        self.objects.require_entry(DIRECTORY);
-        Ok(())
+        self.objects.create_object(&get_segment_name(number), parts).await
     }
 
     /// Reads the header alone.

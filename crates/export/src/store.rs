@@ -153,7 +153,17 @@ impl ObjectStore {
         self.required_entry.get_or_init(|| name);
     }
 
-    pub(crate) fn check_required_entry(&self) -> Result<()> {
+    /// [`Self::require_entry`] for the subdirectory `name`, which it creates unless that exists.
+    pub(crate) fn require_subdirectory(&self, name: &'static str) -> Result<()> {
+        self.check_required_entry()?;
+        let result =
+            self.get_directory().map_or(Ok(()), |root| fs::create_dir_all(root.join(name)));
+        result.with_context(|| self.describe_failure("create", name))?;
+        self.require_entry(name);
+        Ok(())
+    }
+
+    fn check_required_entry(&self) -> Result<()> {
         self.check_entry(self.required_entry.get().unwrap_or(&""))
     }
 

@@ -107,7 +107,8 @@ impl ParquetWriter {
                     "{location} has files in {partition}, and no {PROGRESS_NAME}; choose an empty `location`"
                 );
             }
-            return Ok((log_start.get_record_count(), log_start));
+            let progress = (log_start.get_record_count(), log_start);
+            return self.save_progress(progress).await.map(|()| progress);
         };
         self.objects.require_entry(PROGRESS_NAME);
         let (start, end): Progress = decode_envelope(PROGRESS_MAGIC, PROGRESS_NAME, &bytes)?;

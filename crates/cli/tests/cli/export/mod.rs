@@ -85,18 +85,18 @@ async fn export_has_no_hole_after_its_directory_was_empty_or_outdated() {
     let (test, mut exporter) = (TestCluster::start(&[BALANCE]).await, Exporter::new());
     add_history_key(&test, &exporter.public_key).await;
     exporter.start(&test, &exporter.build_store_table("export"));
-    pay_merchant(&test, 0..1).await;
-    exporter.wait_for_transfers(1).await;
+    exporter.wait_for_transfers(0).await;
+    let [location, volume] = ["export", "volume"].map(|name| exporter.shell.get_path(name));
+    for sequence in 0..2 {
+        fs::rename(&location, &volume).unwrap();
+        fs::create_dir(&location).unwrap();
+        pay_merchant(&test, sequence..sequence + 1).await;
+        exporter.wait_for_failure("no longer exists").await;
+        fs::rename(&volume, &location).expect("nothing was written to the empty directory");
+        exporter.wait_for_transfers(sequence + 1).await;
+    }
 
-    let [records, unmounted] =
-        ["export/records", "volume"].map(|name| exporter.shell.get_path(name));
-    fs::rename(&records, &unmounted).unwrap();
-    pay_merchant(&test, 1..2).await;
-    exporter.wait_for_failure("no longer exists").await;
-    fs::rename(&unmounted, &records).unwrap();
-    exporter.wait_for_transfers(2).await;
-
-    fs::remove_file(records.join("00000000/000000000001")).unwrap();
+    fs::remove_file(location.join("records/00000000/000000000001")).unwrap();
     pay_merchant(&test, 2..3).await;
     assert_eq!(exporter.wait_for_transfers(3).await["discontinuities"], json!([]));
 }

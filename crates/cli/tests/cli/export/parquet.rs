@@ -133,6 +133,7 @@ async fn no_file_is_missing_after_the_location_was_empty_and_then_outdated() {
         .await
     };
     let get_path = |number: u64| location.join(format!("date=2027-01-01/{number:020}.parquet"));
+    wait_for_progress(0).await;
     apply_transfer(&test, (0, 0), &[(MERCHANT, 1)], LAST_MS_OF_DAY).await;
     let old_progress = wait_for_progress(1).await;
     apply_transfer(&test, (0, 1), &[(MERCHANT, 1)], LAST_MS_OF_DAY).await;
