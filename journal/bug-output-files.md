@@ -40,4 +40,4 @@ Tests: `key_after_a_byte_order_mark_or_a_space_is_not_overwritten`, `output_to_a
 `replaced_file_keeps_its_owner`. The last can fail only for a user who may call `chown`.
 
 A model that tested the operator's tools noticed that `genesis update` had its own code for this, which lost the owner. After an update by root, a service could not read a
-network file of mode 0640. It now uses the same function. Test: `update_keeps_a_link_and_the_mode_and_no_rebuild_undoes_it`.
+network file of mode 0640. It now keeps the owner. Using the function of the output options was undone, because that refuses a read-only network file. Test: `update_keeps_a_link_and_the_mode_and_no_rebuild_undoes_it`.

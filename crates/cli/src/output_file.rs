@@ -186,14 +186,7 @@ pub fn create_output_file(path: &Path, mode: u32) -> anyhow::Result<OutputFile> 
 
 /// Writes `contents` to [`create_output_file`], and commits them.
 pub fn write_output_file(path: &Path, contents: impl AsRef<[u8]>) -> anyhow::Result<()> {
-    check_replaceable(path)?;
-    replace_file(path, contents)
-}
-
-/// Like [`write_output_file`], for a protected file that the command is meant to change.
-pub fn replace_file(path: &Path, contents: impl AsRef<[u8]>) -> anyhow::Result<()> {
-    let mut file =
-        OutputFile::create(path, DEFAULT_MODE).with_context(|| describe_failure(path))?;
+    let mut file = create_output_file(path, DEFAULT_MODE)?;
     let result = file.write_all(contents.as_ref()).and_then(|()| file.commit_contents());
     result.with_context(|| describe_failure(path))
 }

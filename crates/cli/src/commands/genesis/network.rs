@@ -2,7 +2,8 @@
 
 use std::{
     fs::{self, File},
-    io::BufWriter,
+    io::{BufWriter, Write},
+    os::unix::fs::{MetadataExt, fchown},
     path::{Path, PathBuf},
 };
 
@@ -26,7 +27,6 @@ use super::{
 use crate::{
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},
-    output_file::replace_file,
     table::TableOptions,
 };
 
@@ -279,8 +279,16 @@ pub fn set_fee(arguments: SetFeeArguments, console: Console) -> CommandResult {
     print_network(&network, None, console)
 }
 
+/// An existing file keeps its mode and, if permitted, its owner, and a symbolic link its target.
 fn write_network_file(path: &Path, network: &Network) -> anyhow::Result<()> {
-    replace_file(path, network.get_file().to_toml())
+    let path = &path.canonicalize().unwrap_or_else(|_| path.into());
+    let mut file = create_temporary_file(path)?;
+    if let Ok(metadata) = path.metadata() {
+        fchown(&file, Some(metadata.uid()), Some(metadata.gid())).ok();
+        file.as_file().set_permissions(metadata.permissions())?;
+    }
+    file.write_all(network.get_file().to_toml().as_bytes())?;
+    persist_file(file, path)
 }
 
 /// Creates a file beside `path` with the usual permissions: the processes that read these public
