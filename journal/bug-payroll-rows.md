@@ -33,7 +33,7 @@ In `crates/cli/src/table/tests`: `open_quotation_mark_drops_no_row`, `address_ab
 `unquoted_number_with_commas_is_ambiguous`, `conditional_format_that_changes_a_value_is_an_error` and
 `repeated_column_matters_only_in_a_sheet_with_addresses`. `payroll_behind_an_unfinished_payment_is_not_sent` shows the exit
 code. A test had required that `4,200,ADDRESS` pays 4; it now requires the error.
-`column_or_row_that_displays_no_digit_is_hidden` has the sizes, and `known_issue_amount_in_the_color_of_its_background` is an expected failure.
+`column_or_row_that_displays_no_digit_is_hidden` has the sizes, and the two `known_issue_amount_in_*` are expected failures.
 
 ## Cost
 
@@ -63,7 +63,7 @@ A model that tested the clients found four more. Each is a further case of the t
 
 | input | result | fix |
 | --- | --- | --- |
-| Two joined exports with different delimiters or columns | The first was a title | An address beside a number is an error above the header, in any column |
-| `May 31, 2027,4200.50`, with an omitted last cell | 2,027 was paid | A year after a comma and a space, before a number, is ambiguous |
+| Two joined exports with different delimiters or columns | The first was a title | An address beside a number is an error above the header, in any column. That also refuses a title such as `Payer,,ADDRESS,Year,2027` |
+| `May 31, 2027,4200.50`, with an omitted last cell | 2,027 was paid | A year between the start of a date and a number is ambiguous |
 | `4200,50 May salary` | 4,200 was paid | Only a day from 1 to 31 makes it a date. `4200,15 May` still pays 4,200, as a valid CSV row says |
 | An open quotation mark before the total | The total was not checked | A file must not end inside a quoted cell |

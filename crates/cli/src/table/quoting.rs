@@ -93,9 +93,17 @@ pub fn find_split_date(header: &Header, row: &Row) -> Option<String> {
     let get_text = |index| str::from_utf8(row.cells.get(index)?).ok();
     let index = header.amount.checked_sub(1).filter(|index| *index != header.address)?;
     let year = get_text(header.amount)?;
-    year.strip_prefix(' ').filter(|year| year.parse().is_ok_and(|year| YEARS.contains(&year)))?;
-    get_text(header.amount + 1).filter(|text| is_number(trim_cell(text), None))?;
-    let day = get_text(index).filter(|text| text.contains(|c: char| c.is_ascii_digit()))?;
+    year.trim_start().parse().ok().filter(|year| YEARS.contains(year))?;
+    get_text(header.amount + 1).filter(|text| is_number(strip_currency(trim_cell(text)), None))?;
+    // A space after every comma is the file's style, and no sign of a date.
+    let day =
+        get_text(index).filter(|text| match year.starts_with(' ') && !text.starts_with(' ') {
+            true => is_month(text) || text.contains(|c: char| c.is_ascii_digit()),
+            false => {
+                is_month(text)
+                    && text.rsplit(' ').next().is_some_and(|day| day.parse::<u8>().is_ok())
+            }
+        })?;
     let date = format!("{day},{year}");
     memchr::memmem::find(&row.source, date.as_bytes()).map(|_| date)
 }
@@ -120,11 +128,9 @@ fn strip_currency(text: &str) -> &str {
     let is_affix = |c: char| !c.is_ascii_digit() && c != ',';
     let (prefix, rest) = text.split_at(text.len() - text.trim_start_matches(is_affix).len());
     let (number, suffix) = rest.split_at(rest.trim_end_matches(is_affix).len());
-    let is_month = |affix: &str| {
-        let affix = affix.trim_start_matches(|c: char| !c.is_alphabetic()).to_lowercase();
-        MONTH_PREFIXES.iter().any(|month| affix.starts_with(month))
-    };
-    let is_word = prefix.chars().filter(|c| c.is_alphabetic()).count() > "USDC".len();
+    let has_mixed_case = prefix.contains(char::is_uppercase) && prefix.contains(char::is_lowercase);
+    let longest_code = if has_mixed_case { "Usd" } else { "USDC" };
+    let is_word = prefix.chars().filter(|c| c.is_alphabetic()).count() > longest_code.len();
     let is_invalid_day = number
         .rsplit(',')
         .next()
@@ -132,4 +138,9 @@ fn strip_currency(text: &str) -> &str {
         .parse()
         .is_ok_and(|day: u8| !(1..=31).contains(&day));
     if is_word || is_month(prefix) || (is_month(suffix) && !is_invalid_day) { text } else { number }
+}
+
+fn is_month(text: &str) -> bool {
+    let text = text.trim_start_matches(|c: char| !c.is_alphabetic()).to_lowercase();
+    MONTH_PREFIXES.iter().any(|month| text.starts_with(month))
 }

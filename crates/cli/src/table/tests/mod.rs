@@ -140,6 +140,8 @@ fn unquoted_number_with_commas_is_ambiguous() {
         ("amount,memo,address", "4,200,$A"),
         ("address,amount,memo", "$A,4200,50 May salary"),
         ("address,date,amount,memo", "$A,May 31, 2027,4200.50"),
+        ("address,date,amount,memo", "$A,May 31,2027,4200.50"),
+        ("address,date,amount,memo", "$A,May, 2027,$4200.50"),
     ] {
         let message = parse_template(&format!("{header}\n{row}\n")).unwrap_err();
         assert!(message.contains("one number or several cells"), "{row}: {message}");
@@ -175,6 +177,14 @@ fn numeric_memo_is_accepted_where_it_cannot_continue_the_amount() {
     for (cells, is_valid) in [("3900,1047", true), ("4,200", false), ("12,34,567", false)] {
         let text = expand_addresses(&format!("address,amount,memo,note\n$A,{cells}"));
         assert_eq!(parse_with_options(text.as_bytes(), &options).is_ok(), is_valid, "{cells}");
+    }
+}
+
+#[test]
+fn amount_that_equals_a_year_is_accepted_after_a_name_or_a_whole_date() {
+    for cell in ["Mark", "May", "May 2027", "May-27", "Team 3", "\"May 31\""] {
+        let rows = parse_template(&format!("address,note,amount,gross\n$A,{cell},2000,2500.00"));
+        assert_eq!(rows.unwrap()[0].1.amount, Amount(2_000_000_000), "{cell}");
     }
 }
 

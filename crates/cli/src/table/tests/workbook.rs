@@ -289,6 +289,14 @@ fn known_issue_amount_in_the_color_of_its_background() {
     assert!(result.is_err(), "known issue: an illegible amount is paid");
 }
 
+/// A spreadsheet displays `#` for it.
+#[test]
+#[should_panic(expected = "known issue: an illegible amount is paid")]
+fn known_issue_amount_in_a_narrow_column() {
+    let result = parse_sheet("$A|<c><v>4200</v></c>~<cols><col min='2' max='2' width='2'/></cols>");
+    assert!(result.is_err(), "known issue: an illegible amount is paid");
+}
+
 #[test]
 fn literals_around_general_are_displayed() {
     use crate::table::display::{CellFormat, display_number};
