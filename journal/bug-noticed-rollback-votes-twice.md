@@ -22,3 +22,25 @@ validator would have needed a recovery. Those records are now appended after the
 **Cost.** The check decodes the log's entries once more. A longer foreign archive now causes a standby, where a validator without a snapshot used to rebuild its own.
 
 **Limit.** A rollback across no record is still [that of a whole machine](bug-limits-of-the-fault-model.md). The lock archive's length shows nothing, because a replay need not reproduce it.
+
+## Found in a review of the fix
+
+A model that reviewed the recovery fixes showed the first two rows on real processes. The other two were its leads, and were reproduced on in-memory disks.
+
+| symptom | cause | test |
+| --- | --- | --- |
+| After the archive directory had lost `retained.*` or was empty, the rolled-back log returned and voted twice. | Only the retained archive showed the rollback. | `rolled_back_log_does_not_return_after_the_retained_archives_are_lost` |
+| After the runbook's archive move during a recovery, an intact log did not return. | The command left `retained.*` behind, so the rebuilt archive counted as the original. | `log_returns_to_longer_rebuilt_archives_that_were_moved_without_the_retained_files` |
+| With a corrupt `retained.archives`, the rolled-back log returned. | As in the first row. | As in the first row |
+| A power loss at the end of a recovery caused another. | The start had removed archive segments without a sync of the directory, and they came back. | `power_loss_at_the_end_of_a_recovery_restores_no_removed_archive_segment` |
+
+**Fix.** Before a recovery modifies an archive directory, it writes the original length to `archive.rebuilt`, which the check then uses. A copy beside the key passes the maximum on to
+each later directory. It applies only beside a rebuilt archive, so the log still returns to its own archives after any series of wrong paths:
+`log_returns_after_longer_archives_and_an_interrupted_start_on_any_wrong_directories`. Every start syncs the archive directory. The runbook's command also moves
+`retained.archive*`, which a misplaced log needs, and the standby's message says why a retained log cannot return.
+
+**Rejected.** A flag beside `retained.log`: a start on an empty data directory would miss it, and it leaves the second row open.
+
+**Cost.** Two small files at the start of a recovery. A validator that has lost its own archives, and has also started on a longer foreign one, must complete its recovery.
+
+**Limit.** A marker that the device cannot read fails the start with its path. Treating it as absent would let a transient error hide a rollback.

@@ -10,6 +10,8 @@ use quorumpay_storage::{
     repair_snapshot,
 };
 
+use crate::record_count_marker::RecordCountMarker;
+
 pub(crate) const RECORD_ARCHIVE: &str = "records";
 pub(crate) const LOCK_ARCHIVE: &str = "locks";
 /// Bounds the checks of a running validator that a newer snapshot has made inconclusive.
@@ -123,13 +125,22 @@ impl Disks {
         candidates.extend(
             archive.map(|archive| (Self { archive, ..self.clone() }, vec![Directory::Archive])),
         );
+        let mut retained_log_reason = String::new();
         for (disks, directories) in candidates {
             match disks.check_files(record_count) {
-                Err(OpenError::Incomplete { .. }) => {}
+                Err(OpenError::Incomplete { reason, .. }) => {
+                    if retained_log_reason.is_empty() && directories.contains(&Directory::Data) {
+                        retained_log_reason = format!("; the retained log cannot return: {reason}");
+                    }
+                }
                 result => return result.map(|()| (disks, directories)),
             }
         }
-        check_present_files()
+        let mut result = check_present_files();
+        if let Err(OpenError::Incomplete { reason, .. }) = &mut result {
+            reason.push_str(&retained_log_reason);
+        }
+        result
     }
 
     /// Repeats [`Self::find_intact_files`], which has failed with `error`, after a repair. It
@@ -186,7 +197,7 @@ impl Disks {
     /// Replaces the files in `directories`, a result of [`Self::find_intact_files`], by the retained ones.
     pub(crate) fn reinstate_files(&self, directories: &[Directory]) -> Result<(), StorageError> {
         self.sync_directories()?;
-        if directories == [Directory::Data] && self.has_retained_archives()? {
+        if directories == [Directory::Data] && self.has_rebuilt_archives()? {
             // Only the log that is about to be discarded can rebuild its recovery's unsynced entries.
             for (disk, name) in self.get_archives() {
                 Archive::sync_files(disk, name)?;
@@ -218,7 +229,36 @@ impl Disks {
         if !self.has_retained_archives()? {
             archives.link_files(watermark)?;
         }
+        if let Some(position) = watermark {
+            let markers @ [maximum, _] = &self.get_count_markers();
+            let count =
+                self.count_original_records()?.max(maximum.read_count(watermark)?.unwrap_or(0));
+            markers.iter().try_for_each(|marker| marker.write_count(position, count))?;
+        }
         Ok(())
+    }
+
+    /// Returns whether an incomplete recovery may have written to the present archives.
+    pub(crate) fn has_rebuilt_archives(&self) -> Result<bool, StorageError> {
+        Ok(self.has_retained_archives()? || self.read_marked_count(&*self.archive)?.is_some())
+    }
+
+    fn get_count_markers(&self) -> [RecordCountMarker<'_>; 2] {
+        [
+            RecordCountMarker::for_watermark(&*self.watermark),
+            RecordCountMarker::for_archives(&*self.archive),
+        ]
+    }
+
+    /// Returns the records that a log needs to return beside `archive`, if the present recovery has rebuilt that.
+    fn read_marked_count(&self, archive: &dyn Disk) -> Result<Option<u64>, StorageError> {
+        let watermark = self.read_watermark()?;
+        let Some(count) = RecordCountMarker::for_archives(archive).read_count(watermark)? else {
+            return Ok(None);
+        };
+        Ok(RecordCountMarker::for_watermark(&*self.watermark)
+            .read_count(watermark)?
+            .max(Some(count)))
     }
 
     pub(crate) fn has_retained_archives(&self) -> Result<bool, StorageError> {
@@ -228,6 +268,7 @@ impl Disks {
     }
 
     pub(crate) fn remove_retained_files(&self) -> io::Result<()> {
+        self.get_count_markers().iter().try_for_each(RecordCountMarker::remove_file)?;
         self.get_retained_files().iter().try_for_each(RetainedFiles::remove_links)
     }
 
@@ -254,7 +295,8 @@ impl Disks {
     pub(crate) fn count_original_records(&self) -> Result<u64, StorageError> {
         let [_, archives] = self.get_retained_files();
         let retained = archives.open_view(self.read_watermark()?)?;
-        count_archived_records(retained.as_deref().unwrap_or(&*self.archive))
+        let archive = retained.as_deref().unwrap_or(&*self.archive);
+        self.read_marked_count(archive)?.map_or_else(|| count_archived_records(archive), Ok)
     }
 
     /// An error names [`Directory::Archive`] only if the log matches the watermark.
@@ -295,6 +337,8 @@ impl Disks {
         let snapshot_log = read_snapshot_log(first_chunk)?;
         let record_count =
             snapshot_log.get_archive_cursor().get_record_count().saturating_add(logged_count);
+        let archived_count =
+            archived_count.max(self.read_marked_count(&*self.archive)?.unwrap_or(0));
         // A record is archived only after its commit is durable.
         if record_count < archived_count {
             let reason = format!(

@@ -11,6 +11,7 @@ mod disks;
 mod lost_files;
 mod machine;
 mod maintenance;
+mod record_count_marker;
 mod retention;
 mod scrub;
 mod server;

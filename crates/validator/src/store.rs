@@ -233,7 +233,7 @@ impl LedgerStore {
             );
             disks.retain_files(Directory::Data)?;
         }
-        if disks.has_retained_archives()? {
+        if disks.has_rebuilt_archives()? {
             // This also syncs entries of an abandoned recovery on which a returning log now depends.
             for (name, length) in ends {
                 Archive::detach(disks.archive.clone(), name, length)?;
@@ -261,12 +261,12 @@ impl LedgerStore {
         if !has_snapshot && log_bytes == 0 {
             ledger.record_network_id();
         }
+        // Removed archive segments that a power loss restores would indicate a rollback.
+        disks.archive.sync_directory()?;
         if let Integrity::Lost(reason) = integrity {
             tracing::warn!(%reason, "the log may lack votes that were sent; recovering");
             ledger.set_recovering(true);
         } else {
-            // A power loss must not bring back archive segments of an abandoned recovery without the marker.
-            disks.archive.sync_directory()?;
             disks.remove_retained_files()?;
         }
         let store = Self::new(disks, retention, log, records, locks);

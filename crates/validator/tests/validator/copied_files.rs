@@ -4,11 +4,11 @@ use quorumpay_protocol::{
     message::{Rejection, Response},
     recovery::Phase,
 };
-use quorumpay_storage::{Disk, OpenMode, replace_file};
+use quorumpay_storage::{Disk, MemoryDisk, OpenMode, replace_file};
 use quorumpay_validator::OpenError;
 
 use crate::{
-    returning_log::try_start,
+    returning_log::{remove_retained_files, try_start},
     standby::{open_store, start_with_every_file},
     support::Cluster,
 };
@@ -66,6 +66,55 @@ fn rollback_that_only_the_archives_show_needs_a_recovery_after_a_kill_at_any_ste
                     .iter()
                     .any(|(name, actual)| name.starts_with("discarded.") && actual == expected)
             );
+            has_started
+        }));
+    }
+}
+
+#[test]
+fn rolled_back_log_does_not_return_after_the_retained_archives_are_lost() {
+    let faults: [fn(&MemoryDisk); 3] = [remove_retained_files, MemoryDisk::wipe, |archive| {
+        archive.corrupt_byte("retained.archives", 14)
+    }];
+    let phases = faults.map(|inject_fault| {
+        let mut cluster = Cluster::start(4, 2);
+        cluster.collect_votes(&[0], &cluster.sign_transfer(1, 1));
+        let [data, _, watermark] = cluster.save_images(0);
+        let transfer = cluster.sign_transfer(0, 1);
+        cluster.collect_votes(&[1, 2], &transfer);
+        cluster.apply_certificate(0, &transfer);
+        cluster.nodes[0].stop();
+        cluster.load_images(0, &[data, cluster.nodes[0].archive.save_image(), watermark]);
+        cluster.restart_node(0);
+        inject_fault(&cluster.nodes[0].archive);
+        [(); 3].map(|()| {
+            cluster.restart_node(0);
+            cluster.get_phase(0)
+        })
+    });
+    assert_eq!(phases, [[Phase::Recovering; 3]; 3]);
+}
+
+#[test]
+fn log_returns_after_longer_archives_and_an_interrupted_start_on_any_wrong_directories() {
+    let mut cluster = Cluster::start(4, 1);
+    let transfer = cluster.sign_transfer(0, 1);
+    cluster.collect_votes(&[0, 1], &transfer);
+    cluster.apply_certificate(1, &transfer);
+    cluster.nodes[0].stop();
+    let (node, own_archive) = (&cluster.nodes[0], cluster.nodes[0].archive.save_image());
+    node.archive.load_image(&cluster.nodes[1].archive.save_image());
+    assert!(try_start(&cluster, u8::MAX));
+    let [data, _, watermark] = cluster.save_images(0);
+    let (images, disks) = ([data, own_archive, watermark], [&node.data, &node.archive]);
+    for wrong_indexes in [0..0, 0..1, 1..2, 0..2] {
+        assert!((0..u8::MAX).any(|operation_count| {
+            cluster.load_images(0, &images);
+            wrong_indexes.clone().for_each(|index| disks[index].wipe());
+            let has_started = try_start(&cluster, operation_count);
+            node.machine.power_cycle();
+            wrong_indexes.clone().for_each(|index| disks[index].load_image(&images[index]));
+            assert_eq!(open_store(&cluster).unwrap().validator.get_status().phase, Phase::Checking);
             has_started
         }));
     }

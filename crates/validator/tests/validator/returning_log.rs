@@ -5,7 +5,7 @@ use quorumpay_protocol::{
     message::{Rejection, Request, Response},
     recovery::{Phase, RecoveryInput, ReportStep},
 };
-use quorumpay_storage::{Disk, DiskImage, OpenMode, WATERMARK_NAME};
+use quorumpay_storage::{Disk, DiskImage, MemoryDisk, OpenMode, WATERMARK_NAME};
 use quorumpay_validator::{LedgerStore, LossPolicy, RequestSource, Role};
 
 use crate::{
@@ -378,4 +378,58 @@ fn completed_recovery_removes_the_retained_files() {
 
     cluster.recover_node(0, &[1, 2]);
     assert_eq!(has_retained_files(&cluster), [false; 3]);
+}
+
+pub fn remove_retained_files(disk: &MemoryDisk) {
+    let mut image = disk.save_image();
+    image.retain(|name, _| !name.starts_with("retained."));
+    disk.load_image(&image);
+}
+
+#[test]
+fn log_returns_to_longer_rebuilt_archives_that_were_moved_without_the_retained_files() {
+    let mut cluster = Cluster::start(4, 2);
+    let logged = apply_transfer_with_snapshot(&mut cluster);
+    let unlogged = cluster.sign_transfer(1, 1);
+    cluster.collect_votes(&[1, 2], &unlogged);
+    cluster.nodes[0].archive.wipe();
+    cluster.restart_node(0);
+    [logged, unlogged].iter().for_each(|transfer| cluster.apply_certificate(0, transfer));
+    cluster.nodes[0].stop();
+    remove_retained_files(&cluster.nodes[0].archive);
+    let images = cluster.save_images(0);
+    assert!((0..=u8::MAX).any(|operation_count| {
+        cluster.load_images(0, &images);
+        let has_started = try_start(&cluster, operation_count);
+        cluster.nodes[0].machine.power_cycle_deterministically();
+        assert_eq!(open_store(&cluster).unwrap().validator.get_status().phase, Phase::Checking);
+        has_started
+    }));
+}
+
+#[test]
+fn power_loss_at_the_end_of_a_recovery_restores_no_removed_archive_segment() {
+    let mut cluster = start_with_every_file();
+    let settings = &mut cluster.nodes[0].settings;
+    // Each record gets its own segment.
+    (settings.snapshot_interval_bytes, settings.archive_limit_bytes) = (u64::MAX, Some(32));
+    cluster.restart_node(0);
+    let [old_data, ..] = cluster.save_images(0);
+    for transfer in cluster.sign_transfers(3..6) {
+        cluster.collect_votes(&[1, 2], &transfer);
+        cluster.apply_certificate(0, &transfer);
+    }
+    cluster.nodes[0].stop();
+    let [_, archive, watermark] = cluster.save_images(0);
+    cluster.load_images(0, &[old_data, archive, watermark]);
+    assert!(try_start(&cluster, u8::MAX));
+    cluster.nodes[0].machine.power_cycle_deterministically();
+    // A recovery need not sync the archives between its start and the replacement of the watermark.
+    let durable_archive = cluster.nodes[0].archive.save_image();
+    cluster.restart_node(0);
+    cluster.recover_node(0, &[1, 2]);
+    cluster.nodes[0].stop();
+    cluster.nodes[0].archive.load_image(&durable_archive);
+
+    assert_eq!(open_store(&cluster).unwrap().validator.get_status().phase, Phase::Checking);
 }
