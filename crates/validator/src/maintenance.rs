@@ -7,8 +7,8 @@ use std::{
 
 use quorumpay_ledger::count_base_rows;
 use quorumpay_storage::{
-    ArchiveReader, BLOCK_SIZE, CommitPosition, Disk, OpenMode, SegmentAllocator, SnapshotWriter,
-    StorageError, WATERMARK_NAME, list_snapshot_files,
+    ArchiveReader, BLOCK_SIZE, CommitPosition, SegmentAllocator, SnapshotWriter, StorageError,
+    WATERMARK_NAME, list_snapshot_files,
 };
 
 use crate::{
@@ -168,9 +168,8 @@ impl Maintenance {
     /// Stops the reports to recoveries while `is_log_lost`, unless the operator has created the marker.
     pub fn record_log_loss(&self, is_log_lost: bool) {
         let disks = [&*self.disks.watermark, &*self.disks.data];
-        let has_marker =
-            |disk: &&dyn Disk| disk.open_file(UNIQUE_WATERMARK_MARKER_NAME, OpenMode::Read).is_ok();
-        let marked_disk = disks.into_iter().find(has_marker);
+        let marked_disk =
+            disks.into_iter().find(|disk| disk.has_marker_file(UNIQUE_WATERMARK_MARKER_NAME));
         self.store_status.is_watermark_unique.store(is_log_lost && marked_disk.is_some(), SeqCst);
         self.store_status.is_log_lost.store(is_log_lost, SeqCst);
         // The declaration says nothing about the next loss.

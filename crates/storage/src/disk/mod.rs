@@ -70,6 +70,11 @@ pub trait Disk: Debug + Send + Sync {
     fn is_reachable(&self) -> bool {
         true
     }
+    /// Returns whether `name` exists in this directory, or in one that has replaced it at its path.
+    /// The file need not be readable.
+    fn has_marker_file(&self, name: &str) -> bool {
+        self.open_file(name, OpenMode::Read).is_ok()
+    }
 }
 
 /// An open file.

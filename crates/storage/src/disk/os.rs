@@ -128,6 +128,13 @@ impl Disk for OsDisk {
         named_id.is_some() && named_id == read_id(self.get_handle().and_then(fs::File::metadata))
     }
 
+    fn has_marker_file(&self, name: &str) -> bool {
+        let has_entry =
+            |handle| rustix::fs::statat(handle, name, AtFlags::SYMLINK_NOFOLLOW).is_ok();
+        self.get_handle().is_ok_and(has_entry)
+            || self.directory.join(name).symlink_metadata().is_ok()
+    }
+
     fn get_free_bytes(&self) -> io::Result<u64> {
         let usage = self.run_operation("statvfs", None, |file| rustix::fs::fstatvfs(file))?;
         // A file system without a fixed number of inodes reports 0 of them.

@@ -134,6 +134,12 @@ fn restart_on_directory(deployment: &mut Deployment, key: &str, name: &str) {
     deployment.start_process(0, "validator");
 }
 
+/// Waits until the current round of the recovery of host 0 lacks only the report of `host`.
+async fn wait_for_missing_report(deployment: &Deployment, host: usize) {
+    let expected = format!("a report from validators [{}]", deployment.get_validator_index(host));
+    deployment.wait_for_reason(0, "relay", &expected).await;
+}
+
 async fn wipe_host_1(deployment: &mut Deployment) {
     deployment.stop_process(1, "validator");
     deployment.run_script(&get_state_directory(1), "rm -r data archive");
@@ -186,7 +192,7 @@ async fn attestations_from_before_and_after_a_disk_loss_announce_no_recovery() {
 }
 
 #[tokio::test]
-async fn log_returns_after_a_disk_loss_has_stalled_its_recovery() {
+async fn log_returns_after_a_disk_loss_has_stalled_its_announced_recovery() {
     let mut deployment = start_with_snapshots().await;
     // With a full disk, host 3 attests that it is active, and signs no report.
     let restart_host_3 = |deployment: &mut Deployment, min_free_bytes: i64| {
@@ -197,13 +203,19 @@ async fn log_returns_after_a_disk_loss_has_stalled_its_recovery() {
     restart_host_3(&mut deployment, i64::MAX);
     deployment.wait_for_reason(3, "validator", "min_free_bytes").await;
     restart_on_directory(&mut deployment, "data_directory", "misspelled");
-    deployment.wait_for_reason(0, "relay", "a report from validators").await;
+    wait_for_missing_report(&deployment, 3).await;
     deployment.wait_for_metric(0, "validator", "records_total", |count| count > 0.0).await;
+    deployment.send_signal(0, "relay", Signal::STOP);
+    restart_host_3(&mut deployment, 1 << 20);
+    deployment.wait_for_voting_count(3).await;
     wipe_host_1(&mut deployment).await;
+    // Host 3 completes the confirmation of incarnation 0. Hosts 2 and 3 then record incarnation 1.
+    deployment.send_signal(0, "relay", Signal::CONT);
+    deployment.wait_for_metric(0, "validator", "incarnation", |value| value == 1.0).await;
+    wait_for_missing_report(&deployment, 1).await;
 
     restart_on_directory(&mut deployment, "data_directory", "data");
-    restart_host_3(&mut deployment, 1 << 20);
-    assert_eq!(deployment.fetch_incarnation(0).await, 0);
+    assert_eq!(deployment.fetch_incarnation(0).await, 1);
     deployment.kill_host(3);
     pay_new_wallet(&deployment, "second");
 }
@@ -259,6 +271,26 @@ async fn validators_whose_files_are_deleted_stop_voting_and_recover_one_after_an
         deployment.wait_for_voting_count(3 + host).await;
     }
     pay_new_wallet(&deployment, "second");
+}
+
+#[tokio::test]
+async fn marker_permits_reports_in_a_recreated_directory_and_without_read_access() {
+    // Unlike a file without permissions, a dangling link is unreadable for root too.
+    for script in
+        ["mkdir data && touch data/no-watermark-copy", "ln -s absent keys/no-watermark-copy"]
+    {
+        let mut deployment = Deployment::install().start().await;
+        for host in HOSTS {
+            deployment.run_script(&get_state_directory(host), "until rm -rf data; do :; done");
+            deployment.wait_for_reason(host, "validator", "Put it back").await;
+        }
+        deployment.run_script(&get_state_directory(0), "mkdir data");
+        restart_on_directory(&mut deployment, "data_directory", "data");
+        wait_for_missing_report(&deployment, 1).await;
+
+        deployment.run_script(&get_state_directory(1), script);
+        deployment.wait_for_voting_count(3).await;
+    }
 }
 
 #[tokio::test]
