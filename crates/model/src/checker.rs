@@ -120,8 +120,12 @@ impl Model for ProtocolModel {
         if config.validator_count == 7 && config.max_loss_count >= 2 {
             properties.push(Property::sometimes("two recoveries overlap", has_overlapping_quorums));
         }
-        // Two attempts announce incarnations 1 and 2, and the third completes with 1.
-        if config.max_loss_count + config.max_restart_count >= 3 && !config.models_resumption() {
+        // Two attempts announce incarnations 1 and 2, and the third completes with 1. With
+        // confirmations, that needs a log, a watermark or a host from before the announcement.
+        let can_forget_announcement = !config.models_resumption()
+            || config.max_misplacement_count > 0
+            || config.max_loss_count + config.max_switch_count >= 2;
+        if config.max_loss_count + config.max_restart_count >= 3 && can_forget_announcement {
             properties.push(Property::sometimes(
                 "a recovery completes below an abandoned announcement",
                 has_superseded_validator,

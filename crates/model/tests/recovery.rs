@@ -130,6 +130,14 @@ fn old_watermark_beside_an_empty_disk_is_safe() {
 }
 
 #[test]
+fn abandoned_announcements_are_reached_and_safe_with_resumption() {
+    assert_safe(Config { max_restart_count: 3, ..MISPLACED_LOG });
+    assert_safe(Config { restores_watermarks: true, ..build_config(4, 2, 1) });
+    assert_safe(Config { max_switch_count: 1, ..build_config(4, 1, 2) });
+    assert_safe(Config { max_switch_count: 2, ..build_config(4, 0, 3) });
+}
+
+#[test]
 fn recovery_must_add_two_to_the_confirmed_incarnation() {
     assert_rule_is_needed(Rule::IncrementTwice, OLD_WATERMARK);
 }

@@ -2,31 +2,39 @@
 
 import base64
 import json
+import os
 import re
 import signal
 import socket
+import subprocess
 import threading
 import time
 import tomllib
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from email.utils import formatdate
 from hashlib import sha256
 from pathlib import Path
 
 import pytest
-from conftest import BALANCE, TIMEOUT_S, expect_error, sign_payment, wait_until
+from conftest import BALANCE, TIMEOUT_S, Devnet, expect_error, sign_payment, wait_until
 
 import quorumpay as qp
 
 DAY_S = 86_400
+FOR_BOTH_RECIPIENTS = pytest.mark.parametrize("payee_balance", [0, 1], ids=["new", "existing"])
 
 
 @pytest.fixture
-def payee_key(devnet):
-    """It has an account, because locking a payment to a new address takes a second request."""
-    return devnet.create_funded_key(1)
+def payee_balance() -> int:
+    return 1
+
+
+@pytest.fixture
+def payee_key(devnet, payee_balance):
+    return devnet.create_funded_key(payee_balance) if payee_balance else qp.SigningKey.generate()
 
 
 @pytest.fixture
@@ -34,12 +42,46 @@ def payment(devnet, payment, payee_key):
     return replace(payment, recipient=devnet.network.format_address(payee_key.public_key))
 
 
+@contextmanager
+def run_extra_gateway(devnet: Devnet) -> Iterator[qp.Client]:
+    """Yields the client of a new gateway process, which is killed afterwards."""
+    directory = Path(devnet.network_path).parent / "gateway-1"
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+    (directory / "extra.toml").write_text(
+        f'key = "{directory}/key/key.toml"\nnetwork = "{devnet.network_path}"\n'
+        f'listen = "127.0.0.1:0"\nadmin.listen = "127.0.0.1:0"\nhttp.listen = "{address}"\n'
+    )
+    client = qp.Client(devnet.network, [f"http://{address}"])
+
+    def is_ready() -> bool:
+        with suppress(qp.GatewayError):
+            return client.read_account(devnet.create_address()).balance == 0
+        return False
+
+    command = [os.environ["QUORUMPAY_BINARY"], "gateway", "--config", f"{directory}/extra.toml"]
+    with subprocess.Popen(command) as process:
+        try:
+            wait_until(is_ready)
+            yield client
+        finally:
+            process.kill()
+
+
 @pytest.fixture
 def locked_transfer(devnet, key, payment, proxy):
-    """Another copy's transfer, which validators have locked and nobody completes."""
+    """Another copy's transfer, which a quorum has locked and nobody completes.
+
+    A vote for a new recipient takes two requests, so two gateways each get half of the votes.
+    """
     signed, client = sign_payment(devnet, key, payment), qp.Client(devnet.network, [proxy.url])
     try:
-        devnet.signal_processes(("relay", "validator-2", "validator-3"), signal.SIGSTOP)
+        with run_extra_gateway(devnet) as extra_client:
+            devnet.signal_processes(("relay", "validator-2", "validator-3"), signal.SIGSTOP)
+            with pytest.raises(qp.GatewayError):
+                extra_client.submit_transfer(signed)
+        devnet.signal_processes(("validator-0", "validator-1"), signal.SIGSTOP)
+        devnet.signal_processes(("validator-2", "validator-3"), signal.SIGCONT)
         with pytest.raises(qp.GatewayError):
             qp.Client(devnet.network, devnet.network.gateway_urls[1:]).submit_transfer(signed)
         devnet.signal_processes("gateway-1", signal.SIGSTOP)
@@ -64,6 +106,7 @@ def build_certificate(devnet, transfer):
     return qp.Certificate.from_json(network, proof | {"transfer": transfer.to_json(network)})
 
 
+@FOR_BOTH_RECIPIENTS
 @pytest.mark.usefixtures("locked_transfer")
 def test_hidden_lock_causes_no_conflicting_signature(open_wallet, payment, proxy, urls):
     def hide_transfers(body):
@@ -110,9 +153,10 @@ def test_forged_or_replayed_balance_is_not_reported(devnet, key, proxy, urls):
         assert qp.Client(devnet.network, urls).read_account(address).balance == BALANCE
 
 
+@FOR_BOTH_RECIPIENTS
 @pytest.mark.parametrize("is_whole", [True, False])
 def test_false_acknowledgment_deletes_no_certificate(
-    devnet, locked_transfer, payee_key, proxy, urls, tmp_path, is_whole
+    devnet, locked_transfer, payee_key, payee_balance, proxy, urls, tmp_path, is_whole
 ):
     whole, paths = build_certificate(devnet, locked_transfer.transfer), []
     certificate = whole if is_whole else whole.extract_payments()[0]
@@ -135,7 +179,7 @@ def test_false_acknowledgment_deletes_no_certificate(
         assert wallet.get_progress().undelivered_count == 1
     with open_payee(urls) as wallet:
         wallet.deliver_certificates(TIMEOUT_S)
-        assert wallet.synchronize(TIMEOUT_S).proven_balance == 101
+        assert wallet.synchronize(TIMEOUT_S).proven_balance == 100 + payee_balance
 
 
 @pytest.mark.parametrize("code", ["insufficient_funds", "outcome_unknown", "superseded"])

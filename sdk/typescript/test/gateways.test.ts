@@ -1,13 +1,16 @@
 /** Gateways that lie, fail or are slow. */
 
 import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
 import { createHash } from "node:crypto";
-import { readFileSync } from "node:fs";
+import { once } from "node:events";
+import { readFileSync, writeFileSync } from "node:fs";
+import { type AddressInfo, createServer } from "node:net";
 import { pipeline } from "node:stream/promises";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { parse as parseToml } from "smol-toml";
+import { parse as parseToml, stringify as stringifyToml } from "smol-toml";
 
 import * as qp from "../src/index.js";
 import {
@@ -22,13 +25,40 @@ import {
 } from "./fixture.js";
 import { MemoryStore, startServer, WAIT, waitUntil } from "./support.js";
 
+/** Calls `use` with the client of a new gateway process, which is killed afterwards. */
+async function runExtraGateway(use: (client: qp.Client) => Promise<void>): Promise<void> {
+  const listener = createServer().listen(0, "127.0.0.1");
+  await once(listener, "listening");
+  const address = `127.0.0.1:${(listener.address() as AddressInfo).port}`;
+  await once(listener.close(), "close");
+  const [directory, listen] = [`${devnet.directory}/gateway-1`, "127.0.0.1:0"];
+  const paths = { key: `${directory}/key/key.toml`, network: devnet.networkPath };
+  const config = { ...paths, listen, admin: { listen }, http: { listen: address } };
+  writeFileSync(`${directory}/extra.toml`, stringifyToml(config));
+  const command = ["gateway", "--config", `${directory}/extra.toml`];
+  const child = spawn(process.env.QUORUMPAY_BINARY ?? "", command, { stdio: "ignore" });
+  const [exit, client] = [once(child, "exit"), createClient([`http://${address}`])];
+  try {
+    await waitUntil(() => client.readAccount(devnet.createAddress()).then(Boolean, () => false));
+    await use(client);
+  } finally {
+    child.kill("SIGKILL");
+    await exit;
+  }
+}
+
 /**
- * Makes a quorum lock a transfer that nobody completes during the test. Its recipient must have an
- * account, because locking a payment to a new address takes a second request.
+ * Makes a quorum lock a transfer that nobody completes during the test. A vote for a new recipient
+ * takes two requests, so two gateways each get half of the votes.
  */
 async function lockTransfer(context: TestContext, key: qp.SigningKey, signed: qp.SignedTransfer) {
   context.after(() => devnet.signalProcesses(/./, "SIGCONT"));
-  await devnet.signalProcesses(/relay|validator-[23]/, "SIGSTOP");
+  await runExtraGateway(async (extraClient) => {
+    await devnet.signalProcesses(/relay|validator-[23]/, "SIGSTOP");
+    await assert.rejects(extraClient.submitTransfer(signed));
+  });
+  await devnet.signalProcesses(/validator-[01]/, "SIGSTOP");
+  await devnet.signalProcesses(/validator-[23]/, "SIGCONT");
   await assert.rejects(createClient([secondUrl]).submitTransfer(signed));
   await devnet.signalProcesses(/gateway-1/, "SIGSTOP");
   await devnet.signalProcesses(/validator/, "SIGCONT");
@@ -62,9 +92,19 @@ function buildCertificate(transfer: qp.Transfer): qp.Certificate {
   });
 }
 
-test("hidden lock causes no conflicting signature", async (context) => {
+/** Defines one test for a payee without an account, and one for a payee with an account. */
+function testBothRecipients(
+  name: string,
+  run: (context: TestContext, payeeKey: qp.SigningKey, payeeBalance: bigint) => Promise<void>,
+): void {
+  test(`${name}: new recipient`, (context) => run(context, qp.SigningKey.generate(), 0n));
+  test(`${name}: existing recipient`, async (context) =>
+    run(context, await devnet.createFundedKey(1n), 1n));
+}
+
+testBothRecipients("hidden lock causes no conflicting signature", async (context, payeeKey) => {
   const { key, payment, proxy, urls, openWallet } = await createFixture(context);
-  payment.recipient = network.formatAddress((await devnet.createFundedKey(1n)).publicKey);
+  payment.recipient = network.formatAddress(payeeKey.publicKey);
   await lockTransfer(context, key, signPayment(key, payment));
   const hideTransfers = (body: string) =>
     JSON.stringify({ ...JSON.parse(body || "{}"), transfers: [] });
@@ -103,9 +143,10 @@ test("forged or replayed balance is not reported", async (context) => {
 });
 
 for (const form of ["whole", "payment"]) {
-  test(`false acknowledgment deletes no ${form} certificate`, async (context) => {
+  const name = `false acknowledgment deletes no ${form} certificate`;
+  testBothRecipients(name, async (context, payeeKey, payeeBalance) => {
     const { key, proxy, urls } = await createFixture(context);
-    const [payeeKey, store] = [await devnet.createFundedKey(1n), new MemoryStore()];
+    const store = new MemoryStore();
     const credit = { recipient: network.formatAddress(payeeKey.publicKey), amount: 100n };
     const signed = signPayment(key, credit);
     await lockTransfer(context, key, signed);
@@ -127,7 +168,7 @@ for (const form of ["whole", "payment"]) {
     await first.close();
     const wallet = await openPayee(createClient(urls));
     await wallet.deliverCertificates(WAIT);
-    assert.equal((await wallet.synchronize(WAIT)).provenBalance, 101n);
+    assert.equal((await wallet.synchronize(WAIT)).provenBalance, 100n + payeeBalance);
   });
 }
 

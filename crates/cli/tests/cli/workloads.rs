@@ -80,7 +80,8 @@ fn slots_that_reach_a_quorum_of_locks_in_a_recovery_after_the_drain_are_resolved
     let report = run_workload(7, 3, &[traffic], faults);
     let equivocation = &report["equivocation"];
     let source = &report["sources"]["equivocation"];
-    assert!(source["completed"].as_u64() < source["offered"].as_u64(), "{source}");
+    // A refused attack has every reply and no quorum. One that times out is unfinished instead.
+    assert!(source["refused"].as_u64() > Some(0), "{source}");
     assert_eq!(equivocation["certified_once"], equivocation["slots"], "{equivocation}");
 }
 

@@ -63,7 +63,7 @@ pub enum Step {
         subject: usize,
         reporters: Vec<usize>,
     },
-    /// Waits until `reporter` has recorded an announcement of `subject`.
+    /// Waits until `reporter` has recorded the last announcement of `subject`'s first recovery.
     WaitForAnnouncement {
         subject: usize,
         reporter: usize,
@@ -213,7 +213,7 @@ impl Attack {
                     .get_validator()
                     .map(|validator| validator.get_ledger().get_incarnations());
                 return Ok(incarnations.is_some_and(|incarnations| {
-                    incarnations.get_announcement(to_validator_index(*subject)).is_some()
+                    incarnations.get_incarnation(to_validator_index(*subject)).0 >= 2
                 }));
             }
         }

@@ -127,7 +127,8 @@ impl Builder<'_> {
             honest[2..].split_at(self.environment.scenario.get_honest_quorum() - 1);
         self.request_votes(A, &[first]);
         self.push_step(Step::RestrictReports { subject: first, reporters: vec![second] });
-        self.push_step(Step::Inject(Fault::Damage(first, Damage::WipeAll)));
+        let damage = self.get_random().draw_item(&[Damage::WipeData, Damage::WipeAll]);
+        self.push_step(Step::Inject(Fault::Damage(first, damage)));
         self.push_step(Step::WaitForAnnouncement { subject: first, reporter: second });
         self.push_step(Step::Sleep(Duration::from_millis(400)));
         self.push_step(Step::RestrictReports { subject: first, reporters: Vec::new() });

@@ -117,6 +117,10 @@ impl History {
         self.current
     }
 
+    pub fn get_durable_state(&self) -> StateId {
+        self.durable
+    }
+
     pub fn set_durable_state(&mut self, state: StateId) {
         let new_states: Vec<_> =
             self.iter_ancestors(state).take_while(|id| *id != self.durable).collect();

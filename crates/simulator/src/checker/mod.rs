@@ -120,6 +120,7 @@ pub struct DiskState {
     reported_view: IncarnationVector,
     reported_sequences: HashMap<Address, Sequence>,
     commit: CommitPoint,
+    acknowledged_commit: Option<CommitPoint>,
 }
 
 pub struct Checker {
@@ -193,7 +194,27 @@ impl Checker {
                 state: state.history.forget_durable_state(),
                 stored_count: mem::take(&mut state.stored_count),
             },
+            acknowledged_commit: None,
         }
+    }
+
+    /// Requires the log of `lost`, if it returns, to have the commit that `validator` has just acknowledged.
+    pub fn record_acknowledgment(&self, validator: usize, lost: &mut DiskState) {
+        let ValidatorState { history, stored_count, .. } = &self.validators[validator];
+        lost.acknowledged_commit =
+            Some(CommitPoint { state: history.get_durable_state(), stored_count: *stored_count });
+    }
+
+    /// Checks that `ledger`, the returned log of `lost`, has each record that was acknowledged without it.
+    pub fn check_acknowledgments(
+        &mut self,
+        validator: usize,
+        lost: &DiskState,
+        ledger: &Ledger,
+    ) -> Checked {
+        let Some(commit) = lost.acknowledged_commit else { return Ok(()) };
+        self.finish_commit(validator, commit);
+        self.check_restart(validator, ledger)
     }
 
     /// Holds `validator` again to what it had stored, because its disks have returned.

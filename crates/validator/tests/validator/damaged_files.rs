@@ -229,8 +229,11 @@ fn archive_of_another_log_is_set_aside_although_no_snapshot_refers_to_it() {
             let node = &mut cluster.nodes[0];
             node.archive.load_image(&image);
             node.restart();
-            if cluster.get_phase(0) == Phase::Recovering {
+            if expected.is_some() && record_count < RECORD_COUNT {
+                assert_eq!(cluster.get_phase(0), Phase::Recovering);
                 cluster.recover_node(0, &[1, 2]);
+            } else {
+                assert_eq!(cluster.get_phase(0), Phase::Checking);
             }
             assert_eq!(
                 cluster.nodes[0].archive.save_image().get(&format!("discarded.1.{RECORD_DATA}")),

@@ -115,10 +115,10 @@ fn backup_has_the_locks_that_are_pruned_while_it_runs() {
 
     // The later records would show that the log is rolled back.
     let mut files = backup.save_image();
-    files.retain(|name, _| name.starts_with("archive.locks."));
-    files.extend(
-        earlier[1].clone().into_iter().filter(|(name, _)| name.starts_with("archive.records.")),
-    );
+    files.retain(|name, bytes| {
+        !name.starts_with("archive.records.index")
+            || earlier[1].get(name).inspect(|index| bytes.truncate(index.len())).is_some()
+    });
     node.archive.load_image(&files);
     cluster.restart_node(0);
     cluster.pass_start_up_check(0);

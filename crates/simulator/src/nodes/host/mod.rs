@@ -243,6 +243,8 @@ impl Host {
                 self.lost_log.take().filter(|lost| Some(lost.watermark) == watermark)
                 && parts.validator.get_status().incarnation <= lost.incarnation
             {
+                let ledger = parts.validator.get_ledger();
+                environment.checker.check_acknowledgments(self.index, &lost.state, ledger)?;
                 environment.checker.cancel_disk_loss(self.index, lost.state);
             }
         }

@@ -12,6 +12,7 @@ use crate::{
     Counter,
     checker::{Checked, has_accepted_leaves},
     environment::Environment,
+    network::ClientId,
     nodes::Damage,
 };
 
@@ -61,6 +62,15 @@ impl Host {
                 checker.check_read(self.index, addresses, accounts)?;
             }
             (_, Response::Applied(results)) => {
+                // The relay of a returning log fetches its records again.
+                if environment.links.get_client(reply.connection) != ClientId::Relay(self.index)
+                    && results.iter().any(|result| {
+                        !matches!(result, ApplyResult::Declined | ApplyResult::Invalid)
+                    })
+                    && let Some(lost) = &mut self.lost_log
+                {
+                    checker.record_acknowledgment(self.index, &mut lost.state);
+                }
                 for result in results {
                     coverage
                         .add(Counter::Deferrals, matches!(result, ApplyResult::Deferred(_)).into());
