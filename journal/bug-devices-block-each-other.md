@@ -30,9 +30,20 @@ Two expected failures could not pass under any fix.
   too, while one to three devices pay without a break at 20 ms per action. The limit is still 40 actions.
 - The table's test required that one account's large proposal is refused, and then that an identical account's is admitted. Now the payments must be made.
 
+## Review
+
+A model that tested these fixes on real processes found two faults.
+
+| symptom | cause | fix | test |
+| --- | --- | --- | --- |
+| One liar starved a slow device, and then blocked all others for minutes | A report had one request, so a later one hid the real one. Each of the 17 hidden requests then caused its own pause. | A report has a request for each device. One pause serves all of a device's requests up to the present slot, and a payment pauses for at most 20 s. | `liar_cannot_hide_a_request_behind_a_later_one`, `saved_requests_cause_one_pause_per_device_and_20_s_per_payment` |
+| A proposal without its fee that one restarted validator had accepted blocked a restore, and payments while another was down | Nothing shows that such a transfer was not chosen. | The first phase carries the possible openings, so a quorum checks the fee before any validator can accept. | `allowance_of_one_validator_blocks_neither_a_payment_nor_a_restore` |
+
 ## Cost
 
-- Each proposal header has 7 more bytes, a device's store has one more entry, and a validator caches up to 65,536 requests for a pause.
+- The first phase uploads the outputs to recipients that are not known to exist, without memos. A device that pays no fee needs the
+  allowance of q validators, where other wallets need f + 1.
+- Each proposal header has 7 more bytes, a device's store has one more entry, and a validator caches the requests of up to 8,192 accounts.
 - A device that asks for a pause, and then crashes or only restores, delays the others by up to 20 s.
 - A first phase that fails for any cause limits that slot's transfer to three payments. Payments that arrive during the first phase may wait for the next transfer.
 - On the direct route, a first phase to which no quorum responds takes up to 60 s longer to fail.
@@ -41,4 +52,6 @@ Two expected failures could not pass under any fix.
 
 - 130,000 funded accounts can fill the table for small proposals too: `known_issue_abandoned_proposals_of_very_many_accounts_block_a_small_proposal`.
   An acceptor may not forget an entry, so any bound in bytes can be reached.
-- The allowance can run out between the acceptance and the vote. That is the open issue of a transfer that was signed without its fee.
+- The allowance can run out between the first phase and the vote. That is the open issue of a transfer that was signed without its fee.
+- A gateway can drop a request for a pause, on its way to or from the validators: `known_issue_gateway_of_a_busy_device_hides_a_request`.
+  No fix was attempted.

@@ -21,6 +21,10 @@ valid one has started.
 and Python's `test_wallet_pays_through_an_unlisted_gateway_despite_clock_offsets`. They replace an expected failure that asked for one
 query that is valid at two clocks an hour apart, which contradicts the one-hour limit.
 
+**Review.** A model that tested the fix stopped it with one liar, which stated a time whose query had a second left at an honest validator.
+The gateway gave that query to both, and never reported the honest time. Now a query serves a validator only if it has ten minutes
+left there: `query_that_is_about_to_expire_does_not_serve_a_validator`.
+
 **Cost.** Only if the quorum needs such validators: a round trip and a signature for each distinct clock, after up to 2 s for silent
 validators. The Rust wallet, which asks validators directly first, retries only after its client's timeout. A gateway keeps up to 4,096
 incomplete queries. A dishonest gateway can hold an SDK's state query for another 15 s. The SDKs of 0.3.0 do not retry.

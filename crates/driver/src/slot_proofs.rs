@@ -17,6 +17,9 @@ use crate::ValidatorSet;
 
 /// Validators' clocks agree within a day. This allows as much for the gateway's clock.
 const MAX_CLOCK_OFFSET: Duration = Duration::from_hours(48);
+/// A proof must outlast the retries. A liar could otherwise state a time whose proof is about to expire
+/// at an honest validator.
+const MIN_LIFETIME: Duration = Duration::from_mins(10);
 /// At most 10 KB each at n = 40.
 const MAX_INCOMPLETE_QUERIES: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
 
@@ -72,8 +75,10 @@ impl SlotProofs {
     /// Returns whether `proof` is valid at the time of a validator that has rejected another.
     fn add_proof(&mut self, proof: SlotProof) -> bool {
         let mut is_used = false;
+        let is_valid_at =
+            |time| proof.check_expiry(time).and(proof.check_expiry(time + MIN_LIFETIME)).is_ok();
         for (error, assigned) in self.rejections.values_mut() {
-            if error.get_verifier_time().is_some_and(|time| proof.check_expiry(time).is_ok()) {
+            if error.get_verifier_time().is_some_and(is_valid_at) {
                 (*assigned, is_used) = (Some(proof), true);
             }
         }

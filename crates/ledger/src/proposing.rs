@@ -17,7 +17,7 @@ impl Ledger {
     /// cover the proposal, a vote would refuse it for the opening fee, or the table is full.
     pub fn record_proposal(
         &mut self,
-        Proposal { slot, transfer, terms, .. }: Proposal,
+        Proposal { slot, transfer, terms, openings, .. }: Proposal,
         header: ProposalHeader,
         now: Duration,
     ) -> Option<Arc<AcceptorEntry>> {
@@ -41,7 +41,8 @@ impl Ledger {
         if entry.is_none_or(|entry| get_rank(&entry.state.promised) < get_rank(&header)) {
             let is_checked =
                 !terms.skips_fee_check && entry.is_none_or(|entry| entry.transfer != transfer);
-            if is_checked && transfer.as_ref().is_some_and(|each| self.lacks_fee(each, now)) {
+            let mut checked = transfer.iter().filter(|_| is_checked).chain(&openings);
+            if checked.any(|each| self.lacks_fee(each, now)) {
                 return None;
             }
             let (proposals, supply) =
@@ -52,15 +53,16 @@ impl Ledger {
             }
             proposals.grant_proposal(account, header, transfer.clone());
             if let Some(device) = transfer.as_deref().and_then(get_device_number) {
-                self.local.pause_requests.remove_request(account, device, now);
+                self.local.pause_requests.expire_request(account, device);
             }
             self.local.log.append_entry(&LogEntry::Proposal { account, header, transfer });
         }
         self.local.proposals.get_entry(account).cloned()
     }
 
-    pub fn find_pause_request(&self, address: &Address, now: Duration) -> Option<PauseRequest> {
-        self.local.pause_requests.get_request(self.accounts.get_table().find(address)?, now)
+    pub fn list_pause_requests(&self, address: &Address, now: Duration) -> Vec<PauseRequest> {
+        let account = self.accounts.get_table().find(address);
+        account.map_or_else(Vec::new, |each| self.local.pause_requests.list_requests(each, now))
     }
 
     /// Checks a copy of the allowance, so that no vote depends on a proposal.

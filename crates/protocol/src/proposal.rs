@@ -3,7 +3,7 @@
 //! The devices choose the unsigned transfer of a slot, and sign only the chosen one. A proposal is
 //! signed under its own domain, so it can neither lock a slot nor move money.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_crypto::SignedDigest;
@@ -51,6 +51,9 @@ pub struct Proposal {
     pub ballot: Ballot,
     pub transfer: Option<Arc<Transfer>>,
     pub terms: ProposalTerms,
+    /// In a first phase, the outputs of the planned transfer that decide its opening fee. It is not signed,
+    /// and no validator stores it.
+    pub openings: Option<Arc<Transfer>>,
 }
 
 impl Proposal {
@@ -99,8 +102,8 @@ impl SignedProposal {
 
     /// Returns whether the slot's sender has signed the proposal, and its transfer is for that slot.
     pub fn verify(&self, network_id: &NetworkId) -> bool {
-        let Proposal { slot, transfer, .. } = &self.proposal;
-        transfer.as_ref().is_none_or(|transfer| transfer.get_slot() == slot)
+        let Proposal { slot, transfer, openings, .. } = &self.proposal;
+        transfer.iter().chain(openings).all(|transfer| transfer.get_slot() == slot)
             && verify_headers(network_id, slot, vec![self.compute_header(network_id)])
     }
 }
@@ -143,6 +146,22 @@ impl PauseRequest {
     }
 }
 
+const MAX_PAUSE_REQUESTS: usize = 8;
+
+/// Keeps the latest request of each device, so that neither a replay nor another device's request hides
+/// it. Of equal requests, the first stays.
+pub fn retain_latest_requests<T>(items: &mut Vec<T>, get_request: impl Fn(&T) -> &PauseRequest) {
+    let mut devices = BTreeSet::new();
+    items.sort_by(|a, b| get_request(b).cmp(get_request(a)));
+    items.retain(|item| devices.insert(get_request(item).get_device_number()));
+    items.truncate(MAX_PAUSE_REQUESTS);
+}
+
+fn read_pause_requests(reader: &mut impl io::Read) -> io::Result<Vec<PauseRequest>> {
+    let length = codec::read_list_length(reader, MAX_PAUSE_REQUESTS)?;
+    (0..length).map(|_| PauseRequest::deserialize_reader(reader)).collect()
+}
+
 /// One slot at one validator. The account has signed both headers, so a liar can invent neither a
 /// ballot nor a transfer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -178,15 +197,16 @@ pub struct AcceptorReport {
     pub states: Vec<Signed<AcceptorState>>,
     /// The accepted transfer with the highest ballot in `states`, unless the proposal had a transfer.
     pub transfer: Option<Arc<Transfer>>,
-    /// The latest one that these validators hold for the account.
-    pub pause_request: Option<Box<PauseRequest>>,
+    /// The latest one of each device that these validators hold.
+    #[borsh(deserialize_with = "read_pause_requests")]
+    pub pause_requests: Vec<PauseRequest>,
 }
 
 impl AcceptorReport {
     /// Returns whether the report holds only valid answers to `proposal`, of at least `min_count`
     /// distinct validators.
     pub fn verify(&self, network: &Network, proposal: &Proposal, min_count: usize) -> bool {
-        let signers = std::collections::BTreeSet::from_iter(self.states.iter().map(|s| s.signer));
+        let signers = BTreeSet::from_iter(self.states.iter().map(|s| s.signer));
         let bodies = self.states.iter().map(|state| state.body);
         let headers = bodies.flat_map(|body| body.accepted.into_iter().chain([body.promised]));
         let expected = self.find_highest_accepted().filter(|_| proposal.transfer.is_none());
@@ -200,9 +220,10 @@ impl AcceptorReport {
                     && state.verify(network.get_committee(), &proposal.slot)
             })
             && verify_headers(network.get_id(), &proposal.slot, headers.collect())
-            && self.pause_request.as_deref().is_none_or(|&PauseRequest { sequence, header }| {
+            && self.pause_requests.iter().all(|&PauseRequest { sequence, header }| {
                 let slot = Slot { sequence, ..proposal.slot };
                 sequence <= proposal.slot.sequence
+                    && header.terms.pause_ms > 0
                     && verify_headers(network.get_id(), &slot, vec![header])
             })
     }
@@ -213,7 +234,8 @@ impl AcceptorReport {
             self.transfer = other.transfer;
         }
         self.states.extend(other.states);
-        self.pause_request = self.pause_request.take().max(other.pause_request);
+        self.pause_requests.extend(other.pause_requests);
+        retain_latest_requests(&mut self.pause_requests, |request| request);
     }
 
     /// In a verified report, this is the proposal's ballot only if every validator has granted it.

@@ -159,7 +159,9 @@ impl Generator<'_> {
             pause_ms: self.generate_integer() as u16,
             skips_fee_check: self.choose_rarely(4),
         };
-        Proposal { slot, ballot, transfer, terms }
+        let openings =
+            self.generate_option(|this| this.generate_transfer_for(slot).transfer.into());
+        Proposal { slot, ballot, transfer, terms, openings }
             .sign(TEST.network.get_id(), key.unwrap_or(&TEST.validator_keys[0]))
             .into()
     }

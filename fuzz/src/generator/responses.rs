@@ -57,10 +57,10 @@ impl Generator<'_> {
                         Self::sign_statement(signer, &signed.proposal.slot, state)
                     }),
                     transfer: signed.proposal.transfer.clone().filter(|_| self.choose_rarely(4)),
-                    pause_request: self.generate_option(|_| {
-                        PauseRequest { sequence: signed.proposal.slot.sequence, header: promised }
-                            .into()
-                    }),
+                    pause_requests: Vec::from_iter(self.generate_option(|_| PauseRequest {
+                        sequence: signed.proposal.slot.sequence,
+                        header: promised,
+                    })),
                 })
             }
             Request::QuerySlots(slots) => {

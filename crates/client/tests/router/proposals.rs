@@ -16,6 +16,7 @@ fn refused_proposal_is_not_resent_until_the_timeout() {
         slot: Slot { sender: (&key).into(), sequence: Sequence::ZERO },
         ballot: Ballot { round: 1, nonce: [0; 16] },
         transfer: None,
+        openings: None,
         terms: ProposalTerms::default(),
     };
     let signed = proposal.sign(model.network.get_id(), &key).into();

@@ -18,6 +18,7 @@ fn sign_proposal(simulation: &Simulation, signer: usize) -> Box<SignedProposal> 
         slot: *transfer.get_slot(),
         ballot: Ballot { round: 1, nonce: [0; 16] },
         transfer: Some(transfer.into()),
+        openings: None,
         terms: ProposalTerms::default(),
     };
     proposal
@@ -101,6 +102,7 @@ fn propose_round(simulation: &mut Simulation, round: u64, has_transfer: bool) ->
         slot: *transfer.get_slot(),
         ballot: Ballot { round, nonce: [0; 16] },
         transfer: has_transfer.then(|| transfer.into()),
+        openings: None,
         terms: ProposalTerms::default(),
     };
     let network_id = simulation.cluster.test.network.get_id();

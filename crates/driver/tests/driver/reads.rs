@@ -218,6 +218,20 @@ fn slot_query_reaches_a_quorum_whose_clocks_differ_by_a_day() {
 }
 
 #[test]
+fn query_that_is_about_to_expire_does_not_serve_a_validator() {
+    // The query for the time of validator 0 has one minute left at validator 1.
+    let mut simulation = simulate_clock_offsets(&[31, 60, 0, 0]);
+    let start = simulation.now;
+    for (signed_minutes, expected_minutes) in [(0, 31), (31, 60)] {
+        let reply = query_slot_at(&mut simulation, 1, start + Duration::from_mins(signed_minutes));
+        let Reply::Failed(Failure::InvalidProof(error)) = reply else {
+            panic!("unexpected {reply:?}")
+        };
+        assert_eq!(error.get_verifier_time(), Some(start + Duration::from_mins(expected_minutes)));
+    }
+}
+
+#[test]
 fn query_for_another_time_continues_only_its_own_valid_slot_query() {
     let mut simulation = simulate_clock_offsets(&[-60; 4]);
     let (start, validator_time) = (simulation.now, simulation.now - Duration::from_hours(1));

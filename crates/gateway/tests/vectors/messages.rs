@@ -147,6 +147,7 @@ fn build_proposal(SignedTransfer { transfer, .. }: &SignedTransfer) -> Box<Signe
         ballot: BALLOT,
         terms: TERMS,
         transfer: Some(transfer.clone().into()),
+        openings: None,
     };
     SignedProposal { proposal, signature: [9; 64] }.into()
 }
@@ -159,8 +160,8 @@ fn build_acceptor_report(signed: &SignedTransfer) -> AcceptorReport {
         signature: [9; 64],
     };
     let states = vec![wrap_statement(AcceptorState { promised: header, accepted: Some(header) })];
-    let pause_request = Some(PauseRequest { sequence: Sequence(1), header }.into());
-    AcceptorReport { states, transfer: Some(signed.transfer.clone().into()), pause_request }
+    let pause_requests = vec![PauseRequest { sequence: Sequence(1), header }];
+    AcceptorReport { states, transfer: Some(signed.transfer.clone().into()), pause_requests }
 }
 
 fn truncate_sender(mut signed: SignedTransfer) -> PrefixedBatch {

@@ -1,43 +1,52 @@
 //! The requests with which a device asks the account's other devices to pause. They affect only
-//! timing, so they are not durable, and one may evict another.
+//! timing, so they are not durable, and one account's may evict another's.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use quorumpay_protocol::{compact::AccountIndex, proposal::PauseRequest};
+use quorumpay_protocol::{
+    compact::AccountIndex,
+    proposal::{PauseRequest, retain_latest_requests},
+};
+
+/// At most 17 MB.
+const MAX_ACCOUNTS: u32 = 1 << 13;
 
 struct Entry {
     account: AccountIndex,
-    request: PauseRequest,
-    expiry_time: Duration,
+    /// Each with its expiry time.
+    requests: Vec<(PauseRequest, Duration)>,
 }
 
-/// A direct-mapped cache, by the low 16 bits of the account's index.
+/// A direct-mapped cache, by the account's index.
 #[derive(Default)]
-pub struct PauseRequests(BTreeMap<u16, Entry>);
+pub struct PauseRequests(BTreeMap<u32, Entry>);
 
 impl PauseRequests {
-    pub fn get_request(&self, account: AccountIndex, now: Duration) -> Option<PauseRequest> {
-        let entry = self.0.get(&(account.0 as u16))?;
-        (entry.account == account && now < entry.expiry_time).then_some(entry.request)
+    pub fn list_requests(&self, account: AccountIndex, now: Duration) -> Vec<PauseRequest> {
+        let entry = self.0.get(&(account.0 % MAX_ACCOUNTS)).filter(|each| each.account == account);
+        let requests = entry.into_iter().flat_map(|entry| &entry.requests);
+        requests
+            .filter_map(|(request, expiry_time)| (now < *expiry_time).then_some(*request))
+            .collect()
     }
 
-    /// Keeps the later request of one device, and the longer one of two devices.
     pub fn insert_request(&mut self, account: AccountIndex, request: PauseRequest, now: Duration) {
-        let is_preferred = self.get_request(account, now).is_none_or(|old| {
-            match old.get_device_number() == request.get_device_number() {
-                true => old.sequence < request.sequence,
-                false => old.get_duration() < request.get_duration(),
-            }
-        });
-        if is_preferred {
-            let expiry_time = now + request.get_duration();
-            self.0.insert(account.0 as u16, Entry { account, request, expiry_time });
-        }
+        let entry =
+            self.0.remove(&(account.0 % MAX_ACCOUNTS)).filter(|each| each.account == account);
+        let mut requests = entry.map(|entry| entry.requests).unwrap_or_default();
+        requests.push((request, now + request.get_duration()));
+        retain_latest_requests(&mut requests, |(request, _)| request);
+        self.0.insert(account.0 % MAX_ACCOUNTS, Entry { account, requests });
     }
 
-    pub fn remove_request(&mut self, account: AccountIndex, device: u8, now: Duration) {
-        if self.get_request(account, now).is_some_and(|old| old.get_device_number() == device) {
-            self.0.remove(&(account.0 as u16));
+    /// The request stays in the cache, so that a replay does not renew it.
+    pub fn expire_request(&mut self, account: AccountIndex, device: u8) {
+        let entry =
+            self.0.get_mut(&(account.0 % MAX_ACCOUNTS)).filter(|each| each.account == account);
+        for (request, expiry_time) in entry.into_iter().flat_map(|entry| &mut entry.requests) {
+            if request.get_device_number() == device {
+                *expiry_time = Duration::ZERO;
+            }
         }
     }
 }

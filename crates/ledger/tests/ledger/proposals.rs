@@ -23,6 +23,7 @@ fn send_ballot(
         slot: *signed.transfer.get_slot(),
         ballot: Ballot { round, nonce: [0; 16] },
         transfer: has_transfer.then(|| signed.transfer.clone().into()),
+        openings: None,
         terms: ProposalTerms { reserved_bytes, ..ProposalTerms::default() },
     };
     let signed = SignedProposal { proposal, signature: [0; 64] };
@@ -125,6 +126,7 @@ fn known_issue_abandoned_proposals_of_very_many_accounts_block_a_small_proposal(
             slot: Slot { sender: TestNetwork::derive_address(sender), sequence: Sequence::ZERO },
             ballot: Ballot { round: 1, nonce: [0; 16] },
             transfer: None,
+            openings: None,
             terms: ProposalTerms { reserved_bytes, ..ProposalTerms::default() },
         };
         let signed = SignedProposal { proposal, signature: [0; 64] };

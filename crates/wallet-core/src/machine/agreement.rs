@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use quorumpay_driver::Failure;
 use quorumpay_protocol::{
-    Amount, Seed, Sequence, Transfer,
+    Amount, Memo, Output, Seed, Sequence, Transfer,
     codec::get_encoded_length,
     proposal::{AcceptorReport, Ballot, PauseRequest, Proposal, ProposalTerms},
 };
@@ -44,7 +44,7 @@ pub(super) struct Agreement {
     search_sequence: Option<Sequence>,
     /// The phase of the last proposal, until a quorum answers it.
     unanswered_phase: Option<Phase>,
-    /// Validators may lack room for a large transfer.
+    /// Validators may lack the room or the allowance for a large transfer.
     has_failed_promise: bool,
     /// Validators may refuse a transfer that a few have accepted.
     has_failed_acceptance: bool,
@@ -52,8 +52,8 @@ pub(super) struct Agreement {
     max_payment_count: Option<usize>,
     /// That of the present ballot's second phase.
     skips_fee_check: bool,
-    /// That of the present ballot's first phase.
-    pause_request: Option<Box<PauseRequest>>,
+    /// Those of the present ballot's first phase.
+    pause_requests: Vec<PauseRequest>,
 }
 
 impl Agreement {
@@ -155,8 +155,9 @@ impl<S: Store> WalletMachine<S> {
         &mut self,
         now: Duration,
     ) -> Result<Option<Action>, WalletError> {
-        if let Some(request) = self.agreement.pause_request.take() {
-            self.grant_pause(now, &request);
+        let requests = std::mem::take(&mut self.agreement.pause_requests);
+        if !requests.is_empty() {
+            self.grant_pause(now, &requests);
         }
         if self.pauses.is_paused(now) {
             (self.agreement.next_step, self.retry_time) = (None, now + PAUSED_QUERY_INTERVAL);
@@ -177,12 +178,12 @@ impl<S: Store> WalletMachine<S> {
                 (ballot, own)
             }
             None if self.pauses.own.is_due => {
-                return Ok(Some(self.start_ballot(now, Phase::RequestPause, 0)));
+                return self.start_ballot(now, Phase::RequestPause, None).map(Some);
             }
             None if self.is_state_current() && self.needs_ballot()? => {
                 self.record_unanswered_phase();
-                let reserved_bytes = self.plan_own_transfer()?;
-                return Ok(Some(self.start_ballot(now, Phase::Promise, reserved_bytes as u32)));
+                let planned = self.plan_own_transfer()?;
+                return self.start_ballot(now, Phase::Promise, planned).map(Some);
             }
             None => return Ok(None),
         };
@@ -190,38 +191,66 @@ impl<S: Store> WalletMachine<S> {
         let skips_fee_check = self.agreement.skips_fee_check;
         let terms = ProposalTerms { skips_fee_check, ..ProposalTerms::default() };
         let (slot, transfer) = (self.get_next_slot(), Some(transfer));
-        Ok(Some(self.start_phase(Phase::Accept, Proposal { slot, ballot, transfer, terms })))
+        let proposal = Proposal { slot, ballot, transfer, terms, openings: None };
+        Ok(Some(self.start_phase(Phase::Accept, proposal)))
     }
 
-    /// Takes the proof that the last proposal, if it failed, did not fail for a used slot.
+    /// Takes the proof that the last proposal, if it failed, did not fail for a used slot. Unless a smaller
+    /// transfer may succeed, a pause of the other devices would not help.
     fn record_unanswered_phase(&mut self) {
         match self.agreement.unanswered_phase.take() {
+            Some(Phase::Promise) if self.agreement.has_failed_promise => {
+                self.pauses.own = OwnRequest::default();
+            }
             Some(Phase::Promise) => self.agreement.has_failed_promise = true,
             Some(Phase::Accept) => {
                 self.agreement.has_failed_acceptance = true;
-                // A longer pause of the other devices would not help.
                 self.pauses.own = OwnRequest::default();
             }
             Some(Phase::RequestPause) | None => {}
         }
     }
 
-    /// Limits the payments of the next ballot, and returns the size of their transfer. A stored proposal
+    /// Limits the payments of the next ballot, and returns their transfer. A stored proposal
     /// cannot shrink, so the first phase reserves its room.
-    fn plan_own_transfer(&mut self) -> Result<usize, WalletError> {
+    fn plan_own_transfer(&mut self) -> Result<Option<Transfer>, WalletError> {
         if let Some(stored) = self.state.get_proposal() {
-            return Ok(get_encoded_length(stored));
+            return Ok(Some(stored.clone()));
         }
         self.agreement.max_payment_count =
             self.agreement.has_failed_promise.then_some(SMALL_PAYMENT_COUNT);
         let (mut outputs, fee) = self.select_funded_outputs()?;
         self.agreement.max_payment_count = Some(outputs.len().max(SMALL_PAYMENT_COUNT));
         outputs.extend(fee);
-        let transfer = Transfer::new_randomized(self.get_next_slot(), outputs, Seed::default());
-        Ok(transfer.map_or(0, |transfer| get_encoded_length(&transfer)))
+        Ok(Transfer::new_randomized(self.get_next_slot(), outputs, Seed::default()).ok())
     }
 
-    fn start_ballot(&mut self, now: Duration, phase: Phase, reserved_bytes: u32) -> Action {
+    /// Returns the outputs of `planned` that may open an account, and its last, which may be the fee.
+    ///
+    /// Even one acceptor can oblige every later ballot to repeat a transfer, so a quorum checks the fee first.
+    fn select_openings(&self, planned: &Transfer) -> Result<Option<Arc<Transfer>>, WalletError> {
+        let (outputs, mut selected) = (planned.get_outputs(), Vec::new());
+        for (index, output) in outputs.iter().enumerate() {
+            if index + 1 == outputs.len() || !self.state.is_existing_account(&output.recipient)? {
+                selected.push(Output { memo: Memo::default(), ..output.clone() });
+            }
+        }
+        Ok(Transfer::new_randomized(*planned.get_slot(), selected, Seed::default())
+            .ok()
+            .map(Arc::new))
+    }
+
+    fn start_ballot(
+        &mut self,
+        now: Duration,
+        phase: Phase,
+        planned: Option<Transfer>,
+    ) -> Result<Action, WalletError> {
+        let reserved_bytes = planned.as_ref().map_or(0, get_encoded_length) as u32;
+        let openings = match planned.filter(|_| !self.needs_proposal_search()) {
+            Some(planned) => self.select_openings(&planned)?,
+            None => None,
+        };
         self.agreement.round = self.agreement.round.saturating_add(1);
         (self.agreement.ballot_start_time, self.pauses.own.is_due) = (now, false);
         let mut ballot =
@@ -229,10 +258,8 @@ impl<S: Store> WalletMachine<S> {
         ballot.nonce[0] = self.get_own_number();
         let pause_ms = self.pauses.own.pause_ms;
         let terms = ProposalTerms { reserved_bytes, pause_ms, skips_fee_check: false };
-        self.start_phase(
-            phase,
-            Proposal { slot: self.get_next_slot(), ballot, transfer: None, terms },
-        )
+        let slot = self.get_next_slot();
+        Ok(self.start_phase(phase, Proposal { slot, ballot, transfer: None, terms, openings }))
     }
 
     fn start_phase(&mut self, phase: Phase, proposal: Proposal) -> Action {
@@ -299,7 +326,9 @@ impl<S: Store> WalletMachine<S> {
             _ => {}
         }
         let accepted = self.select_accepted_transfer(&report, awaits_all);
-        self.agreement.pause_request = report.pause_request.filter(|_| accepted.is_none());
+        if accepted.is_none() {
+            self.agreement.pause_requests = report.pause_requests;
+        }
         self.agreement.next_step = Some(Step::Accept(proposal.ballot, accepted));
         Ok(())
     }

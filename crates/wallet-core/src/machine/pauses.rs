@@ -25,6 +25,8 @@ pub(super) struct Pauses {
     /// The next sequence and the number of the first queued payment at the last poll.
     position: Option<(Sequence, u64)>,
     pub own: OwnRequest,
+    /// No pause of the first unfinished payment lasts beyond this.
+    max_end_time: Option<Duration>,
     /// The device for which this one pauses, and the end of that pause.
     granted: Option<(u8, Duration)>,
     /// Whether validators have shown that device's request in the present slot.
@@ -55,10 +57,10 @@ impl<S: Store> WalletMachine<S> {
         else {
             return;
         };
-        let is_waiting =
-            self.get_unfinished_count() > 0 || matches!(self.restore, RestoreState::Running(_));
+        let is_waiting = self.iter_next_outputs().next().is_some()
+            || matches!(self.restore, RestoreState::Running(_));
         if !is_waiting || queue_start != previous_start {
-            self.pauses.own = OwnRequest::default();
+            (self.pauses.own, self.pauses.max_end_time) = Default::default();
         } else if sequence != previous_sequence && !self.is_next_slot_used() {
             let own = &mut self.pauses.own;
             own.is_due = own.first_loss_time.is_some();
@@ -78,20 +80,30 @@ impl<S: Store> WalletMachine<S> {
         }
     }
 
-    /// Pauses for a device that has waited longer than this one. Anyone can replay a request, so the store
-    /// records it, and it causes one pause.
-    pub(super) fn grant_pause(&mut self, now: Duration, request: &PauseRequest) {
-        let (device, own_number) = (request.get_device_number(), self.get_own_number());
-        if device == own_number
-            || (request.header.terms.pause_ms, device) < (self.pauses.own.pause_ms, own_number)
-        {
-            return;
+    /// Pauses for the device that has waited longest, if that is longer than this one has.
+    ///
+    /// Anyone can replay a request. So the store records that one pause has served all of that device's
+    /// requests up to the present slot.
+    pub(super) fn grant_pause(&mut self, now: Duration, requests: &[PauseRequest]) {
+        let get_rank =
+            |each: &&PauseRequest| (each.header.terms.pause_ms, each.get_device_number());
+        let own_rank = (self.pauses.own.pause_ms, self.get_own_number());
+        let granted = self.pauses.granted.filter(|(_, end_time)| now < *end_time);
+        let is_granted = |device| granted.is_some_and(|(requester, _)| requester == device);
+        let is_new = |request: &PauseRequest| {
+            request.sequence >= self.state.get_min_pause_sequence(request.get_device_number())
+        };
+        let eligible = requests.iter().filter(|request| {
+            let rank @ (_, device) = get_rank(request);
+            device != own_rank.1 && rank > own_rank && (is_new(request) || is_granted(device))
+        });
+        let longest = eligible.max_by_key(get_rank);
+        self.pauses.is_confirmed = longest.is_some();
+        if let Some(request) = longest.filter(|request| is_new(request)) {
+            let device = request.get_device_number();
+            self.state.set_min_pause_sequence(device, self.state.header.next_sequence + 1);
+            let max_end_time = *self.pauses.max_end_time.get_or_insert(now + MAX_PAUSE);
+            self.pauses.granted = Some((device, max_end_time.min(now + request.get_duration())));
         }
-        if request.sequence >= self.state.get_min_pause_sequence(device) {
-            self.state.set_min_pause_sequence(device, request.sequence + 1);
-            self.pauses.granted = Some((device, now + MAX_PAUSE.min(request.get_duration())));
-        }
-        self.pauses.is_confirmed =
-            self.pauses.granted.is_some_and(|(requester, _)| requester == device);
     }
 }

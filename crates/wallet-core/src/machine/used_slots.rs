@@ -75,8 +75,12 @@ impl<S: Store> WalletMachine<S> {
         let is_submitting = has_signed && self.state.get_pending().is_some();
         self.search.failure_count =
             self.search.failure_count.saturating_add((!is_submitting).into());
-        // Stored payments outlast an indexer's outage, and then need no action of the user.
-        let awaits_indexer = has_signed || (!is_restoring && !self.state.get_queue().is_empty());
+        // Stored payments and devices outlast an indexer's outage, and then need no action of the user.
+        let has_confirmed = (self.provisional.iter_payments())
+            .any(|payment| self.confirmed_keys.contains(&payment.key));
+        let can_wait =
+            (self.is_following_devices() && !has_confirmed) || !self.state.get_queue().is_empty();
+        let awaits_indexer = has_signed || (!is_restoring && can_wait);
         if self.search.failure_count < MAX_FAILED_LOOKUPS || (result.is_err() && awaits_indexer) {
             return result.and(Err(Obstacle::Pending(PendingReason::OutcomeUnknown)));
         }

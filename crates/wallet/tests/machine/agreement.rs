@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use quorumpay_client::Failure;
 use quorumpay_protocol::{
-    Amount, Seed, Sequence, Slot, Transfer,
+    Amount, NetworkId, Seed, Sequence, Slot, Transfer,
+    limits::MAX_OUTPUTS,
     message::{Request, Response},
-    proposal::{Ballot, Proposal, ProposalTerms},
+    proposal::{Ballot, PauseRequest, Proposal, ProposalTerms},
     testing::TestNetwork,
 };
 use quorumpay_testkit::{Cluster, byzantine::ResponseMutator};
@@ -270,7 +271,13 @@ fn propose_without_fee(allowance_count: usize) -> (Model, Machine) {
     let outputs = vec![build_payment_to(10, "a", 1).output];
     let transfer = Some(Transfer::new_randomized(slot, outputs, Seed::default()).unwrap().into());
     let ballot = Ballot { round: 1, nonce: [0; 16] };
-    model.submit_proposal(Proposal { slot, ballot, transfer, terms: ProposalTerms::default() });
+    model.submit_proposal(Proposal {
+        slot,
+        ballot,
+        transfer,
+        openings: None,
+        terms: ProposalTerms::default(),
+    });
     device.enqueue(&[build_payment("b", 1)]).unwrap();
     (model, device)
 }
@@ -282,6 +289,23 @@ fn refused_proposal_blocks_no_other_device() {
         model.run_actions(&mut device, 100).unwrap();
         assert_eq!(model.get_paid_memos(), expected, "{allowance_count} allowances");
     }
+}
+
+#[test]
+fn allowance_of_one_validator_blocks_neither_a_payment_nor_a_restore() {
+    let mut model = start_with_allowances(1, &[100, 1]);
+    let network_without_fee = TestNetwork::new(VALIDATOR_COUNT, &[100, 1]).network;
+    let (key, store) = (TestNetwork::derive_account_key(0), create_store(KeyOrigin::Generated));
+    let mut outdated = WalletMachine::open(network_without_fee, key, store, [99; 32]).unwrap();
+    outdated.set_device(0).unwrap();
+    outdated.enqueue(&[build_payment_to(10, "a", 1)]).unwrap();
+    model.run_machine(&mut outdated);
+    let mut restored = restore_device(&mut model, 1);
+    assert_eq!(restored.get_progress().restore, RestoreState::NotNeeded);
+    model.set_down_count(2);
+    restored.enqueue(&[build_payment("b", 1)]).unwrap();
+    model.run_machine(&mut restored);
+    assert_eq!(model.get_paid_memos(), ["b"]);
 }
 
 /// A gateway then forwards their votes to the others.
@@ -302,6 +326,7 @@ fn abandoned_proposals_do_not_block_a_large_payroll() {
             slot: Slot { sender: (&key).into(), sequence: Sequence::ZERO },
             ballot: Ballot { round: 1, nonce: [0; 16] },
             transfer: None,
+            openings: None,
             terms: ProposalTerms { reserved_bytes, ..ProposalTerms::default() },
         };
         let request =
@@ -320,6 +345,11 @@ fn abandoned_proposals_do_not_block_a_large_payroll() {
     let results = model.run_actions(&mut device, 100).unwrap();
     assert!(results.iter().all(|(_, result)| result.is_ok()), "{results:?}");
     assert_eq!((results.len(), model.certified.len()), (20, 7));
+    let payments =
+        Vec::from_iter((0..MAX_OUTPUTS).map(|index| build_payment(&index.to_string(), 1)));
+    device.enqueue(&payments).unwrap();
+    let results = model.run_actions(&mut device, 3 * MAX_OUTPUTS).unwrap();
+    assert_eq!(results.iter().filter(|(_, result)| result.is_ok()).count(), MAX_OUTPUTS);
 }
 
 /// Runs 40 actions of `slow`, while `busy` pays before each of its proposals arrives.
@@ -428,6 +458,7 @@ fn replayed_request_of_a_crashed_device_causes_one_pause() {
         slot: Slot { sender: address, sequence: Sequence::ZERO },
         ballot: Ballot { round: 0, nonce: [1; 16] },
         transfer: None,
+        openings: None,
         terms: ProposalTerms { pause_ms: 3000, ..ProposalTerms::default() },
     };
     let durations_s = ["a", "b"].map(|key| {
@@ -439,4 +470,86 @@ fn replayed_request_of_a_crashed_device_causes_one_pause() {
         duration.as_secs()
     });
     assert_eq!(durations_s, [3, 0]);
+}
+
+/// Makes validator 0 report the requests that `list_requests` returns for the sequence of each proposal.
+fn falsify_pause_requests(
+    model: &mut Model,
+    mut list_requests: impl FnMut(Sequence) -> Vec<PauseRequest> + Send + 'static,
+) {
+    model.cluster.get_node(0).interceptor = Some(Box::new(move |request, mut response| {
+        if let (Request::Propose(signed), Response::Acceptor(report)) = (request, &mut response)
+            && !report.states.is_empty()
+        {
+            report.pause_requests = list_requests(signed.proposal.slot.sequence);
+        }
+        Some(response)
+    }));
+}
+
+fn sign_pause_request(network_id: &NetworkId, device: u8, sequence: Sequence) -> PauseRequest {
+    let key = TestNetwork::derive_account_key(0);
+    let proposal = Proposal {
+        slot: Slot { sender: (&key).into(), sequence },
+        ballot: Ballot { round: 1, nonce: [device; 16] },
+        transfer: None,
+        openings: None,
+        terms: ProposalTerms { pause_ms: 8000, ..ProposalTerms::default() },
+    };
+    PauseRequest { sequence, header: proposal.sign(network_id, &key).compute_header(network_id) }
+}
+
+#[test]
+fn liar_cannot_hide_a_request_behind_a_later_one() {
+    let mut model = Model::new(10_000);
+    let network_id = *model.cluster.test.network.get_id();
+    falsify_pause_requests(&mut model, move |sequence| {
+        vec![sign_pause_request(&network_id, 0, sequence)]
+    });
+    let mut busy = open_busy_devices(&mut model, 1);
+    let mut slow = open_device(&mut model, create_store(KeyOrigin::Generated), 9);
+    slow.enqueue(&[build_payment("a", 1)]).unwrap();
+    run_slow_device(&mut model, &mut slow, &mut busy, 40);
+    assert!(model.get_paid_memos().contains(&"a"));
+}
+
+#[test]
+fn saved_requests_cause_one_pause_per_device_and_20_s_per_payment() {
+    for (device_count, expected_s) in [(1, 8), (17, 20)] {
+        let (mut model, [mut device, _]) = create_devices();
+        for index in 0..17 {
+            pay_key(&mut model, &mut device, &index.to_string()).unwrap();
+        }
+        let network_id = *model.cluster.test.network.get_id();
+        let mut saved = (0..17).map(move |index| {
+            sign_pause_request(&network_id, 1 + index % device_count, Sequence(index.into()))
+        });
+        falsify_pause_requests(&mut model, move |_| Vec::from_iter(saved.next()));
+        let start_time = model.now;
+        model.sign_payments(&mut device, &[build_payment("a", 1)]);
+        assert_eq!((model.now - start_time).as_secs(), expected_s);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a gateway can hide a request for a pause")]
+fn known_issue_gateway_of_a_busy_device_hides_a_request() {
+    let mut model = Model::new(10_000);
+    // No validator signs the list of requests, so removing each is what a gateway can do.
+    for node in &mut model.cluster.nodes {
+        node.interceptor = Some(Box::new(|_, mut response| {
+            if let Response::Acceptor(report) = &mut response {
+                report.pause_requests.clear();
+            }
+            Some(response)
+        }));
+    }
+    let mut busy = open_busy_devices(&mut model, 1);
+    let mut slow = open_device(&mut model, create_store(KeyOrigin::Generated), 9);
+    slow.enqueue(&[build_payment("a", 1)]).unwrap();
+    run_slow_device(&mut model, &mut slow, &mut busy, 40);
+    assert!(
+        model.get_paid_memos().contains(&"a"),
+        "known issue: a gateway can hide a request for a pause"
+    );
 }

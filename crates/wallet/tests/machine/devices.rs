@@ -144,6 +144,21 @@ fn stored_payment_is_made_after_an_indexer_outage() {
 }
 
 #[test]
+fn device_needs_no_restore_after_an_indexer_outage() {
+    let (mut model, [mut first, mut second]) = create_devices();
+    for key in ["a", "b", "c"] {
+        pay_key(&mut model, &mut first, key).unwrap();
+    }
+    model.is_indexer_down = true;
+    let deadline = model.now + std::time::Duration::from_secs(5);
+    second.enqueue_with_deadline(&build_payment("d", 1), deadline).unwrap();
+    let results = model.run_machine(&mut second);
+    assert!(matches!(results[..], [(_, Err(WalletError::NotSent(_)))]), "{results:?}");
+    model.is_indexer_down = false;
+    pay_key(&mut model, &mut second, "d").unwrap();
+}
+
+#[test]
 fn stored_payment_is_blocked_across_restarts_while_a_transfer_is_missing() {
     let remedies: [fn(&Model, &mut Machine); 3] = [
         |model, machine| machine.import_certificate(&model.certified[&0]).unwrap(),

@@ -36,12 +36,12 @@ pub(crate) fn record_proposal(
 ) {
     let (slot, signer) = (proposal.slot, context.signer.clone());
     let entry = context.ledger.record_proposal(proposal, header, context.now);
-    let pause_request = context.ledger.find_pause_request(&slot.sender, context.now);
+    let pause_requests = context.ledger.list_pause_requests(&slot.sender, context.now);
     server.queue_query_after_commit(context, permit, move |_| {
         let report = entry.map(|entry| AcceptorReport {
             states: vec![signer.sign_statement(&slot, entry.state)],
             transfer: entry.transfer.clone().filter(|_| header.transfer_id.is_none()),
-            pause_request: pause_request.map(Box::new),
+            pause_requests,
         });
         Ok(Response::Acceptor(report.unwrap_or_default()))
     });
