@@ -30,15 +30,21 @@ By calculation; fast links were not timed. No encoding changes.
 - Liars that send slowly can hold a window of two for 4 s, one of three for 6 s, and so on. Each can delay an export by 60 s instead of 5.
 - A validator may keep one more checkpoint on its disk, which it gives up when it needs the space.
 
-## Peers pruned the records after the checkpoint
+## Still open
 
-If the peers' archives reached back less far than a download took, each download needed another, and the validator never became current.
-A validator now keeps the records after each checkpoint that a connection has fetched from, until that client lists records with a newer one.
+If the peers' archives reach back less far than a download takes, each download needs another, and the validator advances without becoming current. Holding the records
+would let any peer override `archive_limit_bytes`. The expected failure is `known_issue_validator_stays_behind_if_archive_limits_hold_less_than_a_download`.
+A peer that keeps requesting another checkpoint takes the one open file, and a restart still discards a download.
 
-Buffering those records at the receiver was rejected: its deferred set holds 10 MB, and they would share the slow link with the download.
+### A failed attempt: holding the records
 
-**Cost.** Any peer can keep 48 checkpoints of records above `archive_limit_bytes`, which is four hours by default. A nearly full volume overrides that, so it cannot stop a vote.
-A download that takes longer, or from nearly full peers, is still repeated. A peer that keeps requesting another checkpoint takes the one open file, and a restart discards a download.
+Validators kept the records after each checkpoint from which a connection had fetched, until it listed records with a newer one or disconnected. The hold ended
+after 48 checkpoints or on a nearly full volume. That passed the test above, and was reverted after a model reviewed it:
 
-**Tests.** `validator_becomes_current_although_archive_limits_hold_less_than_a_download` and
-`download_that_never_ends_holds_records_for_48_checkpoints_and_not_on_a_nearly_full_disk`.
+- An exporter's connection stays open and never lists records, so plain use gave 16 MB of archives at a limit of 8 MB.
+- On a volume of the runbook's size, the held records took the space of the next checkpoint before the volume counted as nearly full. Checkpoints stopped, so the 48
+  never passed, and uncovered records filled the disks. Payments stopped in 2 of 2 runs, and again after a restart.
+- One faulty validator caused the same with one `FetchChunk` to each peer, in 2 of 2 runs.
+
+A hold helps only where it exceeds `archive_limit_bytes`, and a validator cannot tell a slow peer from a lying one. Buffering the records at the receiver was
+rejected: its deferred set holds 10 MB, and they would share the slow link with the download.

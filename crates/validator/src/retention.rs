@@ -5,7 +5,6 @@
 //! | the second-newest checkpoint does not cover it | a peer can obtain its transfers in no other way |
 //! | it holds the last record of the durable snapshot, or a later one | a restart verifies that record, and appends from there |
 //! | a consumer lacks it, or no consumer stores all transfers | history would be lost |
-//! | it follows a checkpoint that a peer downloads, unless the disk is nearly full | that peer would need another download |
 //!
 //! An explicit limit permits that loss: always without consumers, and otherwise on a nearly full disk.
 //!
@@ -66,7 +65,6 @@ impl ConsumerPosition {
 #[derive(Default)]
 struct Bounds {
     covered: CoveredPrefix,
-    download_start: Option<ArchivePosition>,
     checkpoint_bytes: u64,
     snapshot_record_count: u64,
     /// The entries of the lock archive to which the snapshot may refer.
@@ -114,14 +112,8 @@ impl Retention {
     }
 
     /// Takes the prunable prefix of a durable state, and the size of a checkpoint of that state.
-    pub(crate) fn record_commit(
-        &self,
-        covered: CoveredPrefix,
-        download_start: Option<ArchivePosition>,
-        checkpoint_bytes: u64,
-    ) {
+    pub(crate) fn record_commit(&self, covered: CoveredPrefix, checkpoint_bytes: u64) {
         let mut bounds = self.bounds.lock();
-        bounds.download_start = download_start;
         (bounds.covered, bounds.checkpoint_bytes) = (covered, checkpoint_bytes);
     }
 
@@ -197,7 +189,6 @@ impl Retention {
         let threshold_bytes = if bounds.has_warned { limit_bytes / 4 } else { limit_bytes / 2 };
         let is_high = required_bytes > threshold_bytes;
         let had_warned = std::mem::replace(&mut bounds.has_warned, is_high);
-        let download_start = bounds.download_start;
         drop(bounds);
         if is_high && !had_warned {
             tracing::warn!(
@@ -212,7 +203,6 @@ impl Retention {
         let is_dispensable = self.limit_bytes.is_none_or(|limit_bytes| used_bytes > limit_bytes);
         let is_nearly_full =
             is_nearly_full || (is_dispensable && free_bytes / 2 < self.min_free_bytes);
-        let end = download_start.filter(|_| !is_nearly_full).map_or(end, |start| end.min(start.0));
         if (used_bytes > limit_bytes || is_nearly_full) && self.records.prune(end, checkpoint.0)? {
             return Ok(true);
         }

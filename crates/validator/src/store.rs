@@ -350,11 +350,7 @@ impl LedgerStore {
         self.locks.set_data_file_size(self.retention.get_lock_segment_bytes());
         let is_written = append_entries(&mut self.records, &mut self.locks, &commit.changes)?;
         self.status.has_unwritten_entries.store(!is_written, SeqCst);
-        self.retention.record_commit(
-            commit.prunable_prefix,
-            commit.download_start,
-            commit.checkpoint_bytes,
-        );
+        self.retention.record_commit(commit.prunable_prefix, commit.checkpoint_bytes);
         let snapshot = commit.starts_snapshot.then(|| SnapshotRequest {
             position: durable.get_position(),
             is_installation: commit.is_installation,

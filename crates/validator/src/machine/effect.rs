@@ -2,7 +2,7 @@
 
 use quorumpay_ledger::{Changes, CoveredPrefix};
 use quorumpay_protocol::{
-    ArchivePosition, Incarnation,
+    Incarnation,
     message::{Envelope, Response},
 };
 use quorumpay_storage::Uncommitted;
@@ -62,8 +62,6 @@ pub struct Commit {
     /// Whether that snapshot is the only record of an installed checkpoint.
     pub(crate) is_installation: bool,
     pub(crate) prunable_prefix: CoveredPrefix,
-    /// The first record after a checkpoint that a client downloads.
-    pub(crate) download_start: Option<ArchivePosition>,
     /// The entries of the lock archive to which the state no longer refers.
     pub(crate) unreferenced_lock_count: u64,
     pub(crate) checkpoint_bytes: u64,

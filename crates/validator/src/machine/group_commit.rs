@@ -150,7 +150,6 @@ impl GroupCommit {
             starts_snapshot,
             is_installation: self.is_installing,
             prunable_prefix,
-            download_start: None,
             unreferenced_lock_count: ledger.get_locks().get_unreferenced_end().0,
             checkpoint_bytes: estimate_checkpoint_bytes(ledger),
             watermark,

@@ -28,7 +28,6 @@ mod group_commit;
 mod incoming;
 mod job;
 mod lock_compaction;
-mod peer_downloads;
 mod policy;
 mod scheduler;
 mod settings;

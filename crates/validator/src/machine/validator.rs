@@ -33,12 +33,11 @@ use super::{
     },
     context::{Context, Outbox},
     durable::ImmediateResponse,
-    effect::{Commit, Effect, Event},
+    effect::{Effect, Event},
     group_commit::GroupCommit,
     incoming::{IncomingBody, IncomingRequest},
     job::{Completion, JobResult},
     lock_compaction::LockCompactor,
-    peer_downloads::PeerDownloads,
     policy::{Availability, RequestKind},
     scheduler::{Scheduler, Step, Task},
     settings::{Settings, SnapshotInterval},
@@ -74,7 +73,6 @@ pub struct Validator {
     archive_server: ArchiveServer,
     checkpoints: CheckpointSigner,
     checkpoint_receiver: CheckpointReceiver,
-    peer_downloads: PeerDownloads,
     lock_compactor: LockCompactor,
     damaged_slot_search: DamagedSlotSearch,
     double_signing: Arc<DoubleSigningDetector>,
@@ -114,7 +112,6 @@ impl Validator {
             certificate_pipeline: CertificatePipeline::default(),
             report_server: ReportServer::new(settings.report_page_length),
             checkpoint_receiver: CheckpointReceiver::new(archives.clone()),
-            peer_downloads: PeerDownloads::default(),
             lock_compactor: LockCompactor::new(archives.locks.clone()),
             damaged_slot_search: DamagedSlotSearch::default(),
             checkpoints: CheckpointSigner::new(archives.clone(), &settings),
@@ -198,9 +195,7 @@ impl Validator {
         outbox.stage_times.start_commit();
         let watermark = self.recovery.get_watermark_update();
         let commit = outbox.group_commit.start_commit(now, ledger, watermark, installation, rng);
-        let download_start =
-            self.peer_downloads.find_required_start(self.archive_server.get_archives());
-        Some(Effect::Commit(Commit { download_start, ..commit }))
+        Some(Effect::Commit(commit))
     }
 
     /// Sets the time for the expiry of delegations and slot proofs, which may jump in either direction.
@@ -457,7 +452,6 @@ impl Validator {
             ),
             Request::SubmitProofs(proofs) => submit_proofs(context, server, permit, proofs),
             Request::ListRecords { start, limit, checkpoint } => {
-                self.peer_downloads.record_list(permit.connection, checkpoint);
                 list_records(&context.ledger, server, permit, start, limit, checkpoint)
             }
             Request::FetchRecords(positions) => {
@@ -515,7 +509,6 @@ impl Validator {
                     .queue_reply_after_commit(permit, Response::Checkpoints(certificates));
             }
             Request::FetchChunk { root, index } => {
-                self.peer_downloads.record_fetch(server.get_archives(), permit.connection, &root);
                 server.queue_query_after_commit(context, permit, move |archives| {
                     Ok(Response::Chunk(archives.read_chunk(&root, index)?))
                 })
@@ -606,7 +599,6 @@ impl Validator {
     /// Drops the queries of a closed connection. Its batches and certificates still take effect.
     fn drop_queries(&mut self, connection: ConnectionId) {
         self.report_server.remove_connection(connection);
-        self.peer_downloads.remove_connection(connection);
         let admission = &mut self.context.outbox.admission;
         if !admission.has_permits(connection) {
             return;
