@@ -28,4 +28,7 @@ The same model kept a device from paying with a gateway that padded each valid r
 
 **Tests.** `test_batch_starts_with_few_connections`, `only_fast_requests_raise_the_window_and_a_failure_closes_it` and `test_gateway_that_pads_valid_replies_goes_last`.
 
-**Cost.** 32 lookups take five round trips instead of one, and 16 if each takes over 0.5 s. On a slow link, large requests alternate between gateways.
+**Cost.** 32 lookups take five round trips instead of one, and 16 if each takes over 1.5 s. On a slow link, large requests alternate between gateways.
+
+A model that reviewed this fix restored 128 transfers in 39 s instead of 3, from an indexer that answers after 0.6 s. The window now also grows after an answer
+within 1.5 s that takes at most 25% longer than the fastest. Test: `window_grows_on_a_long_round_trip_but_not_on_a_slow_link`.
