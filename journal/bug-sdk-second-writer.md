@@ -19,13 +19,19 @@ transfer for one sequence. The journal already said that a Node.js process loses
 
 A socket file in the store's directory would also cross namespaces, but `fs.cp` refuses to copy a socket. So on Linux without
 the `flock` program, the lock can still be lost. Each opening therefore writes a random token to a file, which the store checks before each
-operation and after each commit. The later opening wins, as with an expired lease. It writes the token only after it has LevelDB's lock, or
-a refused opening would stop a healthy writer. A commit or a compaction during that opening can make the store `corrupt_store`.
+operation and after each commit. The later opening wins, as with an expired lease.
+
+Our first version wrote the token after opening LevelDB, so that a refused opening would stop no healthy writer. A model that reviewed it got
+`corrupt_store` in 24 of 40 runs with a busy first writer, which counted commits to a log that the opening had replaced. An opening now tests LevelDB's lock,
+writes the token, and only then reads the log. A commit counts only if the token is unchanged after it.
+
+**Not fixed.** No token stops a compaction that the first writer has started, which can still make the store `corrupt_store`. Refusing to open without
+`flock` would break programs in images that lack it. `store.test.ts` has the expected failure.
 
 ## Tests
 
 `test_previous_writer_reports_no_paid_order_as_unpaid`, `test_store_object_has_one_wallet`, and in `store.test.ts` "store
-object has one wallet" and the two with "copied store" in their names.
+object has one wallet" and those with "copied store" or "second opening" in their names.
 Both SDKs' tests of a second writer shared one store object, and now use two objects over the same entries.
 
 ## Cost

@@ -70,16 +70,16 @@ export class FileStore implements Store {
         constants.O_RDWR | constants.O_CREAT | LOCK_FLAGS,
       );
       if (process.platform === "linux") await lockFile(countFile, path);
-      const readCount = async () => Number(await readFile(`${path}/${COMMIT_COUNT}`, "utf8")) || 0;
-      await removeUnfinishedDatabase(path);
-      await verifyTables(path);
-      database = new ClassicLevel(path, { createIfMissing: (await readCount()) === 0 });
-      await database.open();
+      // The token stops a previous writer before LevelDB replaces the log to which that appends.
+      await checkDatabaseLock(path);
       const token = randomBytes(16);
       tokenFile = await open(`${path}/${WRITER_TOKEN}`, constants.O_RDWR | constants.O_CREAT);
       await tokenFile.write(token);
-      // A previous writer checks its token after each commit, so this counts all that succeeded.
-      const expectedCount = await readCount();
+      const expectedCount = Number(await readFile(`${path}/${COMMIT_COUNT}`, "utf8")) || 0;
+      await removeUnfinishedDatabase(path);
+      await verifyTables(path);
+      database = new ClassicLevel(path, { createIfMissing: expectedCount === 0 });
+      await database.open();
       await syncDirectory(path);
       await syncDirectory(`${path}/..`);
       const commitCount = Number((await database.get(COMMIT_COUNT)) ?? 0);
@@ -113,8 +113,9 @@ export class FileStore implements Store {
       value === undefined ? { type: "del" as const, key } : { type: "put" as const, key, value },
     );
     await this.awaitDatabase(this.database.batch(operations, { sync: true }));
-    await this.countFile.write(count, 0);
+    // A later opening may have read the log without this commit, which then must not count.
     this.checkToken();
+    await this.countFile.write(count, 0);
   }
 
   close(): Promise<void> {
@@ -169,6 +170,16 @@ async function lockFile(file: FileHandle, directory: string): Promise<void> {
     // The permission model of Node.js can forbid child processes.
     const { code } = error as NodeJS.ErrnoException;
     if (code !== "ENOENT" && code !== "ERR_ACCESS_DENIED") throw error;
+  }
+}
+
+/** Throws if a process has LevelDB's lock. These options fail right after taking it. */
+async function checkDatabaseLock(directory: string): Promise<void> {
+  try {
+    await new ClassicLevel(directory, { createIfMissing: false, errorIfExists: true }).open();
+  } catch (error) {
+    const cause = (error as Error).cause as NodeJS.ErrnoException | undefined;
+    if (cause?.code === "LEVEL_LOCKED") throw error;
   }
 }
 

@@ -199,21 +199,23 @@ test("store opens without the permission for child processes", () => {
   assert.equal(status, 0, String(stderr));
 });
 
-/** Copies an open store, and runs `script` in a second writer, as in another container. */
+/** Opens the store and runs `script` as in another container. Returns the error output. */
+function runSecondWriter(directory: string, script: string): string {
+  const command = [process.execPath, ...buildStoreArguments(directory, script)];
+  const options = { timeout: WAIT.timeoutMs };
+  return String(spawnSync("unshare", ["--map-root-user", "--net", ...command], options).stderr);
+}
+
+/** Copies an open store, and runs `script` in a second writer. */
 async function openAfterCopy(context: TestContext, searchPath: string | undefined, script = "") {
   const [directory, { PATH }] = [mkdtempSync(`${devnet.directory}/store-`), process.env];
   process.env.PATH = searchPath;
   const store = await FileStore.open(directory).finally(() => (process.env.PATH = PATH));
   context.after(() => store.close());
-  const runSecondWriter = () => {
-    const command = [process.execPath, ...buildStoreArguments(directory, script)];
-    const options = { timeout: WAIT.timeoutMs };
-    return String(spawnSync("unshare", ["--map-root-user", "--net", ...command], options).stderr);
-  };
-  assert.match(runSecondWriter(), /in_use/);
+  assert.match(runSecondWriter(directory, script), /in_use/);
   await store.commitBatch(new Map([["first", "1"]]));
   cpSync(directory, `${directory}-copy`, { recursive: true });
-  return { directory, store, errorOutput: runSecondWriter() };
+  return { directory, store, errorOutput: runSecondWriter(directory, script) };
 }
 
 test("copied store stays locked for another network namespace", async (context) => {
@@ -229,6 +231,35 @@ test("without `flock`, a copied store has one writer", async (context) => {
   await store.close();
   const reopened = await FileStore.open(directory);
   assert.deepEqual(await reopened.listKeys().finally(() => reopened.close()), ["first", "second"]);
+});
+
+/**
+ * Without `flock`, a copied store starts a commit, and a second writer opens it before that reaches
+ * LevelDB. Returns the keys of a later opening. The first commit has `valueLength` bytes.
+ */
+async function openDuringCommit(valueLength: number): Promise<string[]> {
+  const [directory, { PATH }] = [mkdtempSync(`${devnet.directory}/store-`), process.env];
+  process.env.PATH = devnet.directory;
+  const store = await FileStore.open(directory).finally(() => (process.env.PATH = PATH));
+  await store.commitBatch(new Map([["first", "1".repeat(valueLength)]]));
+  cpSync(directory, `${directory}-copy`, { recursive: true });
+  const batch = new Map([["stale", "2"]]);
+  batch[Symbol.iterator] = () => {
+    assert.equal(runSecondWriter(directory, "await store.close();"), "");
+    return batch.entries();
+  };
+  await assert.rejects(store.commitBatch(batch), { code: "in_use" });
+  await store.close();
+  const reopened = await FileStore.open(directory);
+  return reopened.listKeys().finally(() => reopened.close());
+}
+
+test("without `flock`, a commit during a second opening leaves the store intact", async () => {
+  assert.deepEqual(await openDuringCommit(1), ["first"]);
+});
+
+test("known issue: without `flock`, a compaction during a second opening corrupts the store", async () => {
+  await assert.rejects(openDuringCommit(5_000_000), { code: "corrupt_store" });
 });
 
 test("known issue: table that is corrupted while its store is open aborts the process", async () => {
