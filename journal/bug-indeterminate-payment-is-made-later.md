@@ -25,6 +25,18 @@ Reusing `timeout` would make a retrying program spin, and `possible_repeat` says
 
 A model that tested the clients read that `wallet cancel` used no network, so a backup reported rows as cancelled that the newer copy had paid. An SDK did the
 same before its first state query. Both now drop the payments, and then look for unknown transfers. A device's command fetches the certificates, to exclude other devices.
-Tests: `backup_reports_no_paid_row_as_cancelled` and `test_backup_reports_no_paid_order_as_cancelled`. Offline, a cancellation now waits for one timeout.
+Tests: `backup_reports_no_paid_row_as_cancelled` and `test_backup_reports_no_paid_order_as_cancelled`.
+
+A model that reviewed this got `cancelled` for a paid payment in four more ways, all online. The SDK took any obstacle for an outage, even behind a used slot.
+The command ignored locks. A device ignored proposals. And the call that waited for the payment got its result before the check.
+
+**Cause.** The handle and the command each had a partial check, and the machine reported the cancellation without either.
+
+**Fix.** The machine has the only check, in `copy_check.rs`: a dropped payment is stored as indeterminate until validators show no certificate, lock or proposal of
+another copy. A device reads proposals with a first phase of round 0, which preempts no ballot. Tests: `cancellation_is_indeterminate_once_a_newer_copy_has_sent_the_payment`
+cancels in a backup after each action of the newer copy; also `cancellation_that_a_crash_interrupts_stays_indeterminate` and `test_key_is_reused_during_its_cancellation`.
+
+**Cost.** Payments wait during the check. Offline, it takes up to four attempts. A device's first cancellation needs a signature and a request to every
+validator, and is `indeterminate` if its signer is down or validators run 0.3.0.
 
 **Not fixed.** Offline, a backup cannot be told from a current wallet, which must be able to cancel during an outage: `known_issue_offline_backup_cancels_a_paid_row`.

@@ -1,14 +1,13 @@
 //! The calls of a running wallet.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
-use futures::future::try_join;
 use quorumpay_protocol::{Certificate, CertificateFile, Slot};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
-    FailedPayment, IdempotencyKey, Obstacle, Payment, Progress, Receipt, RestorePolicy,
-    RestoreState, UnfinishedPayment, WalletError,
+    FailedPayment, IdempotencyKey, Payment, Progress, Receipt, RestorePolicy, RestoreState,
+    UnfinishedPayment, WalletError,
     dispatcher::{Call, Command},
     pending_payment::{PendingPayment, ProgressReceiver, get_stop_reason},
 };
@@ -89,28 +88,15 @@ impl WalletHandle {
     /// [`WalletError::AlreadySigned`] and drops none. After dropping a payment that an unknown transfer
     /// may have made, it fails with [`WalletError::Indeterminate`].
     ///
-    /// Just after the opening, it waits until the check for such transfers has succeeded or failed once.
+    /// It waits for a check for such transfers, unless one has succeeded since the opening.
     pub async fn cancel_payments(&self, keys: Vec<IdempotencyKey>) -> Result<(), WalletError> {
-        let before = self.get_progress()?;
-        let cancellation = self.send_command(Command::Cancel(keys.clone()));
-        if before.is_sequence_confirmed {
-            return cancellation.await.map(drop);
-        }
-        let (queued, _) = try_join(self.list_unfinished(), cancellation).await?;
-        let keys = BTreeSet::from_iter(keys);
-        let Some(dropped) = queued.into_iter().find(|each| keys.contains(&each.payment.key)) else {
+        let Some(pending) = self.send_command(Command::Cancel(keys)).await?.pop() else {
             return Ok(());
         };
-        let is_checked = |progress: &Progress| {
-            progress.is_sequence_confirmed
-                || progress.obstacle.is_some()
-                || progress.restore.is_stopped()
-        };
-        let after = self.wait_for_progress(is_checked).await?;
-        let has_unknown_transfer = after.restore == RestoreState::Needed
-            || after.missing_transfer_count > before.missing_transfer_count
-            || matches!(after.obstacle, Some(Obstacle::MissingCertificate { .. }));
-        (!has_unknown_transfer).then_some(()).ok_or(WalletError::Indeterminate(dropped.payment.key))
+        match pending.wait_for_receipt().await {
+            Err(WalletError::Cancelled(_)) => Ok(()),
+            result => result.map(drop),
+        }
     }
 
     /// Waits until no payment is unfinished and the proven balance is fresh.

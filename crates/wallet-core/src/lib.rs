@@ -20,9 +20,10 @@ pub use error::{RequestError, WalletError, describe_delay};
 pub use handle::WalletHandle;
 pub use limits::{MAX_FETCHED_CERTIFICATES, MAX_QUEUED_PAYMENTS};
 pub use machine::{
-    Action, ActionResult, Effects, KeyOrigin, Obstacle, Progress, RestorePolicy, RestoreState,
-    StateQuery, StateReply, StoreContents, StoreUpgrade, StoredStatus, VerifiedExistence,
-    WalletMachine, import_store, initialize_store, verify_existence, verify_slot_report,
+    Action, ActionResult, CancellationOutcome, Effects, KeyOrigin, Obstacle, Progress,
+    RestorePolicy, RestoreState, StateQuery, StateReply, StoreContents, StoreUpgrade, StoredStatus,
+    VerifiedExistence, WalletMachine, import_store, initialize_store, verify_existence,
+    verify_slot_report,
 };
 pub use payment::{
     FailedPayment, IdempotencyKey, Payment, PaymentStatus, Receipt, UnfinishedPayment,

@@ -43,7 +43,7 @@ pub(crate) async fn run_worker(
     }
 }
 
-async fn perform_action(
+pub(crate) async fn perform_action(
     network: Arc<Network>,
     signer: &AccountSigner,
     client: Client,

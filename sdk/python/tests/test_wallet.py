@@ -491,6 +491,7 @@ def test_parsed_network_file_refuses_only_what_needs_a_fee(devnet, key, open_wal
                 call(TIMEOUT_S)
     network = devnet.build_network(opening_fee="0.000007", fee_account=address)
     with open_wallet(client=qp.Client(network)) as wallet:
+        assert wallet.list_unfinished() == []
         assert wallet.pay(payment, TIMEOUT_S).certificate.transfer.sequence == 1
 
 
@@ -555,8 +556,27 @@ def test_backup_reports_no_paid_order_as_cancelled(
     proxy.intercept = lambda _, forward: is_online.wait(TIMEOUT_S) and forward()
     client = qp.Client(devnet.network, [proxy.url], timeout_s=TIMEOUT_S)
     with open_wallet("backup", client=client) as wallet, ThreadPoolExecutor() as pool:
+        [future] = wallet.enqueue([payment])
         call = pool.submit(wallet.cancel_payments, [payment.key])
         wait_until(lambda: not wallet.list_unfinished())
         is_online.set()
-        with expect_error("indeterminate"):
-            call.result(TIMEOUT_S)
+        for each in (call, future, pool.submit(wallet.cancel_payments, [payment.key])):
+            with expect_error("indeterminate"):
+                each.result(TIMEOUT_S)
+        assert [failed.error.code for failed in wallet.list_failed()] == ["indeterminate"]
+
+
+def test_key_is_reused_during_its_cancellation(devnet, open_wallet, payment, proxy):
+    is_online = threading.Event()
+    proxy.intercept = lambda _, forward: is_online.wait(TIMEOUT_S) and forward()
+    client = qp.Client(devnet.network, [proxy.url], timeout_s=TIMEOUT_S)
+    with open_wallet(client=client) as wallet, ThreadPoolExecutor() as pool:
+        [cancelled] = wallet.enqueue([payment])
+        call = pool.submit(wallet.cancel_payments, [payment.key])
+        wait_until(lambda: not wallet.list_unfinished())
+        [paid] = wallet.enqueue([replace(payment, amount=7)])
+        is_online.set()
+        call.result(TIMEOUT_S)
+        with expect_error("cancelled"):
+            cancelled.result(TIMEOUT_S)
+        assert paid.result(TIMEOUT_S).certificate.transfer.outputs[0].amount == 7

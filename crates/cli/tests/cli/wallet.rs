@@ -505,6 +505,16 @@ fn refusal_that_no_command_has_printed_is_reported_once() {
 }
 
 #[test]
+fn every_refusal_is_printed() {
+    let shell = Shell::start_devnet();
+    let alice = shell.create_funded_wallet("alice", 1);
+    let keys = Vec::from_iter((0..50).map(|index| index.to_string()));
+    enqueue_amounts(&shell, "alice", &alice, keys.iter().map(|key| (&**key, Amount(2_000_000))));
+    let output = shell.build_command("wallet resume --wallet alice").output().unwrap();
+    assert_eq!(String::from_utf8(output.stderr).unwrap().matches("failed: 2.000000").count(), 50);
+}
+
+#[test]
 fn refused_payment_is_printed_even_if_a_later_one_times_out() {
     let shell = Shell::start_devnet();
     let alice = shell.create_funded_wallet("alice", 1);

@@ -162,8 +162,6 @@ pub struct Progress {
     pub undelivered_slots: Vec<Slot>,
     /// Whether a state query that began after the last request for one has succeeded.
     pub is_state_queried: bool,
-    /// Whether a quorum has been at the wallet's next sequence since the opening.
-    pub is_sequence_confirmed: bool,
     pub restore: RestoreState,
     pub obstacle: Option<Obstacle>,
 }

@@ -13,6 +13,7 @@
 mod admission;
 mod agreement;
 mod cancellation;
+mod copy_check;
 mod devices;
 mod interface;
 mod invalid_recipients;
@@ -33,6 +34,8 @@ use std::{
 };
 
 use agreement::Agreement;
+pub use copy_check::CancellationOutcome;
+use copy_check::CopyCheck;
 pub use interface::{
     Action, ActionResult, Effects, Obstacle, Progress, RestorePolicy, RestoreState,
 };
@@ -83,6 +86,7 @@ enum InFlight {
         proposal: Proposal,
         awaits_all: bool,
     },
+    QueryProposals(Proposal),
     FetchCertificates,
     ReadRecipients(ReadRequest),
     QueryState {
@@ -114,7 +118,7 @@ pub struct WalletMachine<S> {
     restore: RestoreState,
     in_flight: Option<InFlight>,
     needs_state_query: bool,
-    is_sequence_confirmed: bool,
+    copy_check: CopyCheck,
     /// Whether a state query has found no lock since the last poll.
     is_slot_unlocked: bool,
     requested_device: Option<u8>,
@@ -170,7 +174,7 @@ impl<S: Store> WalletMachine<S> {
             restore: if needs_restore { RestoreState::Needed } else { RestoreState::NotNeeded },
             in_flight: None,
             needs_state_query: true,
-            is_sequence_confirmed: false,
+            copy_check: CopyCheck::default(),
             is_slot_unlocked: false,
             requested_device: None,
             agreement: Agreement::default(),
@@ -235,7 +239,6 @@ impl<S: Store> WalletMachine<S> {
             undelivered_count: self.get_undelivered_count(),
             undelivered_slots: self.list_undelivered_slots(),
             is_state_queried: !self.needs_state_query && !is_querying_state,
-            is_sequence_confirmed: self.is_sequence_confirmed,
             restore: self.restore,
             obstacle: self.get_obstacle(),
         }
@@ -320,6 +323,7 @@ impl<S: Store> WalletMachine<S> {
         while let Some(payment) = self.provisional.pop_expired(now) {
             self.results.push((payment.key, Err(WalletError::NotSent(self.get_obstacle()))));
         }
+        self.finish_copy_check(now);
         self.refresh_agreement();
         self.refresh_pauses(now);
         let is_due = self.get_next_action_time().is_some_and(|time| time <= now);
@@ -353,6 +357,7 @@ impl<S: Store> WalletMachine<S> {
         match self.restore {
             RestoreState::NotNeeded => {
                 self.needs_state_query
+                    || self.is_checking_copies()
                     || self.has_agreement_step()
                     || self.iter_next_outputs().next().is_some()
             }
@@ -419,6 +424,9 @@ impl<S: Store> WalletMachine<S> {
     }
 
     fn start_action(&mut self, now: Duration) -> Result<Action, WalletError> {
+        if self.is_checking_copies() {
+            return Ok(self.start_copy_check_action());
+        }
         // A delivery would outdate the state query that has just permitted a submission.
         let is_urgent = self.is_submission_due
             && self.state.get_pending().is_some()
@@ -452,11 +460,13 @@ impl<S: Store> WalletMachine<S> {
         } else {
             None
         };
-        if let Some(action) = action {
-            return Ok(action);
-        }
+        Ok(action.unwrap_or_else(|| self.start_slot_request()))
+    }
+
+    /// Returns the submission, lookup or state query that is due for the next slot.
+    fn start_slot_request(&mut self) -> Action {
         let competing_transfer = self.competing_transfer.take();
-        Ok(match self.state.get_pending().filter(|_| self.is_submission_due) {
+        match self.state.get_pending().filter(|_| self.is_submission_due) {
             Some(transfer) => {
                 self.in_flight = Some(InFlight::Submit);
                 Action::Submit(competing_transfer.unwrap_or_else(|| transfer.clone()))
@@ -465,7 +475,7 @@ impl<S: Store> WalletMachine<S> {
                 self.start_lookup()
             }
             None => self.start_state_query(),
-        })
+        }
     }
 
     /// Returns the action for an external signer. No other code has a transfer signed.

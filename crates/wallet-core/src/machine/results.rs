@@ -49,6 +49,10 @@ impl<S: Store> WalletMachine<S> {
             (Some(InFlight::Sign { transfer, .. }), ActionResult::Sign(signature)) => {
                 self.handle_signature(transfer, signature)
             }
+            (Some(InFlight::QueryProposals(proposal)), ActionResult::Propose(report)) => {
+                let result = self.handle_proposal_query(&proposal, report);
+                result.inspect_err(|_| self.route_failure_count += 1)
+            }
             (Some(InFlight::FetchCertificates), ActionResult::FetchCertificates(certificates)) => {
                 self.handle_lookup(now, Ok(certificates))
             }
@@ -192,6 +196,10 @@ impl<S: Store> WalletMachine<S> {
         let certified_end = certificates.keys().last().map(|last| *last + 1).unwrap_or_default();
         self.proven_sequence =
             self.proven_sequence.max(verified.signed_sequence).max(certified_end);
+        if verified.read_count >= self.network.get_committee().get_quorum() {
+            let sequence = self.proven_sequence.max(self.state.header.next_sequence);
+            self.copy_check.first_sequence.get_or_insert(sequence);
+        }
         self.is_submission_due = true;
         if self.is_next_slot_used() {
             if let Some((id, certificate)) = certificates.remove(&self.state.header.next_sequence) {
@@ -218,6 +226,7 @@ impl<S: Store> WalletMachine<S> {
         let VerifiedAccountState { reply_count, balances, .. } = verified;
         let committee = self.network.get_committee();
         let (quorum, validator_count) = (committee.get_quorum(), committee.get_size());
+        let max_faulty = committee.get_max_faulty();
         let usable_count = match self.state.get_pending() {
             Some(_) => balances.len(),
             None => balances.len().min(verified.disclosed_count),
@@ -226,12 +235,12 @@ impl<S: Store> WalletMachine<S> {
             self.needs_state_query = true;
             return Err(Obstacle::TooFewReplies { reply_count: usable_count, quorum });
         }
-        self.is_sequence_confirmed = true;
+        self.record_open_slot(balances[0]);
         if self.state.get_pending().is_some() {
             return Ok(());
         }
         // At least one of the f + 1 highest replies is honest, and only credits can follow it.
-        let balance = balances[committee.get_max_faulty()].max(self.state.header.proven_balance);
+        let balance = balances[max_faulty].max(self.state.header.proven_balance);
         self.state.header.proven_balance = balance;
         self.refuse_unfunded_payments(balance, queue_ends);
         self.failure_count = 0;
@@ -389,7 +398,7 @@ impl<S: Store> WalletMachine<S> {
     }
 
     /// Reports a payment that has left its queue.
-    fn fail_payment(&mut self, payment: Payment, cause: FailureCause, is_stored: bool) {
+    pub(super) fn fail_payment(&mut self, payment: Payment, cause: FailureCause, is_stored: bool) {
         let failed = FailedPayment { payment, cause };
         self.results.push((failed.payment.key.clone(), Err(failed.to_error())));
         if is_stored {

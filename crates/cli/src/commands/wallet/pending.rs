@@ -2,15 +2,16 @@
 
 use std::{collections::HashSet, fmt::Write, path::PathBuf, sync::Arc};
 
+use quorumpay_client::{Client, ClientConfig, Route};
 use quorumpay_protocol::Network;
 use quorumpay_wallet::{
-    FileStore, IdempotencyKey, UnfinishedPayment, WalletDirectory, WalletError, WalletMachine,
-    has_unknown_transfer,
+    CancellationOutcome, FileStore, IdempotencyKey, UnfinishedPayment, WalletDirectory,
+    WalletError, WalletMachine, verify_cancellations,
 };
 use serde::Serialize;
 use serde_json::json;
 
-use super::resume::PaymentView;
+use super::{resume::PaymentView, session::CLIENT_TIMEOUT, unreported::mark_generated_keys};
 use crate::{
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},
@@ -78,7 +79,7 @@ pub fn cancel_payments(arguments: CancelArguments, console: Console) -> CommandR
         Err(WalletError::Indeterminate(_)) => true,
         result => result.map(|()| false)?,
     };
-    let mut unused_keys = HashSet::<_>::from_iter(keys);
+    let mut unused_keys = HashSet::<_>::from_iter(&keys);
     payments.retain(|each| unused_keys.remove(&each.payment.key));
     // After a typing error, the user would take a payment for cancelled that is not.
     if let Some(key) = unused_keys.iter().min() {
@@ -86,8 +87,9 @@ pub fn cancel_payments(arguments: CancelArguments, console: Console) -> CommandR
             format!("no unfinished payment has the key {key:?}, so nothing was cancelled");
         return Err(CommandError::new(ErrorKind::InvalidInput, message));
     }
-    machine.commit_changes()?;
-    if is_indeterminate || (!payments.is_empty() && check_other_copies(&machine, console)?) {
+    if check_other_copies(&mut machine, console)? || is_indeterminate {
+        machine.forget_failed(&keys);
+        machine.commit_changes()?;
         let message = format!(
             "this wallet will not make the {} payment(s), but a missing transfer of another copy may have made some of them; check the account's history",
             payments.len()
@@ -97,15 +99,27 @@ pub fn cancel_payments(arguments: CancelArguments, console: Console) -> CommandR
     print_payments(machine.get_network(), "cancelled", payments, console)
 }
 
-/// Returns whether another copy may have made the unsigned payments of `machine`.
-fn check_other_copies(machine: &WalletMachine<FileStore>, console: Console) -> CommandResult<bool> {
+/// Commits the cancellations of `machine`, and returns whether another copy may have made their payments.
+fn check_other_copies(
+    machine: &mut WalletMachine<FileStore>,
+    console: Console,
+) -> CommandResult<bool> {
+    // The check can find the certificate of a signed payment.
+    mark_generated_keys(machine);
+    let network = machine.get_network().clone();
+    let route =
+        if network.get_file().gateways.is_empty() { Route::Direct } else { Route::Gateways };
+    let config = ClientConfig { timeout: CLIENT_TIMEOUT, ..ClientConfig::new(route) };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    Ok(runtime.block_on(has_unknown_transfer(machine)).unwrap_or_else(|failure| {
-        console.print_notice(format_args!(
-            "warning: {failure}; if this wallet is a backup, a newer copy may have made the payments"
-        ));
-        false
-    }))
+    let outcome = runtime.block_on(async {
+        verify_cancellations(machine, Client::connect(network, config)).await
+    })?;
+    if outcome == Some(CancellationOutcome::Offline) {
+        console.print_notice(
+            "warning: no quorum has answered; if this wallet is a backup, a newer copy may have made the payments",
+        );
+    }
+    Ok(outcome == Some(CancellationOutcome::Indeterminate))
 }
 
 fn print_payments(

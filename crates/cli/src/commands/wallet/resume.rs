@@ -142,16 +142,18 @@ pub fn describe_resumed_payments(
     for view in iter_listed_views(&views) {
         text += &format!("\n{view}");
     }
-    if views.len() > MAX_LISTED_PAYMENTS {
-        text += &format!("\nand {} more", views.len() - MAX_LISTED_PAYMENTS);
+    let omitted_count = views.len() - iter_listed_views(&views).count();
+    if omitted_count > 0 {
+        text += &format!("\nand {omitted_count} more");
     }
     (views, text)
 }
 
-/// Returns the views that text lists, failures first.
+/// Returns the views that text lists. Every failure comes first, because the wallet then forgets it.
 fn iter_listed_views(views: &[PaymentView]) -> impl Iterator<Item = &PaymentView> {
     let failures = views.iter().filter(|view| !view.is_final());
-    failures.chain(views.iter().filter(|view| view.is_final())).take(MAX_LISTED_PAYMENTS)
+    let final_count = MAX_LISTED_PAYMENTS.saturating_sub(failures.clone().count());
+    failures.chain(views.iter().filter(|view| view.is_final()).take(final_count))
 }
 
 /// Like [`Session::run_wallet`], for a repeatable command whose result does not list earlier payments. A

@@ -19,7 +19,7 @@ use crate::{
 
 /// The wallet moves to its next route when the client times out, so it reaches the direct one
 /// within the default `--timeout`.
-const CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
+pub const CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct SessionArguments {
