@@ -18,7 +18,7 @@ import { fileURLToPath } from "node:url";
 import * as qp from "../src/index.js";
 import { FileStore } from "../src/node.js";
 import { createFixture, devnet, network } from "./fixture.js";
-import { MemoryStore, WAIT } from "./support.js";
+import { MemoryStore, WAIT, waitUntil } from "./support.js";
 
 const FLIPS_PER_FILE = 100;
 const GENERATED = { origin: "generated" } as const;
@@ -235,31 +235,35 @@ test("without `flock`, a copied store has one writer", async (context) => {
 
 /**
  * Without `flock`, a copied store starts a commit, and a second writer opens it before that reaches
- * LevelDB. Returns the keys of a later opening. The first commit has `valueLength` bytes.
+ * LevelDB. Returns the keys of a later opening. With `isCompacted`, that commit starts a compaction.
  */
-async function openDuringCommit(valueLength: number): Promise<string[]> {
+async function openDuringCommit(isCompacted: boolean): Promise<string[]> {
   const [directory, { PATH }] = [mkdtempSync(`${devnet.directory}/store-`), process.env];
   process.env.PATH = devnet.directory;
   const store = await FileStore.open(directory).finally(() => (process.env.PATH = PATH));
-  await store.commitBatch(new Map([["first", "1".repeat(valueLength)]]));
+  await store.commitBatch(new Map([["first", "1".repeat(isCompacted ? 5_000_000 : 1)]]));
   cpSync(directory, `${directory}-copy`, { recursive: true });
   const batch = new Map([["stale", "2"]]);
+  const script = `await store.commitBatch(new Map([["second", "2"]])); await store.close();
+    await (await FileStore.open(process.argv[1])).close();`;
   batch[Symbol.iterator] = () => {
-    assert.equal(runSecondWriter(directory, "await store.close();"), "");
+    assert.equal(runSecondWriter(directory, isCompacted ? script : ""), "");
     return batch.entries();
   };
   await assert.rejects(store.commitBatch(batch), { code: "in_use" });
+  // The compaction deletes the second writer's table.
+  await waitUntil(() => readdirSync(directory).filter((name) => name.endsWith(".ldb")).length < 2);
   await store.close();
   const reopened = await FileStore.open(directory);
   return reopened.listKeys().finally(() => reopened.close());
 }
 
 test("without `flock`, a commit during a second opening leaves the store intact", async () => {
-  assert.deepEqual(await openDuringCommit(1), ["first"]);
+  assert.deepEqual(await openDuringCommit(false), ["first"]);
 });
 
 test("known issue: without `flock`, a compaction during a second opening corrupts the store", async () => {
-  await assert.rejects(openDuringCommit(5_000_000), { code: "corrupt_store" });
+  await assert.rejects(openDuringCommit(true), { code: "corrupt_store" });
 });
 
 test("known issue: table that is corrupted while its store is open aborts the process", async () => {
