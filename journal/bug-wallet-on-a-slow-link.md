@@ -32,3 +32,4 @@ The same model kept a device from paying with a gateway that padded each valid r
 
 A model that reviewed this fix restored 128 transfers in 39 s instead of 3, from an indexer that answers after 0.6 s. The window now also grows after an answer
 within 1.5 s that takes at most 25% longer than the fastest. Test: `window_grows_on_a_long_round_trip_but_not_on_a_slow_link`.
+That restore now takes 12 s, and the one over HTTPS at 64 kbit/s 11 s in both SDKs (one run each).

@@ -132,3 +132,17 @@ fn cancellation_that_a_crash_interrupts_stays_indeterminate() {
     let repeat = cancel_keys(&mut model.open_machine(store).unwrap(), &["a"]);
     assert!(matches!(repeat, Err(WalletError::Indeterminate(_))));
 }
+
+#[test]
+#[should_panic(expected = "known issue: a backup without a device number misses a proposal")]
+fn known_issue_backup_without_a_device_number_cancels_a_proposed_payment() {
+    let mut model = Model::new(100);
+    let (mut newer, backup) = back_up_payment(&mut model, false, false);
+    newer.set_device(0).unwrap();
+    model.propose_payment(&mut newer, &build_payment("a", 1), 0..VALIDATOR_COUNT);
+    assert_eq!(
+        cancel_after_opening(&mut model, backup),
+        CancellationOutcome::Indeterminate,
+        "known issue: a backup without a device number misses a proposal"
+    );
+}
