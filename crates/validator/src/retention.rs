@@ -155,9 +155,10 @@ impl Retention {
         let (used_bytes, free_bytes) = (self.get_used_bytes(), self.disk.get_free_bytes()?);
         let limit_bytes = self.update_limit(free_bytes);
         let mut bounds = self.bounds.lock();
-        let reserved_bytes = RESERVED_CHECKPOINT_COUNT * bounds.checkpoint_bytes;
-        let nearly_full_bytes = (self.min_free_bytes.saturating_mul(NEARLY_FULL_FACTOR))
-            .max(self.min_free_bytes.saturating_add(reserved_bytes));
+        let reserved_bytes =
+            self.min_free_bytes.saturating_add(RESERVED_CHECKPOINT_COUNT * bounds.checkpoint_bytes);
+        let nearly_full_bytes =
+            (self.min_free_bytes.saturating_mul(NEARLY_FULL_FACTOR)).max(reserved_bytes);
         // A disk that other files fill is no reason to delete a history that is small beside its free space.
         let is_nearly_full = free_bytes < nearly_full_bytes.min(used_bytes / 4);
 
@@ -199,10 +200,10 @@ impl Retention {
             );
         }
 
-        // A history that is small beside `min_free_bytes` must not keep the validator from voting either.
+        // A small history must not keep the validator from voting or from storing a checkpoint either.
         let is_dispensable = self.limit_bytes.is_none_or(|limit_bytes| used_bytes > limit_bytes);
-        let is_nearly_full =
-            is_nearly_full || (is_dispensable && free_bytes / 2 < self.min_free_bytes);
+        let lacks_reserve = free_bytes / 2 < self.min_free_bytes || free_bytes < reserved_bytes;
+        let is_nearly_full = is_nearly_full || (is_dispensable && lacks_reserve);
         if (used_bytes > limit_bytes || is_nearly_full) && self.records.prune(end, checkpoint.0)? {
             return Ok(true);
         }

@@ -84,7 +84,7 @@ pub fn add_checkpoints(cluster: &mut Cluster, validators: Range<usize>, checkpoi
     }
 }
 
-fn prune_archive(cluster: &mut Cluster, index: usize) {
+pub fn prune_archive(cluster: &mut Cluster, index: usize) {
     // The reply follows a commit.
     cluster.send_request(index, Role::Gateway, Request::GetStatus);
     let retention = cluster.nodes[index].get_components().maintenance.get_retention();
@@ -103,7 +103,7 @@ pub fn get_archive_start(cluster: &mut Cluster, index: usize) -> u64 {
     }
 }
 
-fn query_slot(cluster: &mut Cluster, index: usize, transfer: &SignedTransfer) -> SlotStatus {
+pub fn query_slot(cluster: &mut Cluster, index: usize, transfer: &SignedTransfer) -> SlotStatus {
     match cluster.send_request(index, Role::Gateway, Request::QuerySlots(vec![transfer.into()])) {
         Response::Slots(mut statuses) => statuses.remove(0),
         response => panic!("validator {index}: {response:?}"),
@@ -171,7 +171,7 @@ fn fill_disk_with_history(snapshot_interval_bytes: u64, limit_bytes: Option<u64>
     cluster
 }
 
-fn restart_validator(cluster: &mut Cluster, index: usize) {
+pub fn restart_validator(cluster: &mut Cluster, index: usize) {
     cluster.stop_validator(index);
     cluster.start_validator(index);
     wait_until_active(cluster, index);
@@ -266,6 +266,56 @@ fn pruning_on_a_nearly_full_disk_leaves_room_for_the_next_checkpoint() {
     prune_archive(&mut cluster, 0);
     add_checkpoints(&mut cluster, 0..4, 2);
     assert_eq!(get_ranks(&mut cluster, 0), (212, 0));
+}
+
+#[test]
+fn history_that_is_smaller_than_four_checkpoints_is_pruned_to_fit_the_next_one() {
+    let mut cluster = start_cluster(4, 2000);
+    cluster.nodes[0].settings.min_free_bytes = 100;
+    restart_validator(&mut cluster, 0);
+    cluster.nodes[0].get_components().maintenance.get_retention().add_consumer("export");
+    add_records(&mut cluster, 0..4, 200);
+    add_checkpoints(&mut cluster, 0..4, 2);
+
+    // This is more than a quarter of the archives, and less than the 2000 addresses of a checkpoint.
+    let disk = &cluster.nodes[0].archive;
+    disk.set_capacity(Some(disk.get_used_bytes() + 60_000));
+    prune_archive(&mut cluster, 0);
+    add_checkpoints(&mut cluster, 0..4, 2);
+    assert_eq!(get_ranks(&mut cluster, 0), (212, 0));
+}
+
+#[test]
+fn uncertified_rows_are_deleted_if_the_disk_is_full_or_the_next_checkpoint_does_not_fit() {
+    let has_uncertified_rows = |cluster: &mut Cluster| {
+        let names = cluster.nodes[0].archive.list_files().unwrap();
+        names.iter().any(|name| name.starts_with("checkpoint.") && name.ends_with(".tmp"))
+    };
+    for free_bytes in [0, 60_000] {
+        let mut cluster = start_cluster(4, 2000);
+        cluster.nodes[0].settings.min_free_bytes = 100;
+        restart_validator(&mut cluster, 0);
+        for node in &mut cluster.nodes {
+            node.interceptor = Some(Box::new(|_, mut response| {
+                if let Response::CheckpointProgress(progress) = &mut response {
+                    progress.vote = None;
+                }
+                Some(response)
+            }));
+        }
+        add_records(&mut cluster, 0..4, 3);
+        cluster.run_for(TIMEOUT);
+        assert!(has_uncertified_rows(&mut cluster));
+
+        let disk = &cluster.nodes[0].archive;
+        disk.set_capacity(Some(disk.get_used_bytes() + free_bytes));
+        cluster.wait_until(TIMEOUT, |cluster| !has_uncertified_rows(cluster));
+        cluster.wait_until(TIMEOUT, |cluster| !cluster.get_status(0).is_disk_full);
+        if free_bytes > 0 {
+            cluster.nodes.iter_mut().for_each(|node| node.interceptor = None);
+            add_checkpoints(&mut cluster, 0..4, 1);
+        }
+    }
 }
 
 #[test]

@@ -24,6 +24,13 @@ const SORT_STEP_INTERVAL: Duration = Duration::from_millis(5);
 /// An address, a balance of 10 bytes, and counts of 3 bytes each.
 const RESERVED_BYTES_PER_ROW: u64 = 48;
 
+#[derive(Debug, thiserror::Error)]
+#[error("the disk has {free_bytes} bytes free, expected {required_bytes}")]
+pub(crate) struct InsufficientSpace {
+    free_bytes: u64,
+    required_bytes: u64,
+}
+
 enum Stage {
     /// The copy has the records up to `end` in some of its pages.
     Undoing {
@@ -173,7 +180,7 @@ impl Builder {
                     (archives.checkpoints.get_free_bytes()?, *required_free_bytes);
                 ensure!(
                     free_bytes >= required_bytes,
-                    "the disk has {free_bytes} bytes free, expected {required_bytes}"
+                    InsufficientSpace { free_bytes, required_bytes }
                 );
                 let (sorter, writer) =
                     (state.take_sorter()?, archives.checkpoints.create_writer()?);

@@ -30,7 +30,7 @@ use crate::machine::{
     settings::Settings,
     work::{
         archives::Archives,
-        checkpoint_builder::{CheckpointResult, ComputedRows},
+        checkpoint_builder::{CheckpointResult, ComputedRows, InsufficientSpace},
     },
 };
 
@@ -150,7 +150,12 @@ impl CheckpointSigner {
                             self.sign_rows(context, rows);
                         }
                     }
-                    (Some(_), Err(error)) => self.abandon_attempt(context, error),
+                    (Some(_), Err(error)) => {
+                        if error.is::<InsufficientSpace>() {
+                            self.discard_signed_rows(context);
+                        }
+                        self.abandon_attempt(context, error)
+                    }
                     (None, progress) => drop_on_worker(context, progress.ok()),
                 }
             }
@@ -198,6 +203,9 @@ impl CheckpointSigner {
         }
         if !has_joined {
             self.progress.cut = None;
+        }
+        if !has_joined && availability.is_disk_full {
+            self.discard_signed_rows(context);
         }
         if is_due && availability.can_write() {
             if !has_joined {
@@ -307,6 +315,12 @@ impl CheckpointSigner {
         self.progress.vote = Some(CheckpointVote { checkpoint, signature, announcements });
         drop_on_worker(context, self.signed_rows.replace(rows));
         self.store_certified_rows(context);
+    }
+
+    /// Frees the disk space of an earlier turn's uncertified rows, as a restart does.
+    fn discard_signed_rows(&mut self, context: &mut Context) {
+        self.progress.vote = None;
+        drop_on_worker(context, self.signed_rows.take());
     }
 
     fn record_certificate(&mut self, context: &mut Context, certificate: &CheckpointCertificate) {
