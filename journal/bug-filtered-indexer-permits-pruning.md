@@ -17,5 +17,8 @@ selects that. A rejection must not, since a current validator with a full disk r
 
 With real processes, no validator pruned under the finder's load, and the payer got its certificate. With an exporter added to one validator, that one pruned.
 
+**Model.** `quorumpay_model::pruning` has no consumers. It lets a validator prune any covered record, and consumers only restrict that, so its results hold for both rules.
+The simulator has no consumers either. The second test covers the rule in virtual time.
+
 **Cost.** A validator whose only consumer is filtered fills its disk, like one without any. So the finder's script no longer finishes its load. A new request, and a probe every 2 s for each source. An inactive validator of release 0.3.0 disconnects a filtered indexer at each
 acknowledgment. A filtered indexer of release 0.3.0 cannot be told from a whole one, and permits pruning until it is upgraded.
