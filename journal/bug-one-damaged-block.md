@@ -49,9 +49,31 @@ A run is written at once. One by one, shorter copies could leave an old payload 
 
 **Cost.** `Damage` and `Replacement` have new variants. A relay of 0.3.0 cannot decode the damage of a lock.
 
+## Settled and adjacent locks
+
+A model that tested the promises found the first, and a model that reviewed the storage changes found the second.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| A zeroed sector of settled slots' locks failed every backup and `validator check` | No peer serves a settled lock, and compaction never released the last segment | Once no open slot has damage, the validator ends the segment, compacts and writes a snapshot | `destroyed_entries_of_settled_slots_are_deleted` |
+| Adjacent locks without payload and index record stayed damaged, and blocked another validator's recovery | A write in place needs the index records of both neighbors | The slot's entries are appended to the archive, as in a compaction. The first fix then deletes the old ones | `adjacent_destroyed_locks_are_refetched`, `destroyed_lock_is_replaced_by_no_other_transfer` |
+
+A lock's copy still needs its signature and the fingerprint, and reports still verify what they read. Only a proof's transfer that is in no report, and
+whose id is lost, may become another signed transfer of that slot. A restart before the snapshot returns to the damaged entries, and the scrub finds them again.
+
+The last entry of an archive cannot be pruned, so a padding entry of no slot starts the new segment. The first version released nothing if the damage included the
+segment's last index record, whose chain hash pruning needs. A pass now also releases the entry after the damage.
+
+**Rejected.** Writing runs in place, as for records: a run may include settled slots, whose lengths nobody knows. Overwriting an unreferenced entry with padding:
+relocation is not logged, so after a restart a slot may refer to that entry again.
+
+**Cost.** Such damage costs a copy of all open slots' entries, and a snapshot. No format changes.
+
 ## Open
 
 - A run is refetched only from a peer with the same order: `known_issue_adjacent_destroyed_records_need_a_peer_with_their_order`. One hash is all that remains
   of k ids and their order, so a search would have to try k! orders of every subset. Until a checkpoint covers such records, their validator cannot compute one.
-- Nothing replaces an entry of which no peer has a copy that fits, or a proof's transfer whose id is lost too. The operator recovers that validator.
-- A damaged entry of a settled slot fails backups until the lock archive is compacted. Only a report notices a stale entry.
+- Nothing replaces an entry of which no peer has a copy that fits, or an abstention's transfer whose id is lost too
+  (`known_issue_abstention_without_payloads_and_index_records_is_not_refetched`). No fingerprint identifies both transfers, so a peer would choose what
+  a report holds. The operator recovers that validator.
+- Only a report notices a stale entry.

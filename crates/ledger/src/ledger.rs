@@ -15,7 +15,7 @@ use crate::{
     batch::HashedBatch,
     error::LoadError,
     format::{ConflictKind, LogEntry},
-    local::locks::ArchivedTransfer,
+    local::locks::{ArchivedTransfer, build_padding_transfer},
     local::{
         LocalState,
         change_log::{ChangeLog, Changes},
@@ -152,6 +152,12 @@ impl Ledger {
     /// Moves the entries of `account` to the end of the lock archive, if they are still `transfers`.
     pub fn relocate_slot(&mut self, account: AccountIndex, transfers: &[ArchivedTransfer]) {
         self.local.locks.relocate_slot(&mut self.accounts, &mut self.local.log, account, transfers)
+    }
+
+    /// Appends an entry of no slot to the lock archive, whose last entry cannot be pruned.
+    pub fn append_lock_padding(&mut self) {
+        let signed = build_padding_transfer();
+        self.local.log.archive_transfer(signed.transfer.compute_id(self.network.get_id()), &signed);
     }
 
     /// Records that a whole pass of [`LockReader::list_slots_before`] has found nothing before `end`.

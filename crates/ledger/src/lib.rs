@@ -54,8 +54,8 @@ pub use crate::{
         checkpoints::{CheckpointTable, CoveredPrefix, Installation},
         incarnations::IncarnationTable,
         locks::{
-            LockIdentity, LockReader, LockedId, MAX_RECENT_LOCK_AGE, RecentLock, SlotLocation,
-            TransferLocation,
+            ArchivedTransfer, LockIdentity, LockReader, LockedId, MAX_RECENT_LOCK_AGE, RecentLock,
+            SlotLocation, TransferLocation,
         },
         openings::OpeningAllowance,
     },

@@ -1,9 +1,9 @@
 //! Damage in the archives of validator 0.
 
-use std::{ops::Range, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
-    SignedTransfer,
+    EquivocationProof, SignedTransfer,
     message::{Request, Response, SlotStatus},
     recovery::{Phase, RecoveryInput, RecoveryTask},
 };
@@ -11,7 +11,10 @@ use quorumpay_storage::{BLOCK_SIZE, Disk, DiskImage, OpenMode};
 use quorumpay_testkit::Role;
 use quorumpay_validator::{ScrubHost, Stopped};
 
-use crate::{cluster::Cluster, pruning::wipe_validator};
+use crate::{
+    cluster::Cluster,
+    pruning::{prune_archive, query_slot, restart_validator, wipe_validator},
+};
 
 const INDEX: &str = "archive.records.index";
 const DATA: &str = "archive.records.data.000000000000";
@@ -298,4 +301,108 @@ fn damaged_lock_counts_only_while_its_slot_is_open() {
     cluster.apply_records(0..4, &cluster.build_records(1, 0..1, 1));
     cluster.run_for(REPAIR_TIMEOUT);
     assert!(!has_damaged_lock(&mut cluster));
+}
+
+/// [`start_with_locks`] for the senders 1 to 5. Also returns the transfers that validator 0 has locked.
+fn start_with_adjacent_locks() -> (Cluster, Vec<SignedTransfer>) {
+    let mut cluster = Cluster::start(4);
+    let [locks, others] = [1, 2].map(|amount| {
+        Vec::from_iter((1..=5).map(|sender| cluster.test.sign_transfer(sender, 0, &[(0, amount)])))
+    });
+    cluster.lock_transfers(0..2, &locks);
+    cluster.lock_transfers(2..4, &others);
+    cluster.run_for(Duration::from_secs(20));
+    (cluster, locks)
+}
+
+/// Destroys every payload and index record of the lock archive.
+fn destroy_lock_entries(cluster: &Cluster) {
+    let mut image = cluster.nodes[0].archive.save_image();
+    for (name, start) in LOCK_FILES.into_iter().zip([0, INDEX_RECORD_BYTES as usize]) {
+        image.get_mut(name).unwrap()[start..].fill(0);
+    }
+    write_files(cluster, &image, &LOCK_FILES);
+}
+
+/// Requires that validator 0 has no damage, and `locks` with their proofs, also after a power loss.
+fn assert_repair_is_durable(cluster: &mut Cluster, locks: &[SignedTransfer]) {
+    prune_archive(cluster, 0);
+    for _ in 0..2 {
+        run_scrub(cluster);
+        assert!(!has_damage(cluster));
+        let node = &cluster.nodes[0];
+        node.get_disks().create_backup(Arc::new(node.machine.create_disk())).unwrap();
+        for expected in locks {
+            let status = query_slot(cluster, 0, expected);
+            let SlotStatus::Open { lock: Some(lock), proof: Some(proof) } = status else {
+                panic!("expected a lock and a proof, got {status:?}");
+            };
+            assert!(*lock == *expected && proof.0[0] != proof.0[1]);
+        }
+        cluster.nodes[0].machine.power_cycle();
+        restart_validator(cluster, 0);
+    }
+}
+
+#[test]
+fn destroyed_entries_of_settled_slots_are_deleted() {
+    let (mut cluster, locks) = start_with_adjacent_locks();
+    cluster.apply_records(0..4, &[cluster.test.certify_batch(&locks)]);
+    destroy_lock_entries(&cluster);
+    run_scrub(&mut cluster);
+    cluster.run_for(REPAIR_TIMEOUT);
+    assert_repair_is_durable(&mut cluster, &[]);
+}
+
+#[test]
+fn adjacent_destroyed_locks_are_refetched() {
+    for settled_count in [0, 2] {
+        let (mut cluster, mut locks) = start_with_adjacent_locks();
+        for settled in locks.drain(1..1 + settled_count) {
+            cluster.apply_records(0..4, &[cluster.test.certify_batch(&[settled])]);
+        }
+        destroy_lock_entries(&cluster);
+        run_scrub(&mut cluster);
+        assert!(recover_validator(&mut cluster, 3));
+        assert_repair_is_durable(&mut cluster, &locks);
+    }
+}
+
+#[test]
+fn destroyed_lock_is_replaced_by_no_other_transfer() {
+    for is_forged in [false, true] {
+        let mut cluster = start_with_locks();
+        let [lock, second, third] =
+            [1, 2, 3].map(|amount| cluster.test.sign_transfer(1, 0, &[(2, amount)]));
+        let forged =
+            is_forged.then(|| SignedTransfer { signature: second.signature, ..lock }.into());
+        let proof = Some(EquivocationProof([second, third]).into());
+        let status = SlotStatus::Open { lock: forged, proof };
+        for node in &mut cluster.nodes[1..] {
+            let status = status.clone();
+            node.interceptor = Some(Box::new(move |_, response| match response {
+                Response::Slots(_) => Some(Response::Slots(vec![status.clone()])),
+                response => Some(response),
+            }));
+        }
+        destroy_lock_entries(&cluster);
+        let expected = cluster.nodes[0].archive.save_image();
+        run_scrub(&mut cluster);
+        assert!(!recover_validator(&mut cluster, 3) && has_damaged_lock(&mut cluster));
+        assert!(cluster.nodes[0].archive.save_image() == expected);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: nothing identifies the transfers of the abstention")]
+fn known_issue_abstention_without_payloads_and_index_records_is_not_refetched() {
+    let mut cluster = start_with_locks();
+    assert!(recover_validator(&mut cluster, 0));
+    destroy_lock_entries(&cluster);
+    run_scrub(&mut cluster);
+    cluster.run_for(5 * REPAIR_TIMEOUT);
+    assert!(
+        !has_damaged_lock(&mut cluster),
+        "known issue: nothing identifies the transfers of the abstention"
+    );
 }

@@ -216,7 +216,8 @@ impl Archive {
             Some(_) => self.segment_bounds.contains(&self.length),
             None => start.offset >= self.data_file_size,
         };
-        if is_segment_complete && start.offset > 0 {
+        let is_requested = self.reader.0.is_segment_requested.swap(false, SeqCst);
+        if (is_segment_complete || is_requested) && start.offset > 0 {
             start = DataLocation { file_number: start.file_number + 1, offset: 0 };
         }
         let number = self.length;

@@ -114,6 +114,7 @@ pub(super) struct ArchiveState {
     replaced_segment: Mutex<Option<Arc<SegmentFiles>>>,
     /// One segment in memory takes the entries that follow the deletion of the directory.
     has_unlinked_segment: AtomicBool,
+    pub(super) is_segment_requested: AtomicBool,
     pub(super) unsynced_bytes: AtomicU64,
     /// The first entry of the last read that has failed.
     pub(super) failed_read: Mutex<Option<u64>>,
@@ -189,6 +190,7 @@ impl ArchiveReader {
             open_segments: Mutex::default(),
             replaced_segment: Mutex::default(),
             has_unlinked_segment: false.into(),
+            is_segment_requested: false.into(),
             unsynced_bytes: 0.into(),
             failed_read: Mutex::default(),
             header_lock: Mutex::default(),
@@ -246,6 +248,11 @@ impl ArchiveReader {
             }
         }
         None
+    }
+
+    /// Makes the next appended entry start a segment, so that the current one can be pruned.
+    pub fn request_segment(&self) {
+        self.0.is_segment_requested.store(true, SeqCst);
     }
 
     /// Returns the size of all segments.

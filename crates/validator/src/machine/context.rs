@@ -29,6 +29,12 @@ pub(crate) struct Context {
 }
 
 impl Context {
+    /// Makes the next commit start a snapshot, unless one is running.
+    pub fn request_snapshot(&mut self) {
+        self.outbox.group_commit.expedite_snapshot();
+        self.ledger.record_network_id();
+    }
+
     /// Returns the time with which expiry times are compared.
     pub fn get_unix_time(&self) -> Duration {
         self.unix_time.unwrap_or(self.now)

@@ -1,7 +1,7 @@
 //! Frees the lock archive of the entries of settled slots.
 //!
 //! A pass copies the entries of open slots from the older segments to the archive's end. Those segments
-//! are pruned once a later snapshot is durable.
+//! are pruned once a later snapshot is durable. That also deletes damaged entries to which no slot refers.
 
 use std::time::Duration;
 
@@ -36,20 +36,39 @@ pub(crate) struct LockCompactor {
     pass: Option<Pass>,
     /// `None` while a job reads.
     step_time: Option<Duration>,
+    /// The first entry of the last segment that was ended because of its damage.
+    ended_segment: Option<u64>,
+    /// The end of the released entries when it last requested a snapshot.
+    snapshot_end: u64,
 }
 
 impl LockCompactor {
     pub fn new(archive: ArchiveReader) -> Self {
-        Self { archive, pass: None, step_time: Some(Duration::ZERO) }
+        Self {
+            archive,
+            pass: None,
+            step_time: Some(Duration::ZERO),
+            ended_segment: None,
+            snapshot_end: 0,
+        }
     }
 
-    /// Returns whether another step is due soon.
-    pub fn run_step(&mut self, context: &mut Context) -> bool {
+    /// Returns whether another step is due soon. `last_damaged` is the last damaged entry, if no slot refers to any.
+    pub fn run_step(&mut self, context: &mut Context, last_damaged: Option<u64>) -> bool {
+        // Pruning needs an intact index record at the end of the released entries.
+        let release_target = last_damaged.map(|number| number + 1);
+        let released_end = context.ledger.get_locks().get_unreferenced_end().0;
+        if release_target.is_some_and(|number| (self.snapshot_end..released_end).contains(&number))
+            && !context.outbox.group_commit.is_snapshot_running
+        {
+            self.snapshot_end = released_end;
+            context.request_snapshot();
+        }
         if self.step_time.is_none_or(|time| context.now < time) {
             return self.step_time.is_none();
         }
         let Some(Pass { boundary, next_account }) =
-            self.pass.take().or_else(|| self.start_pass(&context.ledger))
+            self.pass.take().or_else(|| self.start_pass(&mut context.ledger, release_target))
         else {
             return false;
         };
@@ -83,14 +102,22 @@ impl LockCompactor {
         }
     }
 
-    /// Returns a pass if it would copy less than half of the entries that it releases.
-    fn start_pass(&self, ledger: &Ledger) -> Option<Pass> {
+    /// Returns a pass if it would copy less than half of the entries that it releases, or release `release_target`.
+    fn start_pass(&mut self, ledger: &mut Ledger, release_target: Option<u64>) -> Option<Pass> {
         let boundary = self.archive.list_segments().last()?.entries.start;
         let start =
             ledger.get_locks().get_unreferenced_end().0.max(self.archive.get_start().number);
         let counts = ledger.get_counts();
         let max_copied_count = counts.locks + 2 * counts.proofs;
-        (boundary > start + 2 * max_copied_count)
+        if release_target >= Some(boundary) {
+            if self.ended_segment.replace(boundary) != Some(boundary) {
+                self.archive.request_segment();
+                ledger.append_lock_padding();
+            }
+            return None;
+        }
+        let has_damage = release_target >= Some(start);
+        (has_damage || boundary > start + 2 * max_copied_count)
             .then_some(Pass { boundary: LockPosition(boundary), next_account: AccountIndex(0) })
     }
 }

@@ -27,7 +27,7 @@ use super::{
         proposals::{record_proposal, verify_proposal},
         record_queries::{RecordFormat, fetch_records, find_certificate, list_records},
         recovery::Recovery,
-        repairs::{DamagedSlotSearch, repair_damage},
+        repairs::{DamagedSlotSearch, relocate_refetched_slots, repair_damage},
         report_server::{ReportServer, record_request_view},
         vote_pipeline::{VotePipeline, release_votes},
     },
@@ -140,10 +140,7 @@ impl Validator {
                 self.archive_server.release_committed_queries(group_commit);
             }
             Event::Installed => self.context.outbox.group_commit.is_installing = false,
-            Event::SnapshotDamaged | Event::SnapshotDue => {
-                self.context.outbox.group_commit.expedite_snapshot();
-                self.context.ledger.record_network_id();
-            }
+            Event::SnapshotDamaged | Event::SnapshotDue => self.context.request_snapshot(),
             Event::DiskFull(is_full) => self.is_disk_full = is_full,
             Event::LogLost(is_lost) => self.is_log_lost = is_lost,
             Event::FreeBytes(free_bytes) => self.free_bytes = free_bytes,
@@ -623,10 +620,13 @@ impl Validator {
         if self.checkpoint_receiver.estimate_snapshot_bytes(&self.context.ledger) == 0 {
             self.checkpoint_receiver.drop_useless_download(&mut self.context);
         }
-        let is_compacting =
-            self.get_availability().can_write() && self.lock_compactor.run_step(&mut self.context);
-        let ledger = &mut self.context.ledger;
         let damage = &self.archive_server.get_archives().damage;
+        let is_compacting = self.get_availability().can_write() && {
+            relocate_refetched_slots(&mut self.context.ledger, damage);
+            let last_damaged = self.damaged_slot_search.find_last_unreferenced(damage);
+            self.lock_compactor.run_step(&mut self.context, last_damaged)
+        };
+        let ledger = &mut self.context.ledger;
         let is_searching = self.damaged_slot_search.run_step(ledger, damage);
         if self.housekeeping_time.is_zero() {
             ledger.retry_deferred_transfers();

@@ -17,7 +17,7 @@ pub use self::{
     packed::{Format1Slot, PackedSlot, TruncatedSlot},
     reader::{LockIdentity, LockReader, SlotLocation},
     recent::MAX_RECENT_LOCK_AGE,
-    relocation::ArchivedTransfer,
+    relocation::{ArchivedTransfer, build_padding_transfer},
     slot::{FingerprintKey, LockedId, RecentLock, TransferLocation},
     table::LockTable,
 };

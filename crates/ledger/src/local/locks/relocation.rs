@@ -2,7 +2,10 @@
 //!
 //! It needs no log entry: a restart returns to the positions in the snapshot, which are not pruned yet.
 
-use quorumpay_protocol::{LockPosition, SignedTransfer, TransferId, compact::AccountIndex};
+use quorumpay_protocol::{
+    Address, Amount, LockPosition, Memo, Output, Sequence, SignedTransfer, Slot, Transfer,
+    TransferId, compact::AccountIndex,
+};
 
 use super::{
     reader::LockReader,
@@ -16,6 +19,17 @@ const MAX_SCANNED_SLOTS: usize = 2048;
 
 /// An entry of the lock archive.
 pub type ArchivedTransfer = (LockPosition, TransferId, SignedTransfer);
+
+/// Returns a transfer that decodes like any other entry, and has an invalid signature.
+pub fn build_padding_transfer() -> SignedTransfer {
+    let address = Address([0; 32]);
+    let output = Output { recipient: address, amount: Amount(1), memo: Memo::default() };
+    let transfer = Transfer::new(Slot { sender: address, sequence: Sequence::ZERO }, [output]);
+    SignedTransfer {
+        transfer: transfer.expect("it has one positive output"),
+        signature: [0xff; 64],
+    }
+}
 
 impl ArchivedSlot {
     /// Returns the distinct positions, ascending.

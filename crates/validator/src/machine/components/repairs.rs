@@ -46,6 +46,23 @@ impl DamagedSlotSearch {
         self.next_account = next;
         next.is_some()
     }
+
+    /// Returns the last damaged entry, once the search has ended and no open slot has damage.
+    pub fn find_last_unreferenced(&self, damage: &DamageSet) -> Option<u64> {
+        let last = damage.locks.lock().last().copied()?;
+        let has_ended = self.next_account.is_none() && damage.unresolved_locks.lock().is_empty();
+        (has_ended && damage.list_slots().is_empty()).then_some(last)
+    }
+}
+
+/// Appends the copies that could not be written in place to the lock archive.
+pub(crate) fn relocate_refetched_slots(ledger: &mut Ledger, damage: &DamageSet) {
+    let slots = mem::take(&mut *damage.refetched_slots.lock());
+    for (slot, transfers) in slots {
+        if let Some(account) = ledger.get_accounts().find_account(&slot.sender) {
+            ledger.relocate_slot(account, &transfers);
+        }
+    }
 }
 
 /// Rebuilds index records, applies `replacement`, and answers with the remaining damage.
@@ -72,6 +89,9 @@ pub(crate) fn repair_damage(
             archives.damage.remove_damage(Damage::Lock(intact.slot));
         }
         let archive_end = ArchivePosition(archives.records.get_length());
-        Ok(Response::Damage { items: archives.list_damage(), archive_end })
+        let (mut items, refetched) =
+            (archives.list_damage(), archives.damage.refetched_slots.lock());
+        items.retain(|item| !matches!(item, Damage::Lock(slot) if refetched.contains_key(slot)));
+        Ok(Response::Damage { items, archive_end })
     });
 }

@@ -1,14 +1,15 @@
 //! The damage that the scrub has found, and its repair with the copies that the relay fetches.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 use anyhow::Context;
 use parking_lot::Mutex;
 use quorumpay_ledger::{
-    AccountFinder, RecordConverter, decode_lock_entry, encode_archived_record, measure_lock_entry,
+    AccountFinder, ArchivedTransfer, RecordConverter, decode_lock_entry, encode_archived_record,
+    measure_lock_entry,
 };
 use quorumpay_protocol::{
     ArchivePosition, ChainHash, EncodedRecord, LockPosition, Network, RecordId, Slot,
@@ -30,6 +31,8 @@ pub(crate) struct DamageSet {
     pub locks: Mutex<BTreeSet<u64>>,
     /// Those of `locks` whose slots the state thread has yet to search for.
     pub unresolved_locks: Mutex<BTreeSet<u64>>,
+    /// All entries of the damaged slots that the state thread has yet to relocate.
+    pub refetched_slots: Mutex<BTreeMap<Slot, Vec<ArchivedTransfer>>>,
     /// Held during the I/O of a replacement.
     replacement: Mutex<()>,
     is_snapshot_damaged: AtomicBool,

@@ -1,8 +1,13 @@
 //! Restores the lock archive's entries of one open slot from another validator's copies.
 
-use quorumpay_ledger::{Ledger, LockIdentity, SlotLocation, TransferLocation, encode_lock_entry};
+use std::collections::BTreeMap;
+
+use quorumpay_ledger::{
+    ArchivedTransfer, Ledger, LockIdentity, SlotLocation, TransferLocation, encode_lock_entry,
+};
 use quorumpay_protocol::{
-    ChainHash, LockPosition, NetworkId, RecordId, SignedTransfer, Slot, message::SlotStatus,
+    ChainHash, LockPosition, NetworkId, RecordId, SignedTransfer, Slot, TransferId,
+    message::SlotStatus,
 };
 use quorumpay_storage::ArchiveEntry;
 
@@ -33,7 +38,8 @@ impl DamagedSlot {
     }
 
     /// Writes those transfers of `status` that the slot has stored before. The fingerprint identifies
-    /// the lock, and the index records identify the transfers of a proof.
+    /// the lock, and the index records identify the transfers of a proof. A slot that is still
+    /// unreadable is queued for relocation.
     pub fn restore_entries(
         &self,
         archives: &Archives,
@@ -41,28 +47,64 @@ impl DamagedSlot {
         status: SlotStatus,
     ) -> anyhow::Result<()> {
         let SlotStatus::Open { lock, proof } = status else { return Ok(()) };
-        for copy in proof.into_iter().flat_map(|proof| proof.0).chain(lock.map(|lock| *lock)) {
-            let Some(id) = copy.verify(network_id) else { continue };
-            let Some(position @ LockPosition(number)) =
-                self.find_position(archives, network_id, &copy)
-            else {
-                continue;
-            };
-            let (locks, payload) = (&archives.locks, encode_lock_entry(&copy));
-            let is_written = if has_id(archives, position, id.0) {
-                locks.read_entry(number).is_err() && locks.replace_payload(number, &payload)?
-            } else {
-                let chain = ChainHash(locks.read_chain(number)?).extend(&RecordId(id.0));
-                locks.replace_entries(
-                    number,
-                    &[ArchiveEntry { id: id.0, chain: chain.0, payload }],
-                )?
-            };
-            if is_written {
+        let copies = proof.into_iter().flat_map(|proof| proof.0).chain(lock.map(|lock| *lock));
+        let copies = Vec::from_iter(copies.filter(|copy| {
+            *copy.transfer.get_slot() == self.slot && copy.verify(network_id).is_some()
+        }));
+        for copy in &copies {
+            if let Some(position) = self.find_position(archives, network_id, copy)
+                && write_entry(archives, position, copy.transfer.compute_id(network_id), copy)?
+            {
                 report_repair(position);
             }
         }
+        if let Some(entries) = self.collect_entries(archives, network_id, &copies) {
+            archives.damage.refetched_slots.lock().insert(self.slot, entries);
+            report_repair(self.slot);
+        }
         Ok(())
+    }
+
+    /// Returns all entries of the slot, if some are unreadable and `copies` has each of those. Only
+    /// where no report has the entry may a copy differ from the original: any two transfers are a proof.
+    fn collect_entries(
+        &self,
+        archives: &Archives,
+        network_id: &NetworkId,
+        copies: &[SignedTransfer],
+    ) -> Option<Vec<ArchivedTransfer>> {
+        let SlotLocation::Open { lock, proof } = &self.location else { return None };
+        let proof = Vec::from_iter(proof.iter().flatten().filter_map(get_position));
+        let positions = proof.iter().copied().chain(lock.as_ref().and_then(get_position));
+        let mut reader = MeteredArchives::new(archives.clone());
+        let mut entries = BTreeMap::from_iter(positions.map(|position| {
+            (position, reader.read_transfer(TransferLocation::Archive(position)).ok())
+        }));
+        if entries.values().all(Option::is_some) {
+            return None;
+        }
+        for copy in copies {
+            if let Some(position) = self.find_position(archives, network_id, copy) {
+                entries.insert(position, Some(copy.clone()));
+            }
+        }
+        let compute_id = |signed: &SignedTransfer| signed.transfer.compute_id(network_id);
+        let reported = self.reported.iter().flat_map(|(_, locations)| locations);
+        let reported = Vec::from_iter(reported.filter_map(get_position));
+        for (position, other) in proof.iter().zip(proof.iter().rev()) {
+            if entries[position].is_none()
+                && !reported.contains(position)
+                && archives.locks.read_index(position.0, 1).is_err()
+            {
+                let other_id = entries[other].as_ref().map(compute_id);
+                let copy = copies.iter().find(|copy| Some(compute_id(copy)) != other_id);
+                entries.insert(*position, copy.cloned());
+            }
+        }
+        let entries = entries.into_iter();
+        entries
+            .map(|(position, signed)| Some((position, compute_id(signed.as_ref()?), signed?)))
+            .collect()
     }
 
     fn find_position(
@@ -72,10 +114,6 @@ impl DamagedSlot {
         copy: &SignedTransfer,
     ) -> Option<LockPosition> {
         let SlotLocation::Open { lock, proof } = &self.location else { return None };
-        let get_position = |location: &TransferLocation| match location {
-            TransferLocation::Archive(position) => Some(*position),
-            TransferLocation::Memory(_) => None,
-        };
         let lock_position = lock.as_ref().and_then(get_position);
         if let Some((identity, _)) = &self.reported
             && identity.matches_transfers(network_id, std::slice::from_ref(copy))
@@ -84,9 +122,36 @@ impl DamagedSlot {
         }
         proof.iter().flatten().filter_map(get_position).find(|position| {
             Some(*position) != lock_position
-                && *copy.transfer.get_slot() == self.slot
                 && has_id(archives, *position, copy.transfer.compute_id(network_id).0)
         })
+    }
+}
+
+fn get_position(location: &TransferLocation) -> Option<LockPosition> {
+    match location {
+        TransferLocation::Archive(position) => Some(*position),
+        TransferLocation::Memory(_) => None,
+    }
+}
+
+/// Returns whether it has replaced the entry. Without its own index record, that needs both neighbors'.
+fn write_entry(
+    archives: &Archives,
+    position @ LockPosition(number): LockPosition,
+    id: TransferId,
+    copy: &SignedTransfer,
+) -> anyhow::Result<bool> {
+    let (locks, payload) = (&archives.locks, encode_lock_entry(copy));
+    if has_id(archives, position, id.0) {
+        return Ok(locks.read_entry(number).is_err() && locks.replace_payload(number, &payload)?);
+    }
+    let result = locks.read_chain(number).and_then(|previous| {
+        let chain = ChainHash(previous).extend(&RecordId(id.0)).0;
+        locks.replace_entries(number, &[ArchiveEntry { id: id.0, chain, payload }])
+    });
+    match result {
+        Err(error) if error.is_data_loss() => Ok(false),
+        result => Ok(result?),
     }
 }
 
