@@ -7,23 +7,22 @@ With f + 1 wrong clocks, about half of the page was old.
 
 **Cause.** Since [the fix of the order](bug-history-omits-newest-payments.md), the indexer and the command both sorted by the median vote time, without a bound.
 
-**Fix.** A record dated over 2 s after the indexer's clock is stored with its arrival time, and ordered by that. A plain minimum of the two times would
-bury new payments if the indexer's own clock were behind, so the arrival time is never before an earlier payment's.
+**The attempt, which is reverted.** The indexer stored the arrival time of a record dated over 2 s after its own clock, and ordered it by that.
+The command moved a transfer behind every later one of its sender. A model that reviewed this found two worse bugs.
 
-The command cannot adopt the indexer's order, because listing the newest credit last would hide it. It overrides a date only with evidence: the date is ahead of
-the local and the validators' clocks, or after that of a later transfer of the same sender.
+| trigger | effect |
+| --- | --- |
+| Only the indexer's clock is 10 minutes behind, while an export fills a gap | The first page had none of the 20 newest payments, also after a correction and a rebuild, since the arrival times were in the log |
+| One transfer is dated 10 minutes in the past | `wallet history` omitted its sender's 30 correctly dated payments too |
 
-**Tests.** `payment_with_a_future_date_is_ordered_by_its_arrival`, `arrival_time_is_not_before_an_earlier_payment_if_the_clock_has_stepped_back`,
-`provably_wrong_date_does_not_make_a_payment_the_newest` and `indexer_cannot_move_a_payment_with_a_plausible_date`.
+The original bug needs f + 1 wrong clocks, moves only wrongly dated payments, and lets new ones onto the first page once the wrong date has passed.
 
-**Cost.** One byte for each 32 transfers. An indexer whose clock is behind orders a backfill by arrival, as far as its dates are after that clock.
-A dishonest indexer can move a payment beyond the limit while that is dated in the future.
+**Other rules that were considered.**
 
-## What stays open
+- Comparing a date with the sources' clocks too misses the original case, in which those are all ahead. At the arrival, that case has the same inputs
+  as an indexer whose clock is behind, and a late payment needs the opposite order there.
+- Exempting exported records leaves the first bug for a source that returns late.
+- Two dates that contradict their sequences do not show which one is wrong. Raising the later one would let one future date move all later payments of its sender.
 
-Votes have the only times that anybody signs, so two cases have the same inputs as a case that needs the opposite order.
-
-- A wrong date that has passed at the arrival looks like a backfill. That is so for clocks that are behind, and for an indexer that lags. Test:
-  `known_issue_wrong_date_in_the_past_decides_the_order`.
-- Once a wrong date has passed, the indexer's right order of two senders' credits looks like an attempt to hide the newest. The command then sorts them by date. Test:
-  `known_issue_wrong_date_that_has_passed_decides_the_order_of_two_senders`.
+**Tests.** `late_payment_is_ordered_by_its_date_if_the_local_clock_is_behind` and `past_date_does_not_move_other_payments_of_its_sender` fail with the attempt.
+The bug stays open: `known_issue_wrong_date_in_the_future_decides_the_order` and `known_issue_wrong_date_in_the_past_decides_the_order`.

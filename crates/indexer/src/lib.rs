@@ -31,4 +31,4 @@ pub use client::{ClientError, IndexerClient};
 pub use config::Config;
 pub use http::access::Credential;
 pub use server::{Indexer, run};
-pub use vote_time::{MAX_CLOCK_SKEW_MS, compute_vote_time};
+pub use vote_time::compute_vote_time;

@@ -4,17 +4,9 @@ use itertools::Itertools;
 use jiff::Timestamp;
 use quorumpay_protocol::{FinalityProof, Vote, VoteBody};
 
-/// A date is wrong if it is more than this after a time by which its payment was final.
-pub const MAX_CLOCK_SKEW_MS: u64 = 2000;
-
 /// Returns the `indexed_at` of a payment with `proof`, which must have been verified.
 pub fn compute_vote_time(proof: &FinalityProof) -> Timestamp {
     to_timestamp(SortedVotes::new(&proof.votes).find_median_time_ms(proof.index.into()))
-}
-
-/// Returns the time by which a history orders a payment.
-pub(crate) fn select_sort_time_ms(vote_time_ms: u64, arrival_time_ms: Option<u64>) -> u64 {
-    vote_time_ms.min(arrival_time_ms.unwrap_or(u64::MAX))
 }
 
 /// Saturates in the year 9999, which only more than f faulty validators can cause.
@@ -28,13 +20,6 @@ pub(crate) struct SortedVotes<'a>(Vec<&'a VoteBody>);
 impl<'a> SortedVotes<'a> {
     pub fn new(votes: &'a [Vote]) -> Self {
         Self(votes.iter().map(|vote| &vote.body).sorted_by_key(|body| body.timestamp_ms).collect())
-    }
-
-    /// Returns the latest median of the leaves `indexes`, or 0 if there is none.
-    pub fn find_latest_time_ms(&self, indexes: impl Iterator<Item = usize>) -> u64 {
-        let are_equal = self.0.iter().all(|body| body.refused.is_empty());
-        let indexes = indexes.take(if are_equal { 1 } else { usize::MAX });
-        indexes.map(|index| self.find_median_time_ms(index)).max().unwrap_or(0)
     }
 
     /// Returns the median timestamp of the votes that accept the leaf `index`. They are at least

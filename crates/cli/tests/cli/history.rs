@@ -341,3 +341,31 @@ async fn missing_debit_is_reported_although_the_credits_reach_the_limit() {
     let message = shell.expect_error(7, &command);
     assert!(message.contains("--accept-missing-history"), "{message}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn past_date_does_not_move_other_payments_of_its_sender() {
+    let (test, shell) = start_cluster(None).await;
+    for (count, (sender, sequence)) in (1..).zip([(0, 0), (1, 0), (0, 1), (0, 2)]) {
+        let transfer = test.keys.sign_transfer(sender, sequence, &[(1 - sender, 5 - count)]);
+        test.settle_transfer(transfer).await;
+        test.assert_converges(count).await;
+    }
+    let transfer = test.keys.sign_transfer(0, 2, &[(1, 1)]).transfer;
+    let tree = BatchTree::build(&[transfer.compute_id(test.get_network().get_id())]);
+    let body = VoteBody { timestamp_ms: 1000, ..VoteBody::default() };
+    let votes =
+        (0..3).map(|signer| test.keys.sign_vote(signer, &tree.get_batch_id(), body.clone()));
+    let file = CertificateFile::Transfer(Certificate::new(transfer, &tree, 0, votes.collect()));
+    let url = test.get_network().get_file().indexers[0].clone();
+    let url = start_lying_indexer(url, move |path, body| {
+        if path.contains("/history") {
+            let mut page: Value = serde_json::from_slice(body).unwrap();
+            page["entries"][0]["certificate_file"] = BASE64_STANDARD.encode(file.encode()).into();
+            page["entries"][0]["indexed_at"] = "1970-01-01T00:00:01Z".into();
+            *body = page.to_string().into();
+        }
+    });
+    let history =
+        shell.run_command(&format!("wallet history --wallet payee --limit 1 --indexer {url}"));
+    assert_eq!(history["entries"][0]["amount"], "0.000002");
+}

@@ -16,11 +16,10 @@ use super::{
     read_value,
     table::{Key, Table},
 };
-use crate::vote_time::{SortedVotes, select_sort_time_ms};
+use crate::vote_time::SortedVotes;
 
 const SALT_KEY: &str = "salt";
 const CHECKPOINT_KEY: &str = "checkpoint";
-const LATEST_TIME_KEY: &str = "latest_time";
 const DATED_CREDITS: &str = "dated_credits";
 /// Two concurrent compactions for each table.
 const COMPACTION_THREADS: usize = 8;
@@ -29,7 +28,7 @@ const COMPACTION_THREADS: usize = 8;
 /// recipient, and so could search for one that shares a public hash with another account.
 pub type AccountHash = [u64; 2];
 
-/// A vote time or [`LogEntry::arrival_time_ms`], and a position. A history is in this order.
+/// A vote time in milliseconds, and a position. A history is in this order.
 pub type DatedPosition = (u64, Position);
 
 /// The entries of one record for each table.
@@ -95,17 +94,11 @@ impl Indexes {
         Ok(read_value(&self.metadata, CHECKPOINT_KEY)?.unwrap_or_default())
     }
 
-    /// Returns the latest time by which a history orders a payment before the checkpoint.
-    pub fn load_latest_time_ms(&self) -> Result<u64> {
-        Ok(read_value(&self.metadata, LATEST_TIME_KEY)?.unwrap_or_default())
-    }
-
     /// Flushes the sealed buffers, which reach up to `end`. After a crash in between, the replay
     /// from the previous checkpoint writes some entries again, with the same values.
-    pub fn flush_buffers(&self, end: ArchiveCursor, latest_time_ms: u64) -> Result<()> {
+    pub fn flush_buffers(&self, end: ArchiveCursor) -> Result<()> {
         [&self.ids, &self.debits, &self.credits].into_iter().try_for_each(Table::flush_buffer)?;
         self.dated_credits.flush_buffer()?;
-        self.metadata.insert(LATEST_TIME_KEY, codec::encode(&latest_time_ms))?;
         self.metadata.insert(CHECKPOINT_KEY, codec::encode(&end))?;
         Ok(self.database.persist(PersistMode::SyncData)?)
     }
@@ -143,9 +136,7 @@ impl Indexes {
             for (output_index, output) in transfer.get_outputs().iter().enumerate() {
                 outputs.push((&output.recipient, last.with_output(output_index).0));
             }
-            let vote_time_ms = votes.find_median_time_ms(leaf_index);
-            times_ms
-                .resize(outputs.len(), select_sort_time_ms(vote_time_ms, entry.arrival_time_ms));
+            times_ms.resize(outputs.len(), votes.find_median_time_ms(leaf_index));
         }
         let debit_keys = self.build_slot_keys(slots.into_iter()).into_iter();
         let credit_keys = self.build_keys(outputs.into_iter()).into_iter();

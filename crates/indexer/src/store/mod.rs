@@ -46,7 +46,6 @@ use parking_lot::{Mutex, RwLock};
 use quorumpay_protocol::{
     Address, HashedRecord, NetworkId, RecordId, Transfer, recovery::ArchiveCursor,
 };
-use quorumpay_service::read_unix_time;
 use quorumpay_storage::{Disk, FileLock, OsDisk};
 use rayon::prelude::*;
 use tokio::sync::Semaphore;
@@ -71,7 +70,7 @@ use self::{
     values::{read_required, read_value},
     waiters::Waiters,
 };
-use crate::{Config, MAX_CLOCK_SKEW_MS, number_set::NumberSet};
+use crate::{Config, number_set::NumberSet};
 
 /// Slots that one task looks up: enough to outweigh the cost of handing it to another thread.
 const MIN_LOOKUPS_PER_TASK: usize = 128;
@@ -109,8 +108,6 @@ pub struct HistoryStore {
 struct Writer {
     /// The end of the part of the log that the indexes cover.
     end: ArchiveCursor,
-    /// The latest time by which a history orders a payment.
-    latest_time_ms: u64,
     flush_thread: Option<JoinHandle<Result<()>>>,
 }
 
@@ -167,8 +164,7 @@ impl HistoryStore {
         if store.log.read_chain(end.get_record_count())? != Some(end.chain) {
             return Err(StoreError::ForeignIndexes(end.get_record_count()));
         }
-        let latest_time_ms = store.indexes.load_latest_time_ms()?;
-        let mut writer = Writer { end, latest_time_ms, flush_thread: None };
+        let mut writer = Writer { end, flush_thread: None };
         while let Some(entry) = store.log.read_entry(writer.end.get_record_count())? {
             let mut end = writer.end;
             end.advance(&entry.record.compute_id());
@@ -275,16 +271,9 @@ impl HistoryStore {
             )?;
         }
         let mut entries = Vec::new();
-        let clock_ms = read_unix_time().as_millis() as u64;
-        // If this machine's clock is behind, a new payment still follows the earlier ones.
-        let mut now_ms = writer.latest_time_ms.max(clock_ms);
-        for (id, mut entry) in selected_ids.into_iter().zip(self.mark_new_transfers(selected)?) {
+        for (id, entry) in selected_ids.into_iter().zip(self.mark_new_transfers(selected)?) {
             if !entry.new_transfers.is_empty() {
                 numbers.insert(*id, Some(writer.end.get_record_count() + entries.len() as u64));
-                let is_postdated =
-                    entry.find_latest_time_ms().saturating_sub(clock_ms) > MAX_CLOCK_SKEW_MS;
-                entry.arrival_time_ms = is_postdated.then_some(now_ms);
-                now_ms = now_ms.max(entry.find_latest_time_ms());
                 entries.push(entry);
             }
         }
@@ -328,7 +317,7 @@ impl HistoryStore {
         let entries = records.into_iter().zip(new_keys).map(|(record, keys)| {
             let indexes =
                 (0..keys.len()).filter(|i| keys[*i].is_some_and(|key| marked.insert(key)));
-            LogEntry { record, new_transfers: indexes.collect(), arrival_time_ms: None }
+            LogEntry { record, new_transfers: indexes.collect() }
         });
         Ok(entries.collect())
     }
@@ -360,15 +349,12 @@ impl HistoryStore {
         drop(publication);
         let credits = records.iter().flat_map(|record| &record.credits);
         self.waiters.wake_accounts(credits.map(|(key, _)| key.hash));
-        let latest_time_ms =
-            entries.iter().map(LogEntry::find_latest_time_ms).fold(writer.latest_time_ms, u64::max);
-        (writer.end, writer.latest_time_ms) = (end, latest_time_ms);
+        writer.end = end;
         if indexes.credits.get_buffered_count() >= self.max_buffered_payments {
             writer.wait_for_flush()?;
             indexes.seal_buffers();
             let indexes = self.indexes.clone();
-            writer.flush_thread =
-                Some(thread::spawn(move || indexes.flush_buffers(end, latest_time_ms)));
+            writer.flush_thread = Some(thread::spawn(move || indexes.flush_buffers(end)));
         }
         Ok(())
     }
@@ -411,7 +397,6 @@ pub(crate) mod tests {
 
     use futures::FutureExt;
     use quorumpay_http::HttpConfig;
-    use quorumpay_protocol::{VoteBody, testing::TestNetwork};
     use tokio::runtime::Builder;
 
     use super::*;
@@ -454,23 +439,6 @@ pub(crate) mod tests {
             assert_eq!(store.log.resume_clock(unix_time_ms).unwrap(), 2100);
         }
         assert_eq!(store.log.count_arrived_records(9000).unwrap(), 4);
-    }
-
-    #[test]
-    fn arrival_time_is_not_before_an_earlier_payment_if_the_clock_has_stepped_back() {
-        let (directory, keys) = (tempfile::tempdir().unwrap(), TestNetwork::new(4, &[1]));
-        let earlier_time_ms = read_unix_time().as_millis() as u64 + 3_600_000;
-        let store = open_store(directory.path());
-        store.indexes.flush_buffers(ArchiveCursor::default(), earlier_time_ms).unwrap();
-        drop(store);
-        let record = keys.certify_batch(&[keys.sign_transfer(0, 0, &[(1, 1)])]);
-        let mut hashed = record.verify(&keys.network).unwrap();
-        let body = VoteBody { timestamp_ms: earlier_time_ms + 60_000, ..VoteBody::default() };
-        let sign_vote = |signer| keys.sign_vote(signer, &hashed.tree.get_batch_id(), body.clone());
-        hashed.record.votes = (0..3).map(sign_vote).collect();
-        let store = open_store(directory.path());
-        store.commit_records(vec![hashed], RecordOrigin::Source).unwrap();
-        assert_eq!(store.log.read_vote_times(&[Position::default()]).unwrap(), [earlier_time_ms]);
     }
 
     #[test]

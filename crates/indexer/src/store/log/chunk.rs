@@ -4,8 +4,6 @@
 //! need the rest of the record: ids, dates and Merkle paths. Further outputs are in segments. So one
 //! payment costs at most a chunk and a segment, whatever the size of its transfer and its record.
 
-use std::io::{self, Read};
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::{Itertools, izip};
 use jiff::Timestamp;
@@ -14,7 +12,6 @@ use quorumpay_protocol::{
     codec::{read_varint, write_varint},
 };
 
-use super::LogEntry;
 use crate::vote_time::{SortedVotes, to_timestamp};
 
 /// About 3 KB of single payments, which is within one block.
@@ -30,14 +27,6 @@ pub struct Chunk {
     /// The hashes that cover the other leaves of the batch.
     pub cover: Vec<Hash>,
     pub transfers: Vec<StoredTransfer>,
-    /// See [`LogEntry::arrival_time_ms`].
-    #[borsh(deserialize_with = "read_arrival_time")]
-    pub arrival_time_ms: Option<u64>,
-}
-
-/// A chunk ends before this field up to format version 3.
-fn read_arrival_time(reader: &mut impl Read) -> io::Result<Option<u64>> {
-    Option::deserialize_reader(&mut reader.chain(&[0][..]))
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -81,8 +70,7 @@ impl StoredTransfer {
 }
 
 /// Returns the chunks of a verified record.
-pub fn build_chunks(entry: &LogEntry) -> Vec<Chunk> {
-    let HashedRecord { record, ids, tree } = &entry.record;
+pub fn build_chunks(HashedRecord { record, ids, tree }: &HashedRecord) -> Vec<Chunk> {
     let votes = SortedVotes::new(&record.votes);
     let leaves = izip!(record.indexes.iter(), &record.transfers, ids).collect_vec();
     let chunks = leaves.chunks(CHUNK_LENGTH).map(|leaves| {
@@ -90,7 +78,7 @@ pub fn build_chunks(entry: &LogEntry) -> Vec<Chunk> {
             StoredTransfer::new(transfer, *id, votes.find_median_time_ms(index))
         });
         let cover = tree.get_cover(leaves.iter().map(|(index, ..)| *index));
-        Chunk { cover, transfers: transfers.collect(), arrival_time_ms: entry.arrival_time_ms }
+        Chunk { cover, transfers: transfers.collect() }
     });
     chunks.collect()
 }

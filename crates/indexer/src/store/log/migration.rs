@@ -24,9 +24,9 @@ impl RecordLog {
                     read_required(&old_chunks, build_chunk_key(number, start))?;
                 transfers.extend(chunk);
             }
-            let entry = header.build_entry(&self.network_id, transfers, None)?;
+            let entry = header.build_entry(&self.network_id, transfers)?;
             let mut batch = self.database.batch();
-            self.insert_transfers(&mut batch, number, &entry);
+            self.insert_transfers(&mut batch, number, &entry.record);
             batch.commit()?;
             number += 1;
         }

@@ -29,7 +29,7 @@ use super::{
     options::{ExpiryFilter, get_paged_options},
     read_required, read_value,
 };
-use crate::vote_time::{SortedVotes, select_sort_time_ms, to_timestamp};
+use crate::vote_time::{SortedVotes, to_timestamp};
 
 /// Covers the keys and values of the log and of the indexes. Version 3 adds transfers of kind 1,
 /// shared refused sets and expiry, and its decoders read the values of version 2. Version 4 adds the
@@ -55,18 +55,9 @@ const START_KEY: [u8; 1] = [0];
 pub struct LogEntry {
     pub record: HashedRecord,
     pub new_transfers: IndexSet,
-    /// The time of its commit, if it was dated after that. A history orders it by this time instead.
-    pub arrival_time_ms: Option<u64>,
 }
 
 impl LogEntry {
-    /// Returns the latest time by which a history orders one of the record's transfers.
-    pub fn find_latest_time_ms(&self) -> u64 {
-        let Record { votes, indexes, .. } = &self.record.record;
-        let time_ms = SortedVotes::new(votes).find_latest_time_ms(indexes.iter());
-        select_sort_time_ms(time_ms, self.arrival_time_ms)
-    }
-
     /// Iterates over the leaf index, the id and the contents of each new transfer.
     pub fn iter_new_transfers(&self) -> impl Iterator<Item = (usize, &TransferId, &Transfer)> {
         let HashedRecord { record, ids, .. } = &self.record;
@@ -115,16 +106,11 @@ struct Header {
 }
 
 impl Header {
-    fn build_entry(
-        self,
-        network_id: &NetworkId,
-        transfers: Vec<Transfer>,
-        arrival_time_ms: Option<u64>,
-    ) -> Result<LogEntry> {
+    fn build_entry(self, network_id: &NetworkId, transfers: Vec<Transfer>) -> Result<LogEntry> {
         let Self { new_transfers, leaf_count, indexes, cover, votes, .. } = self;
         let record = Record { leaf_count, indexes, cover, votes, transfers };
         let record = record.compute_hashes(network_id).map_err(StoreError::from_corruption)?;
-        Ok(LogEntry { record, new_transfers, arrival_time_ms })
+        Ok(LogEntry { record, new_transfers })
     }
 }
 
@@ -269,7 +255,7 @@ impl RecordLog {
             let position = number.map_or(arrival, |number| Position::new(number, 0, STORED_OUTPUT));
             batch.insert(&self.record_ids, id.0, codec::encode(&position));
         }
-        for entry @ LogEntry { record: hashed, new_transfers, .. } in entries {
+        for LogEntry { record: hashed, new_transfers } in entries {
             let (id, number, record) =
                 (hashed.compute_id(), end.get_record_count(), &hashed.record);
             end.advance(&id);
@@ -282,7 +268,7 @@ impl RecordLog {
                 votes: record.votes.clone(),
             };
             batch.insert(&self.headers, number.to_be_bytes(), codec::encode(&header));
-            self.insert_transfers(&mut batch, number, entry);
+            self.insert_transfers(&mut batch, number, hashed);
         }
         if !entries.is_empty() {
             batch.insert(&self.metadata, COMMIT_TAG_KEY, build_commit_tag(end));
@@ -305,11 +291,11 @@ impl RecordLog {
     }
 
     /// Adds the chunks and the segments of the record `number` to `batch`.
-    fn insert_transfers(&self, batch: &mut OwnedWriteBatch, number: u64, entry: &LogEntry) {
-        for (start, chunk) in (0..).step_by(CHUNK_LENGTH).zip(build_chunks(entry)) {
+    fn insert_transfers(&self, batch: &mut OwnedWriteBatch, number: u64, hashed: &HashedRecord) {
+        for (start, chunk) in (0..).step_by(CHUNK_LENGTH).zip(build_chunks(hashed)) {
             batch.insert(&self.chunks, build_chunk_key(number, start), codec::encode(&chunk));
         }
-        for (index, transfer) in entry.record.record.transfers.iter().enumerate() {
+        for (index, transfer) in hashed.record.transfers.iter().enumerate() {
             for (start, outputs) in iter_segments(transfer) {
                 let key = Position::new(number, index, start).0.to_be_bytes();
                 batch.insert(&self.segments, key, codec::encode(outputs));

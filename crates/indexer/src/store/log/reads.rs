@@ -8,7 +8,6 @@ use super::{
     chunk::{CHUNK_LENGTH, Chunk, StoredTransfer, find_segment_start},
     read_required,
 };
-use crate::vote_time::select_sort_time_ms;
 
 /// What the certificates of one chunk's transfers share.
 pub struct ChunkProof {
@@ -30,15 +29,14 @@ impl ChunkProof {
 impl RecordLog {
     pub fn read_entry(&self, number: u64) -> Result<Option<LogEntry>> {
         let Some(header) = self.read_header(number)? else { return Ok(None) };
-        let (mut transfers, mut arrival_time_ms) = (Vec::with_capacity(header.indexes.len()), None);
+        let mut transfers = Vec::with_capacity(header.indexes.len());
         for start in (0..header.indexes.len()).step_by(CHUNK_LENGTH) {
             let chunk = self.read_chunk(Position::new(number, start, 0))?;
-            arrival_time_ms = chunk.arrival_time_ms;
             for (index, stored) in (start..).zip(&chunk.transfers) {
                 transfers.push(self.read_transfer(Position::new(number, index, 0), stored)?);
             }
         }
-        header.build_entry(&self.network_id, transfers, arrival_time_ms).map(Some)
+        header.build_entry(&self.network_id, transfers).map(Some)
     }
 
     pub fn read_required_entry(&self, number: u64) -> Result<LogEntry> {
@@ -109,14 +107,13 @@ impl RecordLog {
         Ok(payments)
     }
 
-    /// Returns the vote time, in milliseconds, of the payment at each of `positions`, or its arrival time.
+    /// Returns the vote time, in milliseconds, of the payment at each of `positions`.
     pub fn read_vote_times(&self, positions: &[Position]) -> Result<Vec<u64>> {
         let mut times_ms = Vec::with_capacity(positions.len());
         for in_chunk in positions.chunk_by(is_same_chunk) {
             let chunk = self.read_chunk(in_chunk[0])?;
             for position in in_chunk {
-                let vote_time_ms = find_transfer(&chunk, *position)?.vote_time_ms;
-                times_ms.push(select_sort_time_ms(vote_time_ms, chunk.arrival_time_ms));
+                times_ms.push(find_transfer(&chunk, *position)?.vote_time_ms);
             }
         }
         Ok(times_ms)

@@ -1,6 +1,5 @@
 //! `quorumpay wallet history`. It does not need the wallet's lock.
 
-mod order;
 mod reader;
 mod row;
 mod verifier;

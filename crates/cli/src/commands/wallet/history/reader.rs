@@ -14,11 +14,7 @@ use quorumpay_protocol::{AccountState, SigningKey};
 use quorumpay_service::read_unix_time;
 use tokio::runtime::Runtime;
 
-use super::{
-    order::{is_postdated, sort_rows},
-    row::Row,
-    verifier::HistoryVerifier,
-};
+use super::{row::Row, verifier::HistoryVerifier};
 use crate::{
     commands::wallet::{
         session::Session,
@@ -178,12 +174,9 @@ impl<'a> HistoryReader<'a> {
         if let Some(sequence) = verifier.highest_sequence.filter(|_| !self.allows_gap(0)) {
             self.check_counts(sequence + 1, self.expected.credit_count)?;
         }
-        let mut now_ms = read_unix_time().as_millis() as u64;
-        // A local clock that is behind must not leave the order to the indexer.
-        if rows.iter().any(|row| is_postdated(row, now_ms)) {
-            now_ms = now_ms.max(session.fetch_time()?.as_millis() as u64);
-        }
-        Ok(sort_rows(rows, now_ms).into_iter().take(self.limit).try_for_each(add_row)?)
+        // The indexer's order is not trusted. The text of a date sorts as the date does.
+        rows.sort_by(|a, b| b.indexed_at.cmp(&a.indexed_at));
+        Ok(rows.into_iter().take(self.limit).try_for_each(add_row)?)
     }
 
     /// Returns whether a stated gap is accepted after `row_count` rows. A retention deletes the oldest

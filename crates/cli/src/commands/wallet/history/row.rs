@@ -24,10 +24,6 @@ pub(super) struct Row {
     pub sequence: Sequence,
     #[serde(skip)]
     pub memo_bytes: Memo,
-    #[serde(skip)]
-    pub sender: Address,
-    #[serde(skip)]
-    pub vote_time_ms: u64,
 }
 
 impl Row {
@@ -49,8 +45,6 @@ impl Row {
             output_index: payment.output_index,
             sequence: payment.sequence.into(),
             memo_bytes: Memo::new(&payment.memo_hex)?,
-            sender: network.parse_address(&payment.sender)?,
-            vote_time_ms: payment.indexed_at.as_millisecond().try_into()?,
         })
     }
 }
