@@ -19,12 +19,14 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Result, StoreError};
 
-const END_NAME: &str = "synced_end";
+pub const END_NAME: &str = "synced_end";
 const END_MAGIC: Magic = *b"QPIE";
 const START_TAG: u8 = 1;
 const ITEM_TAG: u8 = 2;
 const END_TAG: u8 = 3;
 const TRAILER: [u8; 4] = *b"FJL\x03";
+/// The database panics at this sequence number.
+const SEQUENCE_END: u64 = 1 << 63;
 
 /// The file with the end of the last commit that a response may have shown.
 pub struct SyncedEnd {
@@ -99,10 +101,17 @@ fn list_journals(directory: &Path) -> Result<Vec<(u64, PathBuf)>> {
 /// Returns the number of the first record in each journal that has one.
 pub fn recover_journals(directory: &Path, synced_end: Option<ArchiveCursor>) -> Result<Vec<u64>> {
     let (journals, mut first_records) = (list_journals(directory)?, Vec::new());
+    let mut min_sequence = 0;
     for (index, (_, path)) in journals.iter().enumerate() {
         let bytes = fs::read(path)?;
         let (mut rest, mut first_record) = (&bytes[..], None);
-        while let Some((record_number, next)) = skip_commit(rest) {
+        while let Some((sequence, record_number, next)) = skip_commit(rest) {
+            // No checksum covers the sequence number, which decides the newest value of a key.
+            if !(min_sequence..SEQUENCE_END).contains(&sequence) {
+                let offset = bytes.len() - rest.len();
+                return Err(StoreError::DamagedJournal { path: path.clone(), offset });
+            }
+            min_sequence = sequence + 1;
             (rest, first_record) = (next, first_record.or(record_number));
         }
         first_records.extend(first_record);
@@ -155,10 +164,10 @@ fn contains_synced_commit(bytes: &[u8]) -> bool {
     suffixes.any(starts_records) && suffixes.any(|suffix| skip_commit(suffix).is_some())
 }
 
-/// If the first commit in `bytes` is intact in the format of fjall 3, returns the number of its first
-/// record, if any, and what follows the commit.
-fn skip_commit(mut bytes: &[u8]) -> Option<(Option<u64>, &[u8])> {
-    let (START_TAG, item_count, _sequence) = <(u8, u32, u64)>::deserialize(&mut bytes).ok()? else {
+/// If the first commit in `bytes` is intact in the format of fjall 3, returns its sequence number, the
+/// number of its first record, if any, and what follows the commit.
+fn skip_commit(mut bytes: &[u8]) -> Option<(u64, Option<u64>, &[u8])> {
+    let (START_TAG, item_count, sequence) = <(u8, u32, u64)>::deserialize(&mut bytes).ok()? else {
         return None;
     };
     let (items, mut has_record_id, mut record_number) = (bytes, false, None);
@@ -178,6 +187,9 @@ fn skip_commit(mut bytes: &[u8]) -> Option<(Option<u64>, &[u8])> {
         bytes = rest.filter(|_| stored_length == value_length)?;
     }
     let expected = (END_TAG, xxh3_64(&items[..items.len() - bytes.len()]), TRAILER);
-    (<(u8, u64, [u8; 4])>::deserialize(&mut bytes).ok()? == expected)
-        .then_some((record_number, bytes))
+    (<(u8, u64, [u8; 4])>::deserialize(&mut bytes).ok()? == expected).then_some((
+        sequence,
+        record_number,
+        bytes,
+    ))
 }

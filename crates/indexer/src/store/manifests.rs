@@ -2,20 +2,35 @@
 //!
 //! The database ignores their checksums, and deletes each table and keyspace that they do not list.
 
-use std::{fs, io::ErrorKind, path::Path};
+use std::{
+    fs::{self, DirEntry},
+    io::{self, ErrorKind},
+    path::Path,
+};
 
+use itertools::Itertools;
 use quorumpay_protocol::codec;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::{Result, StoreError};
+use super::{Result, StoreError, journal::END_NAME};
 
 /// The keyspace with the names of the others.
 const CATALOG: &str = "0";
 
+/// Returns the database's entries in `directory`. A mount point has others, such as `lost+found`.
+pub fn list_database_entries(directory: &Path) -> io::Result<Vec<DirEntry>> {
+    let is_database_name = |name: &str| {
+        name.ends_with(".jnl") || ["version", "lock", "keyspaces", END_NAME].contains(&name)
+    };
+    fs::read_dir(directory)?
+        .filter_ok(|entry| entry.file_name().to_str().is_some_and(is_database_name))
+        .collect()
+}
+
 /// Returns whether `directory` has a database, and fails unless that has `min_keyspace_count` keyspaces
 /// and only intact manifests.
 pub fn verify_manifests(directory: &Path, min_keyspace_count: usize) -> Result<bool> {
-    if fs::read_dir(directory)?.next().is_none() {
+    if list_database_entries(directory)?.is_empty() {
         return Ok(false);
     }
     let (keyspaces, mut keyspace_count) = (directory.join("keyspaces"), 0);

@@ -30,7 +30,7 @@ mod waiters;
 
 use std::{
     cmp::max_by_key,
-    fs::{self, DirBuilder, Permissions},
+    fs::{self, DirBuilder, File, Permissions},
     ops::Range,
     os::unix::fs::{DirBuilderExt, PermissionsExt},
     panic::resume_unwind,
@@ -64,6 +64,7 @@ use self::{
     error::Result,
     indexes::Indexes,
     log::{LogEntry, RecordLog},
+    manifests::list_database_entries,
     options::ExpiryFilter,
     position::Position,
     table::Key,
@@ -383,12 +384,26 @@ fn open_database<T>(
     match open(&path) {
         Err(StoreError::OutdatedIndexes) => {
             tracing::info!("rebuilding the indexes, which are damaged or precede format version 4");
-            fs::rename(&path, &temporary_path)?;
-            disk.sync_directory()?;
-            open_database(disk, directory, name, open)
+            delete_database(&path)?;
+            open(&path)
         }
         result => result,
     }
+}
+
+/// Keeps `directory` itself, which may be a mount point or a symbolic link. `version` is deleted first,
+/// so the next start detects an interruption as damage.
+fn delete_database(directory: &Path) -> Result<()> {
+    let mut entries = list_database_entries(directory)?;
+    entries.sort_by_key(|entry| entry.file_name() != "version");
+    for entry in entries {
+        match entry.file_type()?.is_dir() {
+            true => fs::remove_dir_all(entry.path())?,
+            false => fs::remove_file(entry.path())?,
+        }
+        File::open(directory)?.sync_all()?;
+    }
+    Ok(())
 }
 
 #[cfg(test)]

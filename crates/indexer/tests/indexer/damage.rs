@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{PermissionsExt, symlink},
     path::{Path, PathBuf},
 };
 
@@ -205,4 +205,39 @@ async fn emptied_journal_is_refused_after_every_record_has_expired() {
     fixture.stop_indexer().await;
     fs::write(fixture.get_path("data/log/0.jnl"), []).unwrap();
     assert_is_refused(&fixture, "the store is corrupt");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_sequence_number_of_a_commit_is_refused() {
+    let mut fixture = Fixture::start();
+    let (path, intact, ends) = write_journal(&mut fixture).await;
+    let last_start =
+        intact[..ends[2] - 1].windows(4).rposition(|bytes| bytes == b"FJL\x03").unwrap() + 4;
+    // The first would override later commits, and the second has the bit that the database reserves.
+    for (start, mask) in [(ends[0], 0x40), (last_start, 0x80)] {
+        let mut damaged = intact[..ends[2]].to_vec();
+        damaged[start + 12] ^= mask;
+        fs::write(&path, &damaged).unwrap();
+        assert_is_refused(&fixture, "0.jnl is damaged");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn databases_are_created_and_rebuilt_on_their_own_volumes() {
+    let mut fixture = Fixture::start();
+    fixture.stop_indexer().await;
+    for name in ["log", "indexes"] {
+        let (link, volume) = (fixture.config.data_directory.join(name), fixture.get_path(name));
+        fs::create_dir_all(volume.join("lost+found")).unwrap();
+        fs::remove_dir_all(&link).unwrap();
+        symlink(volume, link).unwrap();
+    }
+    fixture.restart_indexer();
+    fixture.publish_entries(0, [fixture.certify_payments([1])]).await;
+    fixture.stop_indexer().await;
+    fs::remove_dir_all(fixture.get_path("indexes/keyspaces/1")).unwrap();
+    fixture.restart_indexer();
+    assert_eq!(fixture.read_feed(None).await.0, [1]);
+    assert!(fixture.get_path("data/indexes").is_symlink());
+    assert!(fixture.get_path("indexes/lost+found").exists());
 }
