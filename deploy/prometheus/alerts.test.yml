@@ -424,9 +424,13 @@ tests:
     input_series:
       - series: quorumpay_indexer_parquet_errors_total{instance="bad"}
         values: 0+12x30
-      - series: quorumpay_indexer_incomplete_accounts{instance="bad"}
-        values: 0 3x30
-      - series: quorumpay_indexer_incomplete_accounts{instance="unchanged"}
+      - series: quorumpay_indexer_overdue_records{instance="bad"}
+        values: 20x70
+      - series: quorumpay_indexer_overdue_records{instance="released"}
+        values: 20x30 0x40
+      - series: quorumpay_indexer_missing_entries{instance="bad"}
+        values: 1 51x30
+      - series: quorumpay_indexer_missing_entries{instance="unchanged"}
         values: 3x30
     alert_rule_test:
       - {alertname: QuorumPayParquetFailing, eval_time: 10m}
@@ -441,4 +445,10 @@ tests:
         exp_alerts:
           - exp_labels: {instance: bad, severity: warning}
             exp_annotations:
-              summary: The indexer lacks payments of more accounts than it did within the last day.
+              summary: The indexer lacks more payments than it did within the last day.
+      - alertname: QuorumPayRetentionBlocked
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning}
+            exp_annotations:
+              summary: The indexer's retention has waited an hour for a resubmission or a Parquet file.

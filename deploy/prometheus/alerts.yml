@@ -165,11 +165,18 @@ groups:
           summary: The indexer has failed to write Parquet files for 15 minutes.
 
       - alert: QuorumPayHistoryGapGrew
-        expr: quorumpay_indexer_incomplete_accounts > min_over_time(quorumpay_indexer_incomplete_accounts[1d])
+        expr: quorumpay_indexer_missing_entries > min_over_time(quorumpay_indexer_missing_entries[1d])
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: The indexer lacks payments of more accounts than it did within the last day.
+          summary: The indexer lacks more payments than it did within the last day.
+
+      - alert: QuorumPayRetentionBlocked
+        expr: quorumpay_indexer_overdue_records > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: The indexer's retention has waited an hour for a resubmission or a Parquet file.
 
       - alert: QuorumPayExportFailing
         expr: increase(quorumpay_exporter_errors_total[5m]) > 0

@@ -59,16 +59,51 @@ impl Retention {
             .released_counts
             .iter()
             .fold(self.expired_count, |end, count| end.min(*count.borrow()));
-        store.run_blocking(move |store| store.get_log().expire_records(end)).await
+        let expire_records = move |store: &HistoryStore| {
+            let log = store.get_log();
+            log.expire_records(end).map(|has_more| (has_more, log.lock_start().get_record_count()))
+        };
+        let (has_more, start) = store.run_blocking(expire_records).await?;
+        let overdue_count = self.expired_count.saturating_sub(end.max(start));
+        metrics::gauge!("quorumpay_indexer_overdue_records").set(overdue_count as f64);
+        Ok(has_more)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use metrics_exporter_prometheus::PrometheusBuilder;
     use quorumpay_protocol::testing::TestNetwork;
 
     use super::*;
     use crate::store::{RecordOrigin, tests::open_store};
+
+    #[tokio::test(start_paused = true)]
+    async fn record_is_reported_as_overdue_until_its_release() {
+        let recorder = PrometheusBuilder::new().build_recorder();
+        let _guard = metrics::set_default_local_recorder(&recorder);
+        let (directory, keys) = (tempfile::tempdir().unwrap(), TestNetwork::new(4, &[1]));
+        let (store, record) = (
+            open_store(directory.path()),
+            keys.certify_batch(&[keys.sign_transfer(0, 0, &[(1, 1)])]),
+        );
+        store
+            .commit_records(vec![record.verify(&keys.network).unwrap()], RecordOrigin::Source)
+            .unwrap();
+        let (sender, receiver) = watch::channel(0);
+        let mut retention =
+            Retention::new(&store, Duration::from_hours(1), vec![receiver]).unwrap();
+        for (released_count, expected) in [(0, 0), (0, 1), (1, 0)] {
+            sender.send_replace(released_count);
+            retention.expire_records(&store).await.unwrap();
+            let page = recorder.handle().render();
+            assert!(
+                page.contains(&format!("quorumpay_indexer_overdue_records {expected}\n")),
+                "{page}"
+            );
+            tokio::time::advance(Duration::from_hours(2)).await;
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn record_expires_after_the_running_time_whatever_the_wall_clock() {

@@ -138,6 +138,7 @@ fn start_tasks(
     let (written_count, released_count) =
         watch::channel(if config.parquet.is_some() { 0 } else { u64::MAX });
     metrics::counter!("quorumpay_indexer_parquet_errors_total").increment(0);
+    metrics::gauge!("quorumpay_indexer_overdue_records").set(0);
     if let Some(parquet) = &config.parquet {
         let objects =
             ObjectStore::open_or_create(parquet).context("configuration table `parquet`")?;

@@ -3,11 +3,12 @@
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
+use itertools::Itertools;
 use metrics::gauge;
 use parking_lot::Mutex;
 use quorumpay_client::{DelegateCredential, ValidatorConnection};
 use quorumpay_protocol::{CheckpointRank, Network, ValidatorIndex};
-use quorumpay_service::Readiness;
+use quorumpay_service::{Readiness, read_unix_time};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
@@ -76,9 +77,19 @@ impl Sources {
             let load = move || DelegateCredential::load(&key_path, network.get_committee());
             // The previous one stays while the file is being replaced, or is invalid.
             if let Ok(Ok(credential)) = tokio::task::spawn_blocking(load).await {
-                *self.credential.lock() = credential.into();
+                let mut current = self.credential.lock();
+                if self.is_credential_valid(&credential) || !self.is_credential_valid(&current) {
+                    *current = credential.into();
+                }
             }
         }
+    }
+
+    /// Returns whether a validator with the local clock accepts `credential`, including its lifetime.
+    fn is_credential_valid(&self, credential: &DelegateCredential) -> bool {
+        let (committee, public_key) =
+            (self.network.get_committee(), credential.key.get_public_key());
+        credential.delegation.check_access(committee, &public_key, read_unix_time()).is_ok()
     }
 
     pub fn get_omissions(&self) -> Omissions {
@@ -154,8 +165,10 @@ impl Sources {
         let monitor_store = async {
             loop {
                 match self.store.run_blocking(inspect_log).await {
-                    Ok(Comparison { incomplete_account_count: count, .. }) => {
-                        gauge!("quorumpay_indexer_incomplete_accounts").set(count as f64)
+                    Ok(Comparison { incomplete_account_count, missing_count, .. }) => {
+                        gauge!("quorumpay_indexer_incomplete_accounts")
+                            .set(incomplete_account_count as f64);
+                        gauge!("quorumpay_indexer_missing_entries").set(missing_count as f64);
                     }
                     Err(error) => return error,
                 }
@@ -194,7 +207,14 @@ fn load_omissions(
     // Up to format version 3, commits did not reduce the gaps.
     if let incomplete_account_count @ 1.. = std::mem::take(&mut omissions.incomplete_account_count)
     {
-        log.save_comparison(Comparison { incomplete_account_count, time_s: 0, is_outdated: true })?;
+        let missing_count =
+            log.iter_gaps().map_ok(|(_, gap)| gap.count_missing_entries()).sum::<Result<_, _>>()?;
+        log.save_comparison(Comparison {
+            incomplete_account_count,
+            missing_count,
+            time_s: 0,
+            is_outdated: true,
+        })?;
     }
     log.save_metadata(OMISSIONS_KEY, &omissions).map(|()| omissions)
 }
@@ -228,7 +248,43 @@ impl ListTimes {
 
 #[cfg(test)]
 mod tests {
+    use quorumpay_client::{get_delegation_path, sign_delegation, write_delegation_file};
+    use quorumpay_protocol::testing::TestNetwork;
+    use quorumpay_service::generate_key_file;
+
     use super::*;
+    use crate::store::tests::open_store;
+
+    #[tokio::test(start_paused = true)]
+    async fn overlong_delegation_does_not_replace_a_valid_one() {
+        let (directory, keys) = (tempfile::tempdir().unwrap(), TestNetwork::new(4, &[1]));
+        let (store, key_path) =
+            (open_store(directory.path()), directory.path().join("indexer.key"));
+        let key = generate_key_file(&key_path).unwrap();
+        // With a local clock that is years behind, both are too long.
+        for (day_counts, expected_index) in [([30, 375], 0), ([30, 365], 1), ([3000, 3300], 1)] {
+            let delegations = day_counts.map(|day_count| {
+                let (committee, lifetime) =
+                    (keys.network.get_committee(), Duration::from_hours(24 * day_count));
+                sign_delegation(committee, &keys.validator_keys[0], key.get_public_key(), lifetime)
+                    .unwrap()
+            });
+            write_delegation_file(&get_delegation_path(&key_path), &delegations[1]).unwrap();
+            let credential =
+                DelegateCredential { key: key.clone(), delegation: delegations[0].clone() };
+            let sources = Sources::new(
+                keys.network.clone(),
+                store.clone(),
+                credential,
+                &[],
+                Readiness::new(),
+            );
+            let sources = Arc::new(sources.unwrap());
+            let reload = sources.clone().reload_credential(key_path.clone());
+            timeout(2 * CREDENTIAL_INTERVAL, reload).await.unwrap_err();
+            assert_eq!(sources.credential.lock().delegation, delegations[expected_index]);
+        }
+    }
 
     #[test]
     fn end_of_an_old_list_is_not_current() {

@@ -43,7 +43,7 @@ impl HistoryStore {
         let writer = self.writer.lock();
         let end = writer.as_ref().ok_or(StoreError::Poisoned)?.end.get_record_count();
         self.count_held_payments(numbers.end..end, &mut rows, &mut held_counts)?;
-        let mut incomplete_account_count = 0;
+        let (mut incomplete_account_count, mut missing_count) = (0, 0);
         for (Row { address, state }, held_count) in rows.into_iter().zip(held_counts) {
             if !self.filter.contains_account(&address) {
                 continue;
@@ -66,8 +66,10 @@ impl HistoryStore {
                 self.log.write_gap(&address, &gap)?;
             }
             incomplete_account_count += u64::from(gap.has_missing_payments());
+            missing_count += gap.count_missing_entries();
         }
-        let comparison = Comparison { incomplete_account_count, time_s, is_outdated: false };
+        let comparison =
+            Comparison { incomplete_account_count, missing_count, time_s, is_outdated: false };
         self.log.save_comparison(comparison).map(|()| incomplete_account_count)
     }
 
@@ -125,5 +127,38 @@ impl HistoryStore {
             }
         }
         Ok(fill)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorumpay_protocol::{AccountState, testing::TestNetwork};
+
+    use super::*;
+    use crate::store::tests::open_store;
+
+    #[test]
+    fn missing_count_follows_a_second_gap_of_the_same_accounts() {
+        let (directory, keys) = (tempfile::tempdir().unwrap(), TestNetwork::new(4, &[1]));
+        let store = open_store(directory.path());
+        for count in [1, 51] {
+            let rows =
+                [(0, count, 0), (1, 0, count)].map(|(account, sequence, credit_count)| Row {
+                    address: TestNetwork::derive_address(account),
+                    state: AccountState {
+                        next_sequence: Sequence(sequence),
+                        credit_count,
+                        ..AccountState::default()
+                    },
+                });
+            let rows = rows.into_iter().sorted_by_key(|row| row.address).collect();
+            assert_eq!(store.compare_with_checkpoint(0, rows).unwrap(), 2);
+            assert_eq!(store.log.load_comparison().unwrap().missing_count, 2 * count);
+        }
+        let record = keys.certify_batch(&[keys.sign_transfer(0, 0, &[(1, 1)])]);
+        store
+            .commit_records(vec![record.verify(&keys.network).unwrap()], RecordOrigin::Export)
+            .unwrap();
+        assert_eq!(store.log.load_comparison().unwrap().missing_count, 100);
     }
 }

@@ -47,8 +47,12 @@ impl AccountGap {
         self.unexpired_sequences.gaps(&sequences).map(|range| range.end - range.start).sum()
     }
 
+    pub fn count_missing_entries(&self) -> u64 {
+        self.missing_transfer_count + self.missing_credit_count
+    }
+
     pub fn has_missing_payments(&self) -> bool {
-        self.missing_transfer_count > 0 || self.missing_credit_count > 0
+        self.count_missing_entries() > 0
     }
 
     pub(super) fn expire_transfer(&mut self, sequence: Sequence) {
@@ -66,6 +70,8 @@ impl AccountGap {
 pub struct Comparison {
     /// The accounts that have missing payments.
     pub incomplete_account_count: u64,
+    /// The sum of their missing transfers and credits.
+    pub missing_count: u64,
     /// The Unix time of the checkpoint.
     pub time_s: u64,
     /// Whether the log may have gained payments that still count as missing.
@@ -116,7 +122,10 @@ impl RecordLog {
                     _ => return Result::<()>::Ok(()),
                 },
             };
-            *get_count(gap) = get_count(gap).saturating_sub(1);
+            if *get_count(gap) > 0 {
+                *get_count(gap) -= 1;
+                comparison.missing_count = comparison.missing_count.saturating_sub(1);
+            }
             Ok(())
         };
         for transfer in &fill.transfers {
