@@ -29,6 +29,8 @@ import { verifyTable } from "./tables.js";
  * an entry and a file of this name. The file is written second and never synced: a lower bound.
  */
 const COMMIT_COUNT = "commit-count";
+/** The file has a fixed width, so that a previous writer's late count replaces every digit. */
+const COMMIT_COUNT_DIGITS = 16;
 /**
  * The file in which each opening stores a random token. A process that has lost its locks finds
  * another token there, and then neither reads nor commits.
@@ -115,7 +117,7 @@ export class FileStore implements Store {
     await this.awaitDatabase(this.database.batch(operations, { sync: true }));
     // A later opening may have read the log without this commit, which then must not count.
     this.checkToken();
-    await this.countFile.write(count, 0);
+    await this.countFile.write(count.padStart(COMMIT_COUNT_DIGITS, "0"), 0);
   }
 
   close(): Promise<void> {

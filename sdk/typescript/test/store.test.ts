@@ -12,6 +12,7 @@ import {
   statSync,
   writeFileSync,
 } from "node:fs";
+import type { FileHandle } from "node:fs/promises";
 import { test, type TestContext } from "node:test";
 import { fileURLToPath } from "node:url";
 
@@ -206,11 +207,19 @@ function runSecondWriter(directory: string, script: string): string {
   return String(spawnSync("unshare", ["--map-root-user", "--net", ...command], options).stderr);
 }
 
-/** Copies an open store, and runs `script` in a second writer. */
-async function openAfterCopy(context: TestContext, searchPath: string | undefined, script = "") {
+/** Creates a store in a process that looks for `flock` in `searchPath`. */
+async function createStore(
+  searchPath: string | undefined,
+): Promise<{ directory: string; store: FileStore }> {
   const [directory, { PATH }] = [mkdtempSync(`${devnet.directory}/store-`), process.env];
   process.env.PATH = searchPath;
   const store = await FileStore.open(directory).finally(() => (process.env.PATH = PATH));
+  return { directory, store };
+}
+
+/** Copies an open store, and runs `script` in a second writer. */
+async function openAfterCopy(context: TestContext, searchPath: string | undefined, script = "") {
+  const { directory, store } = await createStore(searchPath);
   context.after(() => store.close());
   assert.match(runSecondWriter(directory, script), /in_use/);
   await store.commitBatch(new Map([["first", "1"]]));
@@ -238,9 +247,7 @@ test("without `flock`, a copied store has one writer", async (context) => {
  * LevelDB. Returns the keys of a later opening. With `isCompacted`, that commit starts a compaction.
  */
 async function openDuringCommit(isCompacted: boolean): Promise<string[]> {
-  const [directory, { PATH }] = [mkdtempSync(`${devnet.directory}/store-`), process.env];
-  process.env.PATH = devnet.directory;
-  const store = await FileStore.open(directory).finally(() => (process.env.PATH = PATH));
+  const { directory, store } = await createStore(devnet.directory);
   await store.commitBatch(new Map([["first", "1".repeat(isCompacted ? 5_000_000 : 1)]]));
   cpSync(directory, `${directory}-copy`, { recursive: true });
   const batch = new Map([["stale", "2"]]);
@@ -260,6 +267,24 @@ async function openDuringCommit(isCompacted: boolean): Promise<string[]> {
 
 test("without `flock`, a commit during a second opening leaves the store intact", async () => {
   assert.deepEqual(await openDuringCommit(false), ["first"]);
+});
+
+test("without `flock`, a previous writer's late commit count leaves the store intact", async () => {
+  const { directory, store } = await createStore(devnet.directory);
+  cpSync(directory, `${directory}-copy`, { recursive: true });
+  const { countFile } = store as unknown as { countFile: FileHandle };
+  const writeCount = countFile.write.bind(countFile);
+  const script = "for (let count = 0; count < 10; count++) await store.commitBatch(new Map());";
+  await store.commitBatch(new Map());
+  Object.assign(countFile, {
+    write(count: string, position: number) {
+      assert.equal(runSecondWriter(directory, script), "");
+      return writeCount(count, position);
+    },
+  });
+  await store.commitBatch(new Map([["first", "1"]])).finally(() => store.close());
+  const reopened = await FileStore.open(directory);
+  assert.deepEqual(await reopened.listKeys().finally(() => reopened.close()), ["first"]);
 });
 
 test("known issue: without `flock`, a compaction during a second opening corrupts the store", async () => {
