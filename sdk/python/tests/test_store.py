@@ -1,5 +1,6 @@
 """Corruption, locking and migration of stores."""
 
+import os
 import random
 import re
 import shutil
@@ -94,6 +95,23 @@ def test_flipped_bit_is_harmless_or_an_error(fill_store, tmp_path):
         (tmp_path / "copy").write_bytes(damaged)
         codes.add(get_error_code(lambda: qp.SqliteStore(tmp_path / "copy")))
     assert codes == {None, "corrupt_store"}
+
+
+@pytest.mark.parametrize("length", [0, 1, 100])
+def test_truncated_file_is_an_error(open_wallet, tmp_path, length):
+    open_wallet().close()
+    os.truncate(tmp_path / "wallet", length)
+    for _ in range(2):
+        with expect_error("corrupt_store"):
+            open_wallet().close()
+
+
+def test_empty_or_deleted_file_is_a_new_store(open_wallet, tmp_path):
+    (tmp_path / "wallet").touch()
+    open_wallet().close()
+    (tmp_path / "wallet").unlink()
+    with open_wallet() as wallet:
+        assert wallet.list_unfinished() == []
 
 
 def test_each_lost_or_changed_entry_is_an_error(fill_store):

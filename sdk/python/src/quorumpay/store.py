@@ -16,6 +16,7 @@ from ._fork import close_inherited_connection, get_call_lock
 from ._runtime import check_process
 from .errors import WalletError
 
+_HEADER_BYTES = 100
 _PRIMARY_CODE_MASK = 0xFF
 # The statements are constant, so `SQLITE_ERROR` means a corrupt schema or file header.
 _CORRUPTION_CODES = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_ERROR, sqlite3.SQLITE_NOTADB
@@ -60,6 +61,8 @@ class SqliteStore:
             resources.enter_context(lock)
             if (entry := _connections.get(self._path)) and entry[0] != self._process_id:
                 close_inherited_connection(entry[1], self._path)
+            marker_path = Path(f"{self._path}.created")
+            self._check_truncation(marker_path)
             self._connection = sqlite3.connect(self._path, timeout=0, check_same_thread=False)
             resources.callback(self._connection.close)
             self._connection.text_factory = bytes.decode
@@ -76,6 +79,8 @@ class SqliteStore:
                 COMMIT;
                 """
             )
+            if not marker_path.exists():
+                marker_path.touch()
             _connections[self._path] = self._process_id, self._connection
             resources.callback(_connections.pop, self._path, None)
             # A child that closed the connection would delete or roll back its parent's journal.
@@ -108,6 +113,17 @@ class SqliteStore:
             ctypes.pythonapi.Py_DecRef(ctypes.py_object(resources))
             with get_call_lock():
                 resources.close()
+
+    def _check_truncation(self, marker_path: Path) -> None:
+        """SQLite takes an empty file for a new database. `marker_path` shows that it held one."""
+        if not self._path.exists():
+            marker_path.unlink(missing_ok=True)
+        elif (size := self._path.stat().st_size) < _HEADER_BYTES and marker_path.exists():
+            raise WalletError(
+                "corrupt_store",
+                f"{self._path} is truncated to {size} bytes; replace it with a backup or delete "
+                "it, and restore the wallet",
+            )
 
     def _select_column(self, statement: str, *parameters: str) -> list[str]:
         # An unfinished cursor would keep SQLite's lock after `close`.
