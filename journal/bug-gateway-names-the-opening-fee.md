@@ -26,3 +26,7 @@ between that error and no fee. Test: `test_parsed_network_file_refuses_only_what
 are the same argument to the same constructor, and no signature covers the fee, so paying it for one pays it for the other. Capping it at the default would still let a
 gateway collect it. Covering the fee with the id would change the id of every existing network, which every signature includes:
 `known_issue_network_id_does_not_cover_the_fee`.
+
+Nor can validators vouch for an altered network file's fee account. Those of 0.3.0 sign no such statement, and the same file names every endpoint, so
+whoever altered it can make the validators appear to run 0.3.0. A wallet that then pays the fee is as exposed as now. One that does not opens no account, or
+blocks its own, on a real network of 0.3.0. The documented rollout also gives wallets a fee before any validator has it.

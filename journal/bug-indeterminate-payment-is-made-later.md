@@ -39,6 +39,4 @@ cancels in a backup after each action of the newer copy; also `cancellation_that
 **Cost.** Payments wait during the check. Offline, it takes up to four attempts. A device's first cancellation needs a signature and a request to every
 validator, and is `indeterminate` if its signer is down or validators run 0.3.0.
 
-**Not fixed.** Offline, a backup cannot be told from a current wallet, which must be able to cancel during an outage: `known_issue_offline_backup_cancels_a_paid_row`.
-A backup from before the wallet became a device reads no proposals, because it must also cancel with validators of 0.3.0, which answer no such request:
-`known_issue_backup_without_a_device_number_cancels_a_proposed_payment`. No check can stop a newer copy that runs again later.
+That design had [further bugs](bug-cancellation-before-its-check.md), and is replaced.

@@ -9,9 +9,9 @@ use quorumpay_protocol::{Certificate, CertificateFile, limits::MAX_OUTPUTS};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::{
-    Action, ActionResult, CancellationOutcome, Effects, FailedPayment, IdempotencyKey, Payment,
-    PaymentStatus, PendingPayment, Progress, Receipt, RestorePolicy, Store, UnfinishedPayment,
-    WalletError, WalletHandle, WalletMachine,
+    Action, ActionResult, Effects, FailedPayment, IdempotencyKey, Payment, PaymentStatus,
+    PendingPayment, Progress, Receipt, RestorePolicy, Store, UnfinishedPayment, WalletError,
+    WalletHandle, WalletMachine,
 };
 
 /// The commands of one step: enough to fill a transfer. Further callers wait.
@@ -54,7 +54,6 @@ impl StepInput {
 /// The outputs of one step, which no caller has seen yet.
 pub struct Step {
     answers: Vec<(Responder<Vec<PendingPayment>>, Answer)>,
-    cancellations: Vec<(Responder<Receipt>, WalletError)>,
     effects: Result<Effects, WalletError>,
 }
 
@@ -62,7 +61,6 @@ impl Step {
     /// Replaces every answer and every payment's result with `error`. The wallet keeps running.
     pub fn fail_calls(&mut self, error: &WalletError) {
         self.answers.iter_mut().for_each(|(_, answer)| *answer = Err(error.clone()));
-        self.cancellations.iter_mut().for_each(|(_, result)| *result = error.clone());
         let results = self.effects.iter_mut().flat_map(|effects| &mut effects.results);
         results.for_each(|(_, result)| *result = Err(error.clone()));
     }
@@ -76,8 +74,8 @@ pub struct Dispatcher<S> {
     calls: mpsc::Receiver<Call>,
     progress: watch::Sender<Result<Progress, WalletError>>,
     waiters: HashMap<IdempotencyKey, Vec<Responder<Receipt>>>,
-    /// Those of pending cancellations, whose keys new payments may use meanwhile.
-    cancellation_waiters: Vec<(IdempotencyKey, Responder<Receipt>)>,
+    /// The cancellations that await the end of the check for a newer copy.
+    cancellations: Vec<(Vec<IdempotencyKey>, Responder<Vec<PendingPayment>>)>,
 }
 
 impl<S: Store> Dispatcher<S> {
@@ -88,13 +86,7 @@ impl<S: Store> Dispatcher<S> {
         let handle =
             WalletHandle { calls: call_sender, progress: progress_receiver, validator_count };
         (
-            Self {
-                machine,
-                calls,
-                progress,
-                waiters: HashMap::new(),
-                cancellation_waiters: Vec::new(),
-            },
+            Self { machine, calls, progress, waiters: HashMap::new(), cancellations: Vec::new() },
             handle,
         )
     }
@@ -129,6 +121,8 @@ impl<S: Store> Dispatcher<S> {
     pub fn prefetch_input(&self, input: &StepInput) {
         self.machine.prefetch_recipients(input.result.is_some());
         let state = &self.machine.state;
+        let cancelled_keys = self.cancellations.iter().flat_map(|(keys, _)| keys);
+        cancelled_keys.for_each(|key| state.prefetch_number(key));
         for (command, _) in &input.calls {
             match command {
                 Command::Enqueue(payments) => {
@@ -161,34 +155,32 @@ impl<S: Store> Dispatcher<S> {
     pub fn execute_step(&mut self, now: Duration, mut input: StepInput) -> Step {
         // A key that this step finishes must not be queued again in it, so what finishes keys goes last.
         input.calls.sort_by_key(|(command, _)| {
-            matches!(
-                command,
-                Command::Cancel(_) | Command::Import(_) | Command::AcceptMissingHistory
-            )
+            matches!(command, Command::Import(_) | Command::AcceptMissingHistory)
         });
-        let answers = (input.calls.into_iter())
-            .map(|(command, responder)| (responder, self.execute_command(command)))
-            .collect();
+        let mut answers = Vec::new();
+        for (command, responder) in input.calls {
+            match command {
+                Command::Cancel(keys) => match self.machine.prepare_cancellation(&keys) {
+                    Ok(()) => self.cancellations.push((keys, responder)),
+                    Err(error) => answers.push((responder, Err(error))),
+                },
+                command => answers.push((responder, self.execute_command(command))),
+            }
+        }
         if let Some(result) = input.result {
             self.machine.handle_result(now, result);
         }
-        let (effects, mut cancellations) = (self.machine.poll(now), Vec::new());
-        if let Some(outcome) = self.machine.take_cancellation_outcome() {
-            let build_error = match outcome {
-                CancellationOutcome::Indeterminate => WalletError::Indeterminate,
-                CancellationOutcome::Verified | CancellationOutcome::Offline => {
-                    WalletError::Cancelled
-                }
-            };
-            let waiters = self.cancellation_waiters.drain(..);
-            cancellations.extend(waiters.map(|(key, waiter)| (waiter, build_error(key))));
+        if !self.machine.is_checking_copies() {
+            for (keys, responder) in std::mem::take(&mut self.cancellations) {
+                answers.push((responder, self.execute_command(Command::Cancel(keys))));
+            }
         }
-        Step { answers, cancellations, effects }
+        Step { answers, effects: self.machine.poll(now) }
     }
 
     /// Answers the callers, and returns the action to perform. After an error the wallet has stopped.
     pub fn publish_step(&mut self, step: Step) -> Result<Option<Action>, WalletError> {
-        let Step { answers, cancellations, effects } = step;
+        let Step { answers, effects } = step;
         // A caller that has stopped waiting has dropped its channel, so send errors are ignored.
         let progress = effects.as_ref().map(|_| self.machine.get_progress());
         let _ = self.progress.send(progress.map_err(Clone::clone));
@@ -197,9 +189,6 @@ impl<S: Store> Dispatcher<S> {
             for waiter in self.waiters.remove(&key).into_iter().flatten() {
                 let _ = waiter.send(result.clone());
             }
-        }
-        for (waiter, error) in cancellations {
-            let _ = waiter.send(Err(error));
         }
         // Last, because `pay_with_deadline` takes an answer as proof that the step's results are sent.
         for (responder, answer) in answers {
@@ -226,7 +215,7 @@ impl<S: Store> Dispatcher<S> {
             }
             Command::ListFailed(responder) => drop(responder.send(self.machine.list_failed())),
             Command::ForgetFailed(keys) => self.machine.forget_failed(&keys),
-            Command::Cancel(keys) => return self.cancel_payments(keys),
+            Command::Cancel(keys) => self.machine.cancel_payments(&keys)?,
             Command::ConfirmRepeats(keys) => self.machine.confirm_repeats(keys),
             Command::MarkReported(keys) => self.machine.mark_reported(&keys),
             Command::Import(certificates) => {
@@ -239,19 +228,6 @@ impl<S: Store> Dispatcher<S> {
             Command::Restore(policy) => self.machine.request_restore(policy),
         }
         Ok(Vec::new())
-    }
-
-    /// Returns a handle for the outcome if a cancellation is pending.
-    fn cancel_payments(&mut self, mut keys: Vec<IdempotencyKey>) -> Answer {
-        let answer = self.machine.cancel_payments(&keys);
-        let has_dropped = matches!(answer, Ok(()) | Err(WalletError::Indeterminate(_)));
-        keys.retain(|key| has_dropped && self.machine.is_cancellation_pending(key));
-        let pending = keys.first().map(|key| self.add_waiter(key.clone(), PaymentStatus::Absent));
-        for key in keys {
-            let waiters = self.waiters.remove(&key).into_iter().flatten();
-            self.cancellation_waiters.extend(waiters.map(|waiter| (key.clone(), waiter)));
-        }
-        answer.map(|()| Vec::from_iter(pending))
     }
 
     fn add_waiter(&mut self, key: IdempotencyKey, status: PaymentStatus) -> PendingPayment {

@@ -88,15 +88,10 @@ impl WalletHandle {
     /// [`WalletError::AlreadySigned`] and drops none. After dropping a payment that an unknown transfer
     /// may have made, it fails with [`WalletError::Indeterminate`].
     ///
-    /// It waits for a check for such transfers, unless one has succeeded since the opening.
+    /// It first waits for a check for such transfers, unless one has succeeded since the opening. The
+    /// payments stay queued until then, also if the wallet stops.
     pub async fn cancel_payments(&self, keys: Vec<IdempotencyKey>) -> Result<(), WalletError> {
-        let Some(pending) = self.send_command(Command::Cancel(keys)).await?.pop() else {
-            return Ok(());
-        };
-        match pending.wait_for_receipt().await {
-            Err(WalletError::Cancelled(_)) => Ok(()),
-            result => result.map(drop),
-        }
+        self.send_command(Command::Cancel(keys)).await.map(drop)
     }
 
     /// Waits until no payment is unfinished and the proven balance is fresh.

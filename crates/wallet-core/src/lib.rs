@@ -20,8 +20,8 @@ pub use error::{RequestError, WalletError, describe_delay};
 pub use handle::WalletHandle;
 pub use limits::{MAX_FETCHED_CERTIFICATES, MAX_QUEUED_PAYMENTS};
 pub use machine::{
-    Action, ActionResult, CancellationOutcome, Effects, KeyOrigin, Obstacle, Progress,
-    RestorePolicy, RestoreState, StateQuery, StateReply, StoreContents, StoreUpgrade, StoredStatus,
+    Action, ActionResult, CopyStatus, Effects, KeyOrigin, Obstacle, Progress, RestorePolicy,
+    RestoreState, StateQuery, StateReply, StoreContents, StoreUpgrade, StoredStatus,
     VerifiedExistence, WalletMachine, import_store, initialize_store, verify_existence,
     verify_slot_report,
 };

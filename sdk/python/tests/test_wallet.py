@@ -6,7 +6,7 @@ import subprocess
 import sys
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import replace
 from functools import partial
@@ -17,6 +17,7 @@ import pytest
 from conftest import BALANCE, TIMEOUT_S, expect_error, sign_payment, wait_until
 
 import quorumpay as qp
+from quorumpay._runtime import start_coroutine
 
 PAYER_SCRIPT = """
 import sys, quorumpay as qp
@@ -540,6 +541,13 @@ def test_refusal_without_a_waiting_call_is_listed(open_wallet, payment):
         assert wallet.list_failed() == []
 
 
+def start_cancellation(wallet: qp.Wallet, key: str) -> Future[None]:
+    """Calls `cancel_payments`, and returns once the core has received that call."""
+    call = start_coroutine(wallet._session.send_keys("cancel_payments", [key]))
+    wallet.get_progress()
+    return call
+
+
 @pytest.mark.parametrize("device", [None, 0])
 def test_backup_reports_no_paid_order_as_cancelled(
     devnet, open_wallet, payment, proxy, tmp_path, device
@@ -555,28 +563,45 @@ def test_backup_reports_no_paid_order_as_cancelled(
     is_online = threading.Event()
     proxy.intercept = lambda _, forward: is_online.wait(TIMEOUT_S) and forward()
     client = qp.Client(devnet.network, [proxy.url], timeout_s=TIMEOUT_S)
-    with open_wallet("backup", client=client) as wallet, ThreadPoolExecutor() as pool:
+    with open_wallet("backup", client=client) as wallet:
         [future] = wallet.enqueue([payment])
-        call = pool.submit(wallet.cancel_payments, [payment.key])
-        wait_until(lambda: not wallet.list_unfinished())
+        call = start_cancellation(wallet, payment.key)
         is_online.set()
-        for each in (call, future, pool.submit(wallet.cancel_payments, [payment.key])):
+        for each in (call, future, start_cancellation(wallet, payment.key)):
             with expect_error("indeterminate"):
                 each.result(TIMEOUT_S)
         assert [failed.error.code for failed in wallet.list_failed()] == ["indeterminate"]
 
 
-def test_key_is_reused_during_its_cancellation(devnet, open_wallet, payment, proxy):
+def test_retry_during_a_cancellation_is_cancelled_too(devnet, open_wallet, payment, proxy):
     is_online = threading.Event()
     proxy.intercept = lambda _, forward: is_online.wait(TIMEOUT_S) and forward()
     client = qp.Client(devnet.network, [proxy.url], timeout_s=TIMEOUT_S)
-    with open_wallet(client=client) as wallet, ThreadPoolExecutor() as pool:
-        [cancelled] = wallet.enqueue([payment])
-        call = pool.submit(wallet.cancel_payments, [payment.key])
-        wait_until(lambda: not wallet.list_unfinished())
-        [paid] = wallet.enqueue([replace(payment, amount=7)])
+    with open_wallet(client=client) as wallet:
+        [first] = wallet.enqueue([payment])
+        call = start_cancellation(wallet, payment.key)
+        [retry] = wallet.enqueue([payment])
         is_online.set()
         call.result(TIMEOUT_S)
-        with expect_error("cancelled"):
-            cancelled.result(TIMEOUT_S)
-        assert paid.result(TIMEOUT_S).certificate.transfer.outputs[0].amount == 7
+        for each in (first, retry):
+            with expect_error("cancelled"):
+                each.result(TIMEOUT_S)
+        transfer = wallet.pay(replace(payment, amount=7), TIMEOUT_S).certificate.transfer
+        assert (transfer.sequence, transfer.outputs[0].amount) == (0, 7)
+
+
+def test_cancellation_that_close_interrupts_can_be_repeated(devnet, open_wallet, payment, proxy):
+    is_online = threading.Event()
+    proxy.intercept = lambda _, forward: is_online.wait(TIMEOUT_S) and forward()
+    client = qp.Client(devnet.network, [proxy.url], timeout_s=TIMEOUT_S)
+    with open_wallet(client=client) as wallet:
+        wallet.enqueue([payment])
+        call = start_cancellation(wallet, payment.key)
+    with expect_error("stopped"):
+        call.result(TIMEOUT_S)
+    with open_wallet(client=client) as wallet:
+        call = start_cancellation(wallet, payment.key)
+        is_online.set()
+        call.result(TIMEOUT_S)
+        assert wallet.list_failed() == []
+        assert wallet.synchronize(TIMEOUT_S).proven_balance == BALANCE

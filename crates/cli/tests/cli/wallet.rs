@@ -469,12 +469,37 @@ fn backup_reports_no_paid_row_as_cancelled() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an offline backup cancels a paid row")]
-fn known_issue_offline_backup_cancels_a_paid_row() {
+fn offline_backup_reports_no_paid_row_as_cancelled() {
     let shell = Shell::start_devnet();
     shell.create_funded_wallet("alice", 100);
-    let exit_code = cancel_in_backup(&shell, "alice", false);
-    assert_ne!(exit_code, Some(0), "known issue: an offline backup cancels a paid row");
+    assert_eq!(cancel_in_backup(&shell, "alice", false), Some(9));
+    assert_eq!(shell.run_command("wallet pending --wallet backup")["unfinished"], json!([]));
+}
+
+#[test]
+fn cancel_finishes_no_signed_payment() {
+    let shell = Shell::start_devnet();
+    shell.create_funded_wallet("alice", 100);
+    let bob = shell.create_wallet("bob");
+    let pay = format!("wallet pay --wallet alice --to {bob}");
+    shell.run_command(&format!("{pay} --amount 20"));
+    shell.signal_processes("gateway", Signal::KILL);
+    leave_payment_pending(&shell, &format!("{pay} --amount 1 --idempotency-key signed"));
+    copy_wallet(&shell, "alice", "submitter");
+    shell.run_command("wallet resume --wallet submitter --direct");
+    enqueue_payments(&shell, "alice", &bob, &["a"]);
+    shell.run_command("wallet cancel --wallet alice a");
+    assert_eq!(shell.run_command(&format!("{pay} --amount 1 --direct"))["is_repeat"], true);
+}
+
+#[test]
+fn cancel_refuses_no_other_payment() {
+    let shell = Shell::start_devnet();
+    let bob = shell.create_wallet("bob");
+    enqueue_payments(&shell, "bob", &bob, &["a", "b"]);
+    shell.run_command("wallet cancel --wallet bob b");
+    let unfinished = &shell.run_command("wallet pending --wallet bob")["unfinished"];
+    assert_eq!(unfinished[0]["idempotency_key"], "a");
 }
 
 #[test]

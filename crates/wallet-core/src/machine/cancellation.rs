@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{InFlight, WalletMachine};
+use super::{CopyStatus, InFlight, WalletMachine};
 use crate::{
     FailedPayment, IdempotencyKey, Store, UnfinishedPayment, WalletError, payment::FailureCause,
 };
@@ -20,8 +20,7 @@ impl<S: Store> WalletMachine<S> {
     /// Returns the stored payments that have failed, oldest first. Each stays until
     /// [`Self::forget_failed`], or until another payment with its key is stored.
     pub fn list_failed(&self) -> Vec<FailedPayment> {
-        let failures = self.state.iter_failures();
-        failures.filter(|each| !self.is_cancellation_pending(&each.payment.key)).cloned().collect()
+        self.state.iter_failures().cloned().collect()
     }
 
     /// Removes the payments with `keys` from [`Self::list_failed`].
@@ -29,54 +28,72 @@ impl<S: Store> WalletMachine<S> {
         keys.iter().for_each(|key| self.state.remove_failure(key));
     }
 
+    /// Starts the check for a newer copy, if cancelling `keys` needs one. Call [`Self::cancel_payments`] once
+    /// [`Self::is_checking_copies`] is false, and before the next poll. It fails if a payment is signed.
+    pub fn prepare_cancellation(&mut self, keys: &[IdempotencyKey]) -> Result<(), WalletError> {
+        let has_stored = !self.select_unsigned_keys(&BTreeSet::from_iter(keys))?.is_empty();
+        let has_provisional = keys.iter().any(|key| self.provisional.get_payment(key).is_some());
+        if has_stored || (has_provisional && !self.is_newest_copy()) {
+            self.start_copy_check();
+        }
+        Ok(())
+    }
+
     /// Ends the unsigned payments with `keys` as [`WalletError::Cancelled`], and frees their keys. It
-    /// ignores an unused key, and cancels nothing if one is signed or finished. A payment that an unknown
-    /// transfer may have made ends as [`WalletError::Indeterminate`], which is then the result too.
-    ///
-    /// If [`Self::is_cancellation_pending`] afterwards, the result is [`Self::take_cancellation_outcome`] instead.
+    /// ignores an unused key, and cancels nothing if one is signed or final. A payment that another copy may
+    /// have made, by [`Self::get_copy_status`], ends as [`WalletError::Indeterminate`], which is then the
+    /// result too. So it is for any key of an outdated copy.
     pub fn cancel_payments(&mut self, keys: &[IdempotencyKey]) -> Result<(), WalletError> {
         let keys = BTreeSet::from_iter(keys);
-        let unsigned = self.iter_unfinished().skip(self.count_signed_payments());
-        let durable: BTreeSet<_> =
-            unsigned.filter_map(|payment| keys.get(&payment.key).copied()).collect();
-        for &key in keys.difference(&durable) {
-            if self.state.read_number(key)?.is_some() {
-                return Err(WalletError::AlreadySigned(key.clone()));
-            }
-        }
-        let blocked = match self.search.has_failed {
-            true => durable.clone(),
-            false => self.iter_blocked().filter_map(|each| keys.get(&each.key).copied()).collect(),
-        };
-        let dropped = self.iter_unfinished().filter(|payment| durable.contains(&payment.key));
-        let mut dropped = Vec::from_iter(dropped.cloned());
-        dropped.extend(keys.iter().filter_map(|key| self.provisional.remove_payment(key)));
+        let (durable, status) = (self.select_unsigned_keys(&keys)?, self.get_copy_status());
+        let indeterminate_count = self.state.restrictions.blocked_count.max(match status {
+            CopyStatus::UnknownTransfer => usize::MAX,
+            CopyStatus::Unchecked => self.state.get_loaded_count(),
+            CopyStatus::ProposalsUnread | CopyStatus::Verified => 0,
+        });
+        let stored =
+            self.iter_unfinished().enumerate().filter(|(_, each)| durable.contains(&each.key));
+        let mut dropped =
+            Vec::from_iter(stored.map(|(index, each)| (each.clone(), index < indeterminate_count)));
+        let may_be_outdated = status == CopyStatus::UnknownTransfer && !self.is_newest_copy();
+        let provisional = keys.iter().filter_map(|key| self.provisional.remove_payment(key));
+        dropped.extend(provisional.map(|payment| (payment, may_be_outdated)));
         self.state.remove_payments(|payment| durable.contains(&payment.key));
         self.unblock_payments();
         if let Some(InFlight::QueryState { queue_ends, .. }) = &mut self.in_flight {
             queue_ends.durable = queue_ends.durable.saturating_sub(durable.len() as u64);
         }
-        for payment in dropped {
-            let (key, cause) = (payment.key.clone(), FailureCause::Indeterminate);
-            let is_stored = durable.contains(&key);
-            if blocked.contains(&key) {
-                self.fail_payment(payment, cause, is_stored);
-            } else if self.is_newest_copy() && !self.is_checking_copies() {
-                self.results.push((key.clone(), Err(WalletError::Cancelled(key))));
+        let mut indeterminate_key = (keys.into_iter())
+            .find(|key| self.state.header.needs_restore || self.has_indeterminate_failure(key))
+            .cloned();
+        for (payment, is_indeterminate) in dropped {
+            let key = payment.key.clone();
+            if is_indeterminate {
+                self.fail_payment(payment, FailureCause::Indeterminate, durable.contains(&key));
+                indeterminate_key.get_or_insert(key);
             } else {
-                *self.copy_check.keys.entry(key).or_default() |= is_stored;
-                if is_stored {
-                    self.state.record_failure(FailedPayment { payment, cause });
-                }
+                self.results.push((key.clone(), Err(WalletError::Cancelled(key))));
             }
         }
-        let indeterminate = keys.into_iter().find(|key| {
-            self.has_indeterminate_failure(key) && self.copy_check.keys.get(key) != Some(&true)
-        });
-        indeterminate.map_or(Ok(()), |key| Err(WalletError::Indeterminate(key.clone())))
+        indeterminate_key.map_or(Ok(()), |key| Err(WalletError::Indeterminate(key)))
     }
 
-    pub(super) fn has_indeterminate_failure(&self, key: &IdempotencyKey) -> bool {
+    /// Returns those of `keys` that belong to unsigned stored payments, or an error if one is signed or final.
+    fn select_unsigned_keys<'a>(
+        &self,
+        keys: &BTreeSet<&'a IdempotencyKey>,
+    ) -> Result<BTreeSet<&'a IdempotencyKey>, WalletError> {
+        let unsigned = self.iter_unfinished().skip(self.count_signed_payments());
+        let selected = unsigned.filter_map(|payment| keys.get(&payment.key).copied()).collect();
+        for &key in keys.difference(&selected) {
+            if !self.has_indeterminate_failure(key) && self.state.read_number(key)?.is_some() {
+                return Err(WalletError::AlreadySigned(key.clone()));
+            }
+        }
+        Ok(selected)
+    }
+
+    fn has_indeterminate_failure(&self, key: &IdempotencyKey) -> bool {
         self.state.get_failure(key).is_some_and(|each| each.cause == FailureCause::Indeterminate)
     }
 }

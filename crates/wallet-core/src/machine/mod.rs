@@ -34,8 +34,8 @@ use std::{
 };
 
 use agreement::Agreement;
-pub use copy_check::CancellationOutcome;
 use copy_check::CopyCheck;
+pub use copy_check::CopyStatus;
 pub use interface::{
     Action, ActionResult, Effects, Obstacle, Progress, RestorePolicy, RestoreState,
 };
@@ -323,7 +323,6 @@ impl<S: Store> WalletMachine<S> {
         while let Some(payment) = self.provisional.pop_expired(now) {
             self.results.push((payment.key, Err(WalletError::NotSent(self.get_obstacle()))));
         }
-        self.finish_copy_check(now);
         self.refresh_agreement();
         self.refresh_pauses(now);
         let is_due = self.get_next_action_time().is_some_and(|time| time <= now);
@@ -424,9 +423,6 @@ impl<S: Store> WalletMachine<S> {
     }
 
     fn start_action(&mut self, now: Duration) -> Result<Action, WalletError> {
-        if self.is_checking_copies() {
-            return Ok(self.start_copy_check_action());
-        }
         // A delivery would outdate the state query that has just permitted a submission.
         let is_urgent = self.is_submission_due
             && self.state.get_pending().is_some()
@@ -442,6 +438,9 @@ impl<S: Store> WalletMachine<S> {
         self.follows_delivery = is_due && !is_urgent && !is_postponed;
         if self.follows_delivery {
             return Ok(self.start_delivery());
+        }
+        if self.is_checking_copies() {
+            return Ok(self.start_copy_check_action(now));
         }
         if self.state.get_pending().is_none() && !self.needs_state_query {
             self.refuse_invalid_recipients();

@@ -103,6 +103,7 @@ impl<S: Store> WalletMachine<S> {
             }
             _ => panic!("the result does not match the action in flight"),
         };
+        self.update_copy_check(now, result.is_err());
         if let Err(obstacle) = result {
             self.retry_time = now + RETRY_BACKOFF.get_delay(self.failure_count);
             if is_ballot {
@@ -235,6 +236,7 @@ impl<S: Store> WalletMachine<S> {
             self.needs_state_query = true;
             return Err(Obstacle::TooFewReplies { reply_count: usable_count, quorum });
         }
+        let is_cancelling = self.is_checking_copies();
         self.record_open_slot(balances[0]);
         if self.state.get_pending().is_some() {
             return Ok(());
@@ -242,7 +244,9 @@ impl<S: Store> WalletMachine<S> {
         // At least one of the f + 1 highest replies is honest, and only credits can follow it.
         let balance = balances[max_faulty].max(self.state.header.proven_balance);
         self.state.header.proven_balance = balance;
-        self.refuse_unfunded_payments(balance, queue_ends);
+        if !is_cancelling {
+            self.refuse_unfunded_payments(balance, queue_ends);
+        }
         self.failure_count = 0;
         if !self.is_retrying_ballot() {
             self.obstacle = None;

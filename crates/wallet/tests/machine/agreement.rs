@@ -553,3 +553,26 @@ fn known_issue_gateway_of_a_busy_device_hides_a_request() {
         "known issue: a gateway can hide a request for a pause"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: lost disks forget a chosen transfer")]
+fn known_issue_devices_sign_two_transfers_after_more_than_f_disk_losses() {
+    let (mut model, [mut first, mut second]) = create_devices();
+    model.reachable = 0..5;
+    let chosen = model.sign_payments(&mut first, &[build_payment("a", 1)]);
+    (2..5).for_each(|index| model.cluster.replace_disks(index, &[]));
+    model.reachable = 2..7;
+    let signed = model.sign_payments(&mut second, &[build_payment("b", 1)]);
+    assert_eq!(signed, chosen, "known issue: lost disks forget a chosen transfer");
+}
+
+#[test]
+#[should_panic(expected = "known issue: no ballot has a transfer of 0.3.0")]
+fn known_issue_device_misses_a_transfer_that_0_3_has_sent() {
+    let (mut model, [mut device, _]) = create_devices();
+    let sent = model.cluster.test.sign_transfer(0, 0, &[(1, 1)]);
+    model.cluster.lock_transfers(5..7, std::slice::from_ref(&sent));
+    model.set_down_count(2);
+    let signed = model.sign_payments(&mut device, &[build_payment("a", 1)]);
+    assert_eq!(signed, sent, "known issue: no ballot has a transfer of 0.3.0");
+}

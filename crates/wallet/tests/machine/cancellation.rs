@@ -68,19 +68,35 @@ fn back_up_payment(model: &mut Model, is_device: bool, has_signed: bool) -> (Mac
     (machine, store.copy_contents())
 }
 
-/// Cancels "a" just after the opening, and asserts that a repeat after a restart agrees with the outcome.
-fn cancel_after_opening(model: &mut Model, store: MemoryStore) -> CancellationOutcome {
-    let mut machine = model.open_machine(store.clone()).unwrap();
-    cancel_keys(&mut machine, &["a"]).unwrap();
+fn fail_action(_: &mut Model, _: Action) -> ActionResult {
+    ActionResult::Failed(RequestError::new("unreachable", "the gateway is down"))
+}
+
+/// Runs the check for a newer copy with `perform_action`, and returns whether "a" is then reported as cancelled.
+fn cancel_after_check(
+    model: &mut Model,
+    machine: &mut Machine,
+    mut perform_action: impl FnMut(&mut Model, Action) -> ActionResult,
+) -> bool {
+    machine.prepare_cancellation(&["a".parse().unwrap()]).unwrap();
     let certified_count = model.certified.len();
-    while let Some(action) = machine.poll_cancellations(model.now).unwrap() {
-        machine.handle_result(model.now, model.perform_action(action));
+    while let Some(action) = machine.poll_copy_check(model.now).unwrap() {
+        machine.handle_result(model.now, perform_action(model, action));
     }
     assert_eq!(model.certified.len(), certified_count);
-    let outcome = machine.take_cancellation_outcome().unwrap();
-    let repeat = cancel_keys(&mut model.open_machine(store).unwrap(), &["a"]);
-    assert_eq!(repeat.is_err(), outcome == CancellationOutcome::Indeterminate);
-    outcome
+    let result = cancel_keys(machine, &["a"]);
+    assert!(matches!(result, Ok(()) | Err(WalletError::Indeterminate(_))), "{result:?}");
+    assert!(machine.iter_unfinished().all(|payment| payment.key.as_str() != "a"));
+    machine.commit_changes().unwrap();
+    result.is_ok()
+}
+
+/// Cancels "a" just after the opening, and asserts that a repeat after a restart has the same result.
+fn cancel_after_opening(model: &mut Model, store: MemoryStore) -> bool {
+    let mut machine = model.open_machine(store.clone()).unwrap();
+    let is_cancelled = cancel_after_check(model, &mut machine, Model::perform_action);
+    assert_eq!(cancel_keys(&mut model.open_machine(store).unwrap(), &["a"]).is_ok(), is_cancelled);
+    is_cancelled
 }
 
 #[test]
@@ -88,7 +104,7 @@ fn cancellation_is_indeterminate_once_a_newer_copy_has_sent_the_payment() {
     for (is_device, has_signed) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut model = Model::new(100);
         let (mut newer, backup) = back_up_payment(&mut model, is_device, has_signed);
-        let mut expected = CancellationOutcome::Verified;
+        let mut expected = true;
         while let Some(time) = newer.get_next_timeout() {
             assert_eq!(cancel_after_opening(&mut model, backup.copy_contents()), expected);
             model.now = model.now.max(time);
@@ -99,7 +115,7 @@ fn cancellation_is_indeterminate_once_a_newer_copy_has_sent_the_payment() {
                 _ => None,
             };
             if transfer.is_some_and(|each| each.get_outputs()[0] == build_payment("a", 1).output) {
-                expected = CancellationOutcome::Indeterminate;
+                expected = false;
                 model.reachable = 0..1;
                 model.perform_action(action.clone());
                 model.set_down_count(0);
@@ -108,7 +124,7 @@ fn cancellation_is_indeterminate_once_a_newer_copy_has_sent_the_payment() {
             newer.handle_result(model.now, model.perform_action(action));
         }
         model.is_pruned = true;
-        assert_eq!(cancel_after_opening(&mut model, backup), CancellationOutcome::Indeterminate);
+        assert!(!cancel_after_opening(&mut model, backup));
     }
 }
 
@@ -119,30 +135,146 @@ fn transfers_of_another_device_do_not_prevent_a_cancellation() {
     let mut other = open_device(&mut model, create_store(KeyOrigin::Generated), 1);
     pay_key(&mut model, &mut other, "b").unwrap();
     model.propose_payment(&mut other, &build_payment("c", 1), 0..3);
-    assert_eq!(cancel_after_opening(&mut model, store), CancellationOutcome::Verified);
+    assert!(cancel_after_opening(&mut model, store));
 }
 
 #[test]
-fn cancellation_that_a_crash_interrupts_stays_indeterminate() {
+fn cancellation_that_a_crash_interrupts_can_be_repeated() {
+    for is_paid in [false, true] {
+        let mut model = Model::new(100);
+        let (mut newer, store) = back_up_payment(&mut model, false, false);
+        if is_paid {
+            model.run_machine(&mut newer);
+        }
+        let mut machine = model.open_machine(store.clone()).unwrap();
+        machine.prepare_cancellation(&["a".parse().unwrap()]).unwrap();
+        assert!(machine.poll(model.now).unwrap().results.is_empty());
+        assert_eq!(cancel_after_opening(&mut model, store), !is_paid);
+    }
+}
+
+#[test]
+fn failures_before_a_cancellation_do_not_end_its_check() {
+    for is_paid in [false, true] {
+        let mut model = Model::new(100);
+        let (mut newer, store) = back_up_payment(&mut model, false, false);
+        if is_paid {
+            model.run_machine(&mut newer);
+        }
+        let mut machine = model.open_machine(store).unwrap();
+        for attempt in 0..8 {
+            model.now += Duration::from_secs(60);
+            let action = machine.poll(model.now).unwrap().action.unwrap();
+            if attempt == 7 {
+                machine.prepare_cancellation(&["a".parse().unwrap()]).unwrap();
+                model.now += Duration::from_secs(60);
+            }
+            machine.handle_result(model.now, fail_action(&mut model, action));
+        }
+        assert!(machine.is_checking_copies());
+        assert_eq!(cancel_after_check(&mut model, &mut machine, Model::perform_action), !is_paid);
+    }
+}
+
+#[test]
+fn offline_wallet_reports_only_a_payment_of_this_opening_as_cancelled() {
     let mut model = Model::new(100);
-    let (_, store) = back_up_payment(&mut model, false, false);
+    let (mut original, backup) = back_up_payment(&mut model, false, false);
+    let mut backup = model.open_machine(backup).unwrap();
+    assert!(cancel_after_check(&mut model, &mut original, fail_action));
+    assert!(!cancel_after_check(&mut model, &mut backup, fail_action));
+}
+
+#[test]
+#[should_panic(expected = "known issue: an offline backup cancels a repeated payment")]
+fn known_issue_offline_backup_cancels_a_paid_order_that_it_has_just_stored() {
+    let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+    let mut backup = model.open_machine(store.copy_contents()).unwrap();
+    let mut newer = model.open_machine(store).unwrap();
+    pay_key(&mut model, &mut newer, "a").unwrap();
+    backup.enqueue(&[build_payment("a", 1)]).unwrap();
+    assert!(
+        !cancel_after_check(&mut model, &mut backup, fail_action),
+        "known issue: an offline backup cancels a repeated payment"
+    );
+}
+
+#[test]
+fn undelivered_certificate_does_not_prevent_a_cancellation() {
+    let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
     let mut machine = model.open_machine(store.clone()).unwrap();
-    cancel_keys(&mut machine, &["a"]).unwrap();
-    assert!(machine.poll(model.now).unwrap().results.is_empty());
-    let repeat = cancel_keys(&mut model.open_machine(store).unwrap(), &["a"]);
-    assert!(matches!(repeat, Err(WalletError::Indeterminate(_))));
+    model.distributes_certificates = false;
+    machine.enqueue(&[build_payment("final", 1)]).unwrap();
+    while model.certified.is_empty() {
+        model.run_actions(&mut machine, 1).unwrap();
+    }
+    machine.enqueue(&[build_payment("a", 1)]).unwrap();
+    machine.commit_changes().unwrap();
+    assert!(cancel_after_opening(&mut model, store));
+}
+
+/// Returns a wallet that holds "a" behind its own final, pruned transfer, and a copy of its store.
+fn queue_behind_own_pruned_transfer(model: &mut Model) -> (Machine, MemoryStore) {
+    let store = create_store(KeyOrigin::Generated);
+    let mut machine = model.open_machine(store.clone()).unwrap();
+    let signed = model.sign_payments(&mut machine, &[build_payment("signed", 1)]);
+    machine.enqueue(&[build_payment("a", 1)]).unwrap();
+    model.run_actions(&mut machine, 1).unwrap();
+    model.submit_transfer(signed);
+    (model.is_pruned, model.is_indexer_down) = (true, true);
+    model.run_machine(&mut machine);
+    (machine, store.copy_contents())
+}
+
+#[test]
+fn checked_wallet_cancels_behind_its_own_pruned_transfer() {
+    let mut model = Model::new(100);
+    let (mut machine, _) = queue_behind_own_pruned_transfer(&mut model);
+    assert!(cancel_after_check(&mut model, &mut machine, Model::perform_action));
+}
+
+#[test]
+#[should_panic(expected = "known issue: an own pruned transfer may be another copy's")]
+fn known_issue_reopened_wallet_cannot_cancel_behind_its_own_pruned_transfer() {
+    let mut model = Model::new(100);
+    let (_, store) = queue_behind_own_pruned_transfer(&mut model);
+    assert!(
+        cancel_after_opening(&mut model, store),
+        "known issue: an own pruned transfer may be another copy's"
+    );
+}
+
+/// Cancels "a" in a wallet without a device number. With `is_proposed`, its newer copy is a device that has
+/// proposed "a".
+fn cancel_without_device_number(is_proposed: bool, drops_proposals: bool) -> bool {
+    let mut model = Model::new(100);
+    let (mut newer, backup) = back_up_payment(&mut model, false, false);
+    if is_proposed {
+        newer.set_device(0).unwrap();
+        model.propose_payment(&mut newer, &build_payment("a", 1), 0..VALIDATOR_COUNT);
+    }
+    let mut machine = model.open_machine(backup).unwrap();
+    cancel_after_check(&mut model, &mut machine, |model, action| match action {
+        Action::Propose { .. } if drops_proposals => fail_action(model, action),
+        action => model.perform_action(action),
+    })
+}
+
+#[test]
+fn backup_without_a_device_number_finds_a_proposed_payment() {
+    assert!(!cancel_without_device_number(true, false));
+}
+
+#[test]
+fn wallet_without_a_device_number_cancels_if_validators_answer_no_proposal() {
+    assert!(cancel_without_device_number(false, true));
 }
 
 #[test]
 #[should_panic(expected = "known issue: a backup without a device number misses a proposal")]
-fn known_issue_backup_without_a_device_number_cancels_a_proposed_payment() {
-    let mut model = Model::new(100);
-    let (mut newer, backup) = back_up_payment(&mut model, false, false);
-    newer.set_device(0).unwrap();
-    model.propose_payment(&mut newer, &build_payment("a", 1), 0..VALIDATOR_COUNT);
-    assert_eq!(
-        cancel_after_opening(&mut model, backup),
-        CancellationOutcome::Indeterminate,
+fn known_issue_backup_without_a_device_number_cancels_if_its_proposal_query_is_dropped() {
+    assert!(
+        !cancel_without_device_number(true, true),
         "known issue: a backup without a device number misses a proposal"
     );
 }

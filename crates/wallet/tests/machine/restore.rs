@@ -224,6 +224,20 @@ fn known_issue_quorum_misses_the_pending_transfer_of_another_copy() {
     assert_eq!(sequence, Sequence(1), "known issue: a quorum can miss a pending transfer");
 }
 
+#[test]
+#[should_panic(expected = "known issue: a backup's quorum can miss a pending transfer")]
+fn known_issue_backup_that_hears_only_a_quorum_accepts_payments() {
+    let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+    let mut backup = model.open_machine(store.copy_contents()).unwrap();
+    leave_pending_transfer(&mut model, store, "a");
+    model.set_down_count(1);
+    model.run_machine(&mut backup);
+    assert!(
+        backup.enqueue(&[build_payment("b", 1)]).is_err(),
+        "known issue: a backup's quorum can miss a pending transfer"
+    );
+}
+
 /// The model asserts that no slot gets two transfers.
 #[test]
 fn reopened_wallet_does_not_send_its_transfer_after_another_copy_has_a_lock() {

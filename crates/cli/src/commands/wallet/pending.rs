@@ -1,17 +1,17 @@
-//! `quorumpay wallet pending` and `cancel`. Neither sends a transfer, or needs the network.
+//! `quorumpay wallet pending` and `cancel`. Neither makes a payment.
 
 use std::{collections::HashSet, fmt::Write, path::PathBuf, sync::Arc};
 
 use quorumpay_client::{Client, ClientConfig, Route};
 use quorumpay_protocol::Network;
 use quorumpay_wallet::{
-    CancellationOutcome, FileStore, IdempotencyKey, UnfinishedPayment, WalletDirectory,
-    WalletError, WalletMachine, verify_cancellations,
+    CopyStatus, FileStore, IdempotencyKey, UnfinishedPayment, WalletDirectory, WalletError,
+    WalletMachine, run_copy_check,
 };
 use serde::Serialize;
 use serde_json::json;
 
-use super::{resume::PaymentView, session::CLIENT_TIMEOUT, unreported::mark_generated_keys};
+use super::{resume::PaymentView, session::CLIENT_TIMEOUT};
 use crate::{
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},
@@ -75,10 +75,7 @@ pub fn cancel_payments(arguments: CancelArguments, console: Console) -> CommandR
     if arguments.all {
         keys.extend(payments.iter().map(|each| each.payment.key.clone()));
     }
-    let is_indeterminate = match machine.cancel_payments(&keys) {
-        Err(WalletError::Indeterminate(_)) => true,
-        result => result.map(|()| false)?,
-    };
+    machine.prepare_cancellation(&keys)?;
     let mut unused_keys = HashSet::<_>::from_iter(&keys);
     payments.retain(|each| unused_keys.remove(&each.payment.key));
     // After a typing error, the user would take a payment for cancelled that is not.
@@ -87,39 +84,37 @@ pub fn cancel_payments(arguments: CancelArguments, console: Console) -> CommandR
             format!("no unfinished payment has the key {key:?}, so nothing was cancelled");
         return Err(CommandError::new(ErrorKind::InvalidInput, message));
     }
-    if check_other_copies(&mut machine, console)? || is_indeterminate {
-        machine.forget_failed(&keys);
-        machine.commit_changes()?;
+    let mut machine = check_other_copies(machine)?;
+    let result = machine.cancel_payments(&keys);
+    machine.forget_failed(&keys);
+    machine.commit_changes()?;
+    if let Err(WalletError::Indeterminate(_)) = result {
+        let cause = match machine.get_copy_status() {
+            CopyStatus::Unchecked => {
+                "no quorum has answered, and if this wallet is a backup, a newer copy"
+            }
+            _ => "a missing transfer of another copy",
+        };
         let message = format!(
-            "this wallet will not make the {} payment(s), but a missing transfer of another copy may have made some of them; check the account's history",
+            "this wallet will not make the {} payment(s), but {cause} may have made some of them; check the account's history",
             payments.len()
         );
         return Err(CommandError::new(ErrorKind::NeedsRestore, message));
     }
+    result?;
     print_payments(machine.get_network(), "cancelled", payments, console)
 }
 
-/// Commits the cancellations of `machine`, and returns whether another copy may have made their payments.
 fn check_other_copies(
-    machine: &mut WalletMachine<FileStore>,
-    console: Console,
-) -> CommandResult<bool> {
-    // The check can find the certificate of a signed payment.
-    mark_generated_keys(machine);
+    machine: WalletMachine<FileStore>,
+) -> CommandResult<WalletMachine<FileStore>> {
     let network = machine.get_network().clone();
     let route =
         if network.get_file().gateways.is_empty() { Route::Direct } else { Route::Gateways };
     let config = ClientConfig { timeout: CLIENT_TIMEOUT, ..ClientConfig::new(route) };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let outcome = runtime.block_on(async {
-        verify_cancellations(machine, Client::connect(network, config)).await
-    })?;
-    if outcome == Some(CancellationOutcome::Offline) {
-        console.print_notice(
-            "warning: no quorum has answered; if this wallet is a backup, a newer copy may have made the payments",
-        );
-    }
-    Ok(outcome == Some(CancellationOutcome::Indeterminate))
+    Ok(runtime
+        .block_on(async { run_copy_check(machine, Client::connect(network, config)).await })?)
 }
 
 fn print_payments(

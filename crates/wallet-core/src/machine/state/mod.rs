@@ -307,6 +307,11 @@ impl<S: Store> State<S> {
         result?.then_some(()).ok_or(WalletError::Fenced)
     }
 
+    /// Discards the staged changes.
+    pub fn into_store(self) -> S {
+        self.store
+    }
+
     pub fn get_queue(&self) -> &VecDeque<Payment> {
         &self.queue
     }
