@@ -16,7 +16,7 @@ needs confirmation while a validator is down.
 ## Not fixed
 
 - Two devices whose queries both precede both locks still split the validators. A query leaves no trace, so no rule of the wallet alone
-  prevents that: `known_issue_simultaneous_devices_lock_the_account`.
+  prevents that. Numbered devices now [agree first](bug-two-devices-freeze-an-account.md).
 - A quorum can miss a lock at the other validators. To the wallet that equals an unused slot with those validators down, in which it
   must pay. A transfer that is already signed has left no other trace. Numbered devices leave one with a quorum before they sign, at the cost of two round trips:
   `known_issue_quorum_misses_the_pending_transfer_of_another_copy` and `known_issue_backup_that_hears_only_a_quorum_accepts_payments`.
