@@ -35,7 +35,7 @@ A model that reviewed the recovery fixes found these.
 | `log_returns_after_a_disk_loss_has_stalled_its_announced_recovery` | It stalled before any announcement | Two peers record incarnation 1, and the log resumes in it |
 | `archive_of_another_log_is_set_aside_...` | Either phase passed | It asserts the phase for each length |
 | Model: "a recovery completes below an abandoned announcement" | Off with resumption | Required again, and reached in four such configurations. It stays off with no misplaced log and only one loss or host switch, where nothing can forget the announcement |
-| Simulator: `overlap_recoveries` | The first validator never had a watermark | Each seed draws one of both, and waits for the last announcement |
+| Simulator: `overlap_recoveries` | The first validator never had a watermark | Each such seed runs twice, with and without it, and waits for the last announcement |
 | `backup_has_the_locks_that_are_pruned_while_it_runs` | It did not open the backup's record archive | It does, cut to the records of the log |
 
 ## Safety paths without a check

@@ -36,6 +36,7 @@ use std::{
 
 pub use checker::{Invariant, Violation};
 pub use coverage::{Counter, Coverage};
+use nodes::Damage;
 use simulation::Simulation;
 
 /// The result of one or more seeds that passed.
@@ -64,9 +65,19 @@ pub struct Failure {
     pub violation: Violation,
 }
 
-/// Runs one seed. A panic in the simulated code is a failure.
+/// Runs one seed: a directed attack both with and without the loss of the watermark.
+/// A panic in the simulated code is a failure.
 pub fn run_seed(seed: u64) -> Result<Report, Failure> {
-    catch_unwind(|| Simulation::new(seed).run())
+    let run_variants = || {
+        let simulation = Simulation::new(seed, Damage::WipeData);
+        let is_directed = simulation.is_directed();
+        let mut report = simulation.run()?;
+        if is_directed {
+            report.merge(&Simulation::new(seed, Damage::WipeAll).run()?);
+        }
+        Ok(report)
+    };
+    catch_unwind(run_variants)
         .unwrap_or_else(|payload| Err(describe_panic(&*payload)))
         .map_err(|violation| Failure { seed, violation })
 }

@@ -18,7 +18,7 @@ use crate::{
     environment::{Draw, Environment, Event, Random, Scheduler, Timer, trace},
     faults::{Fault, schedule_faults},
     network::{ClientId, Delivery, LinkEvent, Links},
-    nodes::{GatewayNode, Host, RelayNode, Tag, WalletNode},
+    nodes::{Damage, GatewayNode, Host, RelayNode, Tag, WalletNode},
     scenario::{Scenario, WALLET_ACCOUNTS},
     traffic::{Sender, schedule_traffic},
 };
@@ -42,7 +42,7 @@ pub struct Simulation {
 }
 
 impl Simulation {
-    pub fn new(seed: u64) -> Self {
+    pub fn new(seed: u64, directed_damage: Damage) -> Self {
         let mut random = Random::seed_from_u64(seed);
         let scenario = Scenario::draw(&mut random);
         let latency = Duration::from_micros(random.draw_item(&[200, 2000, 15_000]));
@@ -90,7 +90,7 @@ impl Simulation {
         if !is_directed {
             schedule_faults(&mut environment);
         }
-        let scripts = draw_scripts(&mut environment).into_iter().enumerate();
+        let scripts = draw_scripts(&mut environment, directed_damage).into_iter().enumerate();
         let attacks =
             scripts.map(|(index, script)| Attack::new(&mut environment, index, script)).collect();
         environment.scheduler.set_timer(Timer::Convergence, fault_period);
@@ -106,6 +106,10 @@ impl Simulation {
             convergence_deadline: fault_period + CONVERGENCE_TIMEOUT,
             has_converged: false,
         }
+    }
+
+    pub fn is_directed(&self) -> bool {
+        self.environment.scenario.is_directed
     }
 
     pub fn run(mut self) -> Checked<Report> {

@@ -19,7 +19,8 @@ const A: usize = 0;
 const B: usize = 1;
 const ACCOUNTS_PER_SCRIPT: usize = 4;
 
-pub fn draw_scripts(environment: &mut Environment) -> Vec<Script> {
+/// `directed_damage` is the first disk loss of a directed attack.
+pub fn draw_scripts(environment: &mut Environment, directed_damage: Damage) -> Vec<Script> {
     let is_directed = environment.scenario.is_directed;
     let max_count = ATTACK_ACCOUNTS.len() / ACCOUNTS_PER_SCRIPT;
     let count =
@@ -32,7 +33,7 @@ pub fn draw_scripts(environment: &mut Environment) -> Vec<Script> {
         let mut builder = Builder { environment, account, script: Script::default() };
         builder.push_step(Step::Sleep(start));
         match builder.get_random().random_range(0..8) {
-            _ if is_directed => builder.overlap_recoveries(),
+            _ if is_directed => builder.overlap_recoveries(directed_damage),
             0 | 1 => builder.retry_after_faults(),
             2 => builder.hide_conflict(),
             3 => builder.fragment_batch(),
@@ -119,7 +120,7 @@ impl Builder<'_> {
 
     /// Lets `second` report to `first`, lose its disk, and recover from validators that have not seen
     /// the announcement of `first`. That report must not count any more. It needs f > 1.
-    fn overlap_recoveries(&mut self) {
+    fn overlap_recoveries(&mut self, damage: Damage) {
         self.add_equivocation();
         let honest = self.shuffle_honest();
         let (first, second) = (honest[0], honest[1]);
@@ -127,7 +128,6 @@ impl Builder<'_> {
             honest[2..].split_at(self.environment.scenario.get_honest_quorum() - 1);
         self.request_votes(A, &[first]);
         self.push_step(Step::RestrictReports { subject: first, reporters: vec![second] });
-        let damage = self.get_random().draw_item(&[Damage::WipeData, Damage::WipeAll]);
         self.push_step(Step::Inject(Fault::Damage(first, damage)));
         self.push_step(Step::WaitForAnnouncement { subject: first, reporter: second });
         self.push_step(Step::Sleep(Duration::from_millis(400)));
