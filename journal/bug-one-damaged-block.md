@@ -73,7 +73,7 @@ relocation is not logged, so after a restart a slot may refer to that entry agai
 
 - A run is refetched only from a peer with the same order: `known_issue_adjacent_destroyed_records_need_a_peer_with_their_order`. One hash is all that remains
   of k ids and their order, so a search would have to try k! orders of every subset. Until a checkpoint covers such records, their validator cannot compute one.
-- Nothing replaces an entry of which no peer has a copy that fits, or an abstention's transfer whose id is lost too
-  (`known_issue_abstention_without_payloads_and_index_records_is_not_refetched`). No fingerprint identifies both transfers, so a peer would choose what
-  a report holds. The operator recovers that validator.
+- Nothing replaces a lock of which no peer has a copy: only its hash remains, and a report cannot omit it
+  (`known_issue_destroyed_lock_that_no_peer_has_blocks_a_recovery`). The operator recovers that validator.
+  An abstention [no longer needs its original transfers](bug-stale-lock-in-a-report.md).
 - Only a report notices a stale entry.

@@ -21,6 +21,7 @@ const DATA: &str = "archive.records.data.000000000000";
 const LOCK_FILES: [&str; 2] = ["archive.locks.data.000000000000", "archive.locks.index"];
 const RECORD_COUNT: u64 = 100;
 const INDEX_RECORD_BYTES: u64 = 96;
+const UNFUNDED_AMOUNTS: [u64; 2] = [1 << 50, 1 << 51];
 /// The relay asks its validator for damage every 5 s.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(6);
 
@@ -377,32 +378,131 @@ fn destroyed_lock_is_replaced_by_no_other_transfer() {
         let forged =
             is_forged.then(|| SignedTransfer { signature: second.signature, ..lock }.into());
         let proof = Some(EquivocationProof([second, third]).into());
-        let status = SlotStatus::Open { lock: forged, proof };
-        for node in &mut cluster.nodes[1..] {
-            let status = status.clone();
-            node.interceptor = Some(Box::new(move |_, response| match response {
-                Response::Slots(_) => Some(Response::Slots(vec![status.clone()])),
-                response => Some(response),
-            }));
-        }
-        destroy_lock_entries(&cluster);
-        let expected = cluster.nodes[0].archive.save_image();
-        run_scrub(&mut cluster);
-        assert!(!recover_validator(&mut cluster, 3) && has_damaged_lock(&mut cluster));
-        assert!(cluster.nodes[0].archive.save_image() == expected);
+        serve_slot_status(&mut cluster, SlotStatus::Open { lock: forged, proof });
+        assert_destroyed_entries_stay(&mut cluster);
     }
 }
 
+/// Makes the peers answer each slot query with `status`.
+fn serve_slot_status(cluster: &mut Cluster, status: SlotStatus) {
+    for node in &mut cluster.nodes[1..] {
+        let status = status.clone();
+        node.interceptor = Some(Box::new(move |_, response| match response {
+            Response::Slots(_) => Some(Response::Slots(vec![status.clone()])),
+            response => Some(response),
+        }));
+    }
+}
+
+/// Destroys the lock archive's entries, and requires that validator 0 neither replaces nor omits them.
+fn assert_destroyed_entries_stay(cluster: &mut Cluster) {
+    destroy_lock_entries(cluster);
+    let expected = cluster.nodes[0].archive.save_image();
+    run_scrub(cluster);
+    assert!(!recover_validator(cluster, 3) && has_damaged_lock(cluster));
+    assert!(cluster.nodes[0].archive.save_image() == expected);
+}
+
+/// Requires that validator `index` has no lock, and a proof of the two transfers of [`start_with_locks`].
+fn assert_abstention(cluster: &mut Cluster, index: usize) {
+    let expected = [1, 2].map(|amount| cluster.test.sign_transfer(1, 0, &[(2, amount)]));
+    let status = query_slot(cluster, index, &expected[0]);
+    let SlotStatus::Open { lock: None, proof: Some(proof) } = status else {
+        panic!("expected an abstention, got {status:?}");
+    };
+    assert!(expected.iter().all(|transfer| proof.0.contains(transfer)));
+}
+
 #[test]
-#[should_panic(expected = "known issue: nothing identifies the transfers of the abstention")]
-fn known_issue_abstention_without_payloads_and_index_records_is_not_refetched() {
+fn abstention_without_payloads_and_index_records_is_refetched() {
     let mut cluster = start_with_locks();
     assert!(recover_validator(&mut cluster, 0));
     destroy_lock_entries(&cluster);
     run_scrub(&mut cluster);
-    cluster.run_for(5 * REPAIR_TIMEOUT);
+    assert!(recover_validator(&mut cluster, 3));
+    assert_repair_is_durable(&mut cluster, &[]);
+    assert_abstention(&mut cluster, 0);
+}
+
+/// Returns the archives of a validator whose lock archive has only a proof of `sender` with `amounts`.
+fn build_stale_archives(sender: usize, amounts: [u64; 2]) -> DiskImage {
+    let mut cluster = Cluster::start(4);
+    let proof = amounts.map(|amount| cluster.test.sign_transfer(sender, 0, &[(2, amount)]));
+    cluster.send_request(0, Role::Gateway, Request::SubmitProofs(vec![EquivocationProof(proof)]));
+    cluster.nodes[0].archive.save_image()
+}
+
+#[test]
+fn stale_abstention_is_refetched() {
+    for (sender, amounts) in [(3, [1, 2]), (1, UNFUNDED_AMOUNTS), (1, [2, UNFUNDED_AMOUNTS[0]])] {
+        let stale = build_stale_archives(sender, amounts);
+        for names in [&LOCK_FILES, &LOCK_FILES[..1], &LOCK_FILES[1..]] {
+            let mut cluster = start_with_locks();
+            assert!(recover_validator(&mut cluster, 0));
+            write_files(&cluster, &stale, names);
+            assert!(recover_validator(&mut cluster, 3), "{sender}, {amounts:?}, {names:?}");
+            assert!(!has_damaged_lock(&mut cluster));
+            assert_abstention(&mut cluster, 0);
+        }
+    }
+}
+
+#[test]
+fn destroyed_abstention_is_replaced_only_by_two_distinct_funded_and_signed_transfers() {
+    for (sender, amount, is_forged) in
+        [(1, 1, false), (1, UNFUNDED_AMOUNTS[0], false), (3, 2, false), (1, 2, true)]
+    {
+        let mut cluster = start_with_locks();
+        assert!(recover_validator(&mut cluster, 0));
+        let valid = cluster.test.sign_transfer(1, 0, &[(2, 1)]);
+        let mut invalid = cluster.test.sign_transfer(sender, 0, &[(2, amount)]);
+        invalid.signature[0] ^= u8::from(is_forged);
+        let proof = Some(EquivocationProof([invalid, valid]).into());
+        serve_slot_status(&mut cluster, SlotStatus::Open { lock: None, proof });
+        assert_destroyed_entries_stay(&mut cluster);
+    }
+}
+
+#[test]
+fn stale_lock_is_refetched_although_the_original_is_longer_or_a_compaction_has_copied_it() {
+    for is_compacted in [false, true] {
+        let mut cluster = Cluster::start(4);
+        let [lock, other] =
+            [1, 2].map(|amount| cluster.test.sign_transfer(1, 0, &[(2, amount); 3]));
+        cluster.lock_transfers(0..2, std::slice::from_ref(&lock));
+        cluster.lock_transfers(2..4, &[other]);
+        cluster.run_for(Duration::from_secs(20));
+        write_files(&cluster, &build_stale_archives(3, [1, 2]), &LOCK_FILES);
+        if is_compacted {
+            // A relay settles this lock, and the damage of its entry then starts a compaction.
+            cluster.lock_transfers(0..1, &[cluster.test.sign_transfer(4, 0, &[(2, 1)])]);
+            cluster.wait_until_applied(5 * REPAIR_TIMEOUT, 0..4, 1);
+            let archive = cluster.nodes[0].archive.clone();
+            archive
+                .corrupt_byte(LOCK_FILES[0], archive.save_image()[LOCK_FILES[0]].len() as u64 - 1);
+            run_scrub(&mut cluster);
+            cluster.run_for(REPAIR_TIMEOUT);
+            prune_archive(&mut cluster, 0);
+            assert!(!archive.save_image().contains_key(LOCK_FILES[0]));
+        }
+        assert!(recover_validator(&mut cluster, 3), "is_compacted={is_compacted}");
+        let status = query_slot(&mut cluster, 0, &lock);
+        assert_eq!(status, query_slot(&mut cluster, 1, &lock));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: only the hash of the destroyed lock remains")]
+fn known_issue_destroyed_lock_that_no_peer_has_blocks_a_recovery() {
+    let mut cluster = Cluster::start(4);
+    let cursors = cluster.stop_relay(0);
+    cluster.lock_transfers(0..1, &[cluster.test.sign_transfer(1, 0, &[(2, 1)])]);
+    cluster.run_for(Duration::from_secs(20));
+    destroy_lock_entries(&cluster);
+    cluster.start_relay(0, &cursors);
+    run_scrub(&mut cluster);
     assert!(
-        !has_damaged_lock(&mut cluster),
-        "known issue: nothing identifies the transfers of the abstention"
+        recover_validator(&mut cluster, 3),
+        "known issue: only the hash of the destroyed lock remains"
     );
 }

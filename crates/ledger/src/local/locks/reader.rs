@@ -37,15 +37,20 @@ impl LockIdentity {
     /// of the lock archive has a valid checksum and signature, and a recovery ignores unfunded transfers.
     pub fn matches_transfers(&self, network_id: &NetworkId, transfers: &[SignedTransfer]) -> bool {
         let compute_id = |signed: &SignedTransfer| signed.transfer.compute_id(network_id);
-        let is_adoptable = |signed: &SignedTransfer| {
-            *signed.transfer.get_slot() == self.slot && signed.transfer.get_total() <= self.balance
-        };
-        transfers.iter().all(is_adoptable)
+        transfers.iter().all(|signed| self.accepts_transfer(network_id, signed))
             && match (self.locked_id, transfers) {
-                (Some(locked_id), [lock]) => locked_id.matches(&compute_id(lock)),
+                (Some(_), [_]) => true,
                 (None, [first, second]) => compute_id(first) != compute_id(second),
                 _ => false,
             }
+    }
+
+    /// Returns whether `signed` is the lock, or can be one of the two transfers of the abstention.
+    pub fn accepts_transfer(&self, network_id: &NetworkId, signed: &SignedTransfer) -> bool {
+        let transfer = &signed.transfer;
+        *transfer.get_slot() == self.slot
+            && transfer.get_total() <= self.balance
+            && self.locked_id.is_none_or(|id| id.matches(&transfer.compute_id(network_id)))
     }
 }
 

@@ -39,7 +39,7 @@ impl DamagedSlot {
 
     /// Writes those transfers of `status` that the slot has stored before. The fingerprint identifies
     /// the lock, and the index records identify the transfers of a proof. A slot that is still
-    /// unreadable is queued for relocation.
+    /// unreadable or stale is queued for relocation.
     pub fn restore_entries(
         &self,
         archives: &Archives,
@@ -65,8 +65,9 @@ impl DamagedSlot {
         Ok(())
     }
 
-    /// Returns all entries of the slot, if some are unreadable and `copies` has each of those. Only
-    /// where no report has the entry may a copy differ from the original: any two transfers are a proof.
+    /// Returns all entries of the slot, if some are unreadable or stale and `copies` can replace each of
+    /// those. Only a lock needs the original: any two transfers are a proof, and any two funded ones make
+    /// a recovery abstain.
     fn collect_entries(
         &self,
         archives: &Archives,
@@ -75,36 +76,54 @@ impl DamagedSlot {
     ) -> Option<Vec<ArchivedTransfer>> {
         let SlotLocation::Open { lock, proof } = &self.location else { return None };
         let proof = Vec::from_iter(proof.iter().flatten().filter_map(get_position));
-        let positions = proof.iter().copied().chain(lock.as_ref().and_then(get_position));
+        let lock_position = lock.as_ref().and_then(get_position);
         let mut reader = MeteredArchives::new(archives.clone());
-        let mut entries = BTreeMap::from_iter(positions.map(|position| {
-            (position, reader.read_transfer(TransferLocation::Archive(position)).ok())
-        }));
-        if entries.values().all(Option::is_some) {
-            return None;
-        }
+        let stored =
+            BTreeMap::from_iter(proof.iter().copied().chain(lock_position).map(|position| {
+                let signed = reader.read_transfer(TransferLocation::Archive(position)).ok();
+                (position, signed.filter(|signed| self.accepts_entry(network_id, position, signed)))
+            }));
+        let mut entries = stored.clone();
         for copy in copies {
             if let Some(position) = self.find_position(archives, network_id, copy) {
-                entries.insert(position, Some(copy.clone()));
+                entries.get_mut(&position)?.get_or_insert_with(|| copy.clone());
             }
         }
         let compute_id = |signed: &SignedTransfer| signed.transfer.compute_id(network_id);
-        let reported = self.reported.iter().flat_map(|(_, locations)| locations);
-        let reported = Vec::from_iter(reported.filter_map(get_position));
-        for (position, other) in proof.iter().zip(proof.iter().rev()) {
-            if entries[position].is_none()
-                && !reported.contains(position)
-                && archives.locks.read_index(position.0, 1).is_err()
-            {
-                let other_id = entries[other].as_ref().map(compute_id);
-                let copy = copies.iter().find(|copy| Some(compute_id(copy)) != other_id);
+        for (position, other) in proof.iter().rev().zip(&proof) {
+            let [id, other_id] = [position, other].map(|key| entries[key].as_ref().map(compute_id));
+            if Some(*position) != lock_position && (id.is_none() || id == other_id) {
+                let copy = copies.iter().find(|copy| {
+                    Some(compute_id(copy)) != other_id
+                        && self.accepts_entry(network_id, *position, copy)
+                });
                 entries.insert(*position, copy.cloned());
             }
+        }
+        if entries == stored {
+            return None;
         }
         let entries = entries.into_iter();
         entries
             .map(|(position, signed)| Some((position, compute_id(signed.as_ref()?), signed?)))
             .collect()
+    }
+
+    /// Returns whether slot queries and reports can use `signed` as the entry at `position`.
+    fn accepts_entry(
+        &self,
+        network_id: &NetworkId,
+        position: LockPosition,
+        signed: &SignedTransfer,
+    ) -> bool {
+        match &self.reported {
+            Some((identity, locations))
+                if locations.iter().any(|location| get_position(location) == Some(position)) =>
+            {
+                identity.accepts_transfer(network_id, signed)
+            }
+            _ => *signed.transfer.get_slot() == self.slot,
+        }
     }
 
     fn find_position(
@@ -122,6 +141,7 @@ impl DamagedSlot {
         }
         proof.iter().flatten().filter_map(get_position).find(|position| {
             Some(*position) != lock_position
+                && self.accepts_entry(network_id, *position, copy)
                 && has_id(archives, *position, copy.transfer.compute_id(network_id).0)
         })
     }
