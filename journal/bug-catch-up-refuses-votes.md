@@ -19,3 +19,5 @@ of 140,000 transfers took 2.3, 2.2 and 5.6 s with the refusal, and 2.1, 1.4 and 
 **A mistake in that fix.** It also made the validator ready, so a rolling restart moved on while this one still refused most senders' transfers. A model
 that compared the documents with the promises of 0.3.0 found it. `/ready` fails again (`validator_is_not_ready_while_it_is_catching_up`). No peer or gateway reads it, so withheld
 certificates can delay only the operator. Reads stay allowed with the votes: a wallet needs q of them before it signs.
+
+**It was still [ready just after a start](bug-ready-before-catch-up.md).**

@@ -8,7 +8,7 @@ mod own_archive;
 mod polling;
 mod window;
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use quorumpay_driver::ValidatorSet;
 use quorumpay_follower::{
@@ -49,6 +49,7 @@ pub(crate) enum RequestKind {
     Fetch(Chunk),
     /// With the leaf count of each record.
     Apply(ApplyBatch, Vec<u16>),
+    CompleteInitialCatchUp,
 }
 
 pub(crate) struct CatchUp {
@@ -59,6 +60,8 @@ pub(crate) struct CatchUp {
     polling: PollingPolicy,
     /// Covers the records that the peers' cursors have skipped.
     checkpoint: CheckpointRank,
+    /// The archive end in each peer's first list, until the initial catch-up is complete.
+    initial_ends: Option<BTreeMap<ValidatorIndex, ArchivePosition>>,
 }
 
 impl CatchUp {
@@ -79,6 +82,7 @@ impl CatchUp {
             searches: committee.iter_indexes().map(ArchiveSearch::new).collect(),
             polling: PollingPolicy::default(),
             checkpoint: cursors.checkpoint,
+            initial_ends: Some(BTreeMap::new()),
         }
     }
 
@@ -189,12 +193,26 @@ impl CatchUp {
         self.follower.poll_records(&mut context.timer);
         self.follower.poll_lists(&mut context.timer, self.polling.get_rotation_interval());
         self.execute_effects(context);
+        self.report_initial_catch_up(context);
         // All searches together read pages at the rate of all backlogs together.
         let interval = PAGE_INTERVAL * search_count as u32;
         for search in &mut self.searches {
             if let Some(request) = search.poll_request(&mut context.timer, interval) {
                 context.send_own_request(&request, RequestKind::SearchOwn { peer: search.peer });
             }
+        }
+    }
+
+    /// Sends an empty list of records once the own validator has what q - 1 peers first listed. Its
+    /// readiness waits for that.
+    fn report_initial_catch_up(&mut self, context: &mut Context<impl From<RequestKind>>) {
+        let Some(ends) = &self.initial_ends else { return };
+        let covered = ends.iter().filter(|(peer, end)| {
+            self.follower.get_listing(**peer).get_covered_cursor().position >= **end
+        });
+        if covered.count() >= context.network.get_committee().get_quorum() - 1 {
+            self.initial_ends = None;
+            context.send_records(Vec::new(), RequestKind::CompleteInitialCatchUp);
         }
     }
 
@@ -221,6 +239,7 @@ impl CatchUp {
             RequestKind::Apply(batch, leaf_counts) => {
                 self.handle_apply_results(context, batch, leaf_counts, reply.response)
             }
+            RequestKind::CompleteInitialCatchUp => {}
         }
         self.execute_effects(context);
         Ok(())
@@ -232,6 +251,9 @@ impl CatchUp {
         let Some(Response::RecordIds(list)) = &reply.response else {
             return self.follower.handle_list_failure(peer);
         };
+        if let Some(ends) = &mut self.initial_ends {
+            ends.entry(peer).or_insert(list.archive_end);
+        }
         let search = &mut self.searches[usize::from(peer)];
         match self.follower.handle_list(now, peer, list, |id| window.contains(id)) {
             ListOutcome::NothingQueued | ListOutcome::NeedsCheckpoint(_) => {}

@@ -5,6 +5,7 @@ use std::time::Duration;
 use quorumpay_protocol::{
     ValidatorIndex,
     message::{ApplyResult, Rejection, Request, Response},
+    recovery::Phase,
 };
 use quorumpay_relay::CatchUpCursors;
 use quorumpay_storage::MemoryMachine;
@@ -22,6 +23,32 @@ fn missed_certificate_arrives_within_300_ms() {
         cluster.wait_until_applied(Duration::from_millis(300), 0..1, count);
     }
     assert_eq!(cluster.sum_statistics(|statistics| statistics.fetched_record_count), 20);
+}
+
+fn is_initial_catch_up_complete(cluster: &mut Cluster) -> bool {
+    let validator = &cluster.nodes[0].get_components().validator;
+    validator.get_status().phase == Phase::Active && !validator.is_initial_catch_up_pending()
+}
+
+#[test]
+fn initial_catch_up_ends_only_after_the_records_from_before_the_start() {
+    for record_count in [0, 100] {
+        let mut cluster = Cluster::start(4);
+        cluster.stop_validator(0);
+        cluster.apply_records(1..3, &cluster.build_records(1, 0..record_count, 1));
+        cluster.start_validator(0);
+        cluster.wait_until(SECOND, is_initial_catch_up_complete);
+        assert_eq!(cluster.get_status(0).applied_count, record_count);
+    }
+}
+
+#[test]
+fn initial_catch_up_times_out_if_the_relay_reports_no_end() {
+    let mut cluster = Cluster::start(4);
+    cluster.stop_relay(0);
+    cluster.run_for(9 * SECOND);
+    assert!(!is_initial_catch_up_complete(&mut cluster));
+    cluster.wait_until(2 * SECOND, is_initial_catch_up_complete);
 }
 
 #[test]

@@ -257,6 +257,11 @@ impl Validator {
         !self.archive_server.get_archives().damage.list_slots().is_empty()
     }
 
+    /// Returns whether the relay has yet to supply the records that the validator missed before its start.
+    pub fn is_initial_catch_up_pending(&self) -> bool {
+        self.certificate_pipeline.sync_state.is_initial_catch_up_pending(self.context.now)
+    }
+
     /// Returns whether every admitted request has been answered.
     pub fn is_idle(&self) -> bool {
         self.context.outbox.is_idle()
@@ -296,8 +301,13 @@ impl Validator {
     }
 
     fn admit_request(&mut self, IncomingRequest { client, id, cost, body }: IncomingRequest) {
-        if self.get_availability().can_write() {
-            self.certificate_pipeline.sync_state.record_request(self.context.now, client.role);
+        let availability = self.get_availability();
+        let sync_state = &mut self.certificate_pipeline.sync_state;
+        if availability.can_write() {
+            sync_state.record_request(self.context.now, client.role);
+        }
+        if availability.phase != Phase::Active {
+            sync_state.extend_initial_catch_up(self.context.now);
         }
         let Self { context, scheduler, .. } = self;
         let Some(permit) = context.outbox.admit_request(context.now, client, id, cost) else {
@@ -412,6 +422,9 @@ impl Validator {
             }
             Request::Apply(records) => queue_records(context, scheduler, permit, records),
             Request::ApplyCompact(records) => {
+                if records.is_empty() {
+                    self.certificate_pipeline.sync_state.complete_initial_catch_up();
+                }
                 queue_compact_records(context, scheduler, permit, records)
             }
             Request::ApplyPayment(payment) => apply_payment(context, server, permit, *payment),

@@ -114,7 +114,12 @@ pub fn record_reply(response: &Response, frame_bytes: usize) {
     }
 }
 
-pub fn record_status(status: &Status, disk_fault: Option<&str>, readiness: &Readiness) {
+pub fn record_status(
+    status: &Status,
+    disk_fault: Option<&str>,
+    is_catch_up_pending: bool,
+    readiness: &Readiness,
+) {
     match status.phase {
         Phase::Duplicate => readiness.set_not_ready(DUPLICATE_MESSAGE),
         _ if let Some(fault) = disk_fault => readiness.set_not_ready(fault),
@@ -126,7 +131,7 @@ pub fn record_status(status: &Status, disk_fault: Option<&str>, readiness: &Read
         Phase::Checking => readiness.set_not_ready("waiting for its relay to fetch attestations"),
         Phase::Recovering => readiness.set_not_ready("recovering from an old or empty disk"),
         Phase::Standby => readiness.set_not_ready("files are missing, outdated or unusable"),
-        Phase::Active if status.is_catching_up => {
+        Phase::Active if status.is_catching_up || is_catch_up_pending => {
             readiness.set_not_ready("catching up with the other validators")
         }
         Phase::Active => readiness.set_ready(),
@@ -160,7 +165,9 @@ mod tests {
     #[test]
     fn validator_is_not_ready_while_it_is_catching_up() {
         let readiness = Readiness::new();
-        for is_catching_up in [false, true, false] {
+        for (is_catching_up, is_pending) in
+            [(false, false), (false, true), (true, false), (false, false)]
+        {
             let status = Status {
                 phase: Phase::Active,
                 incarnation: Default::default(),
@@ -173,8 +180,8 @@ mod tests {
                 lock_count: 0,
                 proof_count: 0,
             };
-            record_status(&status, None, &readiness);
-            assert_eq!(readiness.get_not_ready_reason().is_some(), is_catching_up);
+            record_status(&status, None, is_pending, &readiness);
+            assert_eq!(readiness.get_not_ready_reason().is_some(), is_catching_up || is_pending);
         }
     }
 }

@@ -135,7 +135,7 @@ impl StartUp {
             let reason = format!("{advice} ({active_count} of {quorum} have attested)");
             self.readiness.set_not_ready(reason);
         };
-        monitoring::record_status(&Standby::STATUS, None, &self.readiness);
+        monitoring::record_status(&Standby::STATUS, None, false, &self.readiness);
         report_progress(0);
 
         let mut standby = Standby::new(self.network.clone(), subject, key.clone(), rand::random());

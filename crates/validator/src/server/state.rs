@@ -52,7 +52,11 @@ impl StateTask {
                 is_finished =
                     state.stop_deadline.is_some_and(|time| validator.is_idle() || now >= time);
                 if now >= status_time {
-                    status = Some((validator.get_status(), validator.has_damaged_lock()));
+                    status = Some((
+                        validator.get_status(),
+                        validator.has_damaged_lock(),
+                        validator.is_initial_catch_up_pending(),
+                    ));
                     status_time = now + STATUS_INTERVAL;
                 }
             });
@@ -60,11 +64,16 @@ impl StateTask {
                 true => first_input = machine.run_jobs(jobs),
                 false => router.start_jobs(jobs),
             }
-            if let Some((status, has_damaged_lock)) = status {
+            if let Some((status, has_damaged_lock, is_catch_up_pending)) = status {
                 let fault = disk_health
                     .describe_fault()
                     .or_else(|| has_damaged_lock.then(|| DAMAGED_LOCK_MESSAGE.into()));
-                monitoring::record_status(&status, fault.as_deref(), &readiness);
+                monitoring::record_status(
+                    &status,
+                    fault.as_deref(),
+                    is_catch_up_pending,
+                    &readiness,
+                );
                 match &fault {
                     _ if fault == logged_fault => {}
                     Some(fault) => tracing::error!("{fault}"),

@@ -29,6 +29,8 @@ const CREDIT_PER_TRANSFER: Duration = Duration::from_micros(50);
 const MIN_CREDIT: Duration = Duration::from_millis(750);
 /// Refusal ends at most this long after the last old transfer.
 const MAX_CREDIT: Duration = Duration::from_secs(1);
+/// Bounds the wait for the end of the relay's initial catch-up, which a relay of 0.3.0 never reports.
+const INITIAL_CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct SyncState {
@@ -39,11 +41,27 @@ pub(crate) struct SyncState {
     /// When the credit that old transfers have earned runs out.
     credit_end: Duration,
     refusal_end: Duration,
+    initial_catch_up_deadline: Duration,
+    is_initial_catch_up_complete: bool,
 }
 
 impl SyncState {
     pub fn is_catching_up(&self, now: Duration) -> bool {
         now < self.refusal_end
+    }
+
+    /// Returns whether the validator may be far behind, although no old transfers have shown that yet.
+    pub fn is_initial_catch_up_pending(&self, now: Duration) -> bool {
+        !self.is_initial_catch_up_complete && now < self.initial_catch_up_deadline
+    }
+
+    /// Records a request that arrives during the start-up check or a recovery.
+    pub fn extend_initial_catch_up(&mut self, now: Duration) {
+        self.initial_catch_up_deadline = now + INITIAL_CATCH_UP_TIMEOUT;
+    }
+
+    pub fn complete_initial_catch_up(&mut self) {
+        self.is_initial_catch_up_complete = true;
     }
 
     /// Records a request that arrives while the validator can write.
