@@ -25,3 +25,7 @@ snapshot itself still ends the process, with the name: the installed state is th
 **Test.** `archive_file_that_a_copy_replaces_is_reported_and_a_restart_restores_its_entries`.
 
 **Cost.** Up to 128 `open` and 256 `stat` calls a second, off the commit path. While a file is replaced, the log grows, and a validator that needs a checkpoint stays behind.
+
+**Open.** A copy that lacks entries of the last snapshot costs a recovery: `known_issue_copy_of_an_archive_file_from_before_the_snapshot_needs_a_recovery`.
+The validator reports the replacement and gives no wrong answer, and it counts as one lost disk. Writing the open original back was not built. It would cover only the newest
+32 segments of a process that still runs, and it would rename over a file that the operator may still be copying, or that is the only copy of another log's archive.

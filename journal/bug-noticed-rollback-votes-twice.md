@@ -44,3 +44,23 @@ each later directory. It applies only beside a rebuilt archive, so the log still
 **Cost.** Two small files at the start of a recovery. A validator that has lost its own archives, and has also started on a longer foreign one, must complete its recovery.
 
 **Limit.** A marker that the device cannot read fails the start with its path. Treating it as absent would let a transient error hide a rollback.
+
+## A restore hid the rollback
+
+**Found by** a model that reviewed that fix, on real processes.
+
+**Symptom.** A start had noticed the rollback. After `validator restore` of an older backup, the rolled-back log resumed in its old incarnation, and voted for a second transfer.
+Either the archive volume was lost before the restore, or the start had only reached the standby and the old data directory came back later.
+
+**Cause.** Only a start wrote `archive.rebuilt`, so the restored archives counted as the log's own, and they fit it.
+
+**Fix.** A restore writes both markers, after it has verified the backup and before it renames a file. The count includes the backup's records, or the marker would hide
+a rollback that only a newer backup shows. An earlier marker is copied to `discarded.N.*`, because the runbook's undo removes `archive.*`.
+
+**Tests.** `rolled_back_log_does_not_return_after_any_step_of_a_restore`, `restored_archives_show_the_rollback_of_a_log_whose_own_are_lost` and
+`rolled_back_log_does_not_return_after_the_second_of_two_restores_is_undone` failed before. `intact_log_returns_beside_restored_archives` passes as it did.
+
+**Cost.** A restore reads the watermark, and writes a small file beside it. If it is killed before it writes `log.restored`, and the backup is another log's longer one, the intact log needs a recovery.
+
+**Limit.** Old archives that an operator copies back by hand complete [a rollback of the whole machine](bug-limits-of-the-fault-model.md). The files then equal those
+after a start on another validator's longer archives and a corrected path, where the log must return.

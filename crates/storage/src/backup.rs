@@ -115,11 +115,13 @@ pub fn create_backup(
 
 /// Verifies `backup`, renames the existing log, snapshot and `archives` to
 /// `discarded.N.*`, and copies the backup into their directories. A damaged or incomplete backup
-/// changes nothing. The caller holds the locks on `disks`.
+/// changes nothing. The caller holds the locks on `disks`. `prepare_restore` gets the prefix
+/// `discarded.N.`, before the first change.
 pub fn restore_backup(
     backup: &dyn Disk,
     disks: &LogDisks,
     archives: &[(&dyn Disk, &str)],
+    prepare_restore: impl FnOnce(&str) -> Result<()>,
 ) -> Result<BackupSummary> {
     let manifest = verify_backup(backup)?;
     let restore_files = |disk: &dyn Disk, prefixes: &[&str]| -> Result<()> {
@@ -133,6 +135,7 @@ pub fn restore_backup(
     let archive_disks = archives.iter().map(|(disk, _)| *disk);
     let new_prefix =
         choose_discard_prefix(&Vec::from_iter(archive_disks.chain([&*disks.data])), &[""])?;
+    prepare_restore(&new_prefix)?;
     // The marker exists exactly while no original file has its name, which an operator needs to know
     // to undo an interrupted restore.
     discard_files(&*disks.data, &[HEADER_NAME], &new_prefix)?;

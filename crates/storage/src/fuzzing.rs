@@ -30,7 +30,7 @@ pub fn check_damaged_files(input: &[u8]) {
     mutate_files([&disk, &backup], input);
 
     let restore_and_read = || {
-        restore_backup(&backup, &disks, &[(&disk, ARCHIVE_NAME)])?;
+        restore_backup(&backup, &disks, &[(&disk, ARCHIVE_NAME)], |_| Ok(()))?;
         read_log(&disks).and(read_archive(&disks.data))
     };
     for result in [read_log(&disks), read_archive(&disks.data), restore_and_read()] {

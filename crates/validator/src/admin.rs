@@ -98,8 +98,8 @@ pub fn restore_backup(config: &Config, backup: &Path) -> Result<BackupSummary> {
         backup.display()
     );
     let (disks, _locks) = create_locked_disks(config)?;
-    let (log_disks, archives) = (disks.get_log_disks(), disks.get_archives());
-    quorumpay_storage::restore_backup(&OsDisk::open(backup)?, &log_disks, &archives)
+    disks
+        .restore_backup(&OsDisk::open(backup)?)
         .with_context(|| format!("cannot restore the backup {}", backup.display()))
 }
 

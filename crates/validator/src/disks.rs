@@ -74,6 +74,16 @@ impl Disks {
         .map_err(Into::into)
     }
 
+    /// Replaces the files of a stopped validator by those of `backup`.
+    pub fn restore_backup(&self, backup: &dyn Disk) -> Result<BackupSummary, StorageError> {
+        let (log_disks, archives) = (self.get_log_disks(), self.get_archives());
+        quorumpay_storage::restore_backup(backup, &log_disks, &archives, |discard_prefix| {
+            RecordCountMarker::for_archives(&*self.archive).copy_file(discard_prefix)?;
+            // The backup's archives may fit a rolled-back log that the present ones refute.
+            self.mark_archives_rebuilt(count_archived_records(backup)?)
+        })
+    }
+
     /// Fails wherever a start in the network `network_id` would, and for any damaged archive entry. It
     /// modifies nothing, and the validator may be running.
     pub fn verify_files(&self, network_id: &NetworkId) -> Result<(), OpenError> {
@@ -229,10 +239,15 @@ impl Disks {
         if !self.has_retained_archives()? {
             archives.link_files(watermark)?;
         }
-        if let Some(position) = watermark {
+        self.mark_archives_rebuilt(0)
+    }
+
+    /// Stores the records that a log needs to return beside the present archives, at least `min_count`.
+    fn mark_archives_rebuilt(&self, min_count: u64) -> Result<(), StorageError> {
+        if let watermark @ Some(position) = self.read_watermark()? {
             let markers @ [maximum, _] = &self.get_count_markers();
-            let count =
-                self.count_original_records()?.max(maximum.read_count(watermark)?.unwrap_or(0));
+            let stored_count = maximum.read_count(watermark)?.unwrap_or(0);
+            let count = self.count_original_records()?.max(stored_count).max(min_count);
             markers.iter().try_for_each(|marker| marker.write_count(position, count))?;
         }
         Ok(())

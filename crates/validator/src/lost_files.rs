@@ -5,8 +5,11 @@ use std::io::ErrorKind;
 
 use quorumpay_storage::{Disk, OpenMode};
 
-/// The operator creates this file to declare that the watermark has no copy.
-pub(crate) const UNIQUE_WATERMARK_MARKER_NAME: &str = "no-watermark-copy";
+/// Returns the name of a file with which the operator declares that the watermark has no copy. It is
+/// random, because a mount can hide such a file from its removal, and reveal it during a later loss.
+pub(crate) fn generate_marker_name() -> String {
+    format!("no-watermark-copy.{:08x}", rand::random::<u32>())
+}
 
 /// Something that a restart needs, and would not find.
 #[derive(Clone, Debug, PartialEq, Eq)]

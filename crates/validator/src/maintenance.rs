@@ -13,7 +13,7 @@ use quorumpay_storage::{
 
 use crate::{
     Disks, Event, FileLoss, Retention, Settings,
-    lost_files::{UNIQUE_WATERMARK_MARKER_NAME, find_missing_file},
+    lost_files::{find_missing_file, generate_marker_name},
     machine::{Archives, DamageSet},
     store::StoreStatus,
 };
@@ -52,6 +52,8 @@ pub struct Maintenance {
     snapshot_files: Vec<String>,
     was_full: bool,
     reported_free_bytes: u64,
+    /// The result of [`Self::record_log_loss`] for the present loss.
+    marker_name: Option<String>,
 }
 
 impl Maintenance {
@@ -79,6 +81,7 @@ impl Maintenance {
             attempted_free_bytes: 0,
             was_full: false,
             reported_free_bytes: u64::MAX,
+            marker_name: None,
         }
     }
 
@@ -166,18 +169,16 @@ impl Maintenance {
     }
 
     /// Stops the reports to recoveries while `is_log_lost`, unless the operator has created the marker.
-    pub fn record_log_loss(&self, is_log_lost: bool) {
-        let disks = [&*self.disks.watermark, &*self.disks.data];
-        let marked_disk =
-            disks.into_iter().find(|disk| disk.has_marker_file(UNIQUE_WATERMARK_MARKER_NAME));
-        self.store_status.is_watermark_unique.store(is_log_lost && marked_disk.is_some(), SeqCst);
+    /// Returns the marker's name, which is new for each loss.
+    pub fn record_log_loss(&mut self, is_log_lost: bool) -> Option<String> {
+        self.marker_name =
+            is_log_lost.then(|| self.marker_name.take().unwrap_or_else(generate_marker_name));
+        let has_marker = self.marker_name.as_ref().is_some_and(|name| {
+            self.disks.watermark.has_marker_file(name) || self.disks.data.has_marker_file(name)
+        });
+        self.store_status.is_watermark_unique.store(has_marker, SeqCst);
         self.store_status.is_log_lost.store(is_log_lost, SeqCst);
-        // The declaration says nothing about the next loss.
-        if let Some(disk) = marked_disk.filter(|_| !is_log_lost)
-            && let Err(error) = disk.remove_file(UNIQUE_WATERMARK_MARKER_NAME)
-        {
-            tracing::warn!(%error, "cannot remove `{UNIQUE_WATERMARK_MARKER_NAME}`");
-        }
+        self.marker_name.clone()
     }
 
     fn find_replaced_archive_file(&self) -> Option<String> {

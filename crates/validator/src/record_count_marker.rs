@@ -1,4 +1,4 @@
-//! The length that the record archive had before a recovery rebuilt it.
+//! The length that the record archive had before a recovery or a restore rebuilt it.
 //!
 //! A log with fewer records than its archive is rolled back. The length of a rebuilt archive is no
 //! evidence for or against that, so a returning log is compared with this count instead.
@@ -41,6 +41,12 @@ impl<'a> RecordCountMarker<'a> {
             return self.disk.sync_directory();
         }
         replace_file(self.disk, self.name, &encode_envelope(MAGIC, &(watermark, count)))
+    }
+
+    /// Copies the marker, if it exists, to its name with `prefix`.
+    pub fn copy_file(&self, prefix: &str) -> io::Result<()> {
+        let Some(bytes) = read_file(self.disk, self.name)? else { return Ok(()) };
+        replace_file(self.disk, &format!("{prefix}{}", self.name), &bytes)
     }
 
     pub fn remove_file(&self) -> io::Result<()> {

@@ -78,7 +78,8 @@ fn check_restore(backup: &dyn Disk, commit_count: u64) {
     let target = Fixture::new(2);
     target.create_log(3);
     let archive_disk = target.machine.create_disk();
-    let summary = restore_backup(backup, &target.disks, &[(&archive_disk, "a")]).unwrap();
+    let summary =
+        restore_backup(backup, &target.disks, &[(&archive_disk, "a")], |_| Ok(())).unwrap();
     assert_eq!(summary.commit_count, commit_count);
     let expected = make_payloads(0..commit_count as u8);
     assert!(target.restart() == (expected.clone(), Integrity::Lost(LossReason::Restored)));
@@ -292,9 +293,15 @@ fn restore_of_a_damaged_backup_changes_nothing() {
     for name in image.keys() {
         backup.load_image(&image);
         backup.corrupt_byte(name, 9);
-        assert!(expect_error(restore_backup(&backup, &source.disks, &archives)).is_data_loss());
+        assert!(
+            expect_error(restore_backup(&backup, &source.disks, &archives, |_| Ok(())))
+                .is_data_loss()
+        );
         backup.remove_file(name).unwrap();
-        assert!(expect_error(restore_backup(&backup, &source.disks, &archives)).is_data_loss());
+        assert!(
+            expect_error(restore_backup(&backup, &source.disks, &archives, |_| Ok(())))
+                .is_data_loss()
+        );
     }
     assert!((source.data.save_image(), source.key.save_image()) == expected);
 }
@@ -307,7 +314,7 @@ fn interrupted_restore_is_never_intact_with_old_contents() {
         create_backup(&describe_source(&source.disks.data, &[]), &backup, || Ok(())).unwrap();
         writer.commit_payloads(1);
         source.machine.lose_power_after(operation_count);
-        let result = restore_backup(&backup, &source.disks, &[]);
+        let result = restore_backup(&backup, &source.disks, &[], |_| Ok(()));
         source.machine.power_cycle();
         match source.open_log() {
             Ok((_, payloads, Integrity::Intact)) => assert!(payloads == make_payloads(0..27)),
@@ -332,7 +339,8 @@ fn restore_is_undone_as_the_runbook_says_after_an_interruption_at_any_step() {
         let expected = source.data.save_image();
         source.data.load_image(&expected);
         source.machine.lose_power_after(operation_count);
-        let result = restore_backup(&backup, &source.disks, &[(&**data, "a"), (&**data, "b")]);
+        let result =
+            restore_backup(&backup, &source.disks, &[(&**data, "a"), (&**data, "b")], |_| Ok(()));
         source.machine.power_cycle();
 
         let mut image = source.data.save_image();

@@ -4,10 +4,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use crate::{
-    Event, FileLoss, Maintenance, directories::DirectoryLocks,
-    lost_files::UNIQUE_WATERMARK_MARKER_NAME,
-};
+use crate::{Event, FileLoss, Maintenance, directories::DirectoryLocks};
 
 /// The time between two searches for lost files.
 pub const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -37,21 +34,21 @@ pub struct DiskHealth {
     pub commit: WorkTimer,
     pub maintenance: WorkTimer,
     locks: DirectoryLocks,
-    loss: Mutex<Option<FileLoss>>,
+    loss_description: Mutex<Option<String>>,
 }
 
 impl DiskHealth {
     pub fn new(locks: DirectoryLocks) -> Self {
-        let (commit, maintenance, loss) = Default::default();
-        Self { commit, maintenance, locks, loss }
+        let (commit, maintenance, loss_description) = Default::default();
+        Self { commit, maintenance, locks, loss_description }
     }
 
     /// Searches for lost files, and returns the events for the validator.
     pub fn check_files(&self, maintenance: &mut Maintenance) -> Vec<Event> {
         let loss = self.locks.find_replaced_directory().or_else(|| maintenance.find_lost_file());
         let is_log_lost = loss.as_ref().is_some_and(|loss| loss.is_log_lost);
-        maintenance.record_log_loss(is_log_lost);
-        *self.loss.lock() = loss;
+        let marker_name = maintenance.record_log_loss(is_log_lost);
+        *self.loss_description.lock() = loss.map(|loss| describe_loss(loss, marker_name));
         let mut events = vec![Event::LogLost(is_log_lost)];
         if !is_log_lost {
             events.extend(maintenance.check_snapshot_files());
@@ -70,14 +67,19 @@ impl DiskHealth {
                 return Some(format!("{work} has waited for a disk for over {timeout:?}"));
             }
         }
-        self.loss.lock().as_ref().map(|FileLoss { cause, .. }| {
-            format!(
-                "{cause}. Put it back (only the original, never a copy or a backup), or else restart \
-                 the validator, which starts a recovery unless it then finds its files. Delete a \
-                 copied watermark first. Restart only one such validator at a time. If the recovery of \
-                 another waits for this one, delete every copy of this one's watermark, and then \
-                 create the file `{UNIQUE_WATERMARK_MARKER_NAME}` beside its key"
-            )
-        })
+        self.loss_description.lock().clone()
     }
+}
+
+fn describe_loss(FileLoss { cause, .. }: FileLoss, marker_name: Option<String>) -> String {
+    let description = format!(
+        "{cause}. Put it back (only the original, never a copy or a backup), or else restart \
+         the validator, which starts a recovery unless it then finds its files. Delete a \
+         copied watermark first. Restart only one such validator at a time"
+    );
+    let Some(name) = marker_name else { return description };
+    format!(
+        "{description}. If the recovery of another waits for this one, delete every copy of this \
+         one's watermark, and then create the file `{name}` beside its key"
+    )
 }

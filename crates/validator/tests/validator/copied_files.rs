@@ -1,5 +1,7 @@
 //! Copies that take the place of a validator's files.
 
+use std::sync::Arc;
+
 use quorumpay_protocol::{
     message::{Rejection, Response},
     recovery::Phase,
@@ -32,6 +34,22 @@ fn archive_file_that_a_copy_replaces_is_reported_and_a_restart_restores_its_entr
         assert_eq!(loss.expect(&name).cause, format!("file {name} was replaced"));
         assert_eq!(cluster.nodes[0].get_components().maintenance.find_lost_file(), None);
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the open original is not written back")]
+fn known_issue_copy_of_an_archive_file_from_before_the_snapshot_needs_a_recovery() {
+    let (mut cluster, name) = (start_with_every_file(), "archive.records.data.000000000000");
+    let copy = &cluster.nodes[0].archive.save_image()[name];
+    for transfer in cluster.sign_transfers(3..6) {
+        cluster.collect_votes(&[0, 1], &transfer);
+        cluster.apply_certificate(0, &transfer);
+    }
+    replace_file(&cluster.nodes[0].archive, name, copy).unwrap();
+    assert!(cluster.nodes[0].get_components().maintenance.find_lost_file().is_some());
+    cluster.restart_node(0);
+    let phase = cluster.get_phase(0);
+    assert_eq!(phase, Phase::Checking, "known issue: the open original is not written back");
 }
 
 #[test]
@@ -93,6 +111,96 @@ fn rolled_back_log_does_not_return_after_the_retained_archives_are_lost() {
         })
     });
     assert_eq!(phases, [[Phase::Recovering; 3]; 3]);
+}
+
+fn create_backup(cluster: &Cluster) -> MemoryDisk {
+    let backup = cluster.nodes[1].machine.create_disk();
+    cluster.nodes[0].get_disks().create_backup(Arc::new(backup.clone())).unwrap();
+    backup
+}
+
+/// Stops validator 0, and rolls its log and watermark back by one record. Returns the backups from
+/// before and after that record.
+fn roll_back_log(cluster: &mut Cluster) -> [MemoryDisk; 2] {
+    let ([data, _, watermark], old_backup) = (cluster.save_images(0), create_backup(cluster));
+    let transfer = cluster.sign_transfer(4, 1);
+    cluster.collect_votes(&[1, 2], &transfer);
+    cluster.apply_certificate(0, &transfer);
+    let new_backup = create_backup(cluster);
+    cluster.nodes[0].stop();
+    cluster.load_images(0, &[data, cluster.nodes[0].archive.save_image(), watermark]);
+    [old_backup, new_backup]
+}
+
+#[track_caller]
+fn assert_log_is_refused(cluster: &Cluster) {
+    assert!(matches!(open_store(cluster), Err(OpenError::Incomplete { .. })), "the log returned");
+}
+
+#[test]
+fn rolled_back_log_does_not_return_after_any_step_of_a_restore() {
+    for has_started_recovery in [true, false] {
+        let mut cluster = start_with_every_file();
+        let [backup, _] = roll_back_log(&mut cluster);
+        let node = &cluster.nodes[0];
+        let rolled_back_data = node.data.save_image();
+        if has_started_recovery {
+            assert!(try_start(&cluster, u8::MAX));
+            node.archive.wipe();
+        }
+        let images = cluster.save_images(0);
+        assert!((0..1000).any(|operation_count| {
+            cluster.load_images(0, &images);
+            node.machine.lose_power_after(operation_count);
+            let is_restored = node.get_disks().restore_backup(&backup).is_ok();
+            node.machine.power_cycle();
+            assert_log_is_refused(&cluster);
+            node.data.load_image(&rolled_back_data);
+            assert_log_is_refused(&cluster);
+            is_restored
+        }));
+    }
+}
+
+#[test]
+fn restored_archives_show_the_rollback_of_a_log_whose_own_are_lost() {
+    let mut cluster = start_with_every_file();
+    let [_, backup] = roll_back_log(&mut cluster);
+    let node = &cluster.nodes[0];
+    node.archive.wipe();
+    assert!(try_start(&cluster, u8::MAX));
+    node.machine.cancel_power_loss();
+    node.get_disks().restore_backup(&backup).unwrap();
+    assert_log_is_refused(&cluster);
+}
+
+#[test]
+fn rolled_back_log_does_not_return_after_the_second_of_two_restores_is_undone() {
+    let mut cluster = start_with_every_file();
+    let [backup, _] = roll_back_log(&mut cluster);
+    let node = &cluster.nodes[0];
+    let rolled_back_data = node.data.save_image();
+    for _ in 0..2 {
+        node.get_disks().restore_backup(&backup).unwrap();
+    }
+    let files = node.archive.save_image().into_iter();
+    let renamed =
+        files.filter_map(|(name, bytes)| Some((name.strip_prefix("discarded.2.")?.into(), bytes)));
+    node.archive.load_image(&renamed.collect());
+    assert!(node.archive.save_image().contains_key("archive.records.index"));
+    node.data.load_image(&rolled_back_data);
+    assert_log_is_refused(&cluster);
+}
+
+#[test]
+fn intact_log_returns_beside_restored_archives() {
+    let mut cluster = start_with_every_file();
+    let backup = create_backup(&cluster);
+    cluster.nodes[0].archive.wipe();
+    cluster.restart_node(0);
+    cluster.nodes[0].stop();
+    cluster.nodes[0].get_disks().restore_backup(&backup).unwrap();
+    assert_eq!(open_store(&cluster).unwrap().validator.get_status().phase, Phase::Checking);
 }
 
 #[test]
@@ -191,13 +299,15 @@ fn declaration_that_the_watermark_has_no_copy_permits_reports_during_one_loss() 
     let mut cluster = Cluster::start(4, 1);
     cluster.wipe_and_announce(0, &[1, 2]);
     for disk in [&cluster.nodes[1].data, &cluster.nodes[1].watermark].map(Clone::clone) {
+        let mut marker_name: Option<String> = None;
         for (creates_marker, is_log_lost, expects_report) in
             [(false, true, false), (true, true, true), (false, false, true), (false, true, false)]
         {
             if creates_marker {
-                replace_file(&disk, "no-watermark-copy", &[]).unwrap();
+                replace_file(&disk, &marker_name.unwrap(), &[]).unwrap();
             }
-            cluster.nodes[1].get_components().maintenance.record_log_loss(is_log_lost);
+            marker_name =
+                cluster.nodes[1].get_components().maintenance.record_log_loss(is_log_lost);
             assert_eq!(
                 matches!(cluster.request_page(0, 1, 0), Response::Report(_)),
                 expects_report

@@ -13,6 +13,7 @@ use super::{
     deployment::{Deployment, NETWORK, PAYERS, format_validator_command},
     payments::Payments,
 };
+use crate::network::wait_until;
 
 /// f + 1 of the four hosts.
 const HOSTS: [usize; 2] = [0, 1];
@@ -263,7 +264,7 @@ async fn validators_whose_files_are_deleted_stop_voting_and_recover_one_after_an
         deployment.wait_for_reason(host, "validator", "Put it back").await;
     }
     deployment.wait_for_voting_count(2).await;
-    deployment.run_script(&get_state_directory(1), "touch keys/no-watermark-copy");
+    create_marker(&deployment, "touch keys/$marker").await;
 
     for host in HOSTS {
         deployment.stop_process(host, "validator");
@@ -276,9 +277,7 @@ async fn validators_whose_files_are_deleted_stop_voting_and_recover_one_after_an
 #[tokio::test]
 async fn marker_permits_reports_in_a_recreated_directory_and_without_read_access() {
     // Unlike a file without permissions, a dangling link is unreadable for root too.
-    for script in
-        ["mkdir data && touch data/no-watermark-copy", "ln -s absent keys/no-watermark-copy"]
-    {
+    for script in ["mkdir data && touch data/$marker", "ln -s absent keys/$marker"] {
         let mut deployment = Deployment::install().start().await;
         for host in HOSTS {
             deployment.run_script(&get_state_directory(host), "until rm -rf data; do :; done");
@@ -288,9 +287,36 @@ async fn marker_permits_reports_in_a_recreated_directory_and_without_read_access
         restart_on_directory(&mut deployment, "data_directory", "data");
         wait_for_missing_report(&deployment, 1).await;
 
-        deployment.run_script(&get_state_directory(1), script);
+        create_marker(&deployment, script).await;
         deployment.wait_for_voting_count(3).await;
     }
+}
+
+/// Returns the name of the file for which the validator of host 1 asks after a file loss.
+async fn fetch_marker_name(deployment: &Deployment) -> String {
+    deployment.wait_for_reason(1, "validator", "create the file").await;
+    let reason = deployment.fetch_page(1, "validator", "/ready").await.unwrap_err();
+    reason.split('`').find(|part| part.starts_with("no-watermark-copy")).unwrap().into()
+}
+
+/// Runs `script` on host 1, with the result of [`fetch_marker_name`] in the variable `marker`.
+async fn create_marker(deployment: &Deployment, script: &str) {
+    let name = fetch_marker_name(deployment).await;
+    deployment.run_script(&get_state_directory(1), &format!("marker={name}; {script}"));
+}
+
+#[tokio::test]
+async fn marker_on_a_bare_mount_point_does_not_cover_the_next_unmount() {
+    let deployment = Deployment::install().start().await;
+    let (directory, unmount) = (get_state_directory(1), "mv data volume && mv mount-point data");
+    deployment.run_script(&directory, &format!("mkdir mount-point && {unmount}"));
+    create_marker(&deployment, "touch data/$marker").await;
+    deployment.run_script(&directory, "mv data mount-point && mv volume data");
+    wait_until(async || deployment.fetch_page(1, "validator", "/ready").await.ok()).await;
+
+    deployment.run_script(&directory, unmount);
+    let name = fetch_marker_name(&deployment).await;
+    deployment.run_script(&directory, &format!("test ! -e data/{name}"));
 }
 
 #[tokio::test]
@@ -313,7 +339,7 @@ async fn validators_whose_directories_are_deleted_recover_one_after_another() {
         deployment.wait_for_reason(host, "validator", "Put it back").await;
     }
     deployment.wait_for_voting_count(2).await;
-    deployment.run_script(&get_state_directory(1), "touch keys/no-watermark-copy");
+    create_marker(&deployment, "touch keys/$marker").await;
 
     for host in HOSTS {
         deployment.stop_process(host, "validator");
