@@ -13,7 +13,13 @@ one after the other, and the liar first reports two other transfers of that slot
 | --- | --- |
 | Keep the transfers with the most reporters. | The certified one may have one reporter among q, and a decoy f. |
 | Keep k transfers of each reporter. | The recovered validator then holds up to k × q, and the next recovery takes only k of them. |
-| Keep only transfers with a vote of their reporter. | The voters' disks are lost, so reports would have to carry every earlier vote. That changes the messages and the lock archive, and a liar gets new votes with each incarnation. |
+| Keep only transfers with a vote of their reporter. | The voters' disks are lost, so reports would have to carry every earlier vote. That changes the messages, the snapshots and the lock archive. |
+
+**No bounded rule works with the present reports.** Let a report hold at most k transfers of a slot, and let an honest validator hold k, which a liar's earlier reports can bring about. The next recovering validator gets
+those, and k others from the liar. A report has only the payer's signatures, so each of the 2k is the certified one in some run that looks the same, and k must go.
+
+A new protocol version could probably fix it: each transfer would travel with its original voter's signature, and a slot would keep one for each validator, that of its highest incarnation. That was neither
+modelled nor built. Validators of 0.3.0 could not decode such reports, so the upgrade would stop payments.
 
 The payee is safe once `wallet receive` has succeeded, because q validators have then applied the transfer.
 

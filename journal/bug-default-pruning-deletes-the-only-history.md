@@ -13,6 +13,8 @@ and it prunes below twice `min_free_bytes` even if the archives are small beside
 
 **Tests.** `by_default_a_full_disk_keeps_all_records_until_a_consumer_acknowledges_them` and `explicit_limit_frees_a_disk_that_unacknowledged_records_have_filled`.
 An explicit limit still deletes the only copies, as it must: `known_issue_explicit_limit_deletes_the_only_copies_of_a_certificate`.
+Certificates grow without bound, and nobody can recompute their signatures, so no rule keeps them all within a fixed size. The only other choice at the limit is to stop
+voting, which is what omitting the setting does. The payer's `outcome_unknown` is true, and its wallet never repeats the payment.
 
 **Cost.** Availability. A validator with neither setting, or with a stopped exporter, fills its disk and stops voting. Equal validators do so together.
 

@@ -13,4 +13,6 @@ A validator that stores no checkpoint can prune no later record, so its disk fil
 certified later must download them.
 
 **Limit.** Archives within an explicit limit keep the old thresholds, because other files must not delete history that the operator has asked for. The volume
-needs room for that limit and four checkpoints.
+needs room for that limit and four checkpoints. On a smaller one, the history and the checkpoint cannot both fit, and a fix would have to delete records that a
+consumer lacks although the limit is not reached. The validator loses nothing, and resumes with more space or a lower limit:
+`known_issue_explicit_limit_on_an_undersized_volume_stops_checkpoints`.

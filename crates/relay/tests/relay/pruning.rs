@@ -268,10 +268,11 @@ fn pruning_on_a_nearly_full_disk_leaves_room_for_the_next_checkpoint() {
     assert_eq!(get_ranks(&mut cluster, 0), (212, 0));
 }
 
-#[test]
-fn history_that_is_smaller_than_four_checkpoints_is_pruned_to_fit_the_next_one() {
+/// Gives validator 0 prunable records, `archive_limit_bytes`, and too little space for a checkpoint.
+fn start_without_checkpoint_space(archive_limit_bytes: u64) -> Cluster {
     let mut cluster = start_cluster(4, 2000);
-    cluster.nodes[0].settings.min_free_bytes = 100;
+    let settings = &mut cluster.nodes[0].settings;
+    (settings.min_free_bytes, settings.archive_limit_bytes) = (100, Some(archive_limit_bytes));
     restart_validator(&mut cluster, 0);
     cluster.nodes[0].get_components().maintenance.get_retention().add_consumer("export");
     add_records(&mut cluster, 0..4, 200);
@@ -281,8 +282,28 @@ fn history_that_is_smaller_than_four_checkpoints_is_pruned_to_fit_the_next_one()
     let disk = &cluster.nodes[0].archive;
     disk.set_capacity(Some(disk.get_used_bytes() + 60_000));
     prune_archive(&mut cluster, 0);
+    cluster
+}
+
+#[test]
+fn history_that_is_smaller_than_four_checkpoints_is_pruned_to_fit_the_next_one() {
+    let mut cluster = start_without_checkpoint_space(1);
     add_checkpoints(&mut cluster, 0..4, 2);
     assert_eq!(get_ranks(&mut cluster, 0), (212, 0));
+}
+
+#[test]
+#[should_panic(expected = "known issue: archives within their limit keep a checkpoint's space")]
+fn known_issue_explicit_limit_on_an_undersized_volume_stops_checkpoints() {
+    let mut cluster = start_without_checkpoint_space(200_000);
+    add_records(&mut cluster, 0..4, 3);
+    cluster.run_for(4 * TIMEOUT);
+    assert_eq!(get_ranks(&mut cluster, 1).0, 209);
+    assert_eq!(
+        get_ranks(&mut cluster, 0).0,
+        209,
+        "known issue: archives within their limit keep a checkpoint's space"
+    );
 }
 
 #[test]

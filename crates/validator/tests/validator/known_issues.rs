@@ -151,3 +151,20 @@ fn known_issue_recovery_on_an_intact_log_abstains_from_an_equivocators_transfer(
         "known issue: a recovery on an intact log withdraws its lock"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: a recovery without the watermark must complete")]
+fn known_issue_log_does_not_return_after_a_wrong_key_path() {
+    let mut cluster = Cluster::start(4, 1);
+    let images = cluster.save_images(0);
+    cluster.nodes[0].watermark.wipe();
+    cluster.wipe_and_announce(0, &[1, 2]);
+    cluster.deliver_reports(0, &[1]);
+    cluster.nodes[0].stop();
+    cluster.load_images(0, &images);
+    cluster.nodes[0].start();
+    assert_eq!(cluster.get_phase(0), Phase::Checking);
+    cluster.deliver_attestations(0, &[1]);
+    let phase = cluster.get_phase(0);
+    assert_eq!(phase, Phase::Active, "known issue: a recovery without the watermark must complete");
+}
