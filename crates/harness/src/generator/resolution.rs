@@ -58,7 +58,9 @@ pub async fn resolve_slots(
         let warning = format!("relays may still complete attacked slots after {MAX_SCANS} scans");
         recorder.measurements.warnings.insert(warning);
     }
-    apply_completed(plan, &mut connections, recorder, slots).await?;
+    if let Err(violation) = apply_completed(plan, &mut connections, recorder, slots).await {
+        recorder.measurements.add_violation(violation.to_string());
+    }
     for slot in slots {
         let counts = &mut recorder.measurements.equivocation;
         counts.slots += 1;
@@ -218,7 +220,8 @@ async fn query_slots_and_submit_proofs(
     Some(statuses)
 }
 
-/// Adds each slot that a quorum read shows as applied to the ledger, from its certificate.
+/// Adds each slot that a quorum read shows as applied to the ledger, from its certificate. Fails if a
+/// slot stays unresolved.
 async fn apply_completed(
     plan: &Plan,
     connections: &mut Connections,
@@ -302,9 +305,58 @@ fn advance_slot(
 
 #[cfg(test)]
 mod tests {
+    use std::{sync::Arc, time::Instant};
+
     use quorumpay_protocol::testing::TestNetwork;
 
     use super::*;
+    use crate::{
+        accounts::Accounts,
+        generator::{Partition, SenderOwners, SenderStates, schedule::Arrival},
+        workload::Workload,
+    };
+
+    #[tokio::test(start_paused = true)]
+    async fn lost_quorum_is_a_violation_in_the_measurements() {
+        let workload = Workload::from_toml(
+            "name = 'test'\nseed = 1\nvalidators = 4\naccounts = 100\nduration_s = 1\n\
+             traffic = [{ name = 'equivocation', kind = 'equivocation', rate = 1 }]",
+        )
+        .unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        let accounts = Accounts::open_or_create(&workload, &directory.path().join("genesis"));
+        let (accounts, shard) = (Arc::new(accounts.unwrap()), Partition::ALL);
+        // No validator listens at its endpoints.
+        let network = TestNetwork::new(4, &[10]).network;
+        let plan = Plan {
+            sender_states: SenderStates::new(&workload, accounts.clone(), shard, None),
+            owners: SenderOwners::assign(&workload, &network, &accounts, shard),
+            workload,
+            network,
+            accounts,
+            shard,
+            traffic_seed: 1,
+            audit_seed: 1,
+            used_sender_counts: Default::default(),
+            start: Instant::now(),
+            get_byzantine: Box::new(Vec::new),
+            has_pending_faults: Default::default(),
+            history: None,
+            progress: Default::default(),
+        };
+        let slot = AttackedSlot {
+            arrival: Arrival { source: 0, time: Duration::ZERO, sender: 0 },
+            locked_count: 0,
+            is_conflict_visible: false,
+            certifiable_position: None,
+            certified: Vec::new(),
+        };
+        let mut recorder = Recorder::new(&plan);
+        resolve_slots(&plan, &mut recorder, &mut [slot]).await.unwrap();
+        let measurements = recorder.finish().unwrap();
+        assert_eq!(measurements.equivocation.slots, 1);
+        assert!(measurements.violations[0].contains("1 attacked slots are unresolved"));
+    }
 
     #[test]
     fn timeout_missing_proof_or_partial_application_prevents_convergence() {
