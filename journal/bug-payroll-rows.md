@@ -22,9 +22,8 @@ Refusing any address in a cell of several lines would refuse a note such as "for
 address must be a whole field. Conditions are formulas, so a conditional number format is an error whenever it would change
 the value.
 
-A column or row too small for one digit counts as hidden. A wider column that displays `###` does not: libraries write such files by default, and a reader sees that a value is there.
-Colors are ignored. Legibility depends on themes, table styles, shapes and the formulas of conditional fills, so a check without a spreadsheet engine would
-refuse ordinary files with white text, and still miss others. The memos that differed from
+A column or row too small for one digit counts as hidden. Wider columns and colors came [later](bug-illegible-workbook-amounts.md).
+The memos that differed from
 LibreOffice by a minute are unchanged, because ours is the time that was entered.
 
 ## Tests
@@ -33,7 +32,7 @@ In `crates/cli/src/table/tests`: `open_quotation_mark_drops_no_row`, `address_ab
 `unquoted_number_with_commas_is_ambiguous`, `conditional_format_that_changes_a_value_is_an_error` and
 `repeated_column_matters_only_in_a_sheet_with_addresses`. `payroll_behind_an_unfinished_payment_is_not_sent` shows the exit
 code. A test had required that `4,200,ADDRESS` pays 4; it now requires the error.
-`column_or_row_that_displays_no_digit_is_hidden` has the sizes, and the two `known_issue_amount_in_*` are expected failures.
+`column_or_row_that_displays_no_digit_is_hidden` has the sizes.
 
 ## Cost
 
@@ -67,3 +66,5 @@ A model that tested the clients found four more. Each is a further case of the t
 | `May 31, 2027,4200.50`, with an omitted last cell | 2,027 was paid | A year between the start of a date and a number is ambiguous |
 | `4200,50 May salary` | 4,200 was paid | Only a day from 1 to 31 makes it a date. `4200,15 May` still pays 4,200, as a valid CSV row says |
 | An open quotation mark before the total | The total was not checked | A file must not end inside a quoted cell |
+
+The rules for split numbers and dates were [replaced](bug-unquoted-commas.md) afterwards.

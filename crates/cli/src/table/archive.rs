@@ -15,7 +15,7 @@ use quick_xml::{
 };
 use zip::ZipArchive;
 
-use super::error::TableError;
+use super::{error::TableError, styles::Styles};
 
 /// Bounds the file, its decompressed parts, and a sheet's text. A row takes about 250 bytes of XML.
 pub const MAX_WORKBOOK_BYTES: usize = 256 << 20;
@@ -84,7 +84,32 @@ impl<'a> Archive<'a> {
         Ok(index?.unwrap_or(0))
     }
 
-    pub fn read_layout(&mut self, sheet_name: &str) -> Result<SheetLayout, TableError> {
+    pub fn read_styles(&mut self) -> Result<Styles, XlsxError> {
+        let mut styles = Styles::default();
+        for name in ["theme/theme1.xml", "styles.xml"] {
+            self.visit_optional_part(name, |event| styles.handle_event(event))?;
+        }
+        Ok(styles)
+    }
+
+    /// Visits the part `name` beside the workbook, where `calamine` looks for it, if it exists.
+    pub fn visit_optional_part(
+        &mut self,
+        name: &str,
+        visit: impl FnMut(&Event),
+    ) -> Result<(), XlsxError> {
+        let path = self.find_workbook_path()?;
+        let directory = &path[..path.rfind('/').map_or(0, |end| end + 1)];
+        self.open_part(&format!("{directory}{name}"))
+            .map_or(Ok(()), |part| visit_events(part, visit))
+    }
+
+    /// Also passes each event of the sheet to `visit`.
+    pub fn read_layout(
+        &mut self,
+        sheet_name: &str,
+        mut visit: impl FnMut(&Event),
+    ) -> Result<SheetLayout, TableError> {
         let is_hidden = |element: &BytesStart, size_name, min_size: f64| {
             matches!(get_attribute(element, "hidden").as_deref(), Some("1" | "true"))
                 || parse_attribute(element, size_name).is_some_and(|size: f64| size < min_size)
@@ -94,6 +119,7 @@ impl<'a> Archive<'a> {
         let code_indexes = self.read_differential_formats(&mut layout.conditional_codes)?;
         let path = self.find_sheet_path(sheet_name)?;
         visit_events(self.open_part(&path)?, |event| {
+            visit(event);
             // A rule that refers to another sheet has its ranges and its format in elements.
             if take(&mut follows_range_start)
                 && let (Event::Text(text), Some((ranges, _))) =
@@ -157,17 +183,15 @@ impl<'a> Archive<'a> {
         &mut self,
         codes: &mut Vec<String>,
     ) -> Result<Vec<Option<usize>>, TableError> {
-        let path = self.find_workbook_path()?;
-        let directory = &path[..path.rfind('/').map_or(0, |end| end + 1)];
         let mut formats = Vec::new();
-        // `calamine` reads the styles from this path, and they are optional.
-        if let Ok(part) = self.open_part(&format!("{directory}styles.xml")) {
-            visit_elements(part, |name, element| match (name, formats.last_mut()) {
+        self.visit_optional_part("styles.xml", |event| {
+            let (Event::Start(element) | Event::Empty(element)) = event else { return };
+            match (element.local_name().into_inner(), formats.last_mut()) {
                 ("dxf", _) => formats.push(None),
                 ("numFmt", Some(code)) => *code = get_attribute(element, "formatCode"),
                 _ => {}
-            })?;
-        }
+            }
+        })?;
         codes.extend(BTreeSet::from_iter(formats.iter().flatten()).into_iter().cloned());
         Ok(formats.iter().map(|code| codes.binary_search(code.as_ref()?).ok()).collect())
     }
@@ -262,13 +286,13 @@ fn visit_events(part: impl Read, mut visit: impl FnMut(&Event)) -> Result<(), Xl
     }
 }
 
-fn get_attribute(element: &BytesStart, name: &str) -> Option<String> {
+pub fn get_attribute(element: &BytesStart, name: &str) -> Option<String> {
     let mut attributes = element.attributes();
     let mut attributes = attributes.with_checks(false).flatten();
     let attribute = attributes.find(|attribute| attribute.key.local_name().as_ref() == name)?;
     Some(attribute.normalized_value(XmlVersion::default()).ok()?.into())
 }
 
-fn parse_attribute<T: std::str::FromStr>(element: &BytesStart, name: &str) -> Option<T> {
+pub fn parse_attribute<T: std::str::FromStr>(element: &BytesStart, name: &str) -> Option<T> {
     get_attribute(element, name)?.parse().ok()
 }

@@ -25,7 +25,7 @@ impl ConditionalFormats {
             for column in header.iter_used_columns() {
                 // The hull of the ranges bounds the memory by the number of rules.
                 let ranges = ranges.split(' ').filter_map(|range| select_rows(range, column));
-                let hull = ranges.reduce(|a, b| *a.start().min(b.start())..=*a.end().max(b.end()));
+                let hull = ranges.reduce(merge_ranges);
                 for index in indexes {
                     row_numbers.entry((column, *index)).or_default().extend(hull.clone());
                 }
@@ -67,8 +67,13 @@ impl ConditionalFormats {
     }
 }
 
+/// Returns the hull of two ranges.
+pub fn merge_ranges(a: RangeInclusive<u64>, b: RangeInclusive<u64>) -> RangeInclusive<u64> {
+    *a.start().min(b.start())..=*a.end().max(b.end())
+}
+
 /// Returns the row numbers of a `range` such as `A2:C9` or `B2`, if it includes `column`.
-fn select_rows(range: &str, column: usize) -> Option<RangeInclusive<u64>> {
+pub fn select_rows(range: &str, column: usize) -> Option<RangeInclusive<u64>> {
     let (first, last) = range.split_once(':').unwrap_or((range, range));
     let [first, last] = [first, last].map(|reference| {
         let letters = reference.trim_matches(|c: char| !c.is_ascii_alphabetic());

@@ -3,11 +3,15 @@
 use std::panic::{UnwindSafe, catch_unwind};
 
 use quorumpay_protocol::Amount;
-use ssfmt::{DateSystem, FormatOptions, NumberFormat, ast::FormatPart};
+use ssfmt::{
+    DateSystem, FormatOptions, NumberFormat,
+    ast::{self, FormatPart, NamedColor},
+};
 
 use super::{
     amount::{CellAmountError, DecimalSeparator, parse_amount},
     error::RowError,
+    styles::{Color, WHITE},
 };
 
 /// The decimal digits that a binary floating-point number always preserves, and spreadsheets show.
@@ -54,6 +58,17 @@ impl CellFormat {
         let is_supported = is_complete && !has_foreign_date_names(code);
         let parsed = is_supported.then(|| call_formatter(|| NumberFormat::parse(code))).flatten();
         Some(Self { code: code.into(), parsed, date_system })
+    }
+
+    /// Returns the color that replaces the font's for a positive number. It is `Some(None)` unless
+    /// it is white without a condition.
+    pub fn get_color(&self) -> Option<Option<Color>> {
+        let section = self.parsed.as_ref()?.sections().first()?;
+        match (&section.condition, &section.color) {
+            (None, None) => None,
+            (None, Some(ast::Color::Named(NamedColor::White))) => Some(Some(WHITE)),
+            _ => Some(None),
+        }
     }
 
     pub fn format_text(&self, text: &str) -> String {

@@ -22,8 +22,9 @@ pub enum RowError {
     )]
     ExtraCells { expected: usize, actual: usize },
     #[error(
-        "{0:?} is ambiguous: it can be one number or several cells; put the number in quotation \
-         marks, or confirm the separate cells with --expected-total"
+        "{0:?} is ambiguous: it can be one value or several cells; put quotation marks around the \
+         value or around each cell, with no space before them, save the sheet as .xlsx, or confirm \
+         the separate cells with --expected-total"
     )]
     SplitNumber(String),
     #[error("the {name} has {actual} bytes, and the limit of a cell is {limit}")]
@@ -36,6 +37,10 @@ pub enum RowError {
     UncalculatedCell(&'static str),
     #[error("the {0} is covered by a merged cell; unmerge it")]
     CoveredCell(&'static str),
+    #[error("the {0} has the color of its background; change its color, or delete the row")]
+    InvisibleCell(&'static str),
+    #[error("the {0} has more digits than its column can display; widen the column")]
+    WideCell(&'static str),
     #[error("it is hidden or filtered out, or too low to read; show it, or delete it")]
     HiddenRow,
     #[error(
@@ -142,9 +147,9 @@ pub struct RowErrors {
 impl RowErrors {
     pub fn push(&mut self, row_number: u64, error: RowError) {
         self.count += 1;
-        if self.first.len() < MAX_LISTED_ERRORS {
-            self.first.push((row_number, error));
-        }
+        let index = self.first.partition_point(|(number, _)| *number <= row_number);
+        self.first.insert(index, (row_number, error));
+        self.first.truncate(MAX_LISTED_ERRORS);
     }
 }
 

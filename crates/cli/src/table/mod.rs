@@ -3,6 +3,7 @@
 //! The header is the first row that names an address and an amount column. Title rows, empty
 //! rows and other columns are ignored. A last row `Total` is checked against the sum.
 
+mod ambiguity;
 mod amount;
 mod archive;
 mod conditional;
@@ -10,9 +11,11 @@ mod delimited;
 mod display;
 mod error;
 mod header;
+mod legibility;
 mod parser;
 mod quoting;
 mod row;
+mod styles;
 #[cfg(test)]
 mod tests;
 mod workbook;

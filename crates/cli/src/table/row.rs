@@ -19,6 +19,7 @@ pub const MAX_CELL_BYTES: usize = 256;
 pub struct CellMetadata {
     pub kind: CellKind,
     pub format: Option<Rc<CellFormat>>,
+    pub style_index: usize,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -36,6 +37,10 @@ pub enum CellKind {
     Covered,
     /// A conditional number format displays another value if its condition holds.
     Conditional,
+    /// It has the color of its background.
+    Invisible,
+    /// Its column displays `#` or fewer digits.
+    TooWide,
 }
 
 #[derive(Default)]
@@ -77,6 +82,8 @@ impl Row {
             (CellKind::Uncalculated, _) => return Err(RowError::UncalculatedCell(name)),
             (CellKind::Covered, _) => return Err(RowError::CoveredCell(name)),
             (CellKind::Conditional, _) => return Err(RowError::ConditionalCell(name)),
+            (CellKind::Invisible, _) => return Err(RowError::InvisibleCell(name)),
+            (CellKind::TooWide, _) => return Err(RowError::WideCell(name)),
             (CellKind::Text | CellKind::Date(_), None) => return Ok(text.into()),
             (CellKind::Text, _) if text.is_empty() => return Ok(text.into()),
             (CellKind::Text, Some(format)) => format.format_text(text),

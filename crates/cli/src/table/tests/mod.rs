@@ -144,7 +144,7 @@ fn unquoted_number_with_commas_is_ambiguous() {
         ("address,date,amount,memo", "$A,May, 2027,$4200.50"),
     ] {
         let message = parse_template(&format!("{header}\n{row}\n")).unwrap_err();
-        assert!(message.contains("one number or several cells"), "{row}: {message}");
+        assert!(message.contains("one value or several cells"), "{row}: {message}");
     }
 }
 
@@ -186,6 +186,80 @@ fn amount_that_equals_a_year_is_accepted_after_a_name_or_a_whole_date() {
         let rows = parse_template(&format!("address,note,amount,gross\n$A,{cell},2000,2500.00"));
         assert_eq!(rows.unwrap()[0].1.amount, Amount(2_000_000_000), "{cell}");
     }
+}
+
+#[test]
+fn comma_in_a_value_before_the_amount_is_ambiguous() {
+    let paid_rows = [
+        ("period", "$A,Euro 5,200,4200.50"),
+        ("period", "$A, 31 May, 2027, 4200.50"),
+        ("period", "$A,31 May,2027,4200.50"),
+        ("period", "$A,until May 31st,2027,USD 4200"),
+        ("period", "$A,Q2,2027,4200.50"),
+        ("note", "$A,Marketing bonus:5,200,4200.50"),
+        ("note", "$A,Invoice 1046, 1047,4200.50"),
+        ("name,gross", "$A,Smith, John,5000,4200"),
+        ("name,gross", "$A, Smith, John, 5000.00, 4200.50"),
+        ("period,gross", "$A,May 31, 2027,5000,4200"),
+        ("name,gross", "$A, Smith, John, 5000, 4200,"),
+    ]
+    .into_iter()
+    .filter(|(columns, row)| {
+        let result = parse_template(&format!("address,{columns},amount,memo\n{row}"));
+        !result.is_err_and(|message| message.contains("row 2: ") && message.contains("quot"))
+    });
+    assert_eq!(Vec::from_iter(paid_rows), []);
+}
+
+#[test]
+fn date_or_identifier_is_no_part_of_an_amount() {
+    for (cells, expected) in [
+        ("May 31,2000,Inv 1047", "2000"),
+        ("May 31,2000,#1047", "2000"),
+        ("2027-05-31,850.50,1047", "850.50"),
+        ("31-May-27,850.50,1047", "850.50"),
+        ("Week 22,850.50,1047", "850.50"),
+        ("May,3.90075E+03,1047", "3900.75"),
+        ("May,3900,2027 bonus", "3900"),
+    ] {
+        let rows = parse_template(&format!("address,period,amount,memo\n$A,{cells}"));
+        assert_eq!(rows.unwrap()[0].1.amount, expected.parse().unwrap(), "{cells}");
+    }
+    assert!(parse_template("address;amount;tax;gross\n$A;4200;0;4200,00").is_ok());
+}
+
+#[test]
+fn unambiguous_row_with_the_same_layout_resolves_all_but_a_split_amount() {
+    for (cells, other_rows, expected) in [
+        ("40,850.50,1047", "$B,40,1200.50,1048", Some("850.50")),
+        ("May,3900,1047", "$B,May,4200.50,1048", Some("3900")),
+        ("40,850.50,1047", "$B,40,1200.50,May", None),
+        ("40,850.50,1047", "$B,40,900.50,1048", None),
+        ("40,850.50,1047", "$B,40,1200.50,1048\n$B,40,1200.50", None),
+        ("May 31, 2027,4200", "$B,May 31,3900.50,1048", None),
+        ("$5,200.00,4100", "$B,\"$5,000.00\",4000.00,1048", None),
+        ("5,200.00,4100", "$B,5000,4000.00,1048", None),
+        ("May,4,200", "$B,May,4200.50,104", None),
+        ("May,4200,50", "$B,May,4200.50,51", None),
+    ] {
+        let template = format!("address,note,amount,memo\n$A,{cells}\n{other_rows}");
+        match (parse_template(&template), expected) {
+            (Ok(rows), Some(amount)) => assert_eq!(rows[0].1.amount, amount.parse().unwrap()),
+            (Err(message), None) => assert!(message.contains("row 2: \""), "{message}"),
+            (result, _) => panic!("{template}: {result:?}"),
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: an unquoted comma changes an amount")]
+fn known_issue_unquoted_comma_that_gives_an_ordinary_row() {
+    let templates = [
+        "address,amount,memo\n$A,4200,15 May salary",
+        "address,name,gross,amount,memo\n$A,Smith,John,5000.00,4200.50",
+    ];
+    let is_refused = templates.iter().any(|template| parse_template(template).is_err());
+    assert!(is_refused, "known issue: an unquoted comma changes an amount");
 }
 
 #[test]

@@ -18,7 +18,9 @@ fn build_archive(parts: impl IntoIterator<Item = (String, impl Read)>) -> Vec<u8
 
 /// Takes each sheet's name, state and rows. `|` separates cells, which are text or a `<c>` element.
 /// Style 1 is a date, 2 has a time too, 3 is malformed, 4 is a Thai integer, and 5 has a currency.
-/// Differential format 1 divides by 1,000. Shared string 0 has 1 MiB. XML after `~` follows the rows.
+/// Styles 6 to 9 have a white font: without a fill, on blue, on white, and under `[Blue]`. Style 10 has
+/// `[White]`, 11 shrinks to fit, and 12 has a small font. Differential format 1 divides by 1,000, and
+/// 3 is white. Shared string 0 has 1 MiB. XML after `~` follows the rows.
 fn build_workbook(sheets: &[(&str, &str, &str)]) -> Vec<u8> {
     let format_cell = |cell: &str| match cell.starts_with('<') {
         true => cell.into(),
@@ -46,15 +48,24 @@ fn build_workbook(sheets: &[(&str, &str, &str)]) -> Vec<u8> {
     }
     let root_link = format_link("root", "officeDocument", "xl/workbook.xml");
     let styles = "<styleSheet><numFmts><numFmt numFmtId='164' formatCode='é]General'/>\
-         <numFmt numFmtId='165' formatCode='\"$\"General'/></numFmts>\
+         <numFmt numFmtId='165' formatCode='\"$\"General'/><numFmt numFmtId='168' formatCode='[Blue]0'/>\
+         <numFmt numFmtId='169' formatCode='[White]0'/></numFmts>\
+         <fonts><font><sz val='11'/></font><font><sz val='11'/><color theme='0'/></font>\
+         <font><sz val='6'/></font></fonts><fills><fill><patternFill patternType='none'/></fill>\
+         <fill><patternFill patternType='solid'><fgColor rgb='FF000080'/></patternFill></fill>\
+         <fill><patternFill patternType='solid'><fgColor indexed='9'/></patternFill></fill></fills>\
          <cellXfs><xf numFmtId='0'/><xf numFmtId='14'/><xf numFmtId='22'/>\
-         <xf numFmtId='164'/><xf numFmtId='59'/><xf numFmtId='165'/></cellXfs>\
+         <xf numFmtId='164'/><xf numFmtId='59'/><xf numFmtId='165'/><xf fontId='1'/>\
+         <xf fontId='1' fillId='1'/><xf fontId='1' fillId='2'/><xf fontId='1' numFmtId='168'/>\
+         <xf numFmtId='169'/><xf><alignment shrinkToFit='1'/></xf><xf fontId='2'/></cellXfs>\
          <dxfs><dxf><font/></dxf><dxf><numFmt numFmtId='166' formatCode='0.0,'/></dxf>\
-         <dxf><numFmt numFmtId='167' formatCode='#,##0.00'/></dxf></dxfs></styleSheet>";
+         <dxf><numFmt numFmtId='167' formatCode='#,##0.00'/></dxf>\
+         <dxf><font><color theme='0'/></font></dxf></dxfs></styleSheet>";
     let common_parts = [
         ("_rels/.rels", format!("<Relationships>{root_link}</Relationships>")),
         ("xl/workbook.xml", format!("<workbook><sheets>{entries}</sheets></workbook>")),
         ("xl/_rels/workbook.xml.rels", format!("<Relationships>{links}</Relationships>")),
+        ("xl/theme/theme1.xml", "<a:lt1><a:sysClr val='window' lastClr='FFFFFF'/></a:lt1>".into()),
         ("xl/styles.xml", styles.into()),
         ("xl/sharedStrings.xml", format!("<sst><si><t>{}</t></si></sst>", "x".repeat(1 << 20))),
     ];
@@ -282,18 +293,54 @@ fn column_or_row_that_displays_no_digit_is_hidden() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an illegible amount is paid")]
-fn known_issue_amount_in_the_color_of_its_background() {
-    let run = "<r><rPr><color rgb='FFFFFFFF'/></rPr><t>4200</t></r>";
-    let result = parse_sheet(&format!("$A|<c t='inlineStr'><is>{run}</is></c>"));
-    assert!(result.is_err(), "known issue: an illegible amount is paid");
+fn amount_in_the_color_of_its_background_is_an_error() {
+    let format_cell = |style_index: u32| format!("<c s='{style_index}'><v>4200</v></c>");
+    let runs = "<r><t>42</t></r><r><rPr><color rgb='FFFFFFFF'/></rPr><t>00</t></r>";
+    for (cell, elements, is_valid) in [
+        (format_cell(6), "", false),
+        (format_cell(7), "", true),
+        (format_cell(8), "<tablePart/>", false),
+        (format_cell(9), "", true),
+        (format_cell(10), "", false),
+        (format_cell(6), "<tablePart/>", true),
+        (format_cell(6), "<conditionalFormatting sqref='B2'/>", true),
+        (format_cell(6), "<conditionalFormatting sqref='C2'/>", false),
+        (format!("<c t='inlineStr'><is>{runs}</is></c>"), "", false),
+        (format!("<c s='7' t='inlineStr'><is>{runs}</is></c>"), "", true),
+    ] {
+        let result = parse_sheet(&format!("$A|{cell}~{elements}"));
+        assert_eq!(result.is_ok(), is_valid, "{cell} {elements}: {result:?}");
+        assert!(result.err().is_none_or(|message| message.contains("color of its background")));
+    }
 }
 
-/// A spreadsheet displays `#` for it.
+#[test]
+fn amount_with_more_digits_than_its_column_displays_is_an_error() {
+    for (cell, width, elements, is_valid) in [
+        ("<c><v>4200</v></c>", 2, "", false),
+        ("<c><v>4200.55</v></c>", 5, "", false),
+        ("<c><v>4200</v></c>", 5, "", true),
+        ("<c><v>4200.555555</v></c>", 8, "", true),
+        ("<c s='11'><v>4200</v></c>", 3, "", true),
+        ("<c s='12'><v>4200</v></c>", 3, "", true),
+        ("<c><v>4200</v></c>", 2, "<mergeCells><mergeCell ref='B2:C2'/></mergeCells>", true),
+    ] {
+        let sheet = format!(
+            "address|amount\n$A|{cell}~<cols><col min='2' max='2' width='{width}'/></cols>{elements}"
+        );
+        let result = parse_bytes(&build_workbook(&[("May", "visible", &sheet)]));
+        assert_eq!(result.is_ok(), is_valid, "{cell} {width}: {result:?}");
+        assert!(result.err().is_none_or(|message| message.contains("widen the column (cell B2)")));
+    }
+}
+
 #[test]
 #[should_panic(expected = "known issue: an illegible amount is paid")]
-fn known_issue_amount_in_a_narrow_column() {
-    let result = parse_sheet("$A|<c><v>4200</v></c>~<cols><col min='2' max='2' width='2'/></cols>");
+fn known_issue_amount_that_a_conditional_color_hides() {
+    let result = parse_sheet(
+        "$A|<c><v>4200</v></c>~<conditionalFormatting sqref='B2'><cfRule type='expression' \
+         dxfId='3'><formula>YEAR(TODAY())>2000</formula></cfRule></conditionalFormatting>",
+    );
     assert!(result.is_err(), "known issue: an illegible amount is paid");
 }
 

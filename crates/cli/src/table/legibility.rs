@@ -1,0 +1,146 @@
+//! Finds the amounts that a sheet cannot display, because of their color or their column's width.
+//! An amount counts as legible wherever that depends on a condition, a table style or a picture.
+
+use std::{collections::HashMap, mem::take, ops::RangeInclusive};
+
+use calamine::Dimensions;
+use quick_xml::events::{BytesStart, Event};
+
+use super::{
+    archive::{get_attribute, parse_attribute},
+    conditional::{merge_ranges, select_rows},
+    display::display_number,
+    row::{CellKind, MAX_CELL_BYTES, Row},
+    styles::{Color, Styles, WHITE},
+};
+
+/// In digits. A comma or a point takes about half a digit in proportional fonts.
+const MIN_SEPARATOR_WIDTH: f64 = 0.4;
+/// Bounds the memory for texts whose runs have colors of their own.
+const MAX_COLORED_TEXTS: usize = 1 << 16;
+
+/// What affects the legibility of one column.
+pub struct ColumnLegibility {
+    column: usize,
+    styles: Styles,
+    /// In digits of the default font. A spreadsheet may widen a column that has none.
+    width: Option<f64>,
+    /// Whether a table style or a picture can be behind a cell without a fill.
+    has_background: bool,
+    /// The hull of the rows with conditional formats.
+    conditional_rows: Option<RangeInclusive<u64>>,
+    /// The hull of the rows in which the cell is merged with the next column.
+    merged_rows: Option<RangeInclusive<u64>>,
+    /// By rich text, the colors of its runs that have digits.
+    run_colors: HashMap<Vec<u8>, Vec<Color>>,
+    rich_text: RichText,
+}
+
+/// The rich text that is being read.
+#[derive(Default)]
+struct RichText {
+    text: Vec<u8>,
+    digit_colors: Vec<Color>,
+    run_color: Option<Color>,
+}
+
+impl ColumnLegibility {
+    pub fn new(column: usize, styles: Styles, merged_ranges: &[Dimensions]) -> Self {
+        let merged_rows = (merged_ranges.iter())
+            .filter(|range| range.start.1 as usize == column && range.end.1 > range.start.1)
+            .map(|range| u64::from(range.start.0) + 1..=u64::from(range.end.0) + 1)
+            .reduce(merge_ranges);
+        Self {
+            column,
+            styles,
+            width: None,
+            has_background: false,
+            conditional_rows: None,
+            merged_rows,
+            run_colors: HashMap::new(),
+            rich_text: RichText::default(),
+        }
+    }
+
+    /// Takes each event of the shared strings and of the sheet.
+    pub fn handle_event(&mut self, event: &Event) {
+        match event {
+            Event::Start(element) | Event::Empty(element) => self.handle_element(element),
+            Event::Text(text) if self.rich_text.text.len() + text.len() <= MAX_CELL_BYTES => {
+                self.rich_text.text.extend(text.bytes());
+                if text.contains(|c: char| c.is_ascii_digit()) {
+                    self.rich_text.digit_colors.extend(self.rich_text.run_color);
+                }
+            }
+            Event::End(element) if matches!(element.local_name().into_inner(), "si" | "is") => {
+                let RichText { text, digit_colors, .. } = take(&mut self.rich_text);
+                if !digit_colors.is_empty() && self.run_colors.len() < MAX_COLORED_TEXTS {
+                    self.run_colors.insert(text, digit_colors);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_element(&mut self, element: &BytesStart) {
+        match element.local_name().into_inner() {
+            "si" | "is" => self.rich_text = RichText::default(),
+            "r" => self.rich_text.run_color = None,
+            "color" => self.rich_text.run_color = self.styles.parse_color(element),
+            "col" => {
+                let bounds = parse_attribute(element, "min").zip(parse_attribute(element, "max"));
+                if bounds.is_some_and(|(first, last)| (first..=last).contains(&(self.column + 1))) {
+                    self.width = parse_attribute(element, "width");
+                }
+            }
+            "tablePart" | "picture" => self.has_background = true,
+            "conditionalFormatting" => {
+                // Without the attribute, the empty range selects every row.
+                let ranges = get_attribute(element, "sqref").unwrap_or_default();
+                let ranges = ranges.split(' ').filter_map(|range| select_rows(range, self.column));
+                self.conditional_rows =
+                    ranges.chain(self.conditional_rows.take()).reduce(merge_ranges);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn mark_cell(&self, row: &mut Row) {
+        if let Some(kind) = self.find_illegible_kind(row) {
+            row.metadata[self.column].kind = kind;
+        }
+    }
+
+    fn find_illegible_kind(&self, row: &Row) -> Option<CellKind> {
+        let text = row.cells.get(self.column).filter(|text| !text.is_empty())?;
+        let cell = &row.metadata[self.column];
+        let style = self.styles.get_cell_style(cell.style_index)?;
+        let has_row = |rows: &Option<RangeInclusive<u64>>| {
+            rows.as_ref().is_some_and(|rows| rows.contains(&row.number))
+        };
+
+        if let (CellKind::Number(value), Some(width)) = (cell.kind, self.width) {
+            // `General` drops decimal places to fit, which is harmless down to cents.
+            let displayed = match cell.format.as_deref() {
+                None => format!("{value:.2}").trim_end_matches('0').trim_end_matches('.').into(),
+                format => display_number(value, format).ok()?,
+            };
+            let widths = displayed.chars().map(|character| match character {
+                '0'..='9' => 1.0,
+                ',' | '.' => MIN_SEPARATOR_WIDTH,
+                _ => 0.0,
+            });
+            if widths.sum::<f64>() * style.min_digit_width > width && !has_row(&self.merged_rows) {
+                return Some(CellKind::TooWide);
+            }
+        }
+
+        let background = style.fill.unwrap_or((!self.has_background).then_some(WHITE))?;
+        let format_color = cell.format.as_ref().and_then(|format| format.get_color());
+        let is_invisible = match self.run_colors.get(text).filter(|_| cell.kind == CellKind::Text) {
+            Some(colors) => colors.contains(&background),
+            None => format_color.unwrap_or(style.font_color) == Some(background),
+        };
+        (is_invisible && !has_row(&self.conditional_rows)).then_some(CellKind::Invisible)
+    }
+}
