@@ -50,3 +50,16 @@ A hash cannot be inverted, so no lookup finds every older spelling.
 
 Tests: `new_run_matches_in_every_spelling`, `rows_of_the_exact_spelling_match_first`, further cases of old keys, and the expected
 failure `known_issue_unusual_spelling_of_an_earlier_release`.
+
+## Why the rest has no fix
+
+The command sees the wallet's payments, the file, the id and the time. In each open case, a payroll that is owed has the same four inputs.
+
+| repeat | payroll that is owed |
+| --- | --- |
+| Equal addresses and amounts, with other memos and another id | The next week's wages. The guide promises that the period in the memos suffices. A shorter window does not help, because two weeks in arrears are paid within a minute |
+| An unusual spelling of an id of 0.3.0, with other memos or after 20 days | The first payroll after the upgrade. The store has only a hash of the old id, whose spellings are unbounded, so it looks like the hash of last month's id |
+
+With equal memos and within 20 days, both get exit code 11. Asking for `--allow-repeat` in the other cases would stop every regular payroll,
+and [an earlier option of that kind](payroll-runs.md#repeats-across-runs) ended up in every script. Reading the memos as dates, to equate
+`Mai 2027` with `05/01/27`, is what failed in 0.1.0.

@@ -27,5 +27,8 @@ that was ever restored needs one more restore.
   refills, and split the validators. A validator cannot admit it, because a transfer has no time, so a rule that admits any number of
   these admits as many of an attacker's. `known_issue_transfer_signed_without_its_fee_waits_for_the_allowance` shows it. The runbook's upgrade caused it, and now
   sets the validators' fee last. With that order, both payrolls of the original case finish.
+  The original reproduction sets the fee first, and so still fails: it expects 8,192 unpaid openings at once, where validators promise to admit 4,096.
+  A grace period after the upgrade would be `--opening-fee 0` with a fixed end, which an offline wallet outlasts. In that reproduction, the transfer
+  finished once another wallet had opened its 4,096 recipients.
 - An earlier release keeps a payment after its timeout, and the upgraded wallet makes it. The store does not say whether the caller
   gave up, and dropping it would lose accepted payments, which every release promises to make. `wallet pending` and `wallet cancel` send no transfer.
