@@ -4,6 +4,6 @@
 both kinds of certificate and signed reads, and an `OPTIONS` response had no `QuorumPay-Protocol` header.
 
 Those handlers had no parameters, and so never parsed the query; they now parse an empty one. The header was added inside the CORS layer, which answers
-`OPTIONS` itself; it is now added outside. The gateway's other routes already refused unknown parameters. `/v1/openapi.json` is a static file, and still ignores them.
+`OPTIONS` itself; it is now added outside. The gateway's other routes already refused unknown parameters. `/v1/openapi.json` was [corrected later](bug-oversized-request-gets-429.md).
 
 Test: `bad_request_gets_a_problem_that_names_the_cause`. Cost: a client that appends a parameter to defeat caches gets 400, as the documentation always said.

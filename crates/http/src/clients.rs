@@ -26,11 +26,23 @@ pub struct ClientContext<H> {
 impl<H> ClientContext<H> {
     /// Counts `operation_count` operations against the client's rate.
     pub fn charge_operations(&self, operation_count: usize) -> Result<(), Problem> {
+        self.charge_further_operations(0, operation_count)
+    }
+
+    /// Does the same for a request that has already cost `charged_count` operations. If the sum exceeds
+    /// the burst, no retry could succeed.
+    pub fn charge_further_operations(
+        &self,
+        charged_count: usize,
+        operation_count: usize,
+    ) -> Result<(), Problem> {
         let Some(count) = NonZeroU32::new(operation_count as u32) else { return Ok(()) };
-        let code = match self.limiter.check_n(count) {
-            Ok(Ok(())) => return Ok(()),
-            Ok(Err(_)) => ProblemCode::RateLimited,
-            Err(_) => ProblemCode::TooLarge,
+        let code = if charged_count + operation_count > self.max_rate.get() as usize {
+            ProblemCode::TooLarge
+        } else if matches!(self.limiter.check_n(count), Ok(Ok(()))) {
+            return Ok(());
+        } else {
+            ProblemCode::RateLimited
         };
         let detail = format!("the client's limit is {} operations per second", self.max_rate);
         Err(Problem::new(code, detail))

@@ -14,6 +14,8 @@ mod listener;
 #[cfg(feature = "server")]
 mod metering;
 #[cfg(feature = "server")]
+mod parameters;
+#[cfg(feature = "server")]
 mod problem;
 #[cfg(feature = "server")]
 mod router;
@@ -29,6 +31,8 @@ pub use clients::ClientContext;
 pub use config::{HttpConfig, TlsConfig};
 #[cfg(feature = "server")]
 pub use listener::HttpListener;
+#[cfg(feature = "server")]
+pub use parameters::EmptyQuery;
 #[cfg(feature = "server")]
 pub use problem::{Problem, ProblemCode};
 #[cfg(feature = "server")]

@@ -1,10 +1,10 @@
 //! What every API adds to its own routes.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::Context;
 use axum::{
-    Router,
+    Extension, Router,
     body::Bytes,
     extract::Request,
     http::{
@@ -20,7 +20,7 @@ use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 
 use crate::{
-    HttpConfig, PROTOCOL_VERSION,
+    ClientContext, EmptyQuery, HttpConfig, PROTOCOL_VERSION,
     escape::escape_json_body,
     problem::{PROBLEM_CONTENT_TYPE, Problem, ProblemCode},
     version::{PROTOCOL_HEADER, negotiate_version},
@@ -43,13 +43,18 @@ pub fn render_openapi_document(mut document: utoipa::openapi::OpenApi) -> String
     document.to_pretty_json().expect("the document has only string keys") + "\n"
 }
 
-/// Adds to `routes` their OpenAPI document, and problems for unknown paths and methods.
-pub fn complete_router(routes: OpenApiRouter) -> Router {
+/// Adds to `routes` their OpenAPI document, and problems for unknown paths and methods. `H` is the
+/// handle of the listener's [`ClientContext`].
+pub fn complete_router<H: Send + Sync + 'static>(routes: OpenApiRouter) -> Router {
     let (router, document) = routes.split_for_parts();
     let document = Bytes::from(render_openapi_document(document));
-    let document = ([(CONTENT_TYPE, "application/json")], document);
+    let get_document = async move |client: Extension<Arc<ClientContext<H>>>, query: EmptyQuery| {
+        client.charge_operations(1)?;
+        query?;
+        Ok::<_, Problem>(([(CONTENT_TYPE, "application/json")], document))
+    };
     router
-        .route("/v1/openapi.json", get(document))
+        .route("/v1/openapi.json", get(get_document))
         .fallback(async |uri: Uri| {
             let detail = format!("{} is not a route; /v1/openapi.json lists them", uri.path());
             Problem::new(ProblemCode::NotFound, detail)

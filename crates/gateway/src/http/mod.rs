@@ -6,7 +6,6 @@
 
 mod api;
 mod client;
-mod parameters;
 mod proposals;
 mod reads;
 mod routes;

@@ -7,12 +7,11 @@ use axum::{
     extract::{Request, State},
 };
 use quorumpay_client::{Operation, Reply};
-use quorumpay_http::Problem;
+use quorumpay_http::{EmptyQuery, Problem};
 
 use super::{
     api::Api,
     client::{GatewayContext, execute_operation},
-    parameters::EmptyQuery,
     schema::{AcceptorReport, ProposalRequest},
 };
 

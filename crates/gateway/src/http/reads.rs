@@ -16,7 +16,7 @@ use axum::{
 };
 use hex::FromHex;
 use quorumpay_client::{Operation, Reply};
-use quorumpay_http::{Problem, ProblemCode};
+use quorumpay_http::{EmptyQuery, Problem, ProblemCode};
 use quorumpay_protocol::{
     Address, Sequence, Slot,
     access::{AccountQuery, SlotProof},
@@ -28,7 +28,6 @@ use utoipa::IntoParams;
 use super::{
     api::Api,
     client::{GatewayContext, execute_operation},
-    parameters::EmptyQuery,
     schema::{
         Account, FieldError, Integer, NetworkDescription, SignedAccount, SignedAccounts,
         SignedReadRequest, SignedReads, SignedTransfer, SlotReport,
@@ -160,7 +159,7 @@ pub async fn read_signed_batch(
     query?;
     let request: SignedReadRequest = api.bodies.read_json(request).await?;
     let request = request.parse(client.handle.get_network())?;
-    client.charge_operations(request.addresses.len() / ADDRESSES_PER_OPERATION)?;
+    client.charge_further_operations(1, request.addresses.len() / ADDRESSES_PER_OPERATION)?;
     let replies =
         execute_operation(&client, Operation::ReadSignedBatch(request), |reply| match reply {
             Reply::SignedAccounts(replies) => Some(replies.into_iter().map(Into::into).collect()),

@@ -8,6 +8,7 @@ use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::{api::Api, proposals, reads, transfers, votes::VoteCache};
+use crate::GatewayHandle;
 
 #[derive(OpenApi)]
 #[openapi(info(title = "QuorumPay gateway", version = "1"), components(schemas(Problem)))]
@@ -35,5 +36,5 @@ pub fn build_openapi_document() -> String {
 
 pub fn build_router(config: &HttpConfig) -> Router {
     let api = Api { bodies: BodyReader::new(config.get_timeout()), votes: VoteCache::default() };
-    complete_router(list_routes().with_state(Arc::new(api)))
+    complete_router::<GatewayHandle>(list_routes().with_state(Arc::new(api)))
 }

@@ -21,7 +21,7 @@ use futures::future::join_all;
 use quorumpay_client::{
     CertifiedTransfer, Failure, Operation, Outcome, PendingReason, Refusal, Reply,
 };
-use quorumpay_http::{Problem, ProblemCode};
+use quorumpay_http::{EmptyQuery, Problem, ProblemCode};
 use quorumpay_protocol::{Network, limits::MAX_OUTPUTS};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
@@ -29,7 +29,6 @@ use utoipa::{IntoParams, ToSchema};
 use super::{
     api::Api,
     client::{GatewayContext, execute_operation},
-    parameters::EmptyQuery,
     schema::{
         BulkRequest, BulkResponse, Bytes32, Certificate, PaymentCertificate, PendingCode,
         RefusalCode, SignedTransfer, TransferResult, VoteEncoding, VotesResponse,
@@ -117,7 +116,7 @@ pub async fn submit_transfers(
         let detail = format!("request has {count} transfers, the limit is {MAX_BULK_TRANSFERS}");
         return Err(Problem::new(ProblemCode::TooLarge, detail));
     }
-    client.charge_operations(count.saturating_sub(1))?;
+    client.charge_further_operations(1, count.saturating_sub(1))?;
     let output_budget = &MAX_OUTPUTS.into();
     let results = (transfers.iter())
         .map(|signed| execute_transfer(&api, &client, signed, mode, encoding, output_budget));

@@ -57,6 +57,7 @@ async fn bad_request_gets_a_problem_that_names_the_cause() {
         (post("transfers?votes=none").json(&transfer), 400, "unknown variant `none`"),
         (post("transfers/bulk").json(&json!({ "transfers": vec![&transfer; 257] })), 413, "257"),
         (get("network?extra=1"), 400, "unknown field `extra`"),
+        (get("openapi.json?extra=1"), 400, "unknown field `extra`"),
         (get(&format!("votes/{:064}?extra=1", 0)), 400, "unknown field `extra`"),
         (post("certificates?extra=1"), 400, "unknown field `extra`"),
         (post("certificates/payment?extra=1"), 400, "unknown field `extra`"),
@@ -133,6 +134,29 @@ async fn rate_limit_spans_connections_and_counts_each_transfer() {
         }
     };
     assert_eq!(timeout(TIMEOUT, attempts).await.unwrap()["code"], "rate_limited");
+}
+
+#[tokio::test]
+async fn request_that_exceeds_the_burst_by_one_operation_is_too_large() {
+    for route in ["transfers/bulk", "signed-reads"] {
+        let api = Api::start(|http| http.max_client_rate = NonZeroU32::new(2));
+        let transfer = api.build_transfer(0, 0, 1);
+        let body = if route == "signed-reads" {
+            let addresses = vec![&transfer["transfer"]["sender"]; 128];
+            json!({ "nonce": "07".repeat(16), "addresses": addresses })
+        } else {
+            json!({ "transfers": vec![&transfer; 3] })
+        };
+        let (status, problem) = api.post_json(route, &body).await;
+        assert_eq!(status, 413, "{route}: {problem}");
+    }
+}
+
+#[tokio::test]
+async fn openapi_document_counts_against_the_rate_limit() {
+    let api = Api::start(|http| http.max_client_rate = NonZeroU32::new(1));
+    let request_document = || send_request(api.client.get(api.build_url("openapi.json")));
+    timeout(TIMEOUT, async { while request_document().await.0 != 429 {} }).await.unwrap();
 }
 
 #[tokio::test]

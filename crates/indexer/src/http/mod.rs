@@ -7,6 +7,8 @@ mod api;
 pub mod schema;
 mod transfers;
 
+use std::sync::Arc;
+
 use axum::{Router, http::header::CACHE_CONTROL, middleware::map_response, response::Response};
 use quorumpay_http::{Problem, ProblemCode, complete_router, render_openapi_document};
 use utoipa::{
@@ -49,7 +51,7 @@ pub fn build_openapi_document() -> String {
 
 pub(crate) fn build_router() -> Router {
     let forbid_caching = async |response: Response| ([(CACHE_CONTROL, "no-store")], response);
-    complete_router(list_routes().layer(map_response(forbid_caching)))
+    complete_router::<Arc<Api>>(list_routes().layer(map_response(forbid_caching)))
 }
 
 impl From<StoreError> for Problem {

@@ -158,7 +158,10 @@ fn charge_view(
 ) -> Result<TransferView, Problem> {
     let view =
         view.ok_or_else(|| Problem::new(ProblemCode::NotFound, "the transfer is not indexed"))?;
-    client.charge_operations(view.get_output_count() / OUTPUTS_PER_OPERATION)?;
+    client.charge_further_operations(
+        OPERATIONS_PER_LOOKUP,
+        view.get_output_count() / OUTPUTS_PER_OPERATION,
+    )?;
     Ok(view)
 }
 
