@@ -39,3 +39,11 @@ and excluding everybody behind a proxy is worse than the waste. `new_wallets_pay
 **As many busy addresses as a port has connections or handshakes exclude a newcomer.** No rule of the pool fixes this. Each address holds one
 connection with a recent request, so admitting the newcomer closes one that looks just as honest. With that rule, a flood could also close every
 established client by reconnecting, which today it cannot, and two tests require that it cannot. Telling them apart needs an identity, which listed keys have.
+At f + 1 validators, such a flood also stops `wallet pay --direct`.
+
+**The users behind one HTTP proxy are restricted together:** `known_issue_one_user_restricts_the_others_behind_its_proxy`. No fix was built.
+A proxy mixes its users on each connection, and a record for each connection would let every HTTP client escape by reconnecting.
+Sender addresses are free, so they identify nobody either. It needs a header from a trusted proxy, which is a new setting.
+
+**One client can disable its gateway's address prefixes:** `known_issue_unknown_senders_disable_the_prefixes_of_other_batches`.
+That costs [bytes](address-prefixes.md) and fails no payment, so we tried no fix.

@@ -182,6 +182,8 @@ pub struct Deliveries<T> {
     retained_weight: usize,
     scan_time: Duration,
     client_certificate_budget: Budget,
+    /// For resubmissions of final transfers with `notify_spendable`.
+    replay_budget: Budget,
     forwarding_budget: Budget,
     /// Ordered by send time, and bounded by `forwarding_budget`.
     forwarding_queue: VecDeque<ForwardedRecord>,
@@ -196,6 +198,7 @@ impl<T> Deliveries<T> {
             retained_weight: 0,
             scan_time: Duration::ZERO,
             client_certificate_budget: SINGLE_RECORD_BUDGET,
+            replay_budget: SINGLE_RECORD_BUDGET,
             forwarding_budget: SINGLE_RECORD_BUDGET,
             forwarding_queue: VecDeque::new(),
         }
@@ -236,7 +239,11 @@ impl<T> Deliveries<T> {
         certified: &CertifiedTransfer,
         mut subscribers: DeliverySubscribers<T>,
     ) {
-        if !self.client_certificate_budget.try_withdraw_cost(context.get_time(), 1) {
+        let budget = match subscribers.acknowledged {
+            Some(_) => &mut self.client_certificate_budget,
+            None => &mut self.replay_budget,
+        };
+        if !budget.try_withdraw_cost(context.get_time(), 1) {
             return subscribers.send_failure(context, Failure::Overloaded);
         }
         let record = (certified.to_certificate().to_record())

@@ -132,3 +132,18 @@ fn false_misses_cause_requests_to_the_liar_alone() {
     assert_eq!(prefixed_requests.count(), 2);
     assert!(count_full_requests(&simulation) <= simulation.batches.len());
 }
+
+#[test]
+#[should_panic(expected = "known issue: one client disables the prefixes")]
+fn known_issue_unknown_senders_disable_the_prefixes_of_other_batches() {
+    let mut simulation = start_simulation();
+    for sender in NEW_ACCOUNT..NEW_ACCOUNT + 4 {
+        simulation.submit_transfer(&simulation.sign_transfer(sender, 0, &[(1, 1)]));
+        simulation.run_for(100);
+    }
+    let full_count = count_full_requests(&simulation);
+    simulation.submit_payment();
+    simulation.run_until_idle();
+    let is_truncated = count_full_requests(&simulation) == full_count;
+    assert!(is_truncated, "known issue: one client disables the prefixes");
+}

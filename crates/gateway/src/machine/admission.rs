@@ -29,8 +29,10 @@ const RESTRICTED_BYTES_PER_S: usize = 4000 * PAYMENT_BYTES;
 const READ_BYTES_PER_S: usize = 250_000 * 41;
 /// 2,000 queries per second. Each costs every validator a signature: 5% of a core.
 const QUERY_BYTES_PER_S: usize = 2000 * (BASE_REQUEST_COST + 128);
+/// That of 27 votes. Shorter certificates would exceed the driver's budget, which has no fair queue.
+const MIN_CERTIFICATE_COST: usize = BASE_REQUEST_COST + 2560;
 /// 1,000 certificates of 27 votes per second, which cost every validator 10% of a core.
-const CERTIFICATE_BYTES_PER_S: usize = 1000 * (BASE_REQUEST_COST + 2560);
+const CERTIFICATE_BYTES_PER_S: usize = 1000 * MIN_CERTIFICATE_COST;
 /// A budget with a longer debt is charged no more, so that one client cannot close a class for long.
 const MAX_DEBT_DURATION: Duration = Duration::from_secs(1);
 /// A budget holds the work of one of this many parts of a second, which is the longest batch interval.
@@ -74,7 +76,8 @@ impl Class {
             }
         };
         let class = if is_restricted && class.is_restrictable() { Self::Restricted } else { class };
-        (class, fixed_cost + codec::get_encoded_length(operation))
+        let min_cost = if class == Self::Certificate { MIN_CERTIFICATE_COST } else { 0 };
+        (class, min_cost.max(fixed_cost + codec::get_encoded_length(operation)))
     }
 
     pub fn is_restrictable(self) -> bool {

@@ -375,3 +375,51 @@ fn large_replies_to_new_connections_are_bounded_by_bytes() {
         simulation.replies.values().map(|(_, reply)| get_encoded_length(reply)).sum();
     assert!((1 << 20..5 << 20).contains(&byte_count), "{byte_count} bytes of replies");
 }
+
+#[test]
+fn flood_of_deliveries_sheds_no_certificate_of_another_client() {
+    let shed_counts = [false, true].map(|is_replay| {
+        let (mut simulation, mut tags) = (Simulation::new(), Vec::new());
+        let test = &simulation.cluster.test;
+        let transfers = [0, 2].map(|sender| test.sign_transfer(sender, 0, &[(1, 1)]));
+        let [mut flood, certificate] = (transfers.each_ref())
+            .map(|transfer| Operation::SubmitCertificate(test.certify_transfer(transfer).into()));
+        if is_replay {
+            flood = Operation::Submit { transfer: transfers[0].clone(), notify_spendable: true };
+        }
+        for time_ms in 0..2000 {
+            for _ in 0..3 {
+                simulation.submit_operation(FLOODING_CLIENT, flood.clone());
+            }
+            // A wallet delivers its certificates together.
+            if time_ms % 97 == 0 {
+                tags.extend(
+                    [(); 8]
+                        .map(|()| simulation.submit_operation(HONEST_CLIENT, certificate.clone())),
+                );
+            }
+            simulation.run_for(1);
+        }
+        simulation.run_until_idle();
+        tags.iter().filter(|tag| simulation.replies[tag].1 != Reply::Acknowledged).count()
+    });
+    assert_eq!(shed_counts, [0, 0]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the users of one client are restricted together")]
+fn known_issue_one_user_restricts_the_others_behind_its_proxy() {
+    let mut simulation = Simulation::new();
+    let [applied, superseded] = [MAX_OUTPUTS, 1]
+        .map(|count| simulation.cluster.test.sign_transfer(0, 0, &vec![(1, 1); count]));
+    simulation.submit_operation(FLOODING_CLIENT, build_submission(applied));
+    simulation.run_until_idle();
+    let mut tags = simulation.run_load(1000, |simulation, time_ms| {
+        if time_ms % 50 == 0 {
+            simulation.submit_operation(HONEST_CLIENT, build_submission(superseded.clone()));
+        }
+    });
+    simulation.run_until_idle();
+    tags.retain(|tag| simulation.replies[tag].1 == Reply::Outcome(Outcome::Overloaded));
+    assert_eq!(tags.len(), 0, "known issue: the users of one client are restricted together");
+}

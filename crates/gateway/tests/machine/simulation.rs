@@ -1,7 +1,10 @@
 //! One gateway and its validators. Each validator serves its requests in order at a finite rate, so
 //! that unproductive work that reaches it delays payments.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use quorumpay_client::{
     Operation, Outcome, Reply,
@@ -34,6 +37,8 @@ pub struct Simulation<const N: usize = 4> {
     pub requests: [Vec<(Request, usize)>; N],
     /// By tag, with their latencies.
     pub replies: BTreeMap<usize, (Duration, Reply<Certificate>)>,
+    /// The transfers with `notify_spendable` that are not final yet.
+    spendable_tags: BTreeSet<usize>,
     operation_count: usize,
     payment_count: usize,
     /// For each validator, the time at which it has served all its requests.
@@ -69,6 +74,7 @@ impl<const N: usize> Simulation<N> {
             queueing_delays_ms: [0; N],
             requests: [const { Vec::new() }; N],
             replies: BTreeMap::new(),
+            spendable_tags: BTreeSet::new(),
             operation_count: 0,
             payment_count: 0,
             idle_times: [START_TIME; N],
@@ -78,6 +84,8 @@ impl<const N: usize> Simulation<N> {
 
     /// Returns the operation's tag.
     pub fn submit_operation(&mut self, client: ClientId, operation: Operation) -> usize {
+        self.spendable_tags
+            .extend(operation.is_spendable_requested().then_some(self.operation_count));
         self.machine.submit_operations(self.now, client, [(self.operation_count, operation)]);
         self.operation_count += 1;
         self.operation_count - 1
@@ -156,6 +164,12 @@ impl<const N: usize> Simulation<N> {
         let output = self.machine.poll(self.now);
         for completion in output.completions {
             let (tag, latency) = (completion.tag.tag, self.now - completion.tag.arrival_time);
+            // Only the second reply of such a transfer is recorded.
+            if matches!(completion.reply, Reply::Outcome(Outcome::Final(_)))
+                && self.spendable_tags.remove(&tag)
+            {
+                continue;
+            }
             let earlier = self.replies.insert(tag, (latency, completion.reply.build_certificate()));
             assert!(earlier.is_none(), "operation {tag} has two replies");
         }
