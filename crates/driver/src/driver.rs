@@ -128,6 +128,11 @@ impl<T: Clone> Driver<T> {
             (Component::Queries, Response::Rejected(Rejection::Overloaded)) => {
                 ResponseKind::Unserved
             }
+            (Component::Lookups, Response::Rejected(Rejection::Overloaded))
+                if context.peers.has_open_cancellation(validator) =>
+            {
+                ResponseKind::Unserved
+            }
             _ => ResponseKind::classify_response(&body, is_obsolete),
         };
         // Further long replies would keep short queries out of the window, or arrive after their deadline.
@@ -148,7 +153,9 @@ impl<T: Clone> Driver<T> {
             Component::Reads => self.reads.handle_response(context, validator, id, body),
             Component::Queries => self.queries.handle_response(context, validator, id, body),
             Component::Status => context.peers.handle_status(now, validator, &body),
-            Component::Notifications => {}
+            Component::Notifications => {
+                transfers.voting.double_votes.handle_response(validator, id, &body)
+            }
         }
     }
 

@@ -18,7 +18,7 @@ pub enum Component {
     Reads,
     Queries,
     Status,
-    /// Announcements and evidence, whose responses are ignored.
+    /// Announcements, cancellations and evidence.
     Notifications,
 }
 

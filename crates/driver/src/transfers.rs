@@ -228,7 +228,7 @@ impl<T: Clone> Transfers<T> {
         lookup: Lookup,
         result: LookupResult,
     ) {
-        let (id, now) = (lookup.candidate.id, context.get_time());
+        let id = lookup.candidate.id;
         if !lookup.is_confirmed {
             context.peers.refund_disputes(lookup.sources);
             if matches!(result, LookupResult::NoEvidence | LookupResult::Shed) {
@@ -249,13 +249,13 @@ impl<T: Clone> Transfers<T> {
                     let submitters = self.attempts.take_submitters(&id);
                     return self.send_earlier_certificate(context, &submitters, &certified);
                 }
-                self.voting.check_double_votes(now, &certified);
+                self.voting.check_double_votes(&certified);
                 Outcome::Superseded(certified)
             }
             LookupResult::Conflict(other) => {
                 let other_id = other.transfer.compute_id(context.network.get_id());
                 if let Some(certified) = self.cache.find_transfer(&other_id) {
-                    self.voting.check_double_votes(now, &certified);
+                    self.voting.check_double_votes(&certified);
                 }
                 Outcome::Refused(Refusal::Equivocation(other))
             }

@@ -52,6 +52,8 @@ struct Peer {
     /// In transfers.
     retry_budget: Budget,
     dispute_budget: Budget,
+    /// The latest cancellation, until its response, which follows those of the cancelled requests.
+    cancellation_id: Option<u64>,
 }
 
 impl Peer {
@@ -124,6 +126,7 @@ impl Peers {
             has_forged: false,
             retry_budget: RETRY_BUDGET,
             dispute_budget: DISPUTE_BUDGET,
+            cancellation_id: None,
         };
         Self {
             peers: committee.iter_indexes().map(create_peer).collect(),
@@ -149,6 +152,14 @@ impl Peers {
         window.is_full(now) || window.estimate_latency(now) > MAX_QUERY_LATENCY
     }
 
+    pub fn record_cancellation(&mut self, validator: ValidatorIndex, request_id: u64) {
+        self.get_peer_mut(validator).cancellation_id = Some(request_id);
+    }
+
+    pub fn has_open_cancellation(&self, validator: ValidatorIndex) -> bool {
+        self.get_peer(validator).cancellation_id.is_some()
+    }
+
     pub fn handle_connected(&mut self, now: Duration, validator: ValidatorIndex) {
         self.connected.insert(validator);
         self.update_availability(now, validator);
@@ -158,7 +169,7 @@ impl Peers {
         self.connected.remove(validator);
         let peer = self.get_peer_mut(validator);
         peer.windows.iter_mut().for_each(Window::handle_disconnected);
-        peer.status = StatusProbe::default();
+        (peer.status, peer.cancellation_id) = (StatusProbe::default(), None);
         self.update_availability(now, validator);
     }
 
@@ -182,7 +193,8 @@ impl Peers {
         request_id: u64,
         kind: ResponseKind,
     ) {
-        let Peer { windows, status, .. } = self.get_peer_mut(validator);
+        let Peer { windows, status, cancellation_id, .. } = self.get_peer_mut(validator);
+        cancellation_id.take_if(|id| *id == request_id);
         let (mut windows, round_trip) = (windows.iter_mut(), status.get_round_trip());
         if windows.any(|window| window.record_response(now, request_id, kind, round_trip)) {
             self.update_availability(now, validator);

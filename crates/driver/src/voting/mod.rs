@@ -16,7 +16,7 @@ use double_votes::DoubleVoteDetector;
 pub use hints::Hints;
 use leaves::LeafState;
 use quorumpay_protocol::{
-    BatchId, IndexSet, Network, TransferId, ValidatorIndex, Vote,
+    BatchId, IndexSet, Network, TransferId, ValidatorIndex, Vote, VoteList,
     cost::RequestClass,
     message::{Rejection, Response},
 };
@@ -61,7 +61,7 @@ pub struct Voting {
     batches: BTreeMap<u64, Box<OpenBatch>>,
     settled: BTreeMap<u64, SettledBatch>,
     results: Results,
-    double_votes: DoubleVoteDetector,
+    pub double_votes: DoubleVoteDetector,
 }
 
 impl Voting {
@@ -130,6 +130,7 @@ impl Voting {
             } else {
                 settled.assess_refusals(&mut context.peers, validator, &vote.body.refused);
                 settled.votes.push(vote.clone());
+                self.double_votes.add_late_vote(request_id, vote);
             }
         }
         if let Some(batch) = self.batches.get_mut(&request_id) {
@@ -138,6 +139,7 @@ impl Voting {
     }
 
     pub fn handle_disconnected<T>(&mut self, context: &mut Context<T>, validator: ValidatorIndex) {
+        self.double_votes.handle_disconnected(validator);
         for batch in self.batches.values_mut() {
             batch.handle_reply(context, &mut self.announcements, validator, None);
         }
@@ -200,11 +202,11 @@ impl Voting {
     }
 
     /// Compares the known votes on `certified` with those on the other transfers of its slot.
-    pub fn check_double_votes(&mut self, now: Duration, certified: &CertifiedTransfer) {
+    pub fn check_double_votes(&mut self, certified: &CertifiedTransfer) {
         if self.double_votes.has_slot(certified.get_transfer().get_slot()) {
             let batch_id = certified.record.tree.get_batch_id();
-            let settled = self.settled.values().rfind(|batch| batch.batch_id == batch_id);
-            self.double_votes.check_certified(now, certified, settled.map_or(&[], |b| &b.votes));
+            let settled = self.settled.values_mut().rfind(|batch| batch.batch_id == batch_id);
+            self.double_votes.check_certified(certified, settled.map(|batch| &mut batch.votes));
         }
     }
 
@@ -226,8 +228,8 @@ impl Voting {
         };
         let contested: IndexSet = tally.iter_contested_indexes().filter(is_relevant).collect();
         if !contested.is_empty() {
-            let record = leaves.build_record(contested, settled.votes.iter().cloned().collect());
-            self.double_votes.add_contested(context.get_time(), record);
+            let record = leaves.build_record(contested, VoteList::default());
+            self.double_votes.add_contested(batch.get_request_id(), record, settled.votes.clone());
         }
         self.settled.insert(batch.get_request_id(), settled);
         if self.settled.len() > MAX_SETTLED_BATCHES {

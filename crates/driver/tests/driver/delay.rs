@@ -2,8 +2,10 @@
 
 use quorumpay_driver::{DriverConfig, Operation, Outcome, PendingReason, Reply};
 use quorumpay_protocol::{
-    Sequence, ValidatorIndex, codec,
-    message::{RefusalReason, Request},
+    Sequence, ValidatorIndex,
+    access::SlotProof,
+    codec,
+    message::{RefusalReason, Rejection, Request, Response},
     testing::TestNetwork,
 };
 use quorumpay_testkit::byzantine::VoteMutation;
@@ -179,4 +181,39 @@ fn slow_upload_is_not_repeated_for_resubmissions() {
     simulation.run_for(2000);
     assert_eq!(count_honest_votes(&simulation), [1; 3]);
     assert_eq!(simulation.get_certificate(resubmission).transfer, transfer.transfer);
+}
+
+#[test]
+fn rejected_lookup_pauses_other_queries_only_if_it_was_not_cancelled() {
+    // Only a late reply with 200 outputs causes a cancellation.
+    for (output_count, expected_count) in [(200, 4), (1, 3)] {
+        let config = DriverConfig { monitors_activity: true, ..DriverConfig::default() };
+        let mut simulation = Simulation::with_config(4, config);
+        let locked = simulation.sign_transfer(0, 0, &vec![(1, 1); output_count]);
+        let [replay, unused] = [2, 3].map(|sender| simulation.sign_transfer(sender, 0, &[(1, 1)]));
+        let [late_query, other_query] = [&locked, &unused].map(|signed| Operation::QuerySlot {
+            slot: *signed.transfer.get_slot(),
+            proof: SlotProof::Transfer(signed.into()),
+            nonce: [7; 16],
+        });
+        simulation.lock_transfer(0..4, &locked);
+        simulation.apply_transfer(0..4, &replay);
+        for node in &mut simulation.cluster.nodes {
+            node.interceptor = Some(Box::new(|request, response| match request {
+                Request::GetCertificate(_) => Some(Response::Rejected(Rejection::Overloaded)),
+                _ => Some(response),
+            }));
+        }
+        simulation.submit_transfer(&replay);
+        simulation.run_for(1);
+        simulation.set_queueing_delay(0..4, 1500);
+        simulation.submit_operation(late_query);
+        // The first lookup's rejection arrives 1 ms after the replies to `late_query`.
+        simulation.run_for(1504);
+        simulation.submit_operation(other_query);
+        simulation.run_for(0);
+        let query_count =
+            simulation.count_requests(|request| matches!(request, Request::QuerySignedSlot { .. }));
+        assert_eq!(query_count - 4, expected_count, "{output_count} outputs");
+    }
 }
