@@ -218,7 +218,11 @@ impl LedgerStore {
         let has_snapshot = snapshot.is_some();
         if let Some(mut snapshot) = snapshot {
             while let Some(chunk) = snapshot.read_chunk()? {
-                loader.load_snapshot_chunk(chunk)?;
+                if let Err(error) = loader.load_snapshot_chunk(chunk) {
+                    // The cause may be a missing or damaged part, which a recovery repairs.
+                    while snapshot.read_chunk()?.is_some() {}
+                    return Err(error.into());
+                }
             }
             loader.check_snapshot()?;
             tracing::info!("loaded the snapshot");

@@ -214,6 +214,34 @@ fn deleted_snapshot_is_written_again() {
 }
 
 #[test]
+fn missing_or_short_snapshot_base_leads_to_a_recovery() {
+    let name = "snapshot.base.000000000000";
+    for is_missing in [true, false] {
+        let mut cluster = Cluster::start(4, 10);
+        cluster.nodes[0].settings.snapshot_interval_bytes = 1;
+        cluster.restart_node(0);
+        cluster.pass_start_up_check(0);
+        let openings = Vec::from_iter((0..10).map(|sender| {
+            let outputs = Vec::from_iter((100..200).map(|offset| (100 * sender + offset, 1)));
+            cluster.test.sign_transfer(sender, 0, &outputs)
+        }));
+        let record = cluster.test.certify_batch(&openings);
+        cluster.apply_records(0..3, &[record]);
+        cluster.nodes[0].stop();
+        let data = &cluster.nodes[0].data;
+        match is_missing {
+            true => data.remove_file(name).unwrap(),
+            false => data.open_file(name, OpenMode::Write).unwrap().set_length(8000).unwrap(),
+        }
+
+        cluster.nodes[0].start();
+        assert_eq!(cluster.get_phase(0), Phase::Recovering);
+        cluster.recover_node(0, &[1, 2]);
+        assert_eq!(cluster.get_status(0).account_count, 1010);
+    }
+}
+
+#[test]
 fn archive_of_another_log_is_set_aside_although_no_snapshot_refers_to_it() {
     let foreign = start_with_records().nodes[0].archive.save_image();
     for record_count in [0, 1, RECORD_COUNT] {
