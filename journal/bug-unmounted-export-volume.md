@@ -21,3 +21,21 @@ An unmount between the check and the write can still misplace one object. What a
 Tests: `export_has_no_hole_after_its_directory_was_empty_or_outdated` and `no_file_is_missing_after_the_location_was_empty_and_then_outdated`.
 
 Cost: one read of `_progress` for each range. Replacing a lost volume with an empty one needs a restart.
+
+## After an earlier start on the mount point
+
+A model that reviewed the fix started an exporter once before the mount. That left `records` on the mount point, so a later unmount passed the check. With an unmount
+of 22 s, the volume got 64 of 294 transfers. Parquet's `_progress` had the same effect: 32 of 290 rows.
+
+The first idea was to refuse a store without segments once one has been seen. An early start that stores a segment defeats that, and lost 226 of 297 transfers.
+Requiring the last segment would refuse an older copy, in which an exporter must continue. So each directory now has a marker with a random name, which a
+process requires before each write and after each segment or Parquet file. The second check also keeps a misplaced object from being acknowledged.
+A process moves to another directory only from one without data to one with data, as at a late mount.
+
+Tests: `unmount_is_noticed_after_an_earlier_start_on_the_mount_point` and `unmount_is_noticed_although_the_mount_point_has_a_progress_file`.
+
+Cost: a writer that has stored data on the mount point needs a restart after the mount, and reports an error until then.
+
+The start without the volume stays open: `known_issue_exporter_without_its_volume_acknowledges_records`. Its inputs, an empty directory and a validator that has been
+acknowledged to before, are exactly those after the replacement of a lost volume, where the export must begin again. Likewise, the unmount of a volume without data from a
+mount point with data has the inputs of a late mount.

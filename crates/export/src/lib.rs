@@ -15,6 +15,7 @@ mod server;
 mod source;
 mod store;
 mod verify;
+mod volume;
 
 pub use config::Config;
 pub use segment::{InvalidSegment, SegmentStore};
@@ -22,3 +23,4 @@ pub use server::{run, run_export};
 pub use source::Source;
 pub use store::{ObjectStore, StoreConfig};
 pub use verify::{Discontinuity, ExportSummary, verify_export};
+pub use volume::DataLayout;

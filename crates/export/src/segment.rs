@@ -13,10 +13,12 @@ use quorumpay_protocol::{
 };
 use quorumpay_storage::{Magic, decode_envelope, encode_envelope};
 
-use crate::ObjectStore;
+use crate::{DataLayout, ObjectStore};
 
 const MAGIC: Magic = *b"QPXS";
 const DIRECTORY: &str = "records";
+/// The name of a group is padded with zeros.
+pub(crate) const LAYOUT: DataLayout = DataLayout { directory: DIRECTORY, name_prefix: "0" };
 /// Segments of one subdirectory. A year at the peak rate has 17 million, so no listing is long.
 const GROUP_LENGTH: u64 = 10_000;
 /// Two seconds of the peak rate. The exporter holds up to four times this in memory.
@@ -96,7 +98,7 @@ impl SegmentStore {
 
     /// Returns the next free number, and the last readable header, whose segment is durable.
     pub(crate) async fn find_end(&self) -> Result<(u64, Option<SegmentHeader>)> {
-        self.objects.require_subdirectory(DIRECTORY)?;
+        self.objects.bind_volume().await?;
         let mut next_number = 0;
         for group in self.objects.list_numbers(DIRECTORY).await?.into_iter().rev() {
             for number in self.objects.list_numbers(&get_group_name(group)).await?.into_iter().rev()

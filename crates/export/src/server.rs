@@ -19,6 +19,7 @@ use crate::{
     checkpoints::export_checkpoints,
     health::{Activity, Health},
     records::export_records,
+    segment::LAYOUT,
 };
 
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(15));
@@ -48,8 +49,8 @@ pub fn run(config: &Config) -> Result<()> {
 pub async fn run_export(config: &Config, readiness: Readiness) -> Result<Infallible> {
     let network = config.load_network()?.into();
     let key = load_key_file(&config.key).context("configuration key `key`")?;
-    let objects =
-        ObjectStore::open_or_create(&config.store).context("configuration table `store`")?;
+    let objects = ObjectStore::open_or_create(&config.store, LAYOUT)
+        .context("configuration table `store`")?;
     let (store, health) = (SegmentStore { objects, network }, Health::new(readiness));
     counter!("quorumpay_exporter_records_total").increment(0);
     counter!("quorumpay_exporter_discontinuities_total").increment(0);

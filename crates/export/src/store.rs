@@ -5,7 +5,7 @@ use std::{
     io,
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
-    sync::{Arc, OnceLock},
+    sync::Arc,
     time::Duration,
 };
 
@@ -17,10 +17,13 @@ use object_store::{
     local::LocalFileSystem,
     prefix::PrefixStore,
 };
+use parking_lot::Mutex;
 use quorumpay_service::{read_file, resolve_path};
 use quorumpay_storage::OsDisk;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
+
+use crate::volume::{DataLayout, VolumeBinding};
 
 /// The largest object takes this long at 2 Mbit/s.
 const REQUEST_TIMEOUT: Duration = Duration::from_mins(5);
@@ -108,13 +111,14 @@ impl StoreConfig {
 pub struct ObjectStore {
     objects: Arc<dyn object_store::ObjectStore>,
     location: Arc<str>,
-    required_entry: Arc<OnceLock<&'static str>>,
+    /// Only the writer of a directory has one.
+    volume: Option<Arc<Mutex<VolumeBinding>>>,
 }
 
 impl ObjectStore {
     /// Opens the store for a writer. A new directory is private to its owner and group, and its parent
     /// must exist, so that an unmounted volume is noticed.
-    pub fn open_or_create(config: &StoreConfig) -> Result<Self> {
+    pub fn open_or_create(config: &StoreConfig, layout: DataLayout) -> Result<Self> {
         let location = &config.location;
         if !location.contains("://") {
             if !Path::new(location).exists() {
@@ -124,7 +128,14 @@ impl ObjectStore {
             // This makes the directory's name durable.
             OsDisk::open(location)?;
         }
-        Self::open(config)
+        let store = Self::open(config)?;
+        let volume = store.get_directory().map(|location| {
+            let mut volume = VolumeBinding::new(location, layout);
+            // A full disk must not fail the start. `bind_volume` repeats this, and reports the error.
+            volume.bind_directory().ok();
+            Arc::new(Mutex::new(volume))
+        });
+        Ok(Self { volume, ..store })
     }
 
     /// Opens an existing directory, or prepares the client of a bucket without sending a request.
@@ -140,31 +151,26 @@ impl ObjectStore {
                 bail!("`location` is {location:?}, expected a directory or s3://BUCKET/PREFIX")
             }
         };
-        Ok(Self { objects, location: location.into(), required_entry: Arc::default() })
+        Ok(Self { objects, location: location.into(), volume: None })
     }
 
     pub fn get_location(&self) -> &str {
         &self.location
     }
 
-    /// Makes each later write to a directory fail while that lacks `name`, as the mount point of an
-    /// unmounted volume does.
-    pub fn require_entry(&self, name: &'static str) {
-        self.required_entry.get_or_init(|| name);
+    /// Must precede each search for the writer's position. Later writes fail in any other directory.
+    pub async fn bind_volume(&self) -> Result<()> {
+        self.access_volume(VolumeBinding::bind_directory).await
     }
 
-    /// [`Self::require_entry`] for the subdirectory `name`, which it creates unless that exists.
-    pub(crate) fn require_subdirectory(&self, name: &'static str) -> Result<()> {
-        self.check_required_entry()?;
-        let result =
-            self.get_directory().map_or(Ok(()), |root| fs::create_dir_all(root.join(name)));
-        result.with_context(|| self.describe_failure("create", name))?;
-        self.require_entry(name);
-        Ok(())
+    /// Fails if the data that was just written may be in another directory than the bound one.
+    async fn confirm_data(&self) -> Result<()> {
+        self.access_volume(|volume| volume.check_markers().map(|()| volume.has_data = true)).await
     }
 
-    fn check_required_entry(&self) -> Result<()> {
-        self.check_entry(self.required_entry.get().unwrap_or(&""))
+    async fn access_volume(&self, operation: fn(&mut VolumeBinding) -> Result<()>) -> Result<()> {
+        let Some(volume) = self.volume.clone() else { return Ok(()) };
+        spawn_blocking(move || operation(&mut volume.lock())).await?
     }
 
     /// Fails if the store is a directory that lacks `name`. A bucket's lifecycle rule may delete any object.
@@ -186,7 +192,8 @@ impl ObjectStore {
         }
         self.write_object(STAGING_NAME, bytes).await?;
         let result = self.objects.rename(&STAGING_NAME.into(), &name.into()).await;
-        result.with_context(|| self.describe_failure("write", name))
+        result.with_context(|| self.describe_failure("write", name))?;
+        self.confirm_data().await
     }
 
     /// Removes the files `NAME#NUMBER` that interrupted writes have left in `directory`.
@@ -223,12 +230,16 @@ impl ObjectStore {
 
     /// Creates the object `name` from consecutive `parts`, and fails if it exists.
     pub async fn create_object(&self, name: &str, parts: Vec<Vec<u8>>) -> Result<()> {
-        self.put_object(name, parts.into_iter().map(Bytes::from).collect(), PutMode::Create).await
+        self.put_object(name, parts.into_iter().map(Bytes::from).collect(), PutMode::Create)
+            .await?;
+        // The library syncs no directory that an interrupted write has created.
+        self.sync_object(name).await?;
+        self.confirm_data().await
     }
 
     async fn put_object(&self, name: &str, payload: PutPayload, mode: PutMode) -> Result<()> {
         // The library would create the directory again, on whatever volume is there now.
-        self.check_required_entry()?;
+        self.access_volume(|volume| volume.check_markers()).await?;
         let result = self.objects.put_opts(&name.into(), payload, mode.into()).await;
         result.map(drop).with_context(|| self.describe_failure("write", name))
     }

@@ -20,7 +20,7 @@ use crate::{
     follower::Follower,
     gaps::GapTracker,
     http::{Api, access::AccessPolicy, build_router},
-    parquet::ParquetWriter,
+    parquet::{LAYOUT, ParquetWriter},
     resubmission::Resubmitter,
     retention::Retention,
     sources::Sources,
@@ -140,8 +140,8 @@ fn start_tasks(
     metrics::counter!("quorumpay_indexer_parquet_errors_total").increment(0);
     metrics::gauge!("quorumpay_indexer_overdue_records").set(0);
     if let Some(parquet) = &config.parquet {
-        let objects =
-            ObjectStore::open_or_create(parquet).context("configuration table `parquet`")?;
+        let objects = ObjectStore::open_or_create(parquet, LAYOUT)
+            .context("configuration table `parquet`")?;
         let (network, store) = (sources.network.clone(), sources.store.clone());
         let interval = config.get_parquet_interval();
         tasks.spawn(ParquetWriter { network, store, objects, interval, written_count }.run());

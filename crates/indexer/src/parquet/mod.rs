@@ -15,7 +15,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use jiff::tz::Offset;
-use quorumpay_export::ObjectStore;
+use quorumpay_export::{DataLayout, ObjectStore};
 use quorumpay_protocol::{ArchivePosition, Network, recovery::ArchiveCursor};
 use quorumpay_storage::{Magic, decode_envelope, encode_envelope};
 use tokio::{sync::watch, time::sleep};
@@ -26,6 +26,7 @@ use crate::store::{HistoryStore, StoreError};
 /// Query engines ignore a name that starts with an underscore.
 const PROGRESS_NAME: &str = "_progress";
 const PARTITION_PREFIX: &str = "date=";
+pub const LAYOUT: DataLayout = DataLayout { directory: "", name_prefix: PARTITION_PREFIX };
 const PROGRESS_MAGIC: Magic = *b"QPPQ";
 /// The files of one range take about 60 MB.
 const TARGET_PAYMENT_COUNT: usize = 1 << 19;
@@ -60,6 +61,7 @@ impl ParquetWriter {
     }
 
     async fn write_ranges(&self) -> Result<Infallible> {
+        self.objects.bind_volume().await?;
         let (mut start, mut end) = self.load_progress().await?;
         let file_starts = self.scan_partitions(start).await?;
         loop {
@@ -110,7 +112,6 @@ impl ParquetWriter {
             let progress = (log_start.get_record_count(), log_start);
             return self.save_progress(progress).await.map(|()| progress);
         };
-        self.objects.require_entry(PROGRESS_NAME);
         let (start, end): Progress = decode_envelope(PROGRESS_MAGIC, PROGRESS_NAME, &bytes)?;
         ensure!(
             start >= log_start.get_record_count()
@@ -142,11 +143,7 @@ impl ParquetWriter {
     }
 
     async fn save_progress(&self, progress: Progress) -> Result<()> {
-        self.objects
-            .write_object(PROGRESS_NAME, encode_envelope(PROGRESS_MAGIC, &progress))
-            .await?;
-        self.objects.require_entry(PROGRESS_NAME);
-        Ok(())
+        self.objects.write_object(PROGRESS_NAME, encode_envelope(PROGRESS_MAGIC, &progress)).await
     }
 }
 

@@ -3,7 +3,7 @@
 use std::{fs, net::TcpListener, path::PathBuf};
 
 use quorumpay_export::{ExportSummary, StoreConfig, verify_export};
-use quorumpay_protocol::CheckpointRank;
+use quorumpay_protocol::{CheckpointRank, message::Rejection};
 use quorumpay_service::Readiness;
 use tokio::task::spawn_blocking;
 
@@ -259,4 +259,78 @@ async fn export_whose_directory_is_absent_at_the_start_is_read_later() {
     fixture.wait_for_credits(1, 2).await;
     std::fs::rename(fixture.get_path("export"), fixture.get_path("mounted")).unwrap();
     fixture.wait_for_credits(3, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unmount_is_noticed_after_an_earlier_start_on_the_mount_point() {
+    // The payments that are exported to the mount point, and then to the volume.
+    for (early_count, count) in [(0, 0), (0, 4), (3, 3), (3, 4)] {
+        let mut fixture = Fixture::start();
+        fixture.stop_indexer().await;
+        let wait_for_export = async |readiness: &Readiness, count| {
+            wait_until(|| {
+                readiness.get_not_ready_reason().is_none()
+                    && fixture.archives[0].lock().acknowledged_count == count
+            })
+            .await
+        };
+        // These have no checkpoint, whose upload could overlap a swap.
+        let append_payments = |sequences: std::ops::Range<u64>| {
+            let sign = |sequence| fixture.keys.sign_transfer(1, sequence, &[(2, 1)]);
+            let entries = sequences.map(|sequence| fixture.certify_batch(&[sign(sequence)]));
+            fixture.archives[0].lock().entries.extend(entries);
+        };
+        append_payments(0..early_count);
+        fixture
+            .run_exporter(async |readiness| wait_for_export(&readiness, early_count).await)
+            .await;
+        fixture.swap_volume("export");
+        append_payments(early_count..count);
+        fixture
+            .run_exporter(async |readiness| {
+                wait_for_export(&readiness, count).await;
+                fixture.swap_volume("export");
+                append_payments(count..count + 1);
+                wait_until(|| {
+                    assert_eq!(fixture.archives[0].lock().acknowledged_count, count);
+                    readiness.get_not_ready_reason().is_some_and(|text| text.contains("_volume-"))
+                })
+                .await;
+                fixture.swap_volume("export");
+                wait_for_export(&readiness, count + 1).await;
+            })
+            .await;
+        assert_eq!(read_summary(&fixture).await.transfer_count, count + 1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn export_continues_on_a_volume_that_is_mounted_before_the_first_segment() {
+    let fixture = export_payments().await;
+    fixture.archives[0].lock().checkpoint = None;
+    fixture.swap_volume("export");
+    fixture.archives[0].lock().is_rejecting = true;
+    fixture
+        .run_exporter(async |readiness| {
+            wait_for_failure(&readiness, &Rejection::NotActive.to_string()).await;
+            fixture.swap_volume("export");
+            fixture.append_payments(9..10);
+            fixture.archives[0].lock().is_rejecting = false;
+            wait_until(|| fixture.archives[0].lock().acknowledged_count == 10).await;
+        })
+        .await;
+    assert_eq!(read_summary(&fixture).await.transfer_count, 10);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: an export starts on a mount point")]
+async fn known_issue_exporter_without_its_volume_acknowledges_records() {
+    let fixture = export_payments().await;
+    fixture.swap_volume("export");
+    fixture.append_payments(9..10);
+    fixture.export_archive().await;
+    fixture.swap_volume("export");
+    assert!(get_segment_path(&fixture, 2).exists());
+    let is_on_volume = get_segment_path(&fixture, 3).exists();
+    assert!(is_on_volume, "known issue: an export starts on a mount point");
 }

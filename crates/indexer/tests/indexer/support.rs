@@ -17,6 +17,7 @@ use quorumpay_protocol::{
 };
 use quorumpay_service::{Readiness, generate_key_file, load_key_file};
 use quorumpay_testkit::{Role, ServedCluster, byzantine::serve_archive};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::{
@@ -55,6 +56,8 @@ pub struct Archive {
     /// The records of all `Apply` requests.
     pub submitted: Vec<EncodedRecord>,
     pub is_deferring: bool,
+    /// The most records in one response: 3.
+    pub fetch_limit: Option<usize>,
 }
 
 impl Archive {
@@ -124,10 +127,10 @@ impl Archive {
             serve_archive(entries.len() as u64, move |position| entries[position as usize].clone());
         match archive(request, response)? {
             Response::Records(_) if self.is_withholding => None,
-            // At most three, as a validator answers only a prefix of a large request.
-            Response::Records(records) => {
-                Some(Response::Records(records.into_iter().take(3).collect()))
-            }
+            // A validator answers only a prefix of a large request.
+            Response::Records(records) => Some(Response::Records(
+                records.into_iter().take(self.fetch_limit.unwrap_or(3)).collect(),
+            )),
             response => Some(response),
         }
     }
@@ -260,6 +263,13 @@ impl Fixture {
 
     pub fn get_path(&self, name: &str) -> PathBuf {
         self.directory.path().join(name)
+    }
+
+    /// Atomically exchanges the directory `name` with another one, as a mount or an unmount does.
+    pub fn swap_volume(&self, name: &str) {
+        let other = self.get_path("hidden");
+        std::fs::create_dir_all(&other).unwrap();
+        renameat_with(CWD, self.get_path(name), CWD, other, RenameFlags::EXCHANGE).unwrap();
     }
 
     pub fn build_store_config(&self, name: &str) -> StoreConfig {

@@ -1,8 +1,8 @@
 //! An exporter process for validator 0.
 
-use std::{fs, net::SocketAddr};
+use std::{fs, net::SocketAddr, path::PathBuf, process::Stdio};
 
-use quorumpay_harness::cluster::{Ports, fetch_page, sum_metric};
+use quorumpay_harness::cluster::{Ports, fetch_page, spawn_child, sum_metric};
 use serde_json::Value;
 
 use crate::{
@@ -16,6 +16,8 @@ pub struct Exporter {
     process: Option<Background>,
     pub shell: Shell,
     pub public_key: String,
+    /// The library for `LD_PRELOAD`.
+    pub preload_path: Option<PathBuf>,
     admin_address: SocketAddr,
     _ports: Ports,
 }
@@ -27,7 +29,7 @@ impl Exporter {
         let key = shell.run_command("delegation keygen --key exporter.key");
         let (public_key, admin_address) =
             (key["public_key"].as_str().unwrap().into(), ports.reserve_address().unwrap());
-        Self { process: None, shell, public_key, admin_address, _ports: ports }
+        Self { process: None, shell, public_key, preload_path: None, admin_address, _ports: ports }
     }
 
     /// Returns the configuration of a store in the directory `name`.
@@ -48,7 +50,9 @@ impl Exporter {
             admin.listen = (self.admin_address.to_string())
         };
         self.shell.write_file("exporter.toml", config.to_string());
-        self.process = Some(self.shell.spawn_command("exporter run --config exporter.toml"));
+        let mut command = self.shell.build_command("exporter run --config exporter.toml");
+        command.envs(self.preload_path.iter().map(|path| ("LD_PRELOAD", path)));
+        self.process = Some(Background(spawn_child(command.stderr(Stdio::null())).unwrap()));
     }
 
     pub fn kill(&mut self) {

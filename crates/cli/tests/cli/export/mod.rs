@@ -5,7 +5,7 @@ mod parquet;
 mod pruning;
 mod s3_server;
 
-use std::{fs, ops::Range};
+use std::{fs, ops::Range, process::Command};
 
 use quorumpay_client::Route;
 use quorumpay_harness::cluster::Ports;
@@ -99,6 +99,22 @@ async fn export_has_no_hole_after_its_directory_was_empty_or_outdated() {
     fs::remove_file(location.join("records/00000000/000000000001")).unwrap();
     pay_merchant(&test, 2..3).await;
     assert_eq!(exporter.wait_for_transfers(3).await["discontinuities"], json!([]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_records_directory_is_durable_before_its_first_segment() {
+    let (test, mut exporter) = (TestCluster::start(&[BALANCE]).await, Exporter::new());
+    add_history_key(&test, &exporter.public_key).await;
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/location_sync.c");
+    let library = exporter.preload_path.insert(exporter.shell.get_path("location_sync.so"));
+    let status = Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(library).status();
+    assert!(status.unwrap().success());
+    // Creating this directory would sync the location too.
+    fs::create_dir_all(exporter.shell.get_path("export/checkpoints")).unwrap();
+    exporter.start(&test, &exporter.build_store_table("export"));
+    pay_merchant(&test, 0..1).await;
+    exporter.wait_for_transfers(1).await;
+    assert!(exporter.shell.get_path("synced").exists());
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -165,3 +165,29 @@ async fn location_with_files_and_without_progress_is_refused() {
     wait_until(async || (indexer.fetch_metric(name).await.ok()? > 0.0).then_some(())).await;
     assert!(!shell.get_path("payments/_progress").exists());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unmount_is_noticed_although_the_mount_point_has_a_progress_file() {
+    let add_indexer = |options| ClusterOptions { indexer_count: 1, ..options };
+    let (test, shell) = (TestCluster::start_with_options(4, &[9], add_indexer).await, Shell::new());
+    let location = shell.get_path("payments");
+    let store = toml::toml! { location = (location.display().to_string()) };
+    let indexer = test.cluster.get_process(ProcessId::indexer(0));
+    for name in ["mount_point", "volume"] {
+        restart_indexer(indexer, |config| {
+            config.parquet = Some(store.clone().try_into().unwrap());
+            config.parquet_interval_s = 1.try_into().ok();
+        })
+        .await;
+        wait_until(async || location.join("_progress").exists().then_some(())).await;
+        fs::rename(&location, shell.get_path(name)).unwrap();
+    }
+    fs::rename(shell.get_path("mount_point"), &location).unwrap();
+    apply_transfer(&test, (0, 0), &[(MERCHANT, 1)], LAST_MS_OF_DAY).await;
+    wait_until(async || {
+        assert!(!location.join("date=2027-01-01").exists());
+        let error_count = indexer.fetch_metric("quorumpay_indexer_parquet_errors_total").await;
+        (error_count.ok()? >= 2.0).then_some(())
+    })
+    .await;
+}
