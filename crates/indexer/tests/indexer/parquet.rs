@@ -2,27 +2,30 @@
 
 use std::{fs, path::Path};
 
-use parquet::{file::reader::SerializedFileReader, record::RowAccessor};
+use parquet::{
+    file::reader::SerializedFileReader,
+    record::{Row, RowAccessor},
+};
 
 use crate::support::{Fixture, wait_for_value};
 
-/// Returns the sorted amounts in every file of every partition in `directory`.
-pub fn read_amounts(directory: &Path) -> Vec<u64> {
+/// Returns the rows in every file of every partition in `directory`, sorted by amount.
+pub fn read_rows(directory: &Path) -> Vec<Row> {
     let list_paths = |path: &Path| fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path());
-    let mut amounts = Vec::new();
+    let mut rows = Vec::new();
     for path in
         list_paths(directory).filter(|path| path.is_dir()).flat_map(|path| list_paths(&path))
     {
         // The indexer may just have removed a staged file.
         let Ok(file) = fs::File::open(path) else { continue };
-        for row in SerializedFileReader::new(file).unwrap() {
-            amounts.push(u64::from_be_bytes(
-                *row.unwrap().get_decimal(3).unwrap().data().last_chunk().unwrap(),
-            ));
-        }
+        rows.extend(SerializedFileReader::new(file).unwrap().into_iter().map(Result::unwrap));
     }
-    amounts.sort_unstable();
-    amounts
+    rows.sort_by_key(get_amount);
+    rows
+}
+
+pub fn get_amount(row: &Row) -> u64 {
+    u64::from_be_bytes(*row.get_decimal(3).unwrap().data().last_chunk().unwrap())
 }
 
 /// Returns a stopped indexer that writes to the directory `parquet`.
@@ -39,7 +42,7 @@ async fn write_payments(fixture: &mut Fixture, sequences: std::ops::Range<u64>) 
     fixture.append_payments(sequences.clone());
     fixture.restart_indexer();
     wait_for_value(Vec::from_iter(1..=sequences.end), async || {
-        read_amounts(&fixture.get_path("parquet"))
+        read_rows(&fixture.get_path("parquet")).iter().map(get_amount).collect()
     })
     .await;
     fixture.stop_indexer().await;

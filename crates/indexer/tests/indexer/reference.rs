@@ -1,15 +1,17 @@
-//! Compares feeds, histories, counts, gaps and Parquet rows with a reference, after each of a seeded
+//! Compares feeds, histories, counts, gaps, slots and Parquet rows with a reference, after each of a seeded
 //! series of outages, in which the sources prune unequally and the export falls behind or is lost.
 
 use std::{collections::BTreeMap, fs, time::Duration};
 
 use itertools::Itertools;
+use parquet::record::{Row, RowAccessor};
 use quorumpay_indexer::http::schema::Direction;
+use quorumpay_protocol::TransferId;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    parquet::{configure_parquet, read_amounts},
+    parquet::{configure_parquet, get_amount, read_rows},
     support::{Fixture, MERCHANT, wait_for_value},
 };
 
@@ -25,7 +27,9 @@ enum State {
 
 /// The only transfer of a record. Its index in the archives is its vote time.
 struct Transfer {
+    id: TransferId,
     sender: usize,
+    sequence: u64,
     /// Each amount is unique.
     outputs: Vec<(usize, u64)>,
     state: State,
@@ -54,9 +58,12 @@ impl Reference {
             }
             let sequence = self.transfers.iter().filter(|other| other.sender == sender).count();
             let signed = self.fixture.keys.sign_transfer(sender, sequence as u64, &outputs);
+            let id = signed.transfer.compute_id(self.fixture.keys.network.get_id());
             self.fixture.append_everywhere(&[self.fixture.certify_at(index, &[signed])]);
             self.transfers.push(Transfer {
+                id,
                 sender,
+                sequence: sequence as u64,
                 outputs,
                 state: State::Missing,
                 is_exported: false,
@@ -133,7 +140,52 @@ impl Reference {
             self.check_counts(account).await;
             self.check_feed(account).await;
             self.check_history(account).await;
+            self.check_slots(account).await;
         }
+    }
+
+    async fn check_slots(&self, account: usize) {
+        for transfer in self.transfers.iter().filter(|transfer| transfer.sender == account) {
+            let route = format!("transfers/{}", transfer.sequence);
+            let (status, body) = self.fixture.get_route(account, &route).await;
+            let expected = match transfer.state {
+                State::Retained => (200, Some(transfer.id.to_string())),
+                State::Missing | State::Expired => (410, None),
+            };
+            assert_eq!((status, body["transfer_id"].as_str().map(String::from)), expected);
+        }
+    }
+
+    async fn check_parquet_rows(&self) {
+        let mut expected = Vec::new();
+        let indexed = (0..).zip(&self.transfers).filter(|(_, item)| item.state != State::Missing);
+        for (time_ms, transfer) in indexed {
+            for (output_index, &(recipient, amount)) in (0..).zip(&transfer.outputs) {
+                let addresses = [transfer.sender, recipient]
+                    .map(|account| self.fixture.format_address(account));
+                expected.push((
+                    time_ms,
+                    addresses,
+                    amount,
+                    transfer.id.0.to_vec(),
+                    transfer.sequence,
+                    output_index,
+                ));
+            }
+        }
+        let parse_row = |row: &Row| {
+            (
+                row.get_timestamp_millis(0).unwrap(),
+                [1, 2].map(|column| row.get_string(column).unwrap().clone()),
+                get_amount(row),
+                row.get_bytes(5).unwrap().data().to_vec(),
+                row.get_ulong(6).unwrap(),
+                row.get_int(7).unwrap(),
+            )
+        };
+        let directory = self.fixture.get_path("parquet");
+        wait_for_value(expected, async || read_rows(&directory).iter().map(parse_row).collect())
+            .await;
     }
 
     async fn check_counts(&self, account: usize) {
@@ -209,6 +261,7 @@ async fn run_seed(seed: u64) {
     let accounts = if is_filtered { &ACCOUNTS[..2] } else { &ACCOUNTS[..] };
     fixture.config.accounts = is_filtered
         .then(|| accounts.iter().map(|account| fixture.format_address(*account)).collect());
+    fixture.config.http.max_client_rate = 1_000_000.try_into().ok();
     let random = ChaCha8Rng::seed_from_u64(seed);
     let mut reference =
         Reference { fixture, random, transfers: Vec::new(), accounts, feeds: BTreeMap::new() };
@@ -232,10 +285,9 @@ async fn run_seed(seed: u64) {
                 .for_each(|archive| archive.lock().is_rejecting = false);
         }
         reference.check_accounts().await;
-        if round + 1 == ROUND_COUNT {
-            let directory = reference.fixture.get_path("parquet");
-            wait_for_value(reference.list_indexed_amounts(None), async || read_amounts(&directory))
-                .await;
+        // After the other rounds, the indexer stops with unwritten rows.
+        if round % 3 == (ROUND_COUNT - 1) % 3 {
+            reference.check_parquet_rows().await;
         }
         reference.fixture.stop_indexer().await;
     }
