@@ -17,7 +17,8 @@ comparison if the recipient misses credits, and it comes from an export or is no
 A store of an earlier release that has a gap is compared once more.
 
 An expired id still gets 404. The retention deletes the id, and 410 for every unknown id would be wrong for a payment that is about to arrive.
-Keeping every id would make a store with a retention grow without a limit. Test: `known_issue_expired_id_is_not_told_from_an_unknown_one`.
+No store of bounded size can do better. An id is a hash, and the request names neither a slot nor a time, so the answer is a membership test among all expired ids.
+With an error rate e, that takes at least log2(1/e) bits for each id, for ever. The index's 16 bytes would be 276 GB for each day at the peak rate. Test: `known_issue_expired_id_is_not_told_from_an_unknown_one`.
 
 `indexer_agrees_with_the_reference` checks feeds, histories, counts, gaps and Parquet rows through seeded outages. CI runs 3 seeds, and 90 others passed once.
 

@@ -32,7 +32,21 @@ A model that reviewed these limits found that order and rate only delay a credit
 records. Test: `record_expires_only_after_a_quorum_has_applied_it`.
 
 Waiting for all was rejected. An indexer with fewer sources than a quorum submits every record, so above 512 records per second it would never delete anything again.
-Lifting the rate would let each such indexer double every validator's load. Both limits stay, as `known_issue_round_omits_records_beyond_its_rate` and
-`known_issue_record_expires_behind_too_many_unsettled_ones`.
+Lifting the rate would let each such indexer double every validator's load. The rate stays, as `known_issue_round_omits_records_beyond_its_rate`.
 
 Cost: records expire in order, so one that no quorum ever applies keeps all later ones on disk.
+
+## The limit on waiting records
+
+An indexer that reached one validator deleted an unconfirmed record once 16,600 others had followed it. The limit is removed, so no unsettled record expires.
+Instead, above that backlog, the overdue records that a certified checkpoint includes count as settled. Every later checkpoint includes them too, and
+validators prune on the same evidence. Only overdue records are read, because a pass over a long retention would stop the expiry for its duration.
+
+The cycle over older records also never ended while the log grew faster, so a record whose one submission had failed would have stopped the retention for good.
+A cycle now ends where the log ended at its start.
+
+Tests: `large_backlog_expires_only_as_far_as_a_checkpoint_includes_it` and `oldest_record_is_submitted_again_although_the_log_grows_faster_than_the_sweep`.
+
+Cost: such an indexer downloads a checkpoint at most every minute and for a tenth of the time, with a comparison's memory, and reads each record once more.
+Its payments expire that much later, which can raise `QuorumPayRetentionBlocked`. Without a quorum and checkpoints its store grows. Nothing was timed.
+Above the rate a credit is still late, at worst until its record is overdue.

@@ -43,3 +43,9 @@ Validators keep a count of an account's credits, and no commitment to their set.
   and a colluding payer can withhold its certificate. Test: `known_issue_new_credit_makes_up_for_an_omitted_one`.
 
 Both need an accumulator of credits in each account's replicated state, which changes checkpoints and signed reads.
+
+No rule in the wallet can replace that. Let A and B be certified credits of equal amounts, and let the indexer list only B. In one run the validators have applied A at
+the first read, and B before a second one. In another they have applied B first, and A just after the honest indexer's reply. Every count, balance and page is the same,
+and both payers' sequences are too once the page has named B's. Dates do not help, since B's payer can hold its certificate back. Repeating the exchange gives the same
+pair of runs whenever a credit arrives during it. So a wallet that refuses the first run refuses every busy account's honest history. Only a checkpoint has all sequences and the count
+of one moment, and a wallet may not read it.

@@ -27,6 +27,6 @@ store stops the indexer. The parser knows fjall's journal format, so those tests
 A model that reviewed the fix flipped one bit in a store of release 0.3.0, which has no synced end. The start cut all 10 credits, and was ready.
 The contents do tell one thing: a commit of records is synced before the next commit is written. So without a synced end, a start now refuses a journal in
 which such a commit begins at or after the damaged one, and an intact commit follows it. Damage with no such pair after it looks like a torn write, and is
-still left to fjall, which can drop the last commit of records.
+still left to fjall, which can drop the last commit of records: `known_issue_damaged_last_commit_is_dropped_without_a_synced_end`.
 
 Test: `damage_is_told_from_a_torn_write_without_a_synced_end`.

@@ -19,7 +19,4 @@ loses its last writes to it. Reading every header would make a start as slow as 
 
 **Cost.** A start reads each manifest, and one record for each journal. The indexer depends on two more formats of fjall 3.
 
-## What stays open
-
-The database deletes its oldest journal without recording that. So the loss of one goes unnoticed if its last record has expired or is in the tables already, although
-it may have had the only copy of a gap. Test: `known_issue_lost_journal_without_a_needed_record_goes_unnoticed`.
+The [loss of the oldest journal](bug-indexer-oldest-journal.md) was fixed later.

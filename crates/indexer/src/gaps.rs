@@ -12,6 +12,7 @@ use crate::{
     backfill::ExportReader,
     checkpoint_download::download_checkpoint,
     omissions::Omissions,
+    resubmission::BacklogSettler,
     retention::Retention,
     sources::Sources,
     store::{HistoryStore, StoreError},
@@ -36,6 +37,7 @@ pub struct GapTracker {
     pub validators: Vec<ValidatorIndex>,
     pub exports: Vec<Arc<ExportReader>>,
     pub retention: Option<Retention>,
+    pub backlog: BacklogSettler,
     /// The checkpoints that were refused since the last comparison, because they lack an expired transfer.
     pub stale_ranks: Vec<CheckpointRank>,
 }
@@ -75,10 +77,15 @@ impl GapTracker {
                     return result;
                 }
                 self.confirm_completeness(&mut confirmation)?;
-                if let Some(retention) = &mut self.retention
-                    && retention.expire_records(&self.sources.store).await?
-                {
-                    return Ok(());
+                if let Some(retention) = &mut self.retention {
+                    let has_more = retention.expire_records(&self.sources.store).await?;
+                    let end = retention.get_overdue_end();
+                    self.backlog
+                        .settle_overdue_records(&self.sources, &self.validators, end)
+                        .await?;
+                    if has_more {
+                        return Ok(());
+                    }
                 }
                 sleep(POLL_INTERVAL).await;
                 Ok(())

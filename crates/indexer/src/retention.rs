@@ -40,6 +40,11 @@ impl Retention {
         })
     }
 
+    /// Returns the end of the records that are older than the retention.
+    pub fn get_overdue_end(&self) -> u64 {
+        self.expired_count
+    }
+
     /// Does one step of bounded work, and returns whether more may be due.
     pub async fn expire_records(&mut self, store: &Arc<HistoryStore>) -> Result<bool, StoreError> {
         if Instant::now() >= self.mark_time {

@@ -21,7 +21,7 @@ use crate::{
     gaps::GapTracker,
     http::{Api, access::AccessPolicy, build_router},
     parquet::{LAYOUT, ParquetWriter},
-    resubmission::Resubmitter,
+    resubmission::{BacklogSettler, Resubmitter},
     retention::Retention,
     sources::Sources,
     store::{HistoryStore, StoreError, count_store_descriptors},
@@ -162,7 +162,9 @@ fn start_tasks(
     let retention = config.get_retention().map(start_retention).transpose()?;
     let follower =
         Follower::new(sources.clone(), validators.clone(), resubmitter.confirmations.clone())?;
-    let tracker = GapTracker { sources, validators, exports, retention, stale_ranks: Vec::new() };
+    let backlog = BacklogSettler::new(resubmitter.confirmations.clone());
+    let tracker =
+        GapTracker { sources, validators, exports, retention, backlog, stale_ranks: Vec::new() };
     tasks.spawn(async move {
         match tracker.fill_new_store().await {
             Ok(()) => {

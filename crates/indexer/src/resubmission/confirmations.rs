@@ -4,7 +4,7 @@
 //! record is settled once a quorum has confirmed it, and each of those connections has then answered
 //! another request. So a quorum held it at one moment, and f faults leave it an honest holder.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use itertools::Itertools;
 use quorumpay_protocol::ValidatorIndex;
@@ -73,6 +73,15 @@ impl Confirmations {
     /// Returns the records that are settled, or that await only the second answers.
     pub fn find_confirmed_records(&self) -> NumberSet {
         &self.settled | &find_quorum_numbers(self.confirmed.iter(), self.quorum)
+    }
+
+    pub fn find_unsettled_records(&self, numbers: &Range<u64>) -> NumberSet {
+        self.settled.gaps(numbers).collect()
+    }
+
+    /// Settles the records `numbers`, whose transfers a certified checkpoint includes.
+    pub fn add_settled_records(&mut self, numbers: NumberSet) {
+        self.settled.extend(numbers);
     }
 
     /// Returns the settled records. Those before `start` have expired, and so count as settled.

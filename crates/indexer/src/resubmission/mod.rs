@@ -4,6 +4,7 @@
 //! disk, the indexer may have the only certificate, and the recipient would never be credited. Usually
 //! a quorum of sources lists a record at once, and nothing is sent.
 
+mod backlog;
 mod confirmations;
 
 use std::{sync::Arc, time::Duration};
@@ -22,7 +23,10 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-pub use self::confirmations::{Confirmations, ConnectionId};
+pub use self::{
+    backlog::BacklogSettler,
+    confirmations::{Confirmations, ConnectionId},
+};
 use crate::{
     number_set::NumberSet,
     store::{HistoryStore, StoreError},
@@ -34,8 +38,6 @@ const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 /// About 3,000 transfers, so a round's two batches are 3% of a validator's peak load.
 const MAX_BATCH_BYTES: usize = 256 << 10;
 const MAX_BATCH_LENGTH: usize = 256;
-/// The retention keeps this many unsettled records, so that a lagging resubmission cannot fill the disk.
-const MAX_KEPT_RECORDS: usize = 16_384;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Records with their numbers in the log.
@@ -77,17 +79,21 @@ impl Resubmitter {
 
     async fn run_rounds(&self) -> Result<(), StoreError> {
         let (mut saved, mut new_numbers, mut sweep_start) = (NumberSet::new(), 0..0, 0);
-        let mut exported = NumberSet::new();
+        let (mut exported, mut sweep_end) = (NumberSet::new(), 0);
         loop {
             let numbers = self.store.run_blocking(HistoryStore::get_record_numbers).await?;
             sleep(ROUND_INTERVAL).await;
             let settled =
                 self.confirmations.lock().settle_records(Instant::now(), numbers.start).clone();
-            self.released_count.send_replace(count_released_records(&settled, numbers.end));
+            self.released_count.send_replace(settled.get(&0).map_or(0, |range| range.end));
             exported.extend(self.store.take_exported_numbers());
             settled.iter().for_each(|range| exported.remove(range.clone()));
             let unsaved = (settled != saved).then(|| Vec::from_iter(settled.clone()));
             (saved, new_numbers) = (settled, new_numbers.end..numbers.end);
+            // A cycle ends where the log ended at its start, because the log can grow faster.
+            if sweep_start == 0 || sweep_start >= sweep_end {
+                (sweep_start, sweep_end) = (0, numbers.end);
+            }
             let (confirmed, new_numbers) =
                 (self.confirmations.lock().find_confirmed_records(), new_numbers.clone());
             // A backfill would hide the sources' newest records, so it is left to the sweep.
@@ -175,12 +181,6 @@ impl Resubmitter {
     }
 }
 
-/// Returns the first of the newest [`MAX_KEPT_RECORDS`] unsettled records before `end`, or else `end`.
-fn count_released_records(settled: &NumberSet, end: u64) -> u64 {
-    let unsettled = Vec::from_iter(settled.gaps(&(0..end)));
-    unsettled.into_iter().flatten().rev().take(MAX_KEPT_RECORDS).last().unwrap_or(end)
-}
-
 /// Returns the records of a prefix of `numbers`, without expired and unreadable ones, and the next number.
 fn read_batch(store: &HistoryStore, numbers: impl Iterator<Item = u64>) -> (Batch, Option<u64>) {
     let (log, mut batch, mut byte_count) = (store.get_log(), Batch::new(), 0);
@@ -209,13 +209,33 @@ mod tests {
     use super::*;
     use crate::store::{RecordOrigin, tests::open_store};
 
-    #[test]
-    #[should_panic(expected = "known issue: an unsettled record expires")]
-    fn known_issue_record_expires_behind_too_many_unsettled_ones() {
-        let (settled, end) = (NumberSet::from_iter([0..5, 6..9]), 8 + MAX_KEPT_RECORDS as u64);
-        assert_eq!(count_released_records(&settled, end), 5);
-        let released_count = count_released_records(&settled, end + 1);
-        assert_eq!(released_count, 5, "known issue: an unsettled record expires");
+    fn commit_payments(store: &HistoryStore, keys: &TestNetwork, record_count: usize) {
+        let records =
+            (store.get_record_numbers().unwrap().end..).take(record_count).map(|sequence| {
+                let record = keys.certify_batch(&[keys.sign_transfer(0, sequence, &[(1, 1)])]);
+                record.verify(&keys.network).unwrap()
+            });
+        store.commit_records(records.collect(), RecordOrigin::Source).unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn oldest_record_is_submitted_again_although_the_log_grows_faster_than_the_sweep() {
+        let (directory, keys) = (tempfile::tempdir().unwrap(), TestNetwork::new(4, &[1]));
+        let store = open_store(directory.path());
+        let resubmitter = Resubmitter::new(keys.network.clone(), store.clone()).unwrap();
+        let (mut batches, mut submission_count) = (resubmitter.batches.subscribe(), 0);
+        let mut rounds = std::pin::pin!(resubmitter.run_rounds());
+        commit_payments(&store, &keys, 2 * MAX_BATCH_LENGTH);
+        for _ in 0..6 {
+            commit_payments(&store, &keys, 2 * MAX_BATCH_LENGTH);
+            tokio::select! {
+                result = &mut rounds => panic!("{result:?}"),
+                result = batches.changed() => result.unwrap(),
+            }
+            submission_count +=
+                batches.borrow().iter().flatten().filter(|item| item.0 == 0).count();
+        }
+        assert!(submission_count >= 2, "submission_count is {submission_count}");
     }
 
     #[tokio::test(start_paused = true)]
@@ -223,11 +243,7 @@ mod tests {
     async fn known_issue_round_omits_records_beyond_its_rate() {
         let (directory, keys) = (tempfile::tempdir().unwrap(), TestNetwork::new(4, &[1]));
         let (store, record_count) = (open_store(directory.path()), 2 * MAX_BATCH_LENGTH + 1);
-        let records = (0..record_count as u64).map(|sequence| {
-            let record = keys.certify_batch(&[keys.sign_transfer(0, sequence, &[(1, 1)])]);
-            record.verify(&keys.network).unwrap()
-        });
-        store.commit_records(records.collect(), RecordOrigin::Source).unwrap();
+        commit_payments(&store, &keys, record_count);
         let resubmitter = Resubmitter::new(keys.network.clone(), store).unwrap();
         let mut batches = resubmitter.batches.subscribe();
         let submitted_count = tokio::select! {

@@ -3,12 +3,13 @@
 use std::ops::Range;
 
 use itertools::Itertools;
-use quorumpay_protocol::{Address, Sequence, checkpoint::Row};
+use quorumpay_protocol::{Address, Sequence, Slot, checkpoint::Row};
 
 use super::{
     AccountGap, Comparison, HistoryStore, Payment, Result, StoreError,
     log::{GapFill, LogEntry},
 };
+use crate::number_set::NumberSet;
 
 /// Where committed records come from. Those of a source are usually newer than any checkpoint.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -21,7 +22,27 @@ fn find_row(rows: &[Row], address: &Address) -> Option<usize> {
     rows.binary_search_by_key(address, |row| row.address).ok()
 }
 
+/// Returns the index of the sender's row, if the checkpoint of `rows` includes `slot`.
+fn find_including_row(rows: &[Row], slot: &Slot) -> Option<usize> {
+    find_row(rows, &slot.sender).filter(|index| slot.sequence < rows[*index].state.next_sequence)
+}
+
 impl HistoryStore {
+    /// Returns those of the records `numbers` whose transfers are all in the checkpoint of `rows`.
+    pub fn find_included_records(&self, numbers: NumberSet, rows: &[Row]) -> Result<NumberSet> {
+        let mut included = NumberSet::new();
+        for number in numbers.into_iter().flatten() {
+            let transfers = self.log.read_required_entry(number)?.record.record.transfers;
+            if transfers
+                .iter()
+                .all(|transfer| find_including_row(rows, transfer.get_slot()).is_some())
+            {
+                included.insert(number..number + 1);
+            }
+        }
+        Ok(included)
+    }
+
     /// Returns whether the checkpoint of `rows` lacks an expired transfer. Its recipients are no longer
     /// known, so a comparison would subtract their credits from counts that do not include them.
     pub fn is_checkpoint_stale(&self, rows: &[Row]) -> Result<bool> {
@@ -70,7 +91,10 @@ impl HistoryStore {
         }
         let comparison =
             Comparison { incomplete_account_count, missing_count, time_s, is_outdated: false };
-        self.log.save_comparison(comparison).map(|()| incomplete_account_count)
+        // A concurrent flush must not make the comparison durable before its gaps.
+        self.log.flush_gaps()?;
+        self.log.save_comparison(comparison)?;
+        self.log.flush_gaps().map(|()| incomplete_account_count)
     }
 
     /// Adds the checkpoint's transfers in the records `numbers` to their senders' `held_counts`, and
@@ -83,10 +107,7 @@ impl HistoryStore {
     ) -> Result<()> {
         for number in numbers {
             for (.., transfer) in self.log.read_required_entry(number)?.iter_new_transfers() {
-                let slot = transfer.get_slot();
-                let sender = find_row(rows, &slot.sender);
-                let is_included = |index: &usize| slot.sequence < rows[*index].state.next_sequence;
-                let Some(sender) = sender.filter(is_included) else { continue };
+                let Some(sender) = find_including_row(rows, transfer.get_slot()) else { continue };
                 held_counts[sender] += 1;
                 for output in transfer.get_outputs() {
                     if let Some(recipient) = find_row(rows, &output.recipient) {

@@ -35,6 +35,8 @@ pub enum StoreError {
          `data_directory`, or start with an empty one"
     )]
     LostRecord(u64),
+    #[error("{0} is absent or empty; mount its volume, or start with an empty `data_directory`")]
+    AbsentLog(PathBuf),
     #[error("files in {0} have been deleted or replaced")]
     RemovedFiles(PathBuf),
     #[error(

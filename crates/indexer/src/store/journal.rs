@@ -102,7 +102,7 @@ fn list_journals(directory: &Path) -> Result<Vec<(u64, PathBuf)>> {
 pub fn recover_journals(directory: &Path, synced_end: Option<ArchiveCursor>) -> Result<Vec<u64>> {
     let (journals, mut first_records) = (list_journals(directory)?, Vec::new());
     let mut min_sequence = 0;
-    for (index, (_, path)) in journals.iter().enumerate() {
+    for (index, (number, path)) in journals.iter().enumerate() {
         let bytes = fs::read(path)?;
         let (mut rest, mut first_record) = (&bytes[..], None);
         while let Some((sequence, record_number, next)) = skip_commit(rest) {
@@ -118,7 +118,8 @@ pub fn recover_journals(directory: &Path, synced_end: Option<ArchiveCursor>) -> 
         let offset = bytes.len() - rest.len();
         // A journal is full and synced before the next one is created.
         let is_sealed = index + 1 < journals.len();
-        if is_sealed && offset == 0 {
+        // The creation of a database syncs a commit to journal 0.
+        if (is_sealed || *number == 0) && offset == 0 {
             return Err(StoreError::DamagedJournal { path: path.clone(), offset });
         }
         // A new journal is filled with zeros.

@@ -27,11 +27,16 @@ pub fn list_database_entries(directory: &Path) -> io::Result<Vec<DirEntry>> {
         .collect()
 }
 
-/// Returns whether `directory` has a database, and fails unless that has `min_keyspace_count` keyspaces
-/// and only intact manifests.
+/// Returns whether `directory` has a database, and fails unless that has `min_keyspace_count` keyspaces,
+/// a journal and only intact manifests.
 pub fn verify_manifests(directory: &Path, min_keyspace_count: usize) -> Result<bool> {
-    if list_database_entries(directory)?.is_empty() {
+    let entries = list_database_entries(directory)?;
+    if entries.is_empty() {
         return Ok(false);
+    }
+    // Without a journal, the database would reuse the sequence numbers of its tables.
+    if !entries.iter().any(|entry| entry.path().extension().is_some_and(|text| text == "jnl")) {
+        return Err(StoreError::DamagedFile(directory.join("*.jnl")));
     }
     let (keyspaces, mut keyspace_count) = (directory.join("keyspaces"), 0);
     read_file(&directory.join("version"))?;

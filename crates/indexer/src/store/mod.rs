@@ -76,6 +76,8 @@ use crate::{Config, number_set::NumberSet};
 /// Slots that one task looks up: enough to outweigh the cost of handing it to another thread.
 const MIN_LOOKUPS_PER_TASK: usize = 128;
 const FILTER_KEY: &str = "accounts";
+/// An empty file in `data_directory`, which outlasts an unmount of the log's volume.
+const LOG_MARKER_NAME: &str = "log_created";
 /// Each result takes at most 2 MiB until it is serialized, and then counts against the memory budget.
 const MAX_CONCURRENT_QUERIES: usize = 32;
 /// Skipping this many expired index entries takes about as long as a page of 100 entries.
@@ -132,6 +134,7 @@ impl HistoryStore {
         let directory = &config.data_directory;
         DirBuilder::new().recursive(true).mode(DIRECTORY_MODE).create(directory)?;
         let (disk, lock) = (OsDisk::open(directory)?, FileLock::acquire(directory)?);
+        check_log_presence(directory)?;
         // The indexes have four entries for each transfer, and the log one for each account.
         let (cache_bytes, expiry) = (config.get_cache_bytes() / 4, ExpiryFilter::default());
         let open_log = |path: &Path| RecordLog::open(path, network_id, cache_bytes, expiry.clone());
@@ -151,6 +154,8 @@ impl HistoryStore {
             writer: Mutex::default(),
             _lock: lock,
         };
+        File::create(directory.join(LOG_MARKER_NAME))?;
+        disk.sync_directory()?;
         if !store.filter.is_subset(&store.log.load_metadata(FILTER_KEY)?) {
             return Err(StoreError::WiderFilter);
         }
@@ -172,6 +177,7 @@ impl HistoryStore {
             store.index_entries(&mut writer, &[entry], end)?;
         }
         store.log.confirm_end(writer.end)?;
+        store.log.flush_gaps()?;
         *store.writer.lock() = Some(writer);
         Ok(store)
     }
@@ -361,6 +367,21 @@ impl HistoryStore {
     }
 }
 
+/// Fails if `directory` has had a log, and now has none. A new log would acknowledge records that the
+/// original one lacks.
+fn check_log_presence(directory: &Path) -> Result<()> {
+    let has_database = |name| -> Result<bool> {
+        let path = directory.join(name);
+        Ok(path.try_exists()? && !list_database_entries(&path)?.is_empty())
+    };
+    // Releases before 0.4.0 write no marker.
+    let had_log = directory.join(LOG_MARKER_NAME).try_exists()? || has_database("indexes")?;
+    match had_log && !has_database("log")? {
+        true => Err(StoreError::AbsentLog(directory.join("log"))),
+        false => Ok(()),
+    }
+}
+
 /// Opens the database `name` in `directory`, which is that of `disk`. A new one is created under
 /// another name first, because creation takes many steps and a crash can interrupt it. Outdated
 /// indexes are replaced by empty ones.
@@ -454,23 +475,6 @@ pub(crate) mod tests {
             assert_eq!(store.log.resume_clock(unix_time_ms).unwrap(), 2100);
         }
         assert_eq!(store.log.count_arrived_records(9000).unwrap(), 4);
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue: a lost journal goes unnoticed")]
-    fn known_issue_lost_journal_without_a_needed_record_goes_unnoticed() {
-        let directory = tempfile::tempdir().unwrap();
-        let comparison = Comparison { incomplete_account_count: 1, ..Comparison::default() };
-        open_store(directory.path()).log.save_comparison(comparison).unwrap();
-        let path = directory.path().join("log/0.jnl");
-        let length = fs::read(&path).unwrap().iter().rposition(|byte| *byte != 0).unwrap() + 1;
-        // Only the writes of the next start remain, as after a rotation.
-        drop(open_store(directory.path()));
-        fs::write(path.with_file_name("1.jnl"), &fs::read(&path).unwrap()[length..]).unwrap();
-        fs::remove_file(path).unwrap();
-        let count =
-            open_store(directory.path()).log.load_comparison().unwrap().incomplete_account_count;
-        assert_eq!(count, 1, "known issue: a lost journal goes unnoticed");
     }
 
     #[test]

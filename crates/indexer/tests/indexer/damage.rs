@@ -9,7 +9,7 @@ use std::{
 use itertools::Itertools;
 use quorumpay_protocol::recovery::ArchiveCursor;
 
-use crate::support::{Fixture, wait_until};
+use crate::support::{Fixture, MERCHANT, wait_until};
 
 /// Commits three records, and stops the indexer. Returns the journal, its contents, and the offset
 /// after each of those commits.
@@ -226,10 +226,11 @@ async fn damaged_sequence_number_of_a_commit_is_refused() {
 async fn databases_are_created_and_rebuilt_on_their_own_volumes() {
     let mut fixture = Fixture::start();
     fixture.stop_indexer().await;
+    fs::remove_dir_all(&fixture.config.data_directory).unwrap();
+    fs::create_dir(&fixture.config.data_directory).unwrap();
     for name in ["log", "indexes"] {
         let (link, volume) = (fixture.config.data_directory.join(name), fixture.get_path(name));
         fs::create_dir_all(volume.join("lost+found")).unwrap();
-        fs::remove_dir_all(&link).unwrap();
         symlink(volume, link).unwrap();
     }
     fixture.restart_indexer();
@@ -240,4 +241,129 @@ async fn databases_are_created_and_rebuilt_on_their_own_volumes() {
     assert_eq!(fixture.read_feed(None).await.0, [1]);
     assert!(fixture.get_path("data/indexes").is_symlink());
     assert!(fixture.get_path("indexes/lost+found").exists());
+}
+
+/// Writes the log's keyspaces `names` to tables, as the database does once they or its journals are large.
+fn flush_keyspaces(fixture: &Fixture, names: &[&str]) {
+    let database = fjall::Database::builder(fixture.get_path("data/log")).open().unwrap();
+    for name in names {
+        database.keyspace(name, Default::default).unwrap().rotate_memtable_and_wait().unwrap();
+    }
+}
+
+/// Leaves only the commits after the last one with `key`, as a rotation and the loss of the sealed journal do.
+fn remove_journal_prefix(fixture: &Fixture, key: &[u8]) {
+    let path = fixture.get_path("data/log/0.jnl");
+    let bytes = fs::read(&path).unwrap();
+    let rest = &bytes[bytes.windows(key.len()).rposition(|bytes| bytes == key).unwrap()..];
+    let offset = rest.windows(4).position(|bytes| bytes == b"FJL\x03").unwrap() + 4;
+    fs::write(path.with_file_name("1.jnl"), &rest[offset..]).unwrap();
+    fs::remove_file(path).unwrap();
+}
+
+/// Returns an indexer whose sources have pruned three payments.
+async fn start_after_pruning(is_withholding_chunks: bool) -> Fixture {
+    let mut fixture = Fixture::start();
+    fixture.stop_indexer().await;
+    flush_keyspaces(&fixture, &["metadata"]);
+    fixture.append_payments(0..3);
+    for (source, archive) in fixture.archives.iter().enumerate() {
+        fixture.prune_archive(source, 3);
+        archive.lock().is_withholding_chunks = is_withholding_chunks;
+    }
+    fixture.restart_indexer();
+    fixture
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn gap_survives_the_loss_of_the_oldest_journal() {
+    let mut fixture = start_after_pruning(false).await;
+    fixture.wait_for_credits(0, 3).await;
+    fixture.stop_indexer().await;
+    fixture.archives.iter().for_each(|archive| archive.lock().is_rejecting = true);
+    remove_journal_prefix(&fixture, b"comparison");
+    fixture.restart_indexer();
+    assert_eq!(fixture.get_route(MERCHANT, "counts").await.1["gap"]["missing_credit_count"], "3");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn uncompared_omission_survives_the_loss_of_the_oldest_journal() {
+    let mut fixture = start_after_pruning(true).await;
+    wait_until(|| {
+        let journal = fs::read(fixture.get_path("data/log/0.jnl")).unwrap();
+        let text = String::from_utf8_lossy(&journal);
+        (0..4).all(|source| text.contains(&format!("source/{source}")))
+    })
+    .await;
+    fixture.stop_indexer().await;
+    // The sources claim no omission to a cursor that has passed it.
+    for (source, archive) in fixture.archives.iter().enumerate() {
+        fixture.prune_archive(source, 0);
+        archive.lock().entries.clear();
+        archive.lock().is_withholding_chunks = false;
+    }
+    remove_journal_prefix(&fixture, b"omissions");
+    fixture.restart_indexer();
+    fixture.wait_for_credits(0, 3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn filter_survives_the_loss_of_the_oldest_journal() {
+    let mut fixture = Fixture::start();
+    fixture.stop_indexer().await;
+    flush_keyspaces(&fixture, &["metadata"]);
+    fixture.config.accounts = Some(vec![fixture.format_address(MERCHANT)]);
+    fixture.restart_indexer();
+    fixture.stop_indexer().await;
+    remove_journal_prefix(&fixture, b"accounts");
+    fixture.config.accounts = None;
+    assert_is_refused(&fixture, "that `accounts` now includes");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn log_without_any_journal_is_refused_at_every_start() {
+    let mut fixture = Fixture::start();
+    fixture.stop_indexer().await;
+    fs::remove_file(fixture.get_path("data/log/0.jnl")).unwrap();
+    (0..2).for_each(|_| assert_is_refused(&fixture, "the store is corrupt"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_journal_with_the_only_copy_of_an_earlier_payroll_is_refused() {
+    let mut fixture = Fixture::start();
+    let payroll = fixture.certify_batch(&[fixture.keys.sign_transfer(2, 0, &[(MERCHANT, 1); 100])]);
+    fixture.publish_entries(0, [payroll, fixture.certify_payments([1])]).await;
+    fixture.stop_indexer().await;
+    flush_keyspaces(&fixture, &["metadata", "headers", "transfers"]);
+    remove_journal_prefix(&fixture, b"commit_tag");
+    assert_is_refused(&fixture, "lost the synced record");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn start_without_the_volume_of_the_log_is_refused() {
+    let mut fixture = Fixture::start();
+    fixture.publish_entries(0, [fixture.certify_payments([1])]).await;
+    fixture.archives[0].lock().is_rejecting = true;
+    // The indexes may be unmounted too, and a store of an earlier release has no marker.
+    for name in ["indexes", "log_created"] {
+        fixture.stop_indexer().await;
+        fixture.swap_volume("data/log");
+        fs::rename(fixture.config.data_directory.join(name), fixture.get_path(name)).unwrap();
+        (0..2).for_each(|_| assert_is_refused(&fixture, "mount its volume"));
+        fixture.swap_volume("data/log");
+        fixture.restart_indexer();
+        assert_eq!(fixture.read_feed(None).await.0, [1]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: damage in the last commit is taken for a torn write")]
+async fn known_issue_damaged_last_commit_is_dropped_without_a_synced_end() {
+    let mut fixture = Fixture::start();
+    let (path, mut bytes, ends) = write_journal(&mut fixture).await;
+    fs::remove_file(path.with_file_name("synced_end")).unwrap();
+    bytes[ends[2] - 1] ^= 0x40;
+    fs::write(&path, &bytes[..ends[2]]).unwrap();
+    let is_refused = fixture.open_indexer().is_err();
+    assert!(is_refused, "known issue: damage in the last commit is taken for a torn write");
 }

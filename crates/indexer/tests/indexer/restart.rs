@@ -35,12 +35,17 @@ async fn cursor_of_a_lost_history_is_refused() {
     fixture.publish_entries(0, [first.clone()]).await;
     let cursor = fixture.read_feed(None).await.1.cursor;
     fixture.stop_indexer().await;
-    fs::remove_dir_all(fixture.config.data_directory.join("log")).unwrap();
+    // The old indexes are put beside a new log.
+    fixture.swap_volume("data/indexes");
+    fs::remove_dir_all(&fixture.config.data_directory).unwrap();
+    fixture.archives[0].lock().entries.clear();
+    fixture.restart_indexer();
+    fixture.stop_indexer().await;
+    fixture.swap_volume("data/indexes");
     let message = format!("{:#}", fixture.open_indexer().err().unwrap());
     assert!(message.contains("delete `indexes`"), "{message}");
 
     fs::remove_dir_all(&fixture.config.data_directory).unwrap();
-    fixture.archives[0].lock().entries.clear();
     fixture.restart_indexer();
     fixture.publish_entries(0, [second, first]).await;
     let (client, address) = (fixture.create_client(), fixture.format_address(MERCHANT));

@@ -1,6 +1,8 @@
 //! Records that the indexer has, and a quorum of validators may lack.
 
-use crate::support::{ArchiveEntry, Fixture, wait_for_value, wait_until};
+use quorumpay_protocol::ValidatorIndex;
+
+use crate::support::{ArchiveEntry, Fixture, MERCHANT, wait_for_value, wait_until};
 
 fn count_submissions(fixture: &Fixture, validator: usize, (_, record): &ArchiveEntry) -> usize {
     fixture.archives[validator].lock().submitted.iter().filter(|other| *other == record).count()
@@ -76,4 +78,31 @@ async fn record_expires_only_after_a_quorum_has_applied_it() {
     assert!(!has_expired().await);
     fixture.archives.iter().for_each(|archive| archive.lock().is_deferring = false);
     wait_for_value(true, has_expired).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn large_backlog_expires_only_as_far_as_a_checkpoint_includes_it() {
+    let mut fixture = Fixture::start();
+    fixture.stop_indexer().await;
+    for archive in &fixture.archives {
+        archive.lock().is_deferring = true;
+        archive.lock().fetch_limit = Some(usize::MAX);
+    }
+    fixture.append_payments(0..5);
+    // The checkpoint includes only one of these transfers.
+    let checkpoint = fixture.archives[0].lock().checkpoint.clone();
+    let transfers =
+        [4, 5].map(|number| fixture.keys.sign_transfer(1, number, &[(MERCHANT, number + 1)]));
+    fixture.append_everywhere(&[fixture.certify_batch(&transfers)]);
+    fixture.append_payments(6..16_400);
+    fixture.archives.iter().for_each(|archive| archive.lock().checkpoint.clone_from(&checkpoint));
+    fixture.config.sources = Some([ValidatorIndex(0)].into());
+    fixture.config.buffered_payments = None;
+    fixture.restart_indexer();
+    fixture.publish_entries(0, []).await;
+    fixture.stop_indexer().await;
+    fixture.config.retention_s = 1.try_into().ok();
+    fixture.restart_indexer();
+    wait_for_value(410, async || fixture.get_route(1, "transfers/4").await.0).await;
+    assert_eq!(fixture.get_route(1, "transfers/5").await.0, 200);
 }

@@ -1,5 +1,6 @@
 //! Deletes the oldest records. Their age counts from their arrival, which periodic marks record.
 
+use fjall::PersistMode;
 use quorumpay_protocol::{Address, ChainHash, Sequence, codec};
 use rayon::prelude::*;
 
@@ -121,7 +122,8 @@ impl RecordLog {
         let numbers =
             [self.load_metadata(DELETED_COUNT_KEY)?, self.start.read().get_record_count()];
         let positions = numbers.map(|number| Position::new(number, 0, 0).0);
-        let mut batch = self.database.batch();
+        // Without the sync, a flush of the metadata could make the count durable before the deletions.
+        let mut batch = self.database.batch().durability(Some(PersistMode::SyncData));
         for (keyspace, [first, end]) in
             [(&self.headers, numbers), (&self.chunks, positions), (&self.segments, positions)]
         {

@@ -3,13 +3,15 @@
 use std::collections::{BTreeMap, btree_map::Entry};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use fjall::OwnedWriteBatch;
+use fjall::{OwnedWriteBatch, PersistMode};
 use quorumpay_protocol::{Address, ChainHash, Sequence, Transfer, codec};
 
 use super::{RecordLog, Result, read_value};
 use crate::number_set::{NumberSet, read_ranges, write_ranges};
 
 const COMPARISON_KEY: &str = "comparison";
+/// An ingestion without a key flushes nothing. This one sorts before every address.
+const FLUSH_KEY: [u8; 2] = [0; 2];
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AccountGap {
@@ -100,7 +102,33 @@ impl RecordLog {
     }
 
     pub fn write_gap(&self, account: &Address, gap: &AccountGap) -> Result<()> {
-        Ok(self.gaps.insert(account.0, codec::encode(gap))?)
+        self.gaps.insert(account.0, codec::encode(gap))?;
+        *self.has_unflushed_gaps.lock() = true;
+        Ok(())
+    }
+
+    /// [`Self::save_metadata`] for a value that states what the log lacks.
+    pub fn save_gap_metadata(&self, key: &str, value: &impl BorshSerialize) -> Result<()> {
+        self.save_metadata(key, value)?;
+        *self.has_unflushed_gaps.lock() = true;
+        Ok(())
+    }
+
+    /// Writes changed gaps and their metadata to tables. The database deletes its oldest journal without
+    /// recording that, so a start cannot notice the loss of one.
+    pub fn flush_gaps(&self) -> Result<()> {
+        let mut has_unflushed_gaps = self.has_unflushed_gaps.lock();
+        if *has_unflushed_gaps {
+            self.database.persist(PersistMode::SyncData)?;
+            for keyspace in [&self.gaps, &self.metadata] {
+                // Unlike a rotation of the memtable, this reports a failed write.
+                let mut ingestion = keyspace.start_ingestion()?;
+                ingestion.write(FLUSH_KEY, [])?;
+                ingestion.finish()?;
+            }
+            *has_unflushed_gaps = false;
+        }
+        Ok(())
     }
 
     pub fn load_comparison(&self) -> Result<Comparison> {
@@ -108,7 +136,7 @@ impl RecordLog {
     }
 
     pub fn save_comparison(&self, comparison: Comparison) -> Result<()> {
-        self.save_metadata(COMPARISON_KEY, &comparison)
+        self.save_gap_metadata(COMPARISON_KEY, &comparison)
     }
 
     /// Adds the reduced gaps to `batch`. The caller holds `gap_lock` until it has committed that.

@@ -56,7 +56,7 @@ impl RecordLog {
                 self.write_gap(&slot.sender, &gap)?;
             }
         }
-        Ok(())
+        self.flush_gaps()
     }
 
     pub(super) fn delete_old_chunks(&self) -> Result<()> {

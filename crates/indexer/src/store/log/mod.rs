@@ -45,6 +45,8 @@ const KEYSPACES: [(&str, u8); 6] = [
     ("gaps", 3),
 ];
 const COMMIT_TAG_KEY: &str = "commit_tag";
+/// The first record whose commit has a [`build_commit_marker`] key.
+const MARKED_START_KEY: &str = "marked_start";
 const IDENTITY_KEY: &str = "identity";
 /// Distinguishes the position of a stored record in [`RecordLog::record_ids`].
 const STORED_OUTPUT: usize = 1;
@@ -134,6 +136,8 @@ pub struct RecordLog {
     start: RwLock<ArchiveCursor>,
     /// Held from reading a gap until writing it, because both commits and expiry change gaps.
     gap_lock: Mutex<()>,
+    /// Whether only a journal has a change of the gaps or of their metadata.
+    has_unflushed_gaps: Mutex<bool>,
     synced_end: SyncedEnd,
     /// The number of records that were durable before this start.
     expected_count: u64,
@@ -192,6 +196,7 @@ impl RecordLog {
             metadata,
             start,
             gap_lock: Mutex::default(),
+            has_unflushed_gaps: Mutex::new(true),
             synced_end: SyncedEnd::open(directory)?,
             expected_count: expected_end.map_or(0, |end| end.get_record_count()),
             expiry_filter,
@@ -212,8 +217,13 @@ impl RecordLog {
     /// each keyspace loses its last writes to that journal, and so a part of that record.
     fn check_journal_ends(&self, journal_starts: Vec<u64>) -> Result<()> {
         let start = self.lock_start().get_record_count();
+        let marked_start = read_value(&self.metadata, MARKED_START_KEY)?.unwrap_or(u64::MAX);
         for end in journal_starts.into_iter().chain([self.expected_count]) {
-            if end > start && self.read_entry(end - 1)?.is_none() {
+            if end > start
+                && (self.read_entry(end - 1)?.is_none()
+                    || (end > marked_start
+                        && !self.segments.contains_key(build_commit_marker(end))?))
+            {
                 return Err(StoreError::LostRecord(end - 1));
             }
         }
@@ -226,6 +236,9 @@ impl RecordLog {
         let has_later_record = self.headers.range(actual.to_be_bytes()..).next().is_some();
         if actual < self.expected_count || has_later_record {
             return Err(StoreError::LostRecord(actual));
+        }
+        if !self.metadata.contains_key(MARKED_START_KEY)? {
+            self.save_metadata(MARKED_START_KEY, &actual)?;
         }
         // Commits have no tag up to format version 3.
         if self.load_metadata::<[u8; 32]>(COMMIT_TAG_KEY)? != build_commit_tag(end) {
@@ -271,6 +284,7 @@ impl RecordLog {
             self.insert_transfers(&mut batch, number, hashed);
         }
         if !entries.is_empty() {
+            batch.insert(&self.segments, build_commit_marker(end.get_record_count()), []);
             batch.insert(&self.metadata, COMMIT_TAG_KEY, build_commit_tag(end));
         }
         let changes_gaps = !fill.transfers.is_empty() || fill.needs_comparison;
@@ -279,6 +293,10 @@ impl RecordLog {
             self.fill_gaps(&mut batch, fill)?;
         }
         batch.commit()?;
+        if changes_gaps {
+            *self.has_unflushed_gaps.lock() = true;
+            self.flush_gaps()?;
+        }
         if !entries.is_empty() {
             self.synced_end.write_end(end)?;
         }
@@ -335,8 +353,10 @@ impl RecordLog {
         self.load_metadata(&build_source_key(source))
     }
 
-    /// Needs no sync: an old cursor only repeats some lists.
+    /// Needs no sync: an old cursor only repeats some lists. A new one must not outlive the omissions
+    /// that it has passed.
     pub fn save_source_cursor(&self, source: ValidatorIndex, cursor: ArchiveCursor) -> Result<()> {
+        self.flush_gaps()?;
         self.save_metadata(&build_source_key(source), &cursor)
     }
 
@@ -353,6 +373,12 @@ impl RecordLog {
 /// Returns the key of the chunk that holds the transfer at `transfer_index`.
 fn build_chunk_key(record_number: u64, transfer_index: usize) -> [u8; 8] {
     Position::new(record_number, transfer_index - transfer_index % CHUNK_LENGTH, 0).0.to_be_bytes()
+}
+
+/// Returns a key that shows whether the segments include the commit that ends at `record_count`, whose
+/// last record may have none. No segment starts at output 0.
+fn build_commit_marker(record_count: u64) -> [u8; 8] {
+    Position::new(record_count - 1, 0, 0).0.to_be_bytes()
 }
 
 fn build_source_key(source: ValidatorIndex) -> String {
