@@ -14,9 +14,18 @@ An operation whose first attempt is shed selectively goes behind the others at o
 
 Doing so after every selective shed left none, and 8 with twice the replays, but a burst then no longer drained oldest first.
 
-## Cost
+A model that reviewed this found it worse than no fix in a partial slowdown, where payments too are shed selectively: they landed in a priority in which each
+replay still had three resends. Now an operation that has left the first priority loses another with each selective shed.
+`payments_of_a_slowdown_or_short_stall_finish_beside_many_replays` fails without that. Demoting only on shed resends also broke the order of a burst.
 
-Beside a tenth as many replays, the p99 of the stall's payments fell from 3.3 to 0.9 s, but 13 payments took over 5 s, where none had.
+The p99 of 30,000 payments in the model, and how many took over 5 s, with 500 ms at the reduced capacity:
+
+| capacity | replays | no fix | first fix | now |
+| --- | --- | --- | --- | --- |
+| 0 | 10% | 3.9 s; 0 | 1.5 s | 1.5 s; 0 |
+| 0 | 20% | unfinished; 7,228 | | 1.7 s; 5 |
+| 8 of 26 | 10% | 3.2 s; 0 | 6.8 s; 3,227 | 0.8 s; 0 |
+| 8 of 26 | 20% | unfinished; 3,232 | | 3.4 s; 0 |
 
 ## Open
 

@@ -242,8 +242,9 @@ impl OpenOperation {
         let flow = self.get_flow(set);
         flow.record_shed(now, self.is_paced);
         if flow.has_result_since(now.saturating_sub(SELECTIVE_SHED_INTERVAL)) {
-            // Resending each new replay at the first priority could take all resends.
-            self.selective_shed_count += if self.is_paced { 1 } else { SHEDS_PER_PRIORITY };
+            // Only a burst's resends get several turns. Those of replays could take all resends.
+            let is_first_priority = self.is_paced && self.selective_shed_count < SHEDS_PER_PRIORITY;
+            self.selective_shed_count += if is_first_priority { 1 } else { SHEDS_PER_PRIORITY };
             // Results pace the resends, and a growing backoff would only lose the operation its turn.
             self.failure_count = 0;
         }

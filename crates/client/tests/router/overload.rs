@@ -123,13 +123,13 @@ fn known_issue_slow_gateway_that_sheds_nothing_keeps_its_accounts() {
     assert!(latency < 250, "known issue: p99 is {latency} ms");
 }
 
-/// Returns the latencies of the payments of a stall of 300 ms and of the next second, beside a fifth as many
-/// replays, ascending.
-fn measure_stall_beside_many_replays() -> Vec<u64> {
+/// Returns the latencies of the payments of `stall_millis` at `stall_capacity` and of the next second,
+/// beside a fifth as many replays, ascending.
+fn measure_stall_beside_many_replays(stall_capacity: usize, stall_millis: u64) -> Vec<u64> {
     let mut model = Model::new();
     run_with_replays(&mut model, 4, 4100);
-    model.capacity = 0;
-    let mut tags = run_with_replays(&mut model, 4, 300);
+    model.capacity = stall_capacity;
+    let mut tags = run_with_replays(&mut model, 4, stall_millis);
     model.capacity = CAPACITY;
     tags.extend(run_with_replays(&mut model, 4, 1000));
     run_with_replays(&mut model, 4, 6000);
@@ -140,14 +140,23 @@ fn measure_stall_beside_many_replays() -> Vec<u64> {
 
 #[test]
 fn many_shed_replays_do_not_take_the_resends_of_a_stall() {
-    let latencies = measure_stall_beside_many_replays();
+    let latencies = measure_stall_beside_many_replays(0, 300);
     let latency = latencies[latencies.len() * 99 / 100];
     assert!(latency < 1500, "{latency} ms");
 }
 
 #[test]
+fn payments_of_a_slowdown_or_short_stall_finish_beside_many_replays() {
+    for (stall_capacity, stall_millis) in [(8, 500), (0, 300)] {
+        let latency =
+            measure_stall_beside_many_replays(stall_capacity, stall_millis).pop().unwrap();
+        assert!(latency < 5000, "{latency} ms at a capacity of {stall_capacity}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue: a payment")]
 fn known_issue_payment_that_is_shed_like_a_replay_waits_behind_the_replays() {
-    let latency = measure_stall_beside_many_replays().pop().unwrap();
+    let latency = measure_stall_beside_many_replays(0, 500).pop().unwrap();
     assert!(latency < 5000, "known issue: a payment has no result after 5 s");
 }
