@@ -91,8 +91,12 @@ pub(crate) struct RecoveryClient {
     max_page_bytes: usize,
     keepalive_time: Duration,
     follower: ArchiveFollower,
-    /// The highest checkpoint that a report has named.
-    reported_checkpoint: CheckpointRank,
+    /// When the validator first asked for reports, unless it has been active since.
+    report_start_time: Option<Duration>,
+    /// Until then, only reporters that the recovery cannot omit cause a download. A report's checkpoint
+    /// may be false, and an installation restarts all reports, so each is followed by a backoff as long
+    /// as the recovery so far.
+    download_backoff_end: Duration,
 }
 
 impl RecoveryClient {
@@ -103,7 +107,8 @@ impl RecoveryClient {
         let config = FollowerConfig { needs_causal_order: false, ..FollowerConfig::default() };
         Self {
             task: None,
-            reported_checkpoint: CheckpointRank::ZERO,
+            report_start_time: None,
+            download_backoff_end: Duration::ZERO,
             poll_time: Some(Duration::ZERO),
             jobs: committee.iter_indexes().map(|_| RetryState::IDLE).collect(),
             page_window: Downlink::new(committee.get_size()),
@@ -130,7 +135,9 @@ impl RecoveryClient {
                 None => continue,
                 Some(_) if !context.is_connected(peer) => "a connection",
                 Some(Step::Attestation) => "an attestation",
-                Some(Step::Page { .. }) if self.needs_checkpoint() => "a report or its checkpoint",
+                Some(Step::Page { .. }) if self.needs_checkpoint(context) => {
+                    "a report or its checkpoint"
+                }
                 Some(Step::Page { .. }) => "a report",
                 Some(Step::Chain { .. }) => "reported records",
             };
@@ -142,9 +149,13 @@ impl RecoveryClient {
         Vec::from_iter(parts).join(", ")
     }
 
-    /// Returns whether a report names a checkpoint that the recovering validator lacks.
-    pub(crate) fn needs_checkpoint(&self) -> bool {
-        self.lacks_checkpoint(self.reported_checkpoint)
+    /// Returns whether to download a checkpoint, because reports name one that the validator lacks.
+    pub(crate) fn needs_checkpoint<K>(&self, context: &Context<K>) -> bool {
+        let committee = context.network.get_committee();
+        let blocked_count =
+            self.jobs.iter().filter(|job| self.lacks_checkpoint(job.checkpoint)).count();
+        let is_quorum_blocked = blocked_count + committee.get_quorum() >= committee.get_size();
+        blocked_count > 0 && (is_quorum_blocked || context.timer.now >= self.download_backoff_end)
     }
 
     fn lacks_checkpoint(&self, rank: CheckpointRank) -> bool {
@@ -312,7 +323,7 @@ impl RecoveryClient {
         let (peer, now) = (reply.validator, context.timer.now);
         match (kind, reply.response) {
             (RequestKind::Poll, response) => {
-                self.handle_task(response);
+                self.handle_task(now, response);
                 let is_active = self.is_validator_active();
                 let interval = if is_active { IDLE_POLL_INTERVAL } else { BUSY_POLL_INTERVAL };
                 self.poll_time = Some(context.timer.now + interval);
@@ -325,7 +336,6 @@ impl RecoveryClient {
                     let byte_count = get_encoded_length(page).min(TARGET_LIST_BYTES);
                     self.max_page_bytes = self.max_page_bytes.max(byte_count);
                     measures_link = 2 * byte_count >= self.max_page_bytes;
-                    self.reported_checkpoint = self.reported_checkpoint.max(page.body.checkpoint);
                 }
                 if let Some(window) = self.find_window(step) {
                     window.finish_fetch(now, peer, reply.send_time, measures_link);
@@ -341,7 +351,7 @@ impl RecoveryClient {
                 context.send_own_request(&Request::Recover(input), kind);
             }
             (RequestKind::SubmitInput { peer, step, list }, response) => {
-                self.handle_task(response);
+                self.handle_task(now, response);
                 let has_progress = self.find_step(peer) != Some(step);
                 self.finish_step(now, peer, has_progress);
                 if !has_progress && let Some(list) = list {
@@ -376,9 +386,20 @@ impl RecoveryClient {
         }
     }
 
-    fn handle_task(&mut self, response: Option<Response>) {
+    fn handle_task(&mut self, now: Duration, response: Option<Response>) {
         match response {
-            Some(Response::Task(task)) => self.task = Some(task),
+            Some(Response::Task(task)) => {
+                if let RecoveryTask::Report { checkpoint, .. } = task {
+                    let start_time = *self.report_start_time.get_or_insert(now);
+                    if self.lacks_checkpoint(checkpoint) {
+                        self.download_backoff_end = now + now.saturating_sub(start_time);
+                    }
+                }
+                self.task = Some(task);
+                if self.is_validator_active() {
+                    (self.report_start_time, self.download_backoff_end) = (None, Duration::ZERO);
+                }
+            }
             Some(Response::Rejected(Rejection::Unauthorized)) => {
                 tracing::error!("the validator's `relay_key` is not the public key of this relay");
             }

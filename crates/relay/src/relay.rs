@@ -124,7 +124,7 @@ impl Relay {
         if context.is_connected(context.own_validator) {
             self.double_signing.poll(context);
             self.catch_up.set_active_validators(self.resolver.driver.get_active_validators(now));
-            let backlog = match self.recovery.needs_checkpoint() {
+            let backlog = match self.recovery.needs_checkpoint(context) {
                 true => Backlog::Pruned,
                 false => self.catch_up.classify_backlog(context.network.get_committee(), now),
             };
@@ -236,6 +236,9 @@ impl Relay {
             RequestKind::Repair(kind) => self.repair.handle_reply(context, kind, reply),
             RequestKind::Abandoned(kind) => self.resolver.handle_reply(context, kind, reply),
             RequestKind::CatchUp(kind) => {
+                if reply.validator == context.own_validator {
+                    self.state_sync.record_catch_up_response(reply.response.as_ref());
+                }
                 if self.catch_up.handle_reply(context, kind, reply).is_err() {
                     tracing::warn!("the validator's archive was rebuilt; resetting all cursors");
                     self.restart(&CatchUpCursors::default());

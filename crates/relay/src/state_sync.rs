@@ -1,6 +1,6 @@
 //! State sync: hands the own validator the newest certified checkpoint, if it needs pruned records or is
-//! so far behind that this is faster than catch-up, or has lost the checkpoint's file. The validator
-//! verifies everything.
+//! so far behind that this is faster than catch-up, or has lost the checkpoint's file, or has no room for
+//! records. The validator verifies everything.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -81,6 +81,8 @@ pub(crate) struct StateSync {
     /// When the download started, or last stored a chunk.
     progress_time: Duration,
     is_starting: bool,
+    /// Whether the validator has refused the last records since its newest checkpoint for lack of space.
+    is_disk_full: bool,
     start_backoff: BackoffTimer,
 }
 
@@ -98,6 +100,7 @@ impl StateSync {
             download_serial: 0,
             progress_time: Duration::ZERO,
             is_starting: false,
+            is_disk_full: false,
             start_backoff: BackoffTimer::new(START_BACKOFF),
         }
     }
@@ -114,6 +117,15 @@ impl StateSync {
 
     pub(crate) fn count_missing_chunks(&self) -> usize {
         self.download.as_ref().map_or(0, CheckpointDownload::count_missing_chunks)
+    }
+
+    /// Takes the own validator's response to catch-up. A full one accepts a download only if that frees it.
+    pub(crate) fn record_catch_up_response(&mut self, response: Option<&Response>) {
+        match response {
+            Some(Response::Rejected(Rejection::DiskFull)) => self.is_disk_full = true,
+            Some(Response::Applied(_)) => self.is_disk_full = false,
+            _ => {}
+        }
     }
 
     pub(crate) fn handle_disconnected<K>(
@@ -133,7 +145,8 @@ impl StateSync {
         is_validator_active: bool,
     ) {
         let lacks_file = is_validator_active && self.lacks_file(context.own_validator);
-        let is_needed = backlog == Backlog::Pruned || self.is_far_behind() || lacks_file;
+        let is_needed =
+            backlog == Backlog::Pruned || self.is_far_behind() || lacks_file || self.is_disk_full;
         let own_rank = self.get_own_checkpoint();
         let is_useful = |certificate: &Arc<CheckpointCertificate>| {
             let rank = certificate.checkpoint.get_rank();
@@ -330,6 +343,7 @@ impl StateSync {
         let Some(Response::Sync(status)) = response else { return false };
         if self.get_own_checkpoint() < Some(status.checkpoint) {
             self.start_backoff.reset();
+            self.is_disk_full = false;
         }
         self.status = Some(status);
         self.initial_checkpoint.get_or_insert(status.checkpoint);

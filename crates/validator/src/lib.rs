@@ -32,7 +32,7 @@ pub use machine::{
 pub use maintenance::{Maintenance, SnapshotRequest};
 pub use quorumpay_ledger::MAX_RECENT_LOCK_AGE;
 pub use quorumpay_ledger::OpeningAllowance;
-pub use retention::{ConsumerPosition, Retention};
+pub use retention::{ConsumerPosition, PruningWait, Retention};
 pub use scrub::{ScrubHost, Scrubber, Stopped};
 pub use server::run;
 pub use standby::Standby;

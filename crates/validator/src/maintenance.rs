@@ -12,9 +12,10 @@ use quorumpay_storage::{
 };
 
 use crate::{
-    Disks, Event, FileLoss, Retention, Settings,
+    Disks, Event, FileLoss, PruningWait, Retention, Settings,
     lost_files::{find_missing_file, generate_marker_name},
     machine::{Archives, DamageSet},
+    retention::RESERVE_DIVISOR,
     store::StoreStatus,
 };
 
@@ -51,6 +52,7 @@ pub struct Maintenance {
     /// Those of the last durable snapshot.
     snapshot_files: Vec<String>,
     was_full: bool,
+    pruning_wait: PruningWait,
     reported_free_bytes: u64,
     /// The result of [`Self::record_log_loss`] for the present loss.
     marker_name: Option<String>,
@@ -80,6 +82,7 @@ impl Maintenance {
             is_snapshot_pending: false,
             attempted_free_bytes: 0,
             was_full: false,
+            pruning_wait: PruningWait::None,
             reported_free_bytes: u64::MAX,
             marker_name: None,
         }
@@ -96,7 +99,8 @@ impl Maintenance {
 
     /// Checks the free space, and returns the events for the validator.
     pub fn check_free_space(&mut self) -> Result<Vec<Event>, StorageError> {
-        while self.get_headroom()? < self.min_free_bytes
+        // The log may share the disk of the archives.
+        while (self.pruning_wait != PruningWait::None || self.get_headroom()? < self.min_free_bytes)
             && self.allocator.remove_covered_segment()?
         {}
         if self.allocator.get_headroom()? < self.min_free_bytes && self.can_release_space() {
@@ -105,9 +109,18 @@ impl Maintenance {
         let (headroom_bytes, free_bytes) =
             (self.get_headroom()?, self.disks.data.get_free_bytes()?);
         metrics::gauge!("quorumpay_validator_disk_headroom_bytes").set(headroom_bytes as f64);
-        let is_full = headroom_bytes < self.min_free_bytes
-            || self.store_status.has_unwritten_entries.load(SeqCst);
+        let has_unwritten_entries = self.store_status.has_unwritten_entries.load(SeqCst);
+        let lacks_headroom = |byte_count| headroom_bytes < byte_count || has_unwritten_entries;
+        let is_full = lacks_headroom(self.min_free_bytes);
+        let pruning_wait = match lacks_headroom(self.min_free_bytes / RESERVE_DIVISOR) {
+            true => PruningWait::None,
+            false => self.retention.get_pruning_wait()?,
+        };
         let mut events = Vec::new();
+        if pruning_wait != mem::replace(&mut self.pruning_wait, pruning_wait) {
+            tracing::info!(headroom_bytes, ?pruning_wait, "pruning's wait for checkpoints changed");
+            events.push(Event::PruningWait(pruning_wait));
+        }
         if is_full != mem::replace(&mut self.was_full, is_full) {
             match is_full {
                 true => tracing::error!(
@@ -123,7 +136,9 @@ impl Maintenance {
             events.push(Event::FreeBytes(free_bytes));
         }
         // A snapshot may be larger than `min_free_bytes`, and must then start before the disk is full.
-        if (is_full || free_bytes < SNAPSHOT_SPACE_FACTOR * self.retention.get_checkpoint_bytes())
+        if (is_full
+            || pruning_wait != PruningWait::None
+            || free_bytes < SNAPSHOT_SPACE_FACTOR * self.retention.get_checkpoint_bytes())
             && free_bytes >= MIN_SNAPSHOT_BYTES
             && self.can_release_space()
             && let total_bytes = free_bytes + self.disks.archive.get_free_bytes()?
@@ -242,8 +257,9 @@ impl Maintenance {
     /// Returns whether another program has taken the space of an installation's snapshot. That snapshot
     /// then waits, because abandoning it is an error.
     pub fn is_snapshot_paused(&self) -> bool {
-        self.is_installing
-            && self.reported_free_bytes < self.min_free_bytes.min(MAX_SNAPSHOT_STEP_BYTES)
+        // An installation may start with twice as much headroom. See `PruningWait`.
+        let min_free_bytes = self.min_free_bytes.div_ceil(2 * RESERVE_DIVISOR);
+        self.is_installing && self.reported_free_bytes < min_free_bytes.min(MAX_SNAPSHOT_STEP_BYTES)
     }
 
     /// Returns the argument of [`crate::Validator::continue_snapshot`].

@@ -37,6 +37,19 @@ const NEARLY_FULL_FACTOR: u64 = 16;
 /// It is also nearly full without room for one signed checkpoint and one in progress. A validator that
 /// cannot store a checkpoint could never prune its later records.
 const RESERVED_CHECKPOINT_COUNT: u64 = 2;
+/// The thresholds of [`PruningWait`] count in this fraction of `min_free_bytes`.
+pub(crate) const RESERVE_DIVISOR: u64 = 4;
+
+/// Whether a nearly full archive disk waits for the two checkpoints that let pruning free it. The validator
+/// then stops voting early, because signers must exchange their last records, and the second checkpoint
+/// needs a new transfer. Checkpoints may use all but a quarter of `min_free_bytes`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PruningWait {
+    None,
+    /// The own relay's records still leave room for a checkpoint.
+    WithCatchUp,
+    CheckpointsOnly,
+}
 
 pub(crate) const HISTORY_ADVICE: &str = "records are deleted only after an exporter or indexer in \
     `history_keys` has stored them, or if `archive_limit_bytes` is set";
@@ -71,6 +84,20 @@ struct Bounds {
     snapshot_locks: Range<u64>,
     consumers: Vec<(String, ConsumerPosition)>,
     has_warned: bool,
+}
+
+impl Bounds {
+    /// Returns the end of the prefix that the consumers permit to prune, and the name of the slowest.
+    fn find_slowest_consumer(&self, has_explicit_limit: bool) -> Option<(u64, &str)> {
+        let consumers = Vec::from_iter(
+            self.consumers.iter().map(|(name, position)| (*position.0.lock(), &**name)),
+        );
+        let positions = consumers.iter().map(|(last, name)| (last.end.0, *name));
+        let are_all_filtered = consumers.iter().all(|(last, _)| last.is_filtered);
+        let absent_consumer = (!has_explicit_limit && are_all_filtered)
+            .then_some((0, "an exporter or an indexer without `accounts` in `history_keys`"));
+        positions.chain(absent_consumer).min()
+    }
 }
 
 /// Any thread may move its bounds, and the maintenance thread prunes.
@@ -164,25 +191,14 @@ impl Retention {
 
         let CoveredPrefix { checkpoint, end } = bounds.covered;
         let safe_end = end.0.min(bounds.snapshot_record_count.saturating_sub(1));
-        let consumers = Vec::from_iter(
-            bounds.consumers.iter().map(|(name, position)| (*position.0.lock(), &**name)),
-        );
-        let positions = consumers.iter().map(|(last, name)| (last.end.0, *name));
-        let are_all_filtered = consumers.iter().all(|(last, _)| last.is_filtered);
-        let absent_consumer = (self.limit_bytes.is_none() && are_all_filtered)
-            .then_some((0, "an exporter or an indexer without `accounts` in `history_keys`"));
-        let (end, blocker) = positions
-            .chain(absent_consumer)
-            .min()
+        let (end, blocker) = bounds
+            .find_slowest_consumer(self.limit_bytes.is_some())
             .filter(|(position, _)| *position < safe_end)
             .map_or_else(
                 || (safe_end, "checkpoints".to_owned()),
                 |(position, name)| (position, name.to_owned()),
             );
-        let segments = self.records.list_segments();
-        let prunable = segments.iter().take_while(|segment| segment.entries.end <= end);
-        let required_bytes =
-            used_bytes.saturating_sub(prunable.map(|segment| segment.byte_count).sum());
+        let required_bytes = used_bytes.saturating_sub(self.count_prunable_bytes(end));
         metrics::gauge!("quorumpay_validator_archive_bytes").set(used_bytes as f64);
         metrics::gauge!("quorumpay_validator_archive_required_bytes").set(required_bytes as f64);
         metrics::gauge!("quorumpay_validator_archive_limit_bytes").set(limit_bytes as f64);
@@ -201,7 +217,7 @@ impl Retention {
         }
 
         // A small history must not keep the validator from voting or from storing a checkpoint either.
-        let is_dispensable = self.limit_bytes.is_none_or(|limit_bytes| used_bytes > limit_bytes);
+        let is_dispensable = self.is_dispensable(used_bytes);
         let lacks_reserve = free_bytes / 2 < self.min_free_bytes || free_bytes < reserved_bytes;
         let is_nearly_full = is_nearly_full || (is_dispensable && lacks_reserve);
         if (used_bytes > limit_bytes || is_nearly_full) && self.records.prune(end, checkpoint.0)? {
@@ -218,6 +234,40 @@ impl Retention {
             );
         }
         Ok(is_lost)
+    }
+
+    /// Returns [`PruningWait::None`] unless new checkpoints are necessary and sufficient to free the disk.
+    pub(crate) fn get_pruning_wait(&self) -> Result<PruningWait, StorageError> {
+        let (used_bytes, free_bytes) = (self.get_used_bytes(), self.disk.get_free_bytes()?);
+        let (bounds, step_bytes) = (self.bounds.lock(), self.min_free_bytes / RESERVE_DIVISOR);
+        let payment_threshold =
+            self.min_free_bytes.saturating_add(step_bytes + bounds.checkpoint_bytes);
+        let catch_up_threshold = 2 * step_bytes + bounds.checkpoint_bytes;
+        let missing_bytes = payment_threshold.saturating_sub(free_bytes);
+        if missing_bytes == 0 || !(self.is_dispensable(used_bytes) || free_bytes < used_bytes / 4) {
+            return Ok(PruningWait::None);
+        }
+        let consumer = bounds.find_slowest_consumer(self.limit_bytes.is_some());
+        let last_position = self.records.get_length().saturating_sub(1);
+        let end = consumer.map_or(last_position, |(position, _)| position.min(last_position));
+        let is_waiting = self.count_prunable_bytes(end.min(bounds.covered.end.0)) < missing_bytes
+            && self.count_prunable_bytes(end) >= missing_bytes;
+        Ok(match is_waiting {
+            false => PruningWait::None,
+            true if free_bytes >= catch_up_threshold => PruningWait::WithCatchUp,
+            true => PruningWait::CheckpointsOnly,
+        })
+    }
+
+    fn is_dispensable(&self, used_bytes: u64) -> bool {
+        self.limit_bytes.is_none_or(|limit_bytes| used_bytes > limit_bytes)
+    }
+
+    /// Returns the size of the record segments below position `end`.
+    fn count_prunable_bytes(&self, end: u64) -> u64 {
+        let segments = self.records.list_segments();
+        let prunable = segments.iter().take_while(|segment| segment.entries.end <= end);
+        prunable.map(|segment| segment.byte_count).sum()
     }
 
     fn get_used_bytes(&self) -> u64 {

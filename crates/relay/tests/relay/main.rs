@@ -8,6 +8,7 @@ mod cluster;
 mod double_signing;
 mod duplicates;
 mod faulty_peers;
+mod full_disk;
 mod pruning;
 mod recovery;
 mod repair;

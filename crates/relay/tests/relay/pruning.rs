@@ -307,26 +307,6 @@ fn known_issue_explicit_limit_on_an_undersized_volume_stops_checkpoints() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a full disk takes no checkpoint that would permit pruning")]
-fn known_issue_disk_that_fills_without_checkpoints_stays_full() {
-    let mut cluster = start_cluster(4, ACCOUNT_COUNT);
-    cluster.nodes[0].settings.min_free_bytes = 100_000;
-    restart_validator(&mut cluster, 0);
-    let cursors = cluster.stop_relay(0);
-    add_records(&mut cluster, 0..4, 200);
-    let disk = &cluster.nodes[0].archive;
-    disk.set_capacity(Some(disk.get_used_bytes() + 99_000));
-    cluster.wait_until(TIMEOUT, |cluster| cluster.get_status(0).is_disk_full);
-    cluster.start_relay(0, &cursors);
-    add_checkpoints(&mut cluster, 1..4, 3);
-    assert_eq!(
-        prune_and_check_disk(&mut cluster),
-        (true, false),
-        "known issue: a full disk takes no checkpoint that would permit pruning"
-    );
-}
-
-#[test]
 fn uncertified_rows_are_deleted_if_the_disk_is_full_or_the_next_checkpoint_does_not_fit() {
     let has_uncertified_rows = |cluster: &mut Cluster| {
         let names = cluster.nodes[0].archive.list_files().unwrap();

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use quorumpay_protocol::{
-    ArchivePosition,
-    checkpoint::CHUNK_ROWS,
+    ArchivePosition, CheckpointRank,
+    checkpoint::{CHUNK_ROWS, SyncInput},
     message::{Request, Response},
 };
 use quorumpay_storage::Disk;
+use quorumpay_testkit::Role;
 
 use crate::{
     cluster::{ACCOUNT_COUNT, Cluster},
@@ -68,6 +69,32 @@ fn checkpoint_that_one_peer_has_installed_is_downloaded_once_that_peer_is_requir
 }
 
 #[test]
+fn report_with_a_false_checkpoint_does_not_cause_a_download_of_each_new_one() {
+    let mut cluster = start_cluster(7, ACCOUNT_COUNT);
+    for node in &mut cluster.nodes {
+        node.get_components().maintenance.get_retention().add_consumer("export");
+    }
+    cluster.nodes[1].interceptor = Some(Box::new(|_, mut response| {
+        if let Response::Report(page) = &mut response {
+            page.body.checkpoint = CheckpointRank(u64::MAX);
+        }
+        Some(response)
+    }));
+    // The recovery waits for this reporter.
+    cluster.nodes[2].interceptor = Some(Box::new(|request, response| {
+        (!matches!(request, Request::Report { .. })).then_some(response)
+    }));
+    wipe_validator(&mut cluster, 0);
+    add_checkpoints(&mut cluster, 1..7, 16);
+    cluster.nodes[2].interceptor = None;
+    wait_until_active(&mut cluster, 0);
+    let downloads = (cluster.requests.iter())
+        .filter(|sent| matches!(sent.request, Request::Sync(SyncInput::Start(_))));
+    let download_count = downloads.count();
+    assert!(download_count <= 5, "{download_count} downloads of 16 checkpoints");
+}
+
+#[test]
 fn download_uses_most_of_a_slow_link_and_its_sources_count_as_active() {
     let (mut cluster, bytes_per_second) = (start_cluster(10, 4 * CHUNK_ROWS), 125_000);
     cluster.stop_validator(0);
@@ -107,6 +134,26 @@ fn download_that_outlasts_many_checkpoints_suffices_while_peers_have_the_later_r
     add_checkpoints(&mut cluster, 0..3, 20);
     assert_eq!(get_archive_start(&mut cluster, 0), 6);
     assert_eq!((get_ranks(&mut cluster, 3).1, cluster.get_status(3).applied_count), (6, 66));
+}
+
+#[test]
+#[should_panic(expected = "known issue: another peer takes the one open checkpoint file")]
+fn known_issue_requests_for_other_checkpoints_restart_a_slow_download() {
+    let mut cluster = start_slow_download(6);
+    for _ in 0..20 {
+        for index in 0..3 {
+            let response = cluster.send_request(index, Role::Delegate, Request::ListCheckpoints);
+            let Response::Checkpoints(certificates) = response else { panic!("got {response:?}") };
+            let root = certificates[1].checkpoint.root;
+            cluster.send_request(index, Role::Delegate, Request::FetchChunk { root, index: 0 });
+        }
+        add_checkpoints(&mut cluster, 0..3, 1);
+    }
+    assert_eq!(
+        get_ranks(&mut cluster, 3).1,
+        6,
+        "known issue: another peer takes the one open checkpoint file"
+    );
 }
 
 #[test]

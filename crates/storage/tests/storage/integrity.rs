@@ -302,3 +302,21 @@ fn start_overwrites_no_watermark_copy_unless_the_disk_is_full() {
         assert_eq!(fixture.restart(), (make_payloads(0..4), Intact));
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a start on a full disk can tear the watermark")]
+fn known_issue_torn_watermark_of_a_start_on_a_full_disk_needs_a_recovery() {
+    let fixture = Fixture::new(1);
+    fixture.create_log(3);
+    let original = read_file(&fixture.key, WATERMARK_NAME).unwrap().unwrap();
+    fixture.key.link_file(WATERMARK_NAME, "original").unwrap();
+    fixture.key.set_capacity(Some(0));
+    drop(fixture.open_log().unwrap());
+    let overwritten = read_file(&fixture.key, "original").unwrap().unwrap();
+    if let Some(offset) = original.iter().zip(&overwritten).position(|(old, new)| old != new) {
+        fixture.key.corrupt_byte(WATERMARK_NAME, offset as u64);
+    }
+    fixture.key.set_capacity(None);
+    let (_, integrity) = fixture.restart();
+    assert_eq!(integrity, Intact, "known issue: a start on a full disk can tear the watermark");
+}

@@ -12,6 +12,7 @@ use super::{
     incoming::IncomingRequest,
     job::{Completion, Job},
 };
+use crate::PruningWait;
 
 pub enum Event {
     Request(IncomingRequest),
@@ -27,6 +28,7 @@ pub enum Event {
     Installed,
     /// Whether a disk has too little free space.
     DiskFull(bool),
+    PruningWait(PruningWait),
     /// A restart would fail, so a new snapshot is due.
     SnapshotDamaged,
     /// See [`crate::FileLoss::is_log_lost`].

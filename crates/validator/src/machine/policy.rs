@@ -12,6 +12,7 @@ use quorumpay_protocol::{
 };
 
 use super::client::{Role, TrafficClass};
+use crate::PruningWait;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Access {
@@ -49,6 +50,8 @@ enum LedgerUse {
     /// validators that have lost their logs can still recover one after another. The report's job refuses
     /// unless that recovery is certain.
     Reports,
+    /// It stores a checkpoint, which may free a full disk.
+    Downloads,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -106,7 +109,7 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
         },
         Request::Sync(input) => match input {
             SyncInput::Poll => (OwnRelay, Query, AnyPhase, Reads),
-            SyncInput::Start(_) | SyncInput::Chunk(_) => (OwnRelay, Query, AnyPhase, Writes),
+            SyncInput::Start(_) | SyncInput::Chunk(_) => (OwnRelay, Query, AnyPhase, Downloads),
         },
         Request::DoubleSigning(request) => match request {
             DoubleSigningRequest::SignHeartbeat(_) => (Delegates, Query, AnyPhase, Reads),
@@ -135,12 +138,32 @@ pub(crate) struct Availability {
     pub is_catching_up: bool,
     pub is_disk_full: bool,
     pub is_log_lost: bool,
+    pub pruning_wait: PruningWait,
+    /// Whether the newest checkpoint has as many transfers as the ledger, so that the next needs a payment.
+    pub is_checkpoint_current: bool,
 }
 
 impl Availability {
     /// Returns whether the validator can take locks and apply certificates.
     pub fn can_write(self) -> bool {
         self.phase == Phase::Active && !self.is_disk_full && !self.is_log_lost
+    }
+
+    pub fn can_sign_checkpoint(self) -> bool {
+        self.phase == Phase::Active && !self.lacks_checkpoint_space() && !self.is_log_lost
+    }
+
+    pub fn lacks_checkpoint_space(self) -> bool {
+        self.is_disk_full && self.pruning_wait == PruningWait::None
+    }
+
+    fn lacks_catch_up_space(self) -> bool {
+        self.is_disk_full
+            || (self.pruning_wait == PruningWait::CheckpointsOnly && !self.is_checkpoint_current)
+    }
+
+    pub fn lacks_payment_space(self) -> bool {
+        self.is_disk_full || (self.pruning_wait != PruningWait::None && !self.is_checkpoint_current)
     }
 }
 
@@ -168,11 +191,18 @@ impl RequestPolicy {
 
     pub fn check_availability(self, availability: Availability) -> Result<(), Rejection> {
         let Availability { phase, is_disk_full, is_log_lost, .. } = availability;
+        let lacks_space = match (self.ledger_use, self.kind, self.access) {
+            (LedgerUse::Reads, ..) => false,
+            (LedgerUse::Downloads, ..) => availability.lacks_checkpoint_space(),
+            (_, RequestKind::Query, _) => is_disk_full,
+            (.., Access::OwnRelay) => availability.lacks_catch_up_space(),
+            _ => availability.lacks_payment_space(),
+        };
         if (self.required_state >= RequiredState::Active && phase != Phase::Active)
-            || (self.ledger_use == LedgerUse::Writes && is_log_lost)
+            || (matches!(self.ledger_use, LedgerUse::Writes | LedgerUse::Downloads) && is_log_lost)
         {
             Err(Rejection::NotActive)
-        } else if self.ledger_use != LedgerUse::Reads && is_disk_full {
+        } else if lacks_space {
             Err(Rejection::DiskFull)
         } else {
             Ok(())

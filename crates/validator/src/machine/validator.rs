@@ -45,6 +45,7 @@ use super::{
     signer::Signer,
     work::{archives::Archives, batches::VoteRequest, certificates::PendingCertificate},
 };
+use crate::PruningWait;
 
 /// How often old locks move to disk, and penalties expire.
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(250);
@@ -77,6 +78,7 @@ pub struct Validator {
     damaged_slot_search: DamagedSlotSearch,
     double_signing: Arc<DoubleSigningDetector>,
     is_disk_full: bool,
+    pruning_wait: PruningWait,
     is_commit_blocked: bool,
     free_bytes: u64,
     is_log_lost: bool,
@@ -118,6 +120,7 @@ impl Validator {
             archive_server: ArchiveServer::new(archives),
             double_signing: Arc::new(double_signing),
             is_disk_full: false,
+            pruning_wait: PruningWait::None,
             is_commit_blocked: false,
             free_bytes: u64::MAX,
             is_log_lost: false,
@@ -142,6 +145,7 @@ impl Validator {
             Event::Installed => self.context.outbox.group_commit.is_installing = false,
             Event::SnapshotDamaged | Event::SnapshotDue => self.context.request_snapshot(),
             Event::DiskFull(is_full) => self.is_disk_full = is_full,
+            Event::PruningWait(wait) => self.pruning_wait = wait,
             Event::LogLost(is_lost) => self.is_log_lost = is_lost,
             Event::FreeBytes(free_bytes) => self.free_bytes = free_bytes,
         }
@@ -241,7 +245,7 @@ impl Validator {
                 phase => phase,
             },
             incarnation: ledger.get_incarnations().get_incarnation(signer.index),
-            is_disk_full: self.lacks_disk_space(),
+            is_disk_full: self.get_availability().lacks_payment_space(),
             is_catching_up: self.get_availability().is_catching_up,
             account_count: counts.accounts,
             record_count: ledger.get_log().get_archive_cursor().get_record_count(),
@@ -268,23 +272,27 @@ impl Validator {
     }
 
     /// A received checkpoint waits until its snapshot fits, because no reply leaves during that.
-    fn lacks_disk_space(&self) -> bool {
+    fn is_write_blocked(&self) -> bool {
         let required_bytes = self.checkpoint_receiver.estimate_snapshot_bytes(&self.context.ledger);
-        self.is_disk_full || self.is_commit_blocked || required_bytes > self.free_bytes
+        self.is_commit_blocked || required_bytes > self.free_bytes
     }
 
     fn get_availability(&self) -> Availability {
+        let is_write_blocked = self.is_write_blocked();
         Availability {
             phase: self.recovery.get_phase(&self.context.ledger),
             is_catching_up: self.certificate_pipeline.sync_state.is_catching_up(self.context.now),
-            is_disk_full: self.lacks_disk_space(),
+            is_disk_full: self.is_disk_full || is_write_blocked,
             is_log_lost: self.is_log_lost,
+            pruning_wait: if is_write_blocked { PruningWait::None } else { self.pruning_wait },
+            is_checkpoint_current: self.checkpoints.is_newest_current(&self.context),
         }
     }
 
     /// Returns the plan for a received checkpoint, if the commit that is due can install it.
     fn prepare_installation(&mut self) -> Option<InstallationPlan> {
-        let (is_disk_full, context) = (self.lacks_disk_space(), &mut self.context);
+        let (is_disk_full, context) =
+            (self.get_availability().lacks_checkpoint_space(), &mut self.context);
         if is_disk_full || !context.outbox.group_commit.can_start_snapshot(&context.ledger) {
             return None;
         }
@@ -401,7 +409,7 @@ impl Validator {
     }
 
     fn serve_request(&mut self, permit: AdmissionPermit, request: Request) {
-        let is_disk_full = self.lacks_disk_space();
+        let is_disk_full = self.get_availability().lacks_checkpoint_space();
         let Self { context, scheduler, recovery, archive_server: server, .. } = self;
         let votes = &mut self.vote_pipelines[permit.class as usize];
         match request {

@@ -16,8 +16,8 @@ use crate::{
     retention::HISTORY_ADVICE,
 };
 
-const DISK_FULL_MESSAGE: &str =
-    "a disk has less than `min_free_bytes` free, or too little to install a checkpoint";
+const DISK_FULL_MESSAGE: &str = "a disk has less than `min_free_bytes` free, or too little to install a checkpoint, \
+    or keeps its last space for the checkpoints that pruning waits for";
 const SNAPSHOT_ADVICE: &str = "the log is released only by a snapshot, which needs about 13 free bytes \
     per used account, plus 37 per account outside the genesis";
 

@@ -168,3 +168,23 @@ fn known_issue_log_does_not_return_after_a_wrong_key_path() {
     let phase = cluster.get_phase(0);
     assert_eq!(phase, Phase::Active, "known issue: a recovery without the watermark must complete");
 }
+
+#[test]
+#[should_panic(expected = "known issue: logs from before a completed recovery need another one")]
+fn known_issue_more_than_f_operators_correct_a_path_after_a_recovery_in_the_wrong_directory() {
+    let mut cluster = Cluster::start(4, 1);
+    let images = [0, 1].map(|index| cluster.nodes[index].data.save_image());
+    for index in 0..2 {
+        cluster.wipe_node(index);
+        assert!(activate_node(&mut cluster, index, &[1 - index, 2, 3]));
+    }
+    for (node, image) in cluster.nodes.iter_mut().zip(&images) {
+        node.stop();
+        node.data.load_image(image);
+        node.start();
+    }
+    assert!(
+        (0..2).any(|index| activate_node(&mut cluster, index, &[1 - index, 2, 3])),
+        "known issue: logs from before a completed recovery need another one"
+    );
+}

@@ -5,6 +5,7 @@ use quorumpay_protocol::{
     message::{PARTIAL_READ_ADDRESS, ReadRequest, Rejection, Request, Response},
     testing::TestNetwork,
 };
+use quorumpay_validator::Role;
 
 use crate::support::{BALANCE, Cluster};
 
@@ -85,4 +86,16 @@ fn known_issue_recovered_validator_withholds_a_frozen_account() {
         Ok(Sequence::ZERO),
         "known issue: a frozen account stays withheld"
     );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a withheld account reveals its pending transfer")]
+fn known_issue_withholding_reveals_a_pending_transfer() {
+    let mut cluster = start_with_inherited_lock();
+    let [locked, unlocked] = [0, 1].map(|account| {
+        let request = Request::ReadUnsigned(vec![TestNetwork::derive_address(account)]);
+        (*cluster).send_request(0, Role::Public, request)
+    });
+    assert_eq!(unlocked, Response::Accounts(vec![INITIAL_STATE]));
+    assert_eq!(locked, unlocked, "known issue: a withheld account reveals its pending transfer");
 }

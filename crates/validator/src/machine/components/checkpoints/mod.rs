@@ -33,6 +33,7 @@ use crate::machine::{
         checkpoint_builder::{CheckpointResult, ComputedRows, InsufficientSpace},
     },
 };
+use crate::retention::{PruningWait, RESERVE_DIVISOR};
 
 /// The longest time between two looks at the clock, the phase and the transfer count.
 const MAX_STEP_INTERVAL: Duration = Duration::from_millis(250);
@@ -91,12 +92,16 @@ impl CheckpointSigner {
     }
 
     pub fn run_step(&mut self, context: &mut Context, availability: Availability) {
+        let min_free_bytes = match availability.pruning_wait {
+            PruningWait::None => self.min_free_bytes,
+            _ => self.min_free_bytes / RESERVE_DIVISOR,
+        };
         if context.now >= self.step_time {
             self.follow_schedule(context, availability);
             self.support_slow_downloads(context, availability);
         } else if let Some(attempt) = &mut self.attempt
             && let Some(builder) =
-                attempt.run_step(context.now, &context.ledger, &self.archives, self.min_free_bytes)
+                attempt.run_step(context.now, &context.ledger, &self.archives, min_free_bytes)
         {
             let serial = self.attempt_serial;
             start_job(context, move || CheckpointResult::Step(serial, builder.run_step()));
@@ -204,10 +209,10 @@ impl CheckpointSigner {
         if !has_joined {
             self.progress.cut = None;
         }
-        if !has_joined && availability.is_disk_full {
+        if !has_joined && availability.lacks_checkpoint_space() {
             self.discard_signed_rows(context);
         }
-        if is_due && availability.can_write() {
+        if is_due && availability.can_sign_checkpoint() {
             if !has_joined {
                 self.joined = Some((turn, get_own_incarnation(context)));
                 self.fixed_turn = (unix_time < turn.publishing_time).then_some(turn);
@@ -266,6 +271,13 @@ impl CheckpointSigner {
             .set(stored.map_or(0, |stored| stored.time_s) as f64);
     }
 
+    /// Returns whether the newest known checkpoint has as many transfers as the ledger.
+    pub fn is_newest_current(&self, context: &Context) -> bool {
+        let included_count = context.ledger.get_checkpoints().get_newest().0;
+        self.get_certified_count().max(included_count)
+            == context.ledger.get_counts().applied_transfers
+    }
+
     fn get_certified(&self) -> Option<Checkpoint> {
         self.progress.certificate.as_ref().map(|newest| newest.checkpoint)
     }
@@ -290,7 +302,7 @@ impl CheckpointSigner {
     fn check_availability(&mut self, context: &mut Context, availability: Availability) {
         let has_recovered =
             self.joined.is_some_and(|(_, incarnation)| incarnation != get_own_incarnation(context));
-        if self.attempt.is_some() && (has_recovered || !availability.can_write()) {
+        if self.attempt.is_some() && (has_recovered || !availability.can_sign_checkpoint()) {
             self.abandon_attempt(
                 context,
                 anyhow!("the validator is not active, or its disk is full"),
