@@ -21,3 +21,8 @@ Similar colors, table styles, pictures and shapes would need a renderer and a th
 expected failures. `known_issue_amount_that_a_conditional_color_hides` remains.
 
 **Cost.** A sheet that displays `###` for an amount needs a wider column.
+
+## Review
+
+A model that reviewed the fix had two legible workbooks refused: one whose system text color had last been white, and one whose palette redefines white.
+Both colors now count as unknown: `system_text_color_is_never_white` and `palette_can_redefine_white`.

@@ -67,4 +67,4 @@ A model that tested the clients found four more. Each is a further case of the t
 | `4200,50 May salary` | 4,200 was paid | Only a day from 1 to 31 makes it a date. `4200,15 May` still pays 4,200, as a valid CSV row says |
 | An open quotation mark before the total | The total was not checked | A file must not end inside a quoted cell |
 
-The rules for split numbers and dates were [replaced](bug-unquoted-commas.md) afterwards.
+The rules for split numbers and dates were [changed again](bug-unquoted-commas.md).

@@ -147,9 +147,9 @@ pub struct RowErrors {
 impl RowErrors {
     pub fn push(&mut self, row_number: u64, error: RowError) {
         self.count += 1;
-        let index = self.first.partition_point(|(number, _)| *number <= row_number);
-        self.first.insert(index, (row_number, error));
-        self.first.truncate(MAX_LISTED_ERRORS);
+        if self.first.len() < MAX_LISTED_ERRORS {
+            self.first.push((row_number, error));
+        }
     }
 }
 

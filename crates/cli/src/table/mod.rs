@@ -3,7 +3,6 @@
 //! The header is the first row that names an address and an amount column. Title rows, empty
 //! rows and other columns are ignored. A last row `Total` is checked against the sum.
 
-mod ambiguity;
 mod amount;
 mod archive;
 mod conditional;

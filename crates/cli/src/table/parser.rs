@@ -5,13 +5,12 @@ use unicode_normalization::UnicodeNormalization;
 
 use super::{
     TableOptions, TableSummary,
-    ambiguity::{AmbiguityResolver, find_ambiguity},
     amount::{is_number, parse_amount},
     delimited::DELIMITERS,
     display::display_amount,
     error::{RowError, RowErrors, TableError},
     header::{Header, normalize_label},
-    quoting::{check_cell_boundaries, check_quotes},
+    quoting::{check_cell_boundaries, check_quotes, find_split_date, find_split_number},
     row::{CellKind, Row, is_address, is_blank, trim_cell},
 };
 
@@ -22,7 +21,8 @@ pub struct RowParser<'a, F> {
     prefix: AddressPrefix,
     consume: F,
     errors: RowErrors,
-    ambiguities: AmbiguityResolver,
+    /// How many of `errors` are [`RowError::SplitNumber`] in a row that is otherwise valid.
+    ambiguous_row_count: usize,
     rounded_row_count: usize,
     /// It saturates: each caller refuses a sum that overflows.
     sum: Amount,
@@ -36,7 +36,7 @@ impl<'a, F: FnMut(u64, Output) -> Result<(), RowError>> RowParser<'a, F> {
             prefix,
             consume,
             errors: RowErrors::default(),
-            ambiguities: AmbiguityResolver::default(),
+            ambiguous_row_count: 0,
             rounded_row_count: 0,
             sum: Amount::ZERO,
             total_row: None,
@@ -66,17 +66,19 @@ impl<'a, F: FnMut(u64, Output) -> Result<(), RowError>> RowParser<'a, F> {
             return Ok(());
         }
         let separator = self.options.decimal_separator;
-        let ambiguity = is_csv.then(|| find_ambiguity(header, row, separator)).flatten();
-        match (self.parse_row(header, row), ambiguity) {
+        let split_number = is_csv
+            .then(|| {
+                find_split_number(header, row, separator).or_else(|| find_split_date(header, row))
+            })
+            .flatten();
+        match (self.parse_row(header, row), split_number) {
             (Err(error @ RowError::TooManyRows(_)), _) => return Err(TableError::Limit(error)),
-            (Err(RowError::Amount(_) | RowError::ZeroAmount), Some(ambiguity)) => {
-                self.errors.push(row.number, RowError::SplitNumber(ambiguity.text));
+            (result, Some(text)) => {
+                self.ambiguous_row_count += usize::from(result.is_ok());
+                self.errors.push(row.number, RowError::SplitNumber(text));
             }
-            (Err(error), _) => self.errors.push(row.number, error),
-            (Ok(()), ambiguity) if is_csv && self.total_row.is_none() => {
-                self.ambiguities.add_row(header, row, ambiguity);
-            }
-            (Ok(()), _) => {}
+            (Err(error), None) => self.errors.push(row.number, error),
+            (Ok(()), None) => {}
         }
         Ok(())
     }
@@ -87,14 +89,11 @@ impl<'a, F: FnMut(u64, Output) -> Result<(), RowError>> RowParser<'a, F> {
         header: Header,
         sheet: Option<String>,
     ) -> Result<TableSummary, TableError> {
-        let Self { options, mut errors, ambiguities, rounded_row_count, sum, total_row, .. } = self;
+        let Self { options, errors, rounded_row_count, sum, total_row, .. } = self;
         // A sum from outside the file confirms that no amount was split.
-        if options.expected_total != Some(sum) {
-            for (row_number, text) in ambiguities.into_unresolved_rows() {
-                errors.push(row_number, RowError::SplitNumber(text));
-            }
-        }
-        if errors.count > 0 {
+        let is_confirmed =
+            options.expected_total == Some(sum) && errors.count == self.ambiguous_row_count;
+        if errors.count > 0 && !is_confirmed {
             return Err(TableError::InvalidRows(errors));
         }
         if let Some(expected) = options.expected_total.filter(|expected| *expected != sum) {
@@ -115,7 +114,7 @@ impl<'a, F: FnMut(u64, Output) -> Result<(), RowError>> RowParser<'a, F> {
             self.total_row = Some(row.number);
             let (stated, _) = self.parse_amount_cell(row, header.amount)?;
             // The sum lacks the invalid rows, which have their own errors.
-            let is_wrong = stated != self.sum && self.errors.count == 0;
+            let is_wrong = stated != self.sum && self.errors.count == self.ambiguous_row_count;
             return if is_wrong {
                 Err(RowError::WrongTotal { stated, sum: self.sum })
             } else {

@@ -9,6 +9,7 @@ const MIN_TYPEFACE_RATIO: f64 = 0.7;
 /// The elements of a theme's colors, in the order of their indexes.
 const THEME_COLORS: [&str; 10] =
     ["lt1", "dk1", "lt2", "dk2", "accent1", "accent2", "accent3", "accent4", "accent5", "accent6"];
+const WHITE_INDEXES: [usize; 2] = [1, 9];
 pub const WHITE: Color = Color { rgb: 0xff_ffff, tint: 0.0 };
 
 #[derive(Clone, Copy, PartialEq)]
@@ -50,6 +51,7 @@ pub struct Styles {
     fonts: Vec<Font>,
     fills: Vec<Option<Option<Color>>>,
     is_solid_fill: bool,
+    palette_length: usize,
     cell_styles: Vec<CellStyle>,
 }
 
@@ -84,8 +86,19 @@ impl Styles {
         let (name, color) = (element.local_name().into_inner(), self.parse_color(element));
         match (self.section, name, self.fonts.last_mut(), self.fills.last_mut()) {
             (Section::ThemeColor(index), "srgbClr" | "sysClr", ..) => {
-                self.theme_colors[index] =
-                    parse_rgb(element, "lastClr").or(parse_rgb(element, "val"));
+                // The system's text color contrasts with its background, whatever the last one was.
+                let is_text_color = get_attribute(element, "val").as_deref() == Some("windowText");
+                let rgb = parse_rgb(element, "lastClr").or(parse_rgb(element, "val"));
+                self.theme_colors[index] = rgb.filter(|_| !is_text_color);
+            }
+            (_, "rgbColor", ..) => {
+                // The palette follows the styles, which have assumed the default one.
+                if WHITE_INDEXES.contains(&self.palette_length)
+                    && parse_rgb(element, "rgb") != Some(WHITE.rgb)
+                {
+                    self.cell_styles.iter_mut().for_each(|style| style.fill = Some(None));
+                }
+                self.palette_length += 1;
             }
             (Section::Fonts, "font", ..) => self.fonts.push(Font::default()),
             (Section::Fonts, "name", Some(font), _) => font.name = get_attribute(element, "val"),
@@ -131,7 +144,8 @@ impl Styles {
 
     /// Returns `None` for an automatic color, and for an indexed one other than white.
     pub fn parse_color(&self, element: &BytesStart) -> Option<Color> {
-        let is_white = matches!(parse_attribute(element, "indexed"), Some(1 | 9u8));
+        let is_white =
+            parse_attribute(element, "indexed").is_some_and(|index| WHITE_INDEXES.contains(&index));
         let rgb = parse_attribute::<usize>(element, "theme")
             .and_then(|index| *self.theme_colors.get(index)?)
             .or(parse_rgb(element, "rgb"))
@@ -143,4 +157,37 @@ impl Styles {
 /// Spreadsheets ignore the alpha channel.
 fn parse_rgb(element: &BytesStart, name: &str) -> Option<u32> {
     Some(u32::from_str_radix(&get_attribute(element, name)?, 16).ok()? & WHITE.rgb)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_white_without_fill(theme: &str, font_color: &str, palette: &str) -> bool {
+        let xml = format!(
+            "{theme}<fonts><font><color {font_color}/></font></fonts><cellXfs><xf/></cellXfs>{palette}"
+        );
+        let (mut reader, mut styles) = (quick_xml::Reader::from_str(&xml), Styles::default());
+        while let Some(event) = reader.read_event().ok().filter(|event| *event != Event::Eof) {
+            styles.handle_event(&event);
+        }
+        let style = styles.get_cell_style(0).unwrap();
+        style.font_color == Some(WHITE) && style.fill.is_none()
+    }
+
+    #[test]
+    fn system_text_color_is_never_white() {
+        for (name, expected) in [("window", true), ("windowText", false)] {
+            let theme = format!("<dk1><sysClr val='{name}' lastClr='FFFFFF'/></dk1>");
+            assert_eq!(is_white_without_fill(&theme, "theme='1'", ""), expected, "{name}");
+        }
+    }
+
+    #[test]
+    fn palette_can_redefine_white() {
+        for (rgb, expected) in [("FFFFFFFF", true), ("FF333333", false)] {
+            let palette = format!("<rgbColor rgb='FF000000'/><rgbColor rgb='{rgb}'/>");
+            assert_eq!(is_white_without_fill("", "indexed='1'", &palette), expected, "{rgb}");
+        }
+    }
 }
