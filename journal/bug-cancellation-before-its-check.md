@@ -32,7 +32,7 @@ Two tests asserted the deleted state: that a key is free during its cancellation
   Nothing tells that wallet from a backup. In 0.3.0 it succeeded. A direct caller of `WalletMachine::cancel_payments` gets the same unless it runs the check.
 - Each cancellation during an outage waits for four attempts, with up to 2 s between them.
 - Every wallet's first cancellation in an opening may need one signed proposal request.
-- A wallet that stops during the check keeps the payments, and makes them after its next opening.
+- A wallet that stopped during the check made the payments after its next opening, [until the next fix](bug-cancelled-order-is-paid.md).
 
 ## Not fixed
 

@@ -53,5 +53,4 @@ A model that tested these fixes on real processes found two faults.
 - 130,000 funded accounts can fill the table for small proposals too: `known_issue_abandoned_proposals_of_very_many_accounts_block_a_small_proposal`.
   An acceptor may not forget an entry, so any bound in bytes can be reached.
 - The allowance can run out between the first phase and the vote. That is the open issue of a transfer that was signed without its fee.
-- A gateway can drop a request for a pause, on its way to or from the validators: `known_issue_gateway_of_a_busy_device_hides_a_request`.
-  No fix was attempted.
+- A gateway could drop a request for a pause: see [the later fix](bug-gateway-hides-a-pause-request.md).

@@ -38,7 +38,7 @@ impl Ledger {
         // Within one ballot, the proposal with a transfer follows the one without.
         let get_rank = |header: &ProposalHeader| (header.ballot, header.transfer_id.is_some());
         let entry = self.local.proposals.get_entry(account);
-        if entry.is_none_or(|entry| get_rank(&entry.state.promised) < get_rank(&header)) {
+        if entry.is_none_or(|entry| get_rank(&entry.promised) < get_rank(&header)) {
             let is_checked =
                 !terms.skips_fee_check && entry.is_none_or(|entry| entry.transfer != transfer);
             let mut checked = transfer.iter().filter(|_| is_checked).chain(&openings);

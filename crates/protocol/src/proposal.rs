@@ -3,7 +3,7 @@
 //! The devices choose the unsigned transfer of a slot, and sign only the chosen one. A proposal is
 //! signed under its own domain, so it can neither lock a slot nor move money.
 
-use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BTreeSet, io, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_crypto::SignedDigest;
@@ -142,18 +142,25 @@ impl PauseRequest {
     }
 
     pub fn get_duration(&self) -> Duration {
-        Duration::from_millis(self.header.terms.pause_ms.into())
+        Duration::from_millis(self.header.terms.pause_ms.into()).min(MAX_PAUSE)
     }
 }
 
+/// Below the command line's default timeout, because the requesting device may crash.
+pub const MAX_PAUSE: Duration = Duration::from_secs(20);
 const MAX_PAUSE_REQUESTS: usize = 8;
 
 /// Keeps the latest request of each device, so that neither a replay nor another device's request hides
-/// it. Of equal requests, the first stays.
-pub fn retain_latest_requests<T>(items: &mut Vec<T>, get_request: impl Fn(&T) -> &PauseRequest) {
+/// it. Of equal requests, the first stays. Of too many devices, those with the highest `get_rank` stay.
+pub fn retain_latest_requests<T, R: Ord>(
+    items: &mut Vec<T>,
+    get_request: impl Fn(&T) -> &PauseRequest,
+    get_rank: impl Fn(&T) -> R,
+) {
     let mut devices = BTreeSet::new();
     items.sort_by(|a, b| get_request(b).cmp(get_request(a)));
     items.retain(|item| devices.insert(get_request(item).get_device_number()));
+    items.sort_by_key(|item| Reverse(get_rank(item)));
     items.truncate(MAX_PAUSE_REQUESTS);
 }
 
@@ -170,6 +177,9 @@ pub struct AcceptorState {
     pub promised: ProposalHeader,
     /// The last proposal of a transfer that no higher ballot preceded.
     pub accepted: Option<ProposalHeader>,
+    /// The device number and sequence of the validator's longest [`PauseRequest`], which a gateway therefore
+    /// cannot remove from a report.
+    pub longest_request: Option<(u8, Sequence)>,
 }
 
 impl Statement for AcceptorState {
@@ -217,6 +227,10 @@ impl AcceptorReport {
             && self.transfer.as_ref().is_none_or(|each| *each.get_slot() == proposal.slot)
             && self.states.iter().all(|state| {
                 state.body.is_answer_to(proposal)
+                    && state
+                        .body
+                        .longest_request
+                        .is_none_or(|(device, sequence)| self.covers_request(device, sequence))
                     && state.verify(network.get_committee(), &proposal.slot)
             })
             && verify_headers(network.get_id(), &proposal.slot, headers.collect())
@@ -235,12 +249,23 @@ impl AcceptorReport {
         }
         self.states.extend(other.states);
         self.pause_requests.extend(other.pause_requests);
-        retain_latest_requests(&mut self.pause_requests, |request| request);
+        retain_latest_requests(
+            &mut self.pause_requests,
+            |request| request,
+            |request| request.header.terms.pause_ms,
+        );
     }
 
     /// In a verified report, this is the proposal's ballot only if every validator has granted it.
     pub fn find_highest_ballot(&self) -> Option<Ballot> {
         self.states.iter().map(|state| state.body.promised.ballot).max()
+    }
+
+    /// Returns whether [`Self::merge_report`] can have produced this list from one with the request of `device` for `sequence`.
+    fn covers_request(&self, device: u8, sequence: Sequence) -> bool {
+        self.pause_requests.len() == MAX_PAUSE_REQUESTS
+            || (self.pause_requests.iter())
+                .any(|each| each.get_device_number() == device && each.sequence >= sequence)
     }
 
     fn find_highest_accepted(&self) -> Option<ProposalHeader> {

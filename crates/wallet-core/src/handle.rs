@@ -89,7 +89,7 @@ impl WalletHandle {
     /// may have made, it fails with [`WalletError::Indeterminate`].
     ///
     /// It first waits for a check for such transfers, unless one has succeeded since the opening. The
-    /// payments stay queued until then, also if the wallet stops.
+    /// payments stay queued until then. If the wallet stops, its next opening completes the cancellation.
     pub async fn cancel_payments(&self, keys: Vec<IdempotencyKey>) -> Result<(), WalletError> {
         self.send_command(Command::Cancel(keys)).await.map(drop)
     }

@@ -50,8 +50,12 @@ impl Generator<'_> {
             Request::QuerySlots(_) if *request == Request::PROPOSAL_PROBE => Response::Done,
             Request::Propose(signed) => {
                 let promised = signed.compute_header(TEST.network.get_id());
-                let state =
-                    AcceptorState { promised, accepted: self.generate_option(|_| promised) };
+                let state = AcceptorState {
+                    promised,
+                    accepted: self.generate_option(|_| promised),
+                    longest_request: self
+                        .generate_option(|_| (promised.ballot.nonce[0], Default::default())),
+                };
                 Response::Acceptor(AcceptorReport {
                     states: self.generate_list(|_| {
                         Self::sign_statement(signer, &signed.proposal.slot, state)

@@ -27,10 +27,10 @@ export class Cursor {
   }
 }
 
-/** Throws if a block is corrupt. LevelDB itself refuses a table without a footer, or deletes it. */
+/** Throws if the footer of `table` is missing, or a block is corrupt. */
 export function verifyTable(table: Buffer): void {
   if (table.length < FOOTER_BYTES || table.readBigUInt64LE(table.length - 8) !== MAGIC_NUMBER)
-    return;
+    throw new Error("the footer is missing");
   const footer = new Cursor(table, table.length - FOOTER_BYTES);
   // These are the indexes of the filter blocks and of the data blocks. Each value is a handle.
   for (const block of [readBlock(table, footer), readBlock(table, footer)]) {

@@ -100,6 +100,15 @@ test("table that is corrupted after a crash is an error", async (context) => {
   }
 });
 
+test("truncated table is an error", async (context) => {
+  const directory = mkdtempSync(`${devnet.directory}/store-`);
+  const getErrorCode = await fillStore(context, () => FileStore.open(directory));
+  for (const name of readdirSync(directory).filter((each) => each.endsWith(".ldb"))) {
+    writeFileSync(`${directory}/${name}`, readFileSync(`${directory}/${name}`).subarray(0, 100));
+  }
+  assert.equal(await getErrorCode(() => FileStore.open(directory)), "corrupt_store");
+});
+
 test("table that a power loss tore before LevelDB recorded it is ignored", async (context) => {
   const directory = mkdtempSync(`${devnet.directory}/store-`);
   const getErrorCode = await fillStore(context, () => FileStore.open(directory));

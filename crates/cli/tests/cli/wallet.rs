@@ -378,6 +378,17 @@ fn device_makes_its_stored_payment_after_an_indexer_outage() {
 }
 
 #[test]
+fn confirmed_payroll_of_a_device_does_not_need_an_indexer() {
+    let shell = Shell::start_devnet();
+    let shop = leave_device_behind(&shell, |url| vec![url.replace("http:", "https:")]);
+    shell.write_file("may.csv", format!("address,amount\n{shop},1\n"));
+    let summary = shell.run_command(
+        "wallet payroll may.csv --wallet phone --network outage.toml --run-id may --yes --allow-repeat",
+    );
+    assert_eq!(summary["paid"]["row_count"], 1);
+}
+
+#[test]
 fn confirmed_payment_of_a_device_does_not_need_a_silent_indexer() {
     let (shell, listener) = (Shell::start_devnet(), TcpListener::bind("127.0.0.1:0").unwrap());
     let shop =
@@ -449,7 +460,10 @@ fn cancel_in_backup(shell: &Shell, payer: &str, is_online: bool) -> Option<i32> 
     if !is_online {
         shell.signal_processes("validator", Signal::KILL);
     }
-    shell.build_command("wallet cancel --wallet backup a").output().unwrap().status.code()
+    let output = shell.build_command("wallet cancel --wallet backup a").output().unwrap();
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert!(text.contains(&bob), "the output lacks the dropped payment: {text}");
+    output.status.code()
 }
 
 #[test]

@@ -159,7 +159,11 @@ fn build_acceptor_report(signed: &SignedTransfer) -> AcceptorReport {
         transfer_id: Some(TransferId([5; 32])),
         signature: [9; 64],
     };
-    let states = vec![wrap_statement(AcceptorState { promised: header, accepted: Some(header) })];
+    let states = vec![wrap_statement(AcceptorState {
+        promised: header,
+        accepted: Some(header),
+        longest_request: Some((BALLOT.nonce[0], Sequence(1))),
+    })];
     let pause_requests = vec![PauseRequest { sequence: Sequence(1), header }];
     AcceptorReport { states, transfer: Some(signed.transfer.clone().into()), pause_requests }
 }

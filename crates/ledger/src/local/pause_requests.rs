@@ -35,7 +35,11 @@ impl PauseRequests {
             self.0.remove(&(account.0 % MAX_ACCOUNTS)).filter(|each| each.account == account);
         let mut requests = entry.map(|entry| entry.requests).unwrap_or_default();
         requests.push((request, now + request.get_duration()));
-        retain_latest_requests(&mut requests, |(request, _)| request);
+        retain_latest_requests(
+            &mut requests,
+            |(request, _)| request,
+            |(request, expiry_time)| (now < *expiry_time, request.header.terms.pause_ms),
+        );
         self.0.insert(account.0 % MAX_ACCOUNTS, Entry { account, requests });
     }
 

@@ -4,10 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
-    Amount, Transfer,
-    codec::get_encoded_length,
-    compact::AccountIndex,
-    proposal::{AcceptorState, ProposalHeader},
+    Amount, Transfer, codec::get_encoded_length, compact::AccountIndex, proposal::ProposalHeader,
 };
 
 /// The memory of an entry without its transfer.
@@ -25,8 +22,9 @@ const RESERVED_BYTES: u128 = 128 << 20;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct AcceptorEntry {
-    pub state: AcceptorState,
-    /// The transfer of `state.accepted`.
+    pub promised: ProposalHeader,
+    pub accepted: Option<ProposalHeader>,
+    /// The transfer of `accepted`.
     pub transfer: Option<Arc<Transfer>>,
     /// Its share of the table. It never shrinks, because a later ballot may have to repeat any transfer.
     byte_count: u32,
@@ -89,11 +87,13 @@ impl ProposalTable {
         let byte_count = self.count_entry_bytes(account, &header, transfer.as_deref()) as u32;
         let (accepted, transfer) = match (transfer, self.get_entry(account)) {
             (Some(transfer), _) => (Some(header), Some(transfer)),
-            (None, Some(entry)) => (entry.state.accepted, entry.transfer.clone()),
+            (None, Some(entry)) => (entry.accepted, entry.transfer.clone()),
             (None, None) => (None, None),
         };
-        let state = AcceptorState { promised: header, accepted };
-        self.insert_entry(account, AcceptorEntry { state, transfer, byte_count }.into());
+        self.insert_entry(
+            account,
+            AcceptorEntry { promised: header, accepted, transfer, byte_count }.into(),
+        );
     }
 
     pub fn insert_entry(&mut self, account: AccountIndex, entry: Arc<AcceptorEntry>) {

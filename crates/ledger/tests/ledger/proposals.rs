@@ -30,11 +30,8 @@ fn send_ballot(
     let header = signed.compute_header(ledger.get_network().get_id());
     let entry = ledger.record_proposal(signed.proposal, header, Duration::ZERO)?;
     let id = entry.transfer.as_ref().map(|each| each.compute_id(ledger.get_network().get_id()));
-    assert_eq!(id, entry.state.accepted.and_then(|header| header.transfer_id));
-    Some((
-        entry.state.promised.ballot.round,
-        entry.state.accepted.map(|header| header.ballot.round),
-    ))
+    assert_eq!(id, entry.accepted.and_then(|header| header.transfer_id));
+    Some((entry.promised.ballot.round, entry.accepted.map(|header| header.ballot.round)))
 }
 
 #[test]

@@ -153,8 +153,11 @@ impl ResponseMutator {
             _ if *request == Request::PROPOSAL_PROBE => Response::Done,
             (Request::Propose(signed), _) => {
                 let promised = signed.compute_header(self.network.get_id());
-                let state =
-                    AcceptorState { promised, accepted: promised.transfer_id.map(|_| promised) };
+                let state = AcceptorState {
+                    promised,
+                    accepted: promised.transfer_id.map(|_| promised),
+                    longest_request: None,
+                };
                 let states = vec![self.sign_statement(&signed.proposal.slot, state)];
                 Response::Acceptor(AcceptorReport { states, ..AcceptorReport::default() })
             }

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use quorumpay_driver::Failure;
 use quorumpay_protocol::{
-    Amount, Memo, Output, Seed, Sequence, Transfer,
+    Address, Amount, Memo, Output, Seed, Sequence, Transfer,
     codec::get_encoded_length,
     proposal::{AcceptorReport, Ballot, PauseRequest, Proposal, ProposalTerms},
 };
@@ -50,6 +50,8 @@ pub(super) struct Agreement {
     has_failed_acceptance: bool,
     /// The payments for which the present ballot has reserved room.
     max_payment_count: Option<usize>,
+    /// The recipients whose fee the present ballot's first phase has checked.
+    checked_recipients: BTreeSet<Address>,
     /// That of the present ballot's second phase.
     skips_fee_check: bool,
     /// Those of the present ballot's first phase.
@@ -59,6 +61,11 @@ pub(super) struct Agreement {
 impl Agreement {
     pub fn restart_search(&mut self) {
         (self.empty_reply_count, self.search_sequence) = (None, None);
+    }
+
+    /// Returns the start time of the last ballot and its number of payments, if the slot had a planned transfer.
+    pub fn get_planned_ballot(&self) -> Option<(Duration, usize)> {
+        Some((self.ballot_start_time, self.max_payment_count?))
     }
 
     pub fn get_max_payment_count(&self) -> usize {
@@ -217,10 +224,14 @@ impl<S: Store> WalletMachine<S> {
         if let Some(stored) = self.state.get_proposal() {
             return Ok(Some(stored.clone()));
         }
-        self.agreement.max_payment_count =
-            self.agreement.has_failed_promise.then_some(SMALL_PAYMENT_COUNT);
+        self.agreement.max_payment_count = self
+            .agreement
+            .has_failed_promise
+            .then_some(SMALL_PAYMENT_COUNT)
+            .or(self.pauses.max_payment_count);
         let (mut outputs, fee) = self.select_funded_outputs()?;
         self.agreement.max_payment_count = Some(outputs.len().max(SMALL_PAYMENT_COUNT));
+        self.agreement.checked_recipients = outputs.iter().map(|each| each.recipient).collect();
         outputs.extend(fee);
         Ok(Transfer::new_randomized(self.get_next_slot(), outputs, Seed::default()).ok())
     }
@@ -251,12 +262,13 @@ impl<S: Store> WalletMachine<S> {
             Some(planned) => self.select_openings(&planned)?,
             None => None,
         };
-        self.agreement.round = self.agreement.round.saturating_add(1);
+        // The first ballot of a device does not preempt that of one that has waited longer.
+        let pause_ms = self.pauses.own.pause_ms;
+        self.agreement.round = self.agreement.round.saturating_add(1).max(pause_ms.into());
         (self.agreement.ballot_start_time, self.pauses.own.is_due) = (now, false);
         let mut ballot =
             Ballot { round: self.agreement.round, nonce: self.nonce_generator.random() };
         ballot.nonce[0] = self.get_own_number();
-        let pause_ms = self.pauses.own.pause_ms;
         let terms = ProposalTerms { reserved_bytes, pause_ms, skips_fee_check: false };
         let slot = self.get_next_slot();
         Ok(self.start_phase(phase, Proposal { slot, ballot, transfer: None, terms, openings }))
@@ -281,12 +293,17 @@ impl<S: Store> WalletMachine<S> {
             || !self.select_funded_outputs()?.0.is_empty())
     }
 
-    /// Returns the device's only transfer for the slot, unless it has no funded payment.
+    /// Returns the device's only transfer for the slot, unless it has no funded payment with a checked fee.
     fn store_own_proposal(&mut self) -> Result<Option<Arc<Transfer>>, WalletError> {
-        if self.state.get_proposal().is_none()
-            && let Some((transfer, _)) = self.build_funded_transfer()?
-        {
-            self.state.set_proposal(Some(transfer));
+        let is_checked =
+            |each: &&Output| self.agreement.checked_recipients.contains(&each.recipient);
+        let checked_count = self.iter_next_outputs().take_while(is_checked).count();
+        if self.state.get_proposal().is_none() && checked_count > 0 {
+            self.agreement.max_payment_count =
+                Some(checked_count.min(self.agreement.get_max_payment_count()));
+            if let Some((transfer, _)) = self.build_funded_transfer()? {
+                self.state.set_proposal(Some(transfer));
+            }
         }
         Ok(self.state.get_proposal().cloned().map(Arc::new))
     }
@@ -310,6 +327,9 @@ impl<S: Store> WalletMachine<S> {
         self.agreement.unanswered_phase = None;
         if let Some(ballot) = report.find_highest_ballot().filter(|each| *each > proposal.ballot) {
             self.agreement.round = ballot.round;
+            if proposal.transfer.is_none() && report.transfer.is_none() {
+                self.agreement.pause_requests = report.pause_requests;
+            }
             return Err(Obstacle::CompetingDevice);
         }
         if let Some(chosen) = proposal.transfer {

@@ -30,13 +30,26 @@ impl<S: Store> WalletMachine<S> {
 
     /// Starts the check for a newer copy, if cancelling `keys` needs one. Call [`Self::cancel_payments`] once
     /// [`Self::is_checking_copies`] is false, and before the next poll. It fails if a payment is signed.
+    /// From the next commit on, the stored payments are never signed, even after a restart.
     pub fn prepare_cancellation(&mut self, keys: &[IdempotencyKey]) -> Result<(), WalletError> {
-        let has_stored = !self.select_unsigned_keys(&BTreeSet::from_iter(keys))?.is_empty();
+        let stored_keys = self.select_unsigned_keys(&BTreeSet::from_iter(keys))?;
         let has_provisional = keys.iter().any(|key| self.provisional.get_payment(key).is_some());
-        if has_stored || (has_provisional && !self.is_newest_copy()) {
+        if !stored_keys.is_empty() || (has_provisional && !self.is_newest_copy()) {
             self.start_copy_check();
         }
+        self.state.mark_cancelling(&stored_keys);
         Ok(())
+    }
+
+    /// Completes the prepared cancellations whose check has ended, and that no caller has completed.
+    pub(super) fn finish_cancellations(&mut self) -> Result<(), WalletError> {
+        if self.is_checking_copies() || self.state.get_cancelling_keys().is_empty() {
+            return Ok(());
+        }
+        match self.cancel_payments(&Vec::from_iter(self.state.get_cancelling_keys().clone())) {
+            Err(WalletError::Indeterminate(_)) => Ok(()),
+            result => result,
+        }
     }
 
     /// Ends the unsigned payments with `keys` as [`WalletError::Cancelled`], and frees their keys. It
@@ -66,10 +79,14 @@ impl<S: Store> WalletMachine<S> {
         let mut indeterminate_key = (keys.into_iter())
             .find(|key| self.state.header.needs_restore || self.has_indeterminate_failure(key))
             .cloned();
+        let cause = match status {
+            CopyStatus::Unchecked => FailureCause::UncheckedCancellation,
+            _ => FailureCause::Indeterminate,
+        };
         for (payment, is_indeterminate) in dropped {
             let key = payment.key.clone();
             if is_indeterminate {
-                self.fail_payment(payment, FailureCause::Indeterminate, durable.contains(&key));
+                self.fail_payment(payment, cause.clone(), durable.contains(&key));
                 indeterminate_key.get_or_insert(key);
             } else {
                 self.results.push((key.clone(), Err(WalletError::Cancelled(key))));
@@ -94,6 +111,8 @@ impl<S: Store> WalletMachine<S> {
     }
 
     fn has_indeterminate_failure(&self, key: &IdempotencyKey) -> bool {
-        self.state.get_failure(key).is_some_and(|each| each.cause == FailureCause::Indeterminate)
+        self.state
+            .get_failure(key)
+            .is_some_and(|each| matches!(each.to_error(), WalletError::Indeterminate(_)))
     }
 }

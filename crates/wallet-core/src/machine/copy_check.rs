@@ -61,7 +61,7 @@ impl<S: Store> WalletMachine<S> {
         let known_end = header.next_sequence + u64::from(self.state.get_pending().is_some());
         if self.is_newest_copy() && !header.needs_restore && self.proven_sequence <= known_end {
             CopyStatus::Verified
-        } else if self.needs_restore() || self.is_next_slot_used() {
+        } else if header.needs_restore || self.is_next_slot_used() {
             CopyStatus::UnknownTransfer
         } else {
             self.copy_check.status
@@ -109,7 +109,9 @@ impl<S: Store> WalletMachine<S> {
     }
 
     fn is_copy_status_final(&self) -> bool {
-        self.needs_restore() || self.get_copy_status() == CopyStatus::Verified
+        self.state.header.needs_restore
+            || (self.restore.is_stopped() && self.is_next_slot_used())
+            || self.get_copy_status() == CopyStatus::Verified
     }
 
     /// Each cancellation gets its own attempts, because the network may have returned just before it.

@@ -127,6 +127,8 @@ pub struct WalletMachine<S> {
     /// The account has provably used every earlier sequence.
     proven_sequence: Sequence,
     search: CertificateSearch,
+    /// A lookup is committed as a whole, so it requests several certificates only after small ones.
+    max_lookup_count: usize,
     /// While a transfer stays pending, submissions alternate with state queries, which find the cause.
     is_submission_due: bool,
     /// Another device's locked transfer, which the next submission sends instead of the pending one.
@@ -161,7 +163,7 @@ impl<S: Store> WalletMachine<S> {
             return Err(WalletError::WrongNetwork { expected, actual });
         }
         let needs_restore = state.header.needs_restore || state.restrictions.is_restore_unconfirmed;
-        Ok(Self {
+        let mut machine = Self {
             network,
             key,
             state,
@@ -181,6 +183,7 @@ impl<S: Store> WalletMachine<S> {
             pauses: Pauses::default(),
             proven_sequence: Sequence::ZERO,
             search: CertificateSearch::default(),
+            max_lookup_count: 1,
             is_submission_due: false,
             competing_transfer: None,
             failure_count: 0,
@@ -190,7 +193,11 @@ impl<S: Store> WalletMachine<S> {
             follows_delivery: false,
             obstacle: None,
             results: Vec::new(),
-        })
+        };
+        if !machine.state.get_cancelling_keys().is_empty() {
+            machine.start_copy_check();
+        }
+        Ok(machine)
     }
 
     pub fn get_key(&self) -> &AccountKey {
@@ -323,8 +330,9 @@ impl<S: Store> WalletMachine<S> {
         while let Some(payment) = self.provisional.pop_expired(now) {
             self.results.push((payment.key, Err(WalletError::NotSent(self.get_obstacle()))));
         }
-        self.refresh_agreement();
+        self.finish_cancellations()?;
         self.refresh_pauses(now);
+        self.refresh_agreement();
         let is_due = self.get_next_action_time().is_some_and(|time| time <= now);
         let action = match is_due.then(|| self.start_action(now)).transpose() {
             // The action stays due, and the caller polls again when its store has the entry.
@@ -361,7 +369,7 @@ impl<S: Store> WalletMachine<S> {
                     || self.iter_next_outputs().next().is_some()
             }
             RestoreState::Running(_) => true,
-            RestoreState::Needed | RestoreState::Unconfirmed { .. } => false,
+            RestoreState::Needed | RestoreState::Unconfirmed { .. } => self.is_checking_copies(),
         }
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use quorumpay_protocol::{
     Sequence,
-    proposal::{PauseRequest, get_device_number},
+    proposal::{MAX_PAUSE, PauseRequest, get_device_number},
 };
 
 use super::{RestoreState, WalletMachine};
@@ -15,16 +15,20 @@ use crate::Store;
 
 /// Covers the delay after the failed ballot that carries a request.
 const MIN_PAUSE: Duration = Duration::from_millis(500);
-/// Below the command line's default timeout, because the requesting device may crash.
-const MAX_PAUSE: Duration = Duration::from_secs(20);
 /// Losing a slot takes two round trips, and up to six follow a request.
 const PAUSE_FACTOR: u32 = 4;
+/// Above [`MAX_PAUSE`], `pause_ms` only ranks the requests. This divisor lets it grow for 12 minutes.
+const RANK_DIVISOR: u32 = 16;
+/// Below this number of payments, round trips take longer than the upload.
+const MIN_PAYMENT_COUNT: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Pauses {
     /// The next sequence and the number of the first queued payment at the last poll.
     position: Option<(Sequence, u64)>,
     pub own: OwnRequest,
+    /// Limits each transfer until the queue is empty, so that its ballot fits the other devices' pause.
+    pub max_payment_count: Option<usize>,
     /// No pause of the first unfinished payment lasts beyond this.
     max_end_time: Option<Duration>,
     /// The device for which this one pauses, and the end of that pause.
@@ -59,6 +63,15 @@ impl<S: Store> WalletMachine<S> {
         };
         let is_waiting = self.iter_next_outputs().next().is_some()
             || matches!(self.restore, RestoreState::Running(_));
+        self.pauses.max_payment_count.take_if(|_| !is_waiting);
+        if let Some((start_time, payment_count)) = self.agreement.get_planned_ballot()
+            && sequence != previous_sequence
+            && queue_start == previous_start
+            && payment_count > MIN_PAYMENT_COUNT
+            && now.saturating_sub(start_time) > MAX_PAUSE / 2
+        {
+            self.pauses.max_payment_count = Some(MIN_PAYMENT_COUNT.max(payment_count / 2));
+        }
         if !is_waiting || queue_start != previous_start {
             (self.pauses.own, self.pauses.max_end_time) = Default::default();
         } else if sequence != previous_sequence && !self.is_next_slot_used() {
@@ -66,7 +79,9 @@ impl<S: Store> WalletMachine<S> {
             own.is_due = own.first_loss_time.is_some();
             let elapsed = now.saturating_sub(*own.first_loss_time.get_or_insert(now));
             if own.is_due {
-                own.pause_ms = MAX_PAUSE.min(MIN_PAUSE + PAUSE_FACTOR * elapsed).as_millis() as u16;
+                let pause =
+                    (MIN_PAUSE + PAUSE_FACTOR * elapsed).min(MAX_PAUSE + elapsed / RANK_DIVISOR);
+                own.pause_ms = pause.as_millis().try_into().unwrap_or(u16::MAX);
             }
         }
         if sequence != previous_sequence {

@@ -276,6 +276,7 @@ impl<S: Store> WalletMachine<S> {
         if self.restore != previous_restore {
             self.report_unresolved_payments();
         }
+        self.is_slot_unlocked |= self.is_checking_copies();
         if self.restore == RestoreState::NotNeeded {
             self.is_slot_unlocked = true;
             self.activate_device();
@@ -350,6 +351,7 @@ impl<S: Store> WalletMachine<S> {
             let status = StoredStatus::Final { sequence, output_index: output_index as u16 };
             let Some(payment) = self.state.pop_payment(Some(status)) else { break };
             let receipt = Receipt { transfer_id, output_index, certificate: certificate.clone() };
+            self.confirmed_keys.remove(&payment.key);
             self.results.push((payment.key, Ok(receipt)));
         }
         // Another device has used the slot, but the user may have replaced these payments meanwhile.

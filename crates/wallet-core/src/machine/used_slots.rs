@@ -11,7 +11,7 @@ use std::{
 };
 
 use quorumpay_driver::PendingReason;
-use quorumpay_protocol::{Amount, Certificate};
+use quorumpay_protocol::{Amount, Certificate, limits::MAX_OUTPUTS};
 
 use super::{Action, InFlight, Obstacle, RestoreState, WalletMachine};
 use crate::{
@@ -43,7 +43,7 @@ impl<S: Store> WalletMachine<S> {
 
     pub(super) fn start_lookup(&mut self) -> Action {
         let start = self.state.header.next_sequence.0;
-        let max_count = if self.is_following_devices() { MAX_FETCHED_CERTIFICATES } else { 1 };
+        let max_count = if self.is_following_devices() { self.max_lookup_count } else { 1 };
         self.in_flight = Some(InFlight::FetchCertificates);
         Action::FetchCertificates(start..self.proven_sequence.0.min(start + max_count as u64))
     }
@@ -63,6 +63,12 @@ impl<S: Store> WalletMachine<S> {
     ) -> Result<(), Obstacle> {
         let start = self.state.header.next_sequence;
         let result = result.map_err(Obstacle::Request).and_then(|certificates| {
+            let output_counts = certificates.iter().map(|each| each.transfer.get_outputs().len());
+            if let Some(count) =
+                output_counts.max().and_then(|largest| MAX_OUTPUTS.checked_div(largest))
+            {
+                self.max_lookup_count = count.clamp(1, MAX_FETCHED_CERTIFICATES);
+            }
             certificates.into_iter().try_for_each(|each| self.handle_certificate(now, each))
         });
         self.is_submission_due = true;
@@ -76,8 +82,12 @@ impl<S: Store> WalletMachine<S> {
         self.search.failure_count =
             self.search.failure_count.saturating_add((!is_submitting).into());
         // Stored payments and devices outlast an indexer's outage, and then need no action of the user.
-        let has_confirmed = (self.provisional.iter_payments())
-            .any(|payment| self.confirmed_keys.contains(&payment.key));
+        let has_confirmed = match self.get_unfinished_count() {
+            // A payroll confirms its keys, and then synchronizes before it queues them.
+            0 => !self.confirmed_keys.is_empty(),
+            _ => (self.provisional.iter_payments())
+                .any(|payment| self.confirmed_keys.contains(&payment.key)),
+        };
         let can_wait =
             (self.is_following_devices() && !has_confirmed) || !self.state.get_queue().is_empty();
         let awaits_indexer = has_signed || (!is_restoring && can_wait);

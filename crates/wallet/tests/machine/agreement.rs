@@ -1,13 +1,13 @@
 //! How devices choose a transfer. The model asserts that no slot gets two.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use quorumpay_client::Failure;
 use quorumpay_protocol::{
     Amount, NetworkId, Seed, Sequence, Slot, Transfer,
     limits::MAX_OUTPUTS,
     message::{Request, Response},
-    proposal::{Ballot, PauseRequest, Proposal, ProposalTerms},
+    proposal::{Ballot, MAX_PAUSE, PauseRequest, Proposal, ProposalTerms, get_device_number},
     testing::TestNetwork,
 };
 use quorumpay_testkit::{Cluster, byzantine::ResponseMutator};
@@ -291,13 +291,18 @@ fn refused_proposal_blocks_no_other_device() {
     }
 }
 
+fn open_device_without_fee() -> Machine {
+    let network_without_fee = TestNetwork::new(VALIDATOR_COUNT, &[100, 1]).network;
+    let (key, store) = (TestNetwork::derive_account_key(0), create_store(KeyOrigin::Generated));
+    let mut device = WalletMachine::open(network_without_fee, key, store, [99; 32]).unwrap();
+    device.set_device(0).unwrap();
+    device
+}
+
 #[test]
 fn allowance_of_one_validator_blocks_neither_a_payment_nor_a_restore() {
     let mut model = start_with_allowances(1, &[100, 1]);
-    let network_without_fee = TestNetwork::new(VALIDATOR_COUNT, &[100, 1]).network;
-    let (key, store) = (TestNetwork::derive_account_key(0), create_store(KeyOrigin::Generated));
-    let mut outdated = WalletMachine::open(network_without_fee, key, store, [99; 32]).unwrap();
-    outdated.set_device(0).unwrap();
+    let mut outdated = open_device_without_fee();
     outdated.enqueue(&[build_payment_to(10, "a", 1)]).unwrap();
     model.run_machine(&mut outdated);
     let mut restored = restore_device(&mut model, 1);
@@ -306,6 +311,30 @@ fn allowance_of_one_validator_blocks_neither_a_payment_nor_a_restore() {
     restored.enqueue(&[build_payment("b", 1)]).unwrap();
     model.run_machine(&mut restored);
     assert_eq!(model.get_paid_memos(), ["b"]);
+}
+
+#[test]
+fn payment_that_arrives_during_the_first_phase_is_not_proposed_without_its_fee() {
+    for is_replacement in [false, true] {
+        let mut model = start_with_allowances(1, &[100, 1]);
+        let mut device = open_device_without_fee();
+        let first = build_payment("a", 1);
+        device.enqueue(std::slice::from_ref(&first)).unwrap();
+        let first_phase = loop {
+            match device.poll(model.now).unwrap().action.unwrap() {
+                action @ Action::Propose { .. } => break action,
+                action => device.handle_result(model.now, model.perform_action(action)),
+            }
+        };
+        if is_replacement {
+            device.cancel_payments(&[first.key]).unwrap();
+        }
+        device.enqueue(&[build_payment_to(10, "late", 1)]).unwrap();
+        device.handle_result(model.now, model.perform_action(first_phase));
+        model.run_machine(&mut device);
+        let flags = Vec::from_iter(device.list_unfinished().iter().map(|each| each.is_signed));
+        assert_eq!(flags, [false], "is_replacement = {is_replacement}");
+    }
 }
 
 /// A gateway then forwards their votes to the others.
@@ -434,6 +463,18 @@ fn busy_devices_do_not_starve_a_payment() {
 }
 
 #[test]
+fn each_of_12_busy_devices_pays_within_30_slots() {
+    let mut model = Model::new(10_000);
+    let mut devices = open_busy_devices(&mut model, 12);
+    while model.certified.len() < 30 {
+        model.now += Duration::from_millis(200);
+        pay_continuously(&mut model, &mut devices, Duration::from_millis(20));
+    }
+    let numbers = model.certified.values().filter_map(|each| get_device_number(&each.transfer));
+    assert_eq!(BTreeSet::from_iter(numbers), BTreeSet::from_iter(0..12));
+}
+
+#[test]
 fn busy_devices_do_not_starve_a_restore() {
     for busy_count in 1..=3 {
         let mut model = Model::new(10_000);
@@ -532,26 +573,58 @@ fn saved_requests_cause_one_pause_per_device_and_20_s_per_payment() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a gateway can hide a request for a pause")]
-fn known_issue_gateway_of_a_busy_device_hides_a_request() {
+fn gateway_of_a_busy_device_cannot_hide_a_request() {
     let mut model = Model::new(10_000);
-    // No validator signs the list of requests, so removing each is what a gateway can do.
-    for node in &mut model.cluster.nodes {
-        node.interceptor = Some(Box::new(|_, mut response| {
-            if let Response::Acceptor(report) = &mut response {
-                report.pause_requests.clear();
-            }
-            Some(response)
-        }));
-    }
+    model.device_without_requests = Some(0);
     let mut busy = open_busy_devices(&mut model, 1);
     let mut slow = open_device(&mut model, create_store(KeyOrigin::Generated), 9);
     slow.enqueue(&[build_payment("a", 1)]).unwrap();
     run_slow_device(&mut model, &mut slow, &mut busy, 40);
-    assert!(
-        model.get_paid_memos().contains(&"a"),
-        "known issue: a gateway can hide a request for a pause"
-    );
+    assert!(model.get_paid_memos().contains(&"a"));
+}
+
+#[test]
+fn report_keeps_the_longest_active_request_of_many_devices() {
+    for (other_pause_ms, delay_s) in [(1000, 0), (9000, 10)] {
+        let (mut model, [device, _]) = create_devices();
+        let build_request = |number, round, pause_ms| Proposal {
+            slot: Slot { sender: device.get_address(), sequence: Sequence::ZERO },
+            ballot: Ballot { round, nonce: [number; 16] },
+            transfer: None,
+            openings: None,
+            terms: ProposalTerms { pause_ms, ..ProposalTerms::default() },
+        };
+        for number in 10..20 {
+            model.submit_proposal(build_request(number, 2, other_pause_ms));
+        }
+        model.cluster.now += Duration::from_secs(delay_s);
+        let requests = model.submit_proposal(build_request(9, 1, 5000)).pause_requests;
+        assert!(requests.iter().any(|each| each.get_device_number() == 9), "delay_s = {delay_s}");
+    }
+}
+
+#[test]
+fn payroll_shrinks_its_transfer_until_the_upload_fits_a_pause() {
+    const UPLOAD_TIME_PER_OUTPUT: Duration = Duration::from_millis(30);
+    let mut model = Model::new(10_000);
+    let mut devices = open_busy_devices(&mut model, 2);
+    let [slow, other] = &mut devices[..] else { unreachable!() };
+    slow.enqueue(&Vec::from_iter((0..1000).map(|row| build_payment(&row.to_string(), 1)))).unwrap();
+    for index in 0..40 {
+        model.now = model.now.max(slow.get_next_timeout().unwrap_or_default());
+        let Some(action) = slow.poll(model.now).unwrap().action else { break };
+        if let Action::Propose { proposal: Proposal { transfer: Some(transfer), .. }, .. } = &action
+        {
+            let upload_time = UPLOAD_TIME_PER_OUTPUT * transfer.get_outputs().len() as u32;
+            model.now += upload_time;
+            if upload_time > MAX_PAUSE {
+                other.enqueue(&[build_payment(&format!("other{index}"), 1)]).unwrap();
+                model.run_actions(other, 300).unwrap().remove(0).1.unwrap();
+            }
+        }
+        slow.handle_result(model.now, model.perform_action(action));
+    }
+    assert_eq!(slow.get_progress().unfinished_count, 0);
 }
 
 #[test]
@@ -575,4 +648,27 @@ fn known_issue_device_misses_a_transfer_that_0_3_has_sent() {
     model.set_down_count(2);
     let signed = model.sign_payments(&mut device, &[build_payment("a", 1)]);
     assert_eq!(signed, sent, "known issue: no ballot has a transfer of 0.3.0");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a full list hides a request for a pause")]
+fn known_issue_gateway_hides_a_request_behind_those_of_eight_devices() {
+    let (mut model, [device, _]) = create_devices();
+    let proposal = Proposal {
+        slot: Slot { sender: device.get_address(), sequence: Sequence::ZERO },
+        ballot: Ballot { round: 1, nonce: [9; 16] },
+        transfer: None,
+        openings: None,
+        terms: ProposalTerms { pause_ms: 9000, ..ProposalTerms::default() },
+    };
+    let (mut report, network) =
+        (model.submit_proposal(proposal.clone()), &model.cluster.test.network);
+    assert!(report.verify(network, &proposal, VALIDATOR_COUNT));
+    report.pause_requests = Vec::from_iter(
+        (0..8).map(|number| sign_pause_request(network.get_id(), number, Sequence::ZERO)),
+    );
+    assert!(
+        !report.verify(network, &proposal, 1),
+        "known issue: a full list hides a request for a pause"
+    );
 }

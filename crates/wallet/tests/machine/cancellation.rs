@@ -154,6 +154,55 @@ fn cancellation_that_a_crash_interrupts_can_be_repeated() {
 }
 
 #[test]
+fn cancellation_that_a_crash_interrupts_continues_after_the_opening() {
+    let mut model = Model::new(100);
+    let (_, store) = back_up_payment(&mut model, false, false);
+    let mut machine = model.open_machine(store.clone()).unwrap();
+    machine.enqueue(&["b", "c"].map(|key| build_payment(key, 1))).unwrap();
+    machine.prepare_cancellation(&["b".parse().unwrap()]).unwrap();
+    machine.poll(model.now).unwrap();
+    // Cancelling "a" renumbers "b".
+    assert!(cancel_after_opening(&mut model, store.clone()));
+    let mut machine = model.open_machine(store).unwrap();
+    let results = model.run_machine(&mut machine);
+    assert_eq!(model.get_paid_memos(), ["c"]);
+    assert!(matches!(results[0].1, Err(WalletError::Cancelled(_))), "{results:?}");
+    pay_key(&mut model, &mut machine, "b").unwrap();
+}
+
+#[test]
+fn retry_after_an_offline_cancellation_pays_only_after_forget_failed() {
+    let mut model = Model::new(100);
+    let (_, store) = back_up_payment(&mut model, false, false);
+    let mut machine = model.open_machine(store.clone()).unwrap();
+    assert!(!cancel_after_check(&mut model, &mut machine, fail_action));
+    let mut machine = model.open_machine(store).unwrap();
+    assert_eq!(machine.enqueue(&[build_payment("a", 1)]).unwrap(), [PaymentStatus::Indeterminate]);
+    assert!(matches!(machine.enqueue(&[build_payment("a", 2)]), Err(WalletError::KeyConflict(_))));
+    model.run_machine(&mut machine);
+    assert!(model.sent.is_empty());
+    machine.forget_failed(&["a".parse().unwrap()]);
+    pay_key(&mut model, &mut machine, "a").unwrap();
+}
+
+#[test]
+fn unconfirmed_restore_does_not_change_the_result_of_a_cancellation() {
+    for (is_device, is_paid) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut model = Model::new(100);
+        let (mut newer, store) = back_up_payment(&mut model, is_device, false);
+        let mut machine = model.open_machine(store.clone()).unwrap();
+        model.set_down_count(1);
+        machine.request_restore(RestorePolicy::AllValidators);
+        model.run_machine(&mut machine);
+        assert_eq!(machine.get_progress().restore, RestoreState::Unconfirmed { reply_count: 6 });
+        if is_paid {
+            model.run_machine(&mut newer);
+        }
+        assert_eq!(cancel_after_opening(&mut model, store), !is_paid);
+    }
+}
+
+#[test]
 fn failures_before_a_cancellation_do_not_end_its_check() {
     for is_paid in [false, true] {
         let mut model = Model::new(100);

@@ -292,3 +292,24 @@ fn cancelled_blocked_payment_is_indeterminate_and_unblocks_the_confirmed_ones() 
     let results = model.run_machine(&mut machine);
     assert!(matches!(results[..], [(_, Err(WalletError::Indeterminate(_))), (_, Ok(_))]));
 }
+
+#[test]
+fn lookup_requests_one_certificate_at_first_and_after_a_large_one() {
+    let mut model = Model::new(10_000);
+    let [mut payer, mut follower] =
+        [0, 1].map(|number| open_device(&mut model, create_store(KeyOrigin::Generated), number));
+    for (sequence, row_count) in [3000, 1, 1, 1, 1, 1].into_iter().enumerate() {
+        let rows = (0..row_count).map(|row| build_payment(&format!("{sequence}-{row}"), 1));
+        payer.enqueue(&Vec::from_iter(rows)).unwrap();
+        model.run_machine(&mut payer);
+    }
+    follower.request_state_query();
+    let mut lookups = Vec::new();
+    while let Some(action) = follower.poll(model.now).unwrap().action {
+        if let Action::FetchCertificates(sequences) = &action {
+            lookups.push(sequences.clone());
+        }
+        follower.handle_result(model.now, model.perform_action(action));
+    }
+    assert_eq!(lookups, [0..1, 1..2, 2..6]);
+}

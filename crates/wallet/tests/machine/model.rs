@@ -35,6 +35,8 @@ pub struct Model {
     pub is_pruned: bool,
     pub has_indexer: bool,
     pub is_indexer_down: bool,
+    /// The device whose gateway removes the requests for a pause from each report.
+    pub device_without_requests: Option<u8>,
     pub now: Duration,
     /// Gives each machine its own seed.
     open_count: Cell<u8>,
@@ -71,6 +73,7 @@ impl Model {
             is_pruned: false,
             has_indexer: true,
             is_indexer_down: false,
+            device_without_requests: None,
             now: Duration::ZERO,
             open_count: Cell::new(0),
         }
@@ -190,6 +193,9 @@ impl Model {
             if let Some(Response::Acceptor(answer)) = response {
                 report.merge_report(answer);
             }
+        }
+        if self.device_without_requests == Some(signed.proposal.ballot.nonce[0]) {
+            report.pause_requests.clear();
         }
         report
     }

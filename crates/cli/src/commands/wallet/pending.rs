@@ -89,6 +89,10 @@ pub fn cancel_payments(arguments: CancelArguments, console: Console) -> CommandR
     machine.forget_failed(&keys);
     machine.commit_changes()?;
     if let Err(WalletError::Indeterminate(_)) = result {
+        for UnfinishedPayment { payment, .. } in &payments {
+            let output = OutputView::new(machine.get_network(), &payment.output);
+            console.print_notice(format_args!("{:?}, dropped: {output}", payment.key));
+        }
         let cause = match machine.get_copy_status() {
             CopyStatus::Unchecked => {
                 "no quorum has answered, and if this wallet is a backup, a newer copy"

@@ -3,7 +3,7 @@
 use quorumpay_protocol::{
     access::AccessError,
     message::Response,
-    proposal::{AcceptorReport, Proposal, ProposalHeader, SignedProposal},
+    proposal::{AcceptorReport, AcceptorState, Proposal, ProposalHeader, SignedProposal},
 };
 
 use super::archive_server::ArchiveServer;
@@ -37,9 +37,18 @@ pub(crate) fn record_proposal(
     let (slot, signer) = (proposal.slot, context.signer.clone());
     let entry = context.ledger.record_proposal(proposal, header, context.now);
     let pause_requests = context.ledger.list_pause_requests(&slot.sender, context.now);
+    let longest_request = (pause_requests.iter().max_by_key(|each| each.header.terms.pause_ms))
+        .map(|request| (request.get_device_number(), request.sequence));
     server.queue_query_after_commit(context, permit, move |_| {
         let report = entry.map(|entry| AcceptorReport {
-            states: vec![signer.sign_statement(&slot, entry.state)],
+            states: vec![signer.sign_statement(
+                &slot,
+                AcceptorState {
+                    promised: entry.promised,
+                    accepted: entry.accepted,
+                    longest_request,
+                },
+            )],
             transfer: entry.transfer.clone().filter(|_| header.transfer_id.is_none()),
             pause_requests,
         });

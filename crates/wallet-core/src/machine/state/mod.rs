@@ -8,7 +8,7 @@ mod failures;
 mod upgrade;
 
 use std::{
-    collections::{BTreeMap, VecDeque, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet, VecDeque, btree_map::Entry},
     ops::Range,
     sync::Arc,
 };
@@ -100,8 +100,13 @@ struct Unresolved {
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub enum StoredStatus {
     Unfinished,
-    Final { sequence: Sequence, output_index: u16 },
+    Final {
+        sequence: Sequence,
+        output_index: u16,
+    },
     Indeterminate,
+    /// Unfinished, and never signed: its cancellation awaits the check for a newer copy.
+    Cancelling,
 }
 
 /// Whether a key can have signed a transfer before its wallet was created.
@@ -198,6 +203,8 @@ pub(crate) struct State<S> {
     failures: Failures,
     /// The unfinished payments. If `pending` exists, its outputs are the first of them.
     queue: VecDeque<Payment>,
+    /// The keys of the queued payments with [`StoredStatus::Cancelling`].
+    cancelling_keys: BTreeSet<IdempotencyKey>,
     pending: Option<SignedTransfer>,
     /// Its outputs are the first unfinished payments, even if `pending` is another device's transfer.
     proposal: Option<Transfer>,
@@ -240,6 +247,7 @@ impl<S: Store> State<S> {
             unreported: staged.read(&store, StoreKey::Unreported)?.unwrap_or_default(),
             failures: Failures::default(),
             queue: VecDeque::new(),
+            cancelling_keys: BTreeSet::new(),
             pending: staged.read(&store, StoreKey::Pending)?,
             proposal: staged.read(&store, StoreKey::Proposal)?,
             last_certificate: last.map(|(_, certificate)| certificate),
@@ -262,7 +270,11 @@ impl<S: Store> State<S> {
             state.prefetch_value(StoreKey::Payment(number.to_be_bytes()));
         }
         for number in state.get_queue_numbers() {
-            state.queue.push_back(state.read_payment(number)?.0);
+            let (payment, status) = state.read_payment(number)?;
+            if matches!(status, StoredStatus::Cancelling) {
+                state.cancelling_keys.insert(payment.key.clone());
+            }
+            state.queue.push_back(payment);
         }
         state.loaded_count = state.queue.len();
         state.load_failures()?;
@@ -341,14 +353,32 @@ impl<S: Store> State<S> {
         let number = self.header.queue_end;
         self.header.queue_end += 1;
         self.staged.write(StoreKey::Number(&payment.key), &number);
-        let entry = (&payment, StoredStatus::Unfinished);
-        self.staged.write(StoreKey::Payment(number.to_be_bytes()), &entry);
+        let status = match self.cancelling_keys.contains(&payment.key) {
+            true => StoredStatus::Cancelling,
+            false => StoredStatus::Unfinished,
+        };
+        self.staged.write(StoreKey::Payment(number.to_be_bytes()), &(&payment, status));
         self.queue.push_back(payment);
+    }
+
+    pub fn get_cancelling_keys(&self) -> &BTreeSet<IdempotencyKey> {
+        &self.cancelling_keys
+    }
+
+    /// Gives the queued payments with `keys` the status [`StoredStatus::Cancelling`].
+    pub fn mark_cancelling(&mut self, keys: &BTreeSet<&IdempotencyKey>) {
+        for (number, payment) in self.get_queue_numbers().zip(&self.queue) {
+            if keys.contains(&payment.key) && self.cancelling_keys.insert(payment.key.clone()) {
+                let entry = (payment, StoredStatus::Cancelling);
+                self.staged.write(StoreKey::Payment(number.to_be_bytes()), &entry);
+            }
+        }
     }
 
     /// Removes the first payment from the queue. Without a `status`, its key becomes unused.
     pub fn pop_payment(&mut self, status: Option<StoredStatus>) -> Option<Payment> {
         let payment = self.queue.pop_front()?;
+        self.cancelling_keys.remove(&payment.key);
         let key = StoreKey::Payment(self.header.queue_start.to_be_bytes());
         self.header.queue_start += 1;
         let Restrictions { blocked_count, indeterminate_count, .. } = &mut self.restrictions;
@@ -373,6 +403,9 @@ impl<S: Store> State<S> {
         }
         let tail = self.queue.split_off(index);
         for payment in &tail {
+            if is_removed(payment) {
+                self.cancelling_keys.remove(&payment.key);
+            }
             self.header.queue_end -= 1;
             self.staged.remove(StoreKey::Payment(self.header.queue_end.to_be_bytes()));
             self.staged.remove(StoreKey::Number(&payment.key));
@@ -418,12 +451,14 @@ impl<S: Store> State<S> {
         let mut certificates = BTreeMap::new();
         let read_status = |payment: &Payment| {
             let Some(number) = self.read_number(&payment.key)? else {
-                return Ok(PaymentStatus::Absent);
+                return self.get_unnumbered_status(payment);
             };
             Ok(match self.read_payment(number)? {
                 (stored, _) if stored != *payment => Err(WalletError::KeyConflict(stored.key))?,
                 _ if number >= self.header.queue_end => Err(WalletError::Fenced)?,
-                (_, StoredStatus::Unfinished) => PaymentStatus::Unfinished,
+                (_, StoredStatus::Unfinished | StoredStatus::Cancelling) => {
+                    PaymentStatus::Unfinished
+                }
                 (_, StoredStatus::Indeterminate) => PaymentStatus::Indeterminate,
                 (_, StoredStatus::Final { sequence, output_index }) => {
                     let (transfer_id, certificate) = match certificates.entry(sequence) {
