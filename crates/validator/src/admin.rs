@@ -97,9 +97,10 @@ pub fn restore_backup(config: &Config, backup: &Path) -> Result<BackupSummary> {
         "backup {} is one of the validator's directories; move it elsewhere first",
         backup.display()
     );
+    let network = config.load_network()?;
     let (disks, _locks) = create_locked_disks(config)?;
     disks
-        .restore_backup(&OsDisk::open(backup)?)
+        .restore_backup(Arc::new(OsDisk::open(backup)?), network.get_id())
         .with_context(|| format!("cannot restore the backup {}", backup.display()))
 }
 

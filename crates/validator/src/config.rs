@@ -97,7 +97,7 @@ impl Config {
 
     /// Reads the network file and the key, which must be in its committee.
     pub(crate) fn load_identity(&self) -> anyhow::Result<(Network, SigningKey)> {
-        let network = Network::load(&self.network).context("configuration key `network`")?;
+        let network = self.load_network()?;
         // Every validator signature covers the epoch, but the stored network id does not.
         let epoch = network.get_file().epoch;
         ensure!(
@@ -127,6 +127,10 @@ impl Config {
             );
         }
         Ok((network, key))
+    }
+
+    pub(crate) fn load_network(&self) -> anyhow::Result<Network> {
+        Network::load(&self.network).context("configuration key `network`")
     }
 
     /// Returns this configuration with the gateways of `network` added to `gateway_keys`.

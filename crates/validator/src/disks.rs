@@ -75,13 +75,27 @@ impl Disks {
     }
 
     /// Replaces the files of a stopped validator by those of `backup`.
-    pub fn restore_backup(&self, backup: &dyn Disk) -> Result<BackupSummary, StorageError> {
+    pub fn restore_backup(
+        &self,
+        backup: Arc<dyn Disk>,
+        network_id: &NetworkId,
+    ) -> Result<BackupSummary, OpenError> {
+        // The verification of the manifest reports any other error, with the name of the damaged file.
+        if let Err(error @ OpenError::Ledger(LoadError::WrongNetwork { .. })) =
+            (Self { data: backup.clone(), ..self.clone() })
+                .create_overlay()
+                .check_network_id(network_id)
+        {
+            return Err(error);
+        }
+        let backup = &*backup;
         let (log_disks, archives) = (self.get_log_disks(), self.get_archives());
         quorumpay_storage::restore_backup(backup, &log_disks, &archives, |discard_prefix| {
             RecordCountMarker::for_archives(&*self.archive).copy_file(discard_prefix)?;
             // The backup's archives may fit a rolled-back log that the present ones refute.
             self.mark_archives_rebuilt(count_archived_records(backup)?)
         })
+        .map_err(OpenError::Storage)
     }
 
     /// Fails wherever a start in the network `network_id` would, and for any damaged archive entry. It
@@ -98,16 +112,22 @@ impl Disks {
                 result => break result?,
             }
         };
+        view.check_network_id(network_id)?;
+        // A view of retained files is read-only.
+        view.create_overlay().scrub_archives(u64::MAX).map(drop).map_err(OpenError::Storage)
+    }
+
+    /// Fails if the snapshot or the log names another network than `network_id`.
+    fn check_network_id(&self, network_id: &NetworkId) -> Result<(), OpenError> {
         let (inspection, logged_id) =
-            Log::inspect_payloads(&view.get_log_disks(), |id: &mut Option<_>, payload| {
+            Log::inspect_payloads(&self.get_log_disks(), |id: &mut Option<_>, payload| {
                 *id = id.or_else(|| LedgerLoader::find_network_id(payload));
             })?;
         let snapshot_id = inspection.first_chunk.as_deref().map(LedgerLoader::read_network_id);
         if let Some(actual) = snapshot_id.transpose()?.or(logged_id).filter(|id| id != network_id) {
             return Err(LoadError::WrongNetwork { expected: *network_id, actual }.into());
         }
-        // A view of retained files is read-only.
-        view.create_overlay().scrub_archives(u64::MAX).map(drop).map_err(OpenError::Storage)
+        Ok(())
     }
 
     /// Succeeds if the directories hold the watermark's log and its archives, and returns those

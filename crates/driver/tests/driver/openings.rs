@@ -53,6 +53,25 @@ fn opening_that_at_most_f_admit_is_refused_with_the_fee() {
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue: each group of f + 1 validators grants an allowance")]
+fn known_issue_sender_that_selects_validators_gets_several_allowances() {
+    let test = TestNetwork::new(7, &[100; 4]).with_opening_fee(FEE, 1);
+    let transfers = [2, 3].map(|sender| test.sign_transfer(sender, 0, &[(900 + sender, 1)]));
+    let mut cluster = Cluster::start_with_settings(test, |_, settings| {
+        settings.opening_allowance = OpeningAllowance::new(1, Duration::from_hours(1));
+    });
+    cluster.lock_transfers(0..3, &transfers[..1]);
+    cluster.lock_transfers(3..6, &transfers[1..]);
+    let mut simulation = Simulation::from_cluster(cluster, DriverConfig::default());
+    transfers.iter().for_each(|transfer| _ = simulation.submit_transfer(transfer));
+    simulation.run_until_idle();
+    assert!(
+        simulation.get_applied_counts()[0] < 2,
+        "known issue: each group of f + 1 validators grants an allowance"
+    );
+}
+
 /// The simulation fails if a validator receives an invalid signature.
 #[test]
 fn forged_acceptance_is_not_forwarded() {

@@ -119,6 +119,23 @@ fn create_backup(cluster: &Cluster) -> MemoryDisk {
     backup
 }
 
+fn restore_backup(cluster: &Cluster, backup: &MemoryDisk) -> Result<(), OpenError> {
+    let network_id = cluster.test.network.get_id();
+    cluster.nodes[0].get_disks().restore_backup(Arc::new(backup.clone()), network_id).map(drop)
+}
+
+#[test]
+fn backup_of_another_network_is_refused_without_any_modification() {
+    let mut cluster = Cluster::start(4, 2);
+    cluster.nodes[0].stop();
+    let expected = cluster.save_images(0);
+    for other in [Cluster::start(4, 1), start_with_every_file()] {
+        let error = restore_backup(&cluster, &create_backup(&other)).unwrap_err();
+        assert!(error.to_string().starts_with("stored data belongs to the network"), "{error}");
+        assert!(cluster.save_images(0) == expected);
+    }
+}
+
 /// Stops validator 0, and rolls its log and watermark back by one record. Returns the backups from
 /// before and after that record.
 fn roll_back_log(cluster: &mut Cluster) -> [MemoryDisk; 2] {
@@ -152,7 +169,7 @@ fn rolled_back_log_does_not_return_after_any_step_of_a_restore() {
         assert!((0..1000).any(|operation_count| {
             cluster.load_images(0, &images);
             node.machine.lose_power_after(operation_count);
-            let is_restored = node.get_disks().restore_backup(&backup).is_ok();
+            let is_restored = restore_backup(&cluster, &backup).is_ok();
             node.machine.power_cycle();
             assert_log_is_refused(&cluster);
             node.data.load_image(&rolled_back_data);
@@ -170,7 +187,7 @@ fn restored_archives_show_the_rollback_of_a_log_whose_own_are_lost() {
     node.archive.wipe();
     assert!(try_start(&cluster, u8::MAX));
     node.machine.cancel_power_loss();
-    node.get_disks().restore_backup(&backup).unwrap();
+    restore_backup(&cluster, &backup).unwrap();
     assert_log_is_refused(&cluster);
 }
 
@@ -181,7 +198,7 @@ fn rolled_back_log_does_not_return_after_the_second_of_two_restores_is_undone() 
     let node = &cluster.nodes[0];
     let rolled_back_data = node.data.save_image();
     for _ in 0..2 {
-        node.get_disks().restore_backup(&backup).unwrap();
+        restore_backup(&cluster, &backup).unwrap();
     }
     let files = node.archive.save_image().into_iter();
     let renamed =
@@ -199,7 +216,7 @@ fn intact_log_returns_beside_restored_archives() {
     cluster.nodes[0].archive.wipe();
     cluster.restart_node(0);
     cluster.nodes[0].stop();
-    cluster.nodes[0].get_disks().restore_backup(&backup).unwrap();
+    restore_backup(&cluster, &backup).unwrap();
     assert_eq!(open_store(&cluster).unwrap().validator.get_status().phase, Phase::Checking);
 }
 

@@ -1,0 +1,11 @@
+# A restore accepted the backup of another network
+
+**Found by** a model that tested the operator's tools. 0.3.0 has it too.
+
+**Symptom.** `validator restore` succeeded and renamed the intact files. The next start then failed. Nothing was lost.
+
+**Cause.** The restore verified only the backup's manifest.
+
+**Fix.** It first compares the network id in the backup's snapshot or log, as `validator check` does. So it now needs the network file, and reads those files once more.
+
+**Test.** `backup_of_another_network_is_refused_without_any_modification`.
