@@ -15,7 +15,7 @@ use anyhow::{Result, bail};
 use futures::future::join_all;
 use quorumpay_client::{Operation, Outcome, PendingReason, Reply, Route, ValidatorConnection};
 use quorumpay_protocol::{
-    EquivocationProof, Sequence, SignedTransfer,
+    EquivocationProof, Sequence, SignedTransfer, ValidatorIndex,
     access::SlotQuery,
     message::{Request, Response, SlotStatus},
 };
@@ -124,10 +124,8 @@ async fn count_locks_and_submit_proofs(plan: &Plan, slots: &mut [&mut AttackedSl
     let quorum = plan.network.get_committee().get_quorum();
     let mut quorum_locks = Vec::new();
     let byzantine = (plan.get_byzantine)();
-    let connect = async |index| {
-        let connection = ValidatorConnection::connect(&plan.network, index, None);
-        Some((timeout(REQUEST_TIMEOUT, connection).await.ok()?.ok()?, byzantine.contains(&index)))
-    };
+    let connect =
+        async |index| Some((connect_validator(plan, index).await?, byzantine.contains(&index)));
     let connections = join_all(plan.network.get_committee().iter_indexes().map(connect)).await;
     let mut connections: Vec<_> = connections.into_iter().flatten().collect();
     let mut is_converged = connections.len() >= quorum;
@@ -195,32 +193,49 @@ async fn submit_transfers(connections: &mut Connections, transfers: &[SignedTran
     }
 }
 
+async fn connect_validator(plan: &Plan, index: ValidatorIndex) -> Option<ValidatorConnection> {
+    let connection = ValidatorConnection::connect(&plan.network, index, None);
+    timeout(REQUEST_TIMEOUT, connection).await.ok()?.ok()
+}
+
+async fn send_until_served(connection: &ValidatorConnection, request: Request) -> Option<Response> {
+    loop {
+        match connection.send_request(request.clone()).await.ok()? {
+            Response::Rejected(_) => sleep(RETRY_DELAY).await,
+            response => break Some(response),
+        }
+    }
+}
+
+async fn query_slots(
+    connection: &ValidatorConnection,
+    queries: &[SlotQuery],
+) -> Option<Vec<SlotStatus>> {
+    let mut statuses = Vec::new();
+    while statuses.len() < queries.len() {
+        let request = Request::QuerySlots(queries[statuses.len()..].into());
+        match send_until_served(connection, request).await? {
+            Response::Slots(prefix) if !prefix.is_empty() => statuses.extend(prefix),
+            _ => return None,
+        }
+    }
+    Some(statuses)
+}
+
 /// Returns the status of every slot at one validator, after submitting the proofs that it lacks.
 async fn query_slots_and_submit_proofs(
     connection: &ValidatorConnection,
     queries: &[SlotQuery],
     proofs: &[EquivocationProof],
 ) -> Option<Vec<SlotStatus>> {
-    let send_until_served = async |request: Request| loop {
-        match connection.send_request(request.clone()).await.ok()? {
-            Response::Rejected(_) => sleep(RETRY_DELAY).await,
-            response => break Some(response),
-        }
-    };
-    let mut statuses = Vec::new();
-    while statuses.len() < queries.len() {
-        match send_until_served(Request::QuerySlots(queries[statuses.len()..].into())).await? {
-            Response::Slots(prefix) if !prefix.is_empty() => statuses.extend(prefix),
-            _ => return None,
-        }
-    }
+    let statuses = query_slots(connection, queries).await?;
     let missing = (statuses.iter().zip(proofs)).filter(|(status, _)| lacks_proof(status));
-    send_until_served(Request::SubmitProofs(missing.map(|(_, proof)| proof.clone()).collect()))
-        .await?;
+    let request = Request::SubmitProofs(missing.map(|(_, proof)| proof.clone()).collect());
+    send_until_served(connection, request).await?;
     Some(statuses)
 }
 
-/// Adds each slot that a quorum read shows as applied to the ledger, from its certificate. Fails if a
+/// Adds each slot that a quorum shows as applied to the ledger, from its certificate. Fails if a
 /// slot stays unresolved.
 async fn apply_completed(
     plan: &Plan,
@@ -260,9 +275,51 @@ async fn apply_completed(
                     advance_slot(plan, recorder, slot, operation, completion.reply);
                 }
             }
+            replace_failed_reads(plan, chunk, &mut operations).await;
         }
     }
     Ok(())
+}
+
+/// Replaces each read in `operations` if a quorum agrees on the status of its slot. A recovered
+/// validator withholds a locked account, so no read of it succeeds after f + 1 recoveries.
+async fn replace_failed_reads(
+    plan: &Plan,
+    slots: &[AttackedSlot],
+    operations: &mut [Option<Operation>],
+) {
+    let committee = plan.network.get_committee();
+    let mut reads: Vec<_> = (slots.iter().zip(operations))
+        .filter(|(_, operation)| matches!(operation, Some(Operation::Read { .. })))
+        .collect();
+    for chunk in reads.chunks_mut(SLOTS_PER_REQUEST) {
+        let queries = Vec::from_iter(
+            chunk
+                .iter()
+                .map(|(slot, _)| SlotQuery::from(&sign_conflicts(plan, &slot.arrival)[0].0)),
+        );
+        let query_validator = async |index| {
+            let connection = connect_validator(plan, index).await?;
+            timeout(REQUEST_TIMEOUT, query_slots(&connection, &queries)).await.ok()?
+        };
+        let replies = join_all(committee.iter_indexes().map(query_validator)).await;
+        for (position, (slot, operation)) in chunk.iter_mut().enumerate() {
+            let statuses = replies.iter().flatten().map(|statuses| &statuses[position]);
+            let (applied, unapplied): (Vec<_>, Vec<_>) =
+                statuses.partition(|status| matches!(status, SlotStatus::Applied));
+            if applied.len() >= committee.get_quorum() {
+                **operation = Some(build_certificate_lookup(plan, slot));
+            } else if unapplied.len() >= committee.get_quorum() {
+                **operation = None;
+            }
+        }
+    }
+}
+
+/// Submitting a transfer for an applied `slot` fetches its certificate.
+fn build_certificate_lookup(plan: &Plan, slot: &AttackedSlot) -> Operation {
+    let (transfer, _) = sign_conflicts(plan, &slot.arrival).swap_remove(0);
+    Operation::Submit { transfer, notify_spendable: false }
 }
 
 /// Replaces `operation` with the one that follows from `reply`, or leaves it to be resent.
@@ -277,11 +334,7 @@ fn advance_slot(
         Reply::Account(state) => {
             let is_applied =
                 state.next_sequence > plan.get_attacked_slot(slot.arrival.sender).sequence;
-            // Submitting a transfer for an applied slot fetches the slot's certificate.
-            *operation = is_applied.then(|| {
-                let (transfer, _) = sign_conflicts(plan, &slot.arrival).swap_remove(0);
-                Operation::Submit { transfer, notify_spendable: false }
-            });
+            *operation = is_applied.then(|| build_certificate_lookup(plan, slot));
         }
         Reply::Outcome(Outcome::Final(certified) | Outcome::Superseded(certified)) => {
             slot.add_certified(certified.get_id());
@@ -292,8 +345,13 @@ fn advance_slot(
             *operation = None;
         }
         Reply::Outcome(Outcome::Pending(PendingReason::OutcomeUnknown)) => {
-            let Some(position) = slot.certifiable_position else { return };
-            let (signed, _) = sign_conflicts(plan, &slot.arrival).swap_remove(position);
+            let conflicts = sign_conflicts(plan, &slot.arrival);
+            // A gateway may have returned the certificate before validators pruned it.
+            let certified_position = conflicts.iter().position(|(signed, _)| {
+                slot.certified.contains(&signed.transfer.compute_id(plan.network.get_id()))
+            });
+            let Some(position) = slot.certifiable_position.or(certified_position) else { return };
+            let (signed, _) = &conflicts[position];
             slot.add_certified(signed.transfer.compute_id(plan.network.get_id()));
             recorder.record_certified(&signed.transfer, plan.get_time());
             recorder.measurements.warnings.insert(PRUNED_CERTIFICATE_WARNING.into());
@@ -316,8 +374,7 @@ mod tests {
         workload::Workload,
     };
 
-    #[tokio::test(start_paused = true)]
-    async fn lost_quorum_is_a_violation_in_the_measurements() {
+    fn create_plan() -> Plan {
         let workload = Workload::from_toml(
             "name = 'test'\nseed = 1\nvalidators = 4\naccounts = 100\nduration_s = 1\n\
              traffic = [{ name = 'equivocation', kind = 'equivocation', rate = 1 }]",
@@ -328,7 +385,7 @@ mod tests {
         let (accounts, shard) = (Arc::new(accounts.unwrap()), Partition::ALL);
         // No validator listens at its endpoints.
         let network = TestNetwork::new(4, &[10]).network;
-        let plan = Plan {
+        Plan {
             sender_states: SenderStates::new(&workload, accounts.clone(), shard, None),
             owners: SenderOwners::assign(&workload, &network, &accounts, shard),
             workload,
@@ -343,14 +400,40 @@ mod tests {
             has_pending_faults: Default::default(),
             history: None,
             progress: Default::default(),
-        };
-        let slot = AttackedSlot {
+        }
+    }
+
+    fn create_slot() -> AttackedSlot {
+        AttackedSlot {
             arrival: Arrival { source: 0, time: Duration::ZERO, sender: 0 },
             locked_count: 0,
             is_conflict_visible: false,
             certifiable_position: None,
             certified: Vec::new(),
-        };
+        }
+    }
+
+    #[test]
+    fn pruned_slot_is_resolved_by_the_certificate_that_a_gateway_returned() {
+        let (plan, mut slot) = (create_plan(), create_slot());
+        let mut recorder = Recorder::new(&plan);
+        let mut expected = recorder.measurements.ledger.clone();
+        let mut operation = Some(build_certificate_lookup(&plan, &slot));
+        let create_reply = || Reply::Outcome(Outcome::Pending(PendingReason::OutcomeUnknown));
+        advance_slot(&plan, &mut recorder, &mut slot, &mut operation, create_reply());
+        assert!(operation.is_some());
+
+        let transfer = sign_conflicts(&plan, &slot.arrival).swap_remove(1).0.transfer;
+        slot.add_certified(transfer.compute_id(plan.network.get_id()));
+        advance_slot(&plan, &mut recorder, &mut slot, &mut operation, create_reply());
+        expected.apply_transfer(&transfer);
+        assert!(operation.is_none());
+        assert_eq!(recorder.measurements.ledger, expected);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn lost_quorum_is_a_violation_in_the_measurements() {
+        let (plan, slot) = (create_plan(), create_slot());
         let mut recorder = Recorder::new(&plan);
         resolve_slots(&plan, &mut recorder, &mut [slot]).await.unwrap();
         let measurements = recorder.finish().unwrap();
