@@ -136,16 +136,7 @@ impl Follower {
             };
             links.insert(source, link);
         }
-        let config = FollowerConfig {
-            record_form: RecordForm::Full,
-            needs_causal_order: false,
-            // `handle_error` resets cursors, and relies on an empty queue while a list is pending.
-            max_queued_pages: 1,
-            min_list_interval: LIST_INTERVAL,
-            max_fetches_per_source: CONCURRENT_FETCHES.div_ceil(links.len()),
-            max_hedge_delay: MAX_HEDGE_DELAY,
-            fault_backoff: FAULT_BACKOFF,
-        };
+        let config = build_follower_config(links.len());
         validators.shuffle(&mut rand::rng());
         let cursors = validators.into_iter().map(|source| (source, links[&source].saved_cursor));
         let (clock, committee) = (Clock::new(), sources.network.get_committee());
@@ -418,6 +409,19 @@ impl Follower {
     }
 }
 
+fn build_follower_config(source_count: usize) -> FollowerConfig {
+    FollowerConfig {
+        record_form: RecordForm::Full,
+        needs_causal_order: false,
+        // `handle_error` resets cursors, and relies on an empty queue while a list is pending.
+        max_queued_pages: 1,
+        min_list_interval: LIST_INTERVAL,
+        max_fetches_per_source: CONCURRENT_FETCHES.div_ceil(source_count),
+        max_hedge_delay: MAX_HEDGE_DELAY,
+        fault_backoff: FAULT_BACKOFF,
+    }
+}
+
 async fn send_acknowledgment(
     connection: &ValidatorConnection,
     end: ArchivePosition,
@@ -434,4 +438,44 @@ async fn send_acknowledgment(
         },
     };
     connection.send_request(request).await.map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use quorumpay_protocol::{message::RecordIds, testing::TestNetwork};
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue: each silent source adds a hedge delay")]
+    fn known_issue_silent_sources_with_consecutive_turns_delay_a_record() {
+        const ROUND_TRIP: Duration = Duration::from_millis(150);
+        let keys = TestNetwork::new(40, &[1]);
+        let (committee, start) = (keys.network.get_committee(), ArchiveCursor::default());
+        let cursors = committee.iter_indexes().map(|source| (source, start));
+        let mut archives =
+            ArchiveFollower::new(Duration::ZERO, build_follower_config(40), committee, cursors);
+        let (ids, archive_end) = (vec![RecordId([1; 32])], ArchivePosition(1));
+        let list = RecordIds { start, ids, archive_end, checkpoint: CheckpointRank::ZERO };
+        for source in committee.iter_indexes() {
+            archives.set_connected(source, true);
+            archives.handle_list(Duration::ZERO, source, &list, |_| false);
+        }
+        let (mut now, mut honest_fetch_times) = (Duration::ZERO, Vec::new());
+        while honest_fetch_times.first().is_none_or(|time| now < *time + ROUND_TRIP) {
+            assert!(now < 14 * MAX_HEDGE_DELAY);
+            archives.poll_records(&mut Timer::new(now));
+            for effect in archives.take_effects() {
+                let Effect::Fetch { source, .. } = effect else { continue };
+                let is_honest = usize::from(source) >= committee.get_max_faulty();
+                honest_fetch_times.extend(is_honest.then_some(now));
+            }
+            now += Duration::from_millis(10);
+        }
+        assert_eq!(honest_fetch_times.len(), 1, "duplicate downloads at {honest_fetch_times:?}");
+        assert!(
+            now < 3 * MAX_HEDGE_DELAY,
+            "known issue: each silent source adds a hedge delay: {now:?}"
+        );
+    }
 }

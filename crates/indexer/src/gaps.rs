@@ -95,6 +95,11 @@ impl GapTracker {
                 Err(Ok(error)) => return error,
                 Err(Err(error)) => tracing::warn!("cannot recover pruned history: {error:#}"),
             }
+            if let Some(retention) = &mut self.retention
+                && let Err(error) = retention.report_overdue_records(&self.sources.store).await
+            {
+                return error;
+            }
             sleep(RETRY_DELAY).await;
         }
     }
@@ -153,5 +158,47 @@ impl GapTracker {
         *pending =
             Some(Confirmation { time: Instant::now(), omissions: self.sources.get_omissions() });
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use metrics_exporter_prometheus::PrometheusBuilder;
+    use quorumpay_protocol::testing::TestNetwork;
+
+    use super::*;
+    use crate::{
+        resubmission::Resubmitter,
+        sources::tests::open_sources,
+        store::{Comparison, RecordOrigin},
+    };
+
+    #[tokio::test(start_paused = true)]
+    async fn record_that_waits_for_a_comparison_is_reported_as_overdue() {
+        let recorder = PrometheusBuilder::new().build_recorder();
+        let _guard = metrics::set_default_local_recorder(&recorder);
+        let (directory, keys) = (tempfile::tempdir().unwrap(), TestNetwork::new(4, &[1]));
+        let sources = open_sources(directory.path(), &keys);
+        let (store, record) =
+            (sources.store.clone(), keys.certify_batch(&[keys.sign_transfer(0, 0, &[(1, 1)])]));
+        let records = vec![record.verify(&keys.network).unwrap()];
+        store.commit_records(records, RecordOrigin::Source).unwrap();
+        let comparison = Comparison { is_outdated: true, ..Comparison::default() };
+        store.get_log().save_comparison(comparison).unwrap();
+        sources.update_readiness(ValidatorIndex(0), true);
+        let resubmitter = Resubmitter::new(keys.network.clone(), store.clone()).unwrap();
+        let tracker = GapTracker {
+            sources,
+            // Each checkpoint download fails.
+            validators: Vec::new(),
+            exports: Vec::new(),
+            retention: Some(Retention::new(&store, Duration::from_secs(1), Vec::new()).unwrap()),
+            backlog: BacklogSettler::new(resubmitter.confirmations.clone()),
+            stale_ranks: Vec::new(),
+        };
+        tokio::time::timeout(3 * RETRY_DELAY, tracker.run()).await.unwrap_err();
+        assert_eq!(store.get_record_numbers().unwrap(), 0..1);
+        let page = recorder.handle().render();
+        assert!(page.contains("quorumpay_indexer_overdue_records 1\n"), "{page}");
     }
 }

@@ -47,6 +47,22 @@ impl Retention {
 
     /// Does one step of bounded work, and returns whether more may be due.
     pub async fn expire_records(&mut self, store: &Arc<HistoryStore>) -> Result<bool, StoreError> {
+        self.expire_records_before(store, u64::MAX).await
+    }
+
+    /// Reports every record that is older than the retention as overdue, and expires none.
+    pub async fn report_overdue_records(
+        &mut self,
+        store: &Arc<HistoryStore>,
+    ) -> Result<(), StoreError> {
+        self.expire_records_before(store, 0).await.map(drop)
+    }
+
+    async fn expire_records_before(
+        &mut self,
+        store: &Arc<HistoryStore>,
+        max_end: u64,
+    ) -> Result<bool, StoreError> {
         if Instant::now() >= self.mark_time {
             self.mark_time = Instant::now() + MAX_MARK_INTERVAL.min(self.duration / 16);
             let duration_ms = self.duration.as_millis() as u64;
@@ -63,7 +79,7 @@ impl Retention {
         let end = self
             .released_counts
             .iter()
-            .fold(self.expired_count, |end, count| end.min(*count.borrow()));
+            .fold(self.expired_count.min(max_end), |end, count| end.min(*count.borrow()));
         let expire_records = move |store: &HistoryStore| {
             let log = store.get_log();
             log.expire_records(end).map(|has_more| (has_more, log.lock_start().get_record_count()))

@@ -69,27 +69,37 @@ impl Sources {
 
     /// Adopts each renewed delegation of the key file `key_path`. It never returns.
     pub async fn reload_credential(self: Arc<Self>, key_path: PathBuf) -> StoreError {
+        let mut logged_error = None;
         loop {
             let expires_at = self.credential.lock().delegation.body.expires_at;
             gauge!("quorumpay_indexer_delegation_expiry_time_seconds").set(expires_at as f64);
             sleep(CREDENTIAL_INTERVAL).await;
             let (network, key_path) = (self.network.clone(), key_path.clone());
             let load = move || DelegateCredential::load(&key_path, network.get_committee());
-            // The previous one stays while the file is being replaced, or is invalid.
-            if let Ok(Ok(credential)) = tokio::task::spawn_blocking(load).await {
-                let mut current = self.credential.lock();
-                if self.is_credential_valid(&credential) || !self.is_credential_valid(&current) {
-                    *current = credential.into();
-                }
+            let renewal =
+                async { self.replace_credential(tokio::task::spawn_blocking(load).await??) };
+            let error = renewal.await.err().map(|error| format!("{error:#}"));
+            if let Some(message) = &error
+                && error != logged_error
+            {
+                tracing::warn!("cannot renew the delegation, so the previous one stays: {message}");
             }
+            logged_error = error;
         }
     }
 
-    /// Returns whether a validator with the local clock accepts `credential`, including its lifetime.
-    fn is_credential_valid(&self, credential: &DelegateCredential) -> bool {
-        let (committee, public_key) =
-            (self.network.get_committee(), credential.key.get_public_key());
-        credential.delegation.check_access(committee, &public_key, read_unix_time()).is_ok()
+    /// Fails if a validator with the local clock accepts the current credential, but not `credential`.
+    fn replace_credential(&self, credential: DelegateCredential) -> anyhow::Result<()> {
+        let check_access = |DelegateCredential { key, delegation }: &DelegateCredential| {
+            let committee = self.network.get_committee();
+            delegation.check_access(committee, &key.get_public_key(), read_unix_time())
+        };
+        let mut current = self.credential.lock();
+        if check_access(&current).is_ok() {
+            check_access(&credential)?;
+        }
+        *current = credential.into();
+        Ok(())
     }
 
     pub fn get_omissions(&self) -> Omissions {
@@ -247,13 +257,51 @@ impl ListTimes {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
+    use std::{fs, path::Path};
+
     use quorumpay_client::{get_delegation_path, sign_delegation, write_delegation_file};
     use quorumpay_protocol::testing::TestNetwork;
     use quorumpay_service::generate_key_file;
 
     use super::*;
     use crate::store::tests::open_store;
+
+    /// Returns the sources of an indexer that follows validator 0, with the key file `indexer.key`.
+    pub fn open_sources(directory: &Path, keys: &TestNetwork) -> Arc<Sources> {
+        let (network, store) = (keys.network.clone(), open_store(directory));
+        let key = generate_key_file(&directory.join("indexer.key")).unwrap();
+        let (committee, lifetime) = (network.get_committee(), Duration::from_hours(24));
+        let delegation =
+            sign_delegation(committee, &keys.validator_keys[0], key.get_public_key(), lifetime);
+        let credential = DelegateCredential { key, delegation: delegation.unwrap() };
+        let validators = [ValidatorIndex(0)];
+        Sources::new(network, store, credential, &validators, Readiness::new()).unwrap().into()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn each_refused_delegation_is_logged_once() {
+        let (directory, keys) = (tempfile::tempdir().unwrap(), TestNetwork::new(4, &[1]));
+        let sources = open_sources(directory.path(), &keys);
+        let [key_path, log_path] =
+            ["indexer.key", "stderr"].map(|name| directory.path().join(name));
+        let subscriber =
+            tracing_subscriber::fmt().with_writer(fs::File::create(&log_path).unwrap());
+        let _guard = tracing::subscriber::set_default(subscriber.finish());
+        let (path, public_key) =
+            (get_delegation_path(&key_path), sources.credential.lock().key.get_public_key());
+        let (committee, lifetime) = (keys.network.get_committee(), Duration::from_hours(24 * 375));
+        let overlong = sign_delegation(committee, &keys.validator_keys[0], public_key, lifetime);
+        tokio::spawn(sources.reload_credential(key_path));
+        let count_warnings = async || {
+            sleep(5 * CREDENTIAL_INTERVAL / 2).await;
+            fs::read_to_string(&log_path).unwrap().matches("cannot renew the delegation").count()
+        };
+        write_delegation_file(&path, &overlong.unwrap()).unwrap();
+        assert_eq!(count_warnings().await, 1);
+        fs::write(&path, "invalid").unwrap();
+        assert_eq!(count_warnings().await, 2);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn overlong_delegation_does_not_replace_a_valid_one() {

@@ -1,5 +1,7 @@
 //! The routes that return one transfer, or the part of it that the caller may see.
 
+use std::time::Duration;
+
 use axum::{
     Extension, Json,
     extract::{
@@ -14,6 +16,7 @@ use quorumpay_http::{
 };
 use quorumpay_protocol::{CertificateFile, Slot, TransferId};
 use serde::Deserialize;
+use tokio::time::{Instant, sleep_until};
 use utoipa::IntoParams;
 
 use super::{
@@ -21,7 +24,10 @@ use super::{
     api::{IndexerContext, OPERATIONS_PER_LOOKUP, OUTPUTS_PER_OPERATION},
     schema::{FinalTransfer, Payment},
 };
-use crate::store::TransferView;
+use crate::store::{HistoryStore, TransferView};
+
+/// Exceeds the duration of a lookup, which would tell a hidden transfer from an unknown one.
+const MIN_REFUSAL_DURATION: Duration = Duration::from_millis(20);
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -147,8 +153,13 @@ async fn find_view(
     client.charge_operations(OPERATIONS_PER_LOOKUP)?;
     api.access
         .authorize_request(headers, account.map_or(Resource::AllAccounts, Resource::Account))?;
-    let view = api.store.run_query(move |store| store.find_transfer_by_id(&id, account)).await?;
-    charge_view(client, view)
+    let find_transfer =
+        move |store: &HistoryStore| (Instant::now(), store.find_transfer_by_id(&id, account));
+    let (start_time, view) = api.store.run_query(find_transfer).await;
+    if account.is_some() && !matches!(view, Ok(Some(_))) {
+        sleep_until(start_time + MIN_REFUSAL_DURATION).await;
+    }
+    charge_view(client, view?)
 }
 
 /// Counts the outputs of a transfer that was found against the client's rate.

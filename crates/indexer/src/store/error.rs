@@ -37,6 +37,8 @@ pub enum StoreError {
     LostRecord(u64),
     #[error("{0} is absent or empty; mount its volume, or start with an empty `data_directory`")]
     AbsentLog(PathBuf),
+    #[error("{0} is neither a directory nor a link to one; mount its volume, or remove it")]
+    NotDirectory(PathBuf),
     #[error("files in {0} have been deleted or replaced")]
     RemovedFiles(PathBuf),
     #[error(

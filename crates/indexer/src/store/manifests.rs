@@ -16,6 +16,7 @@ use super::{Result, StoreError, journal::END_NAME};
 
 /// The keyspace with the names of the others.
 const CATALOG: &str = "0";
+const VERSION_HEADER: &[u8] = b"FJL\x03";
 
 /// Returns the database's entries in `directory`. A mount point has others, such as `lost+found`.
 pub fn list_database_entries(directory: &Path) -> io::Result<Vec<DirEntry>> {
@@ -39,7 +40,11 @@ pub fn verify_manifests(directory: &Path, min_keyspace_count: usize) -> Result<b
         return Err(StoreError::DamagedFile(directory.join("*.jnl")));
     }
     let (keyspaces, mut keyspace_count) = (directory.join("keyspaces"), 0);
-    read_file(&directory.join("version"))?;
+    if let path = directory.join("version")
+        && !read_file(&path)?.starts_with(VERSION_HEADER)
+    {
+        return Err(StoreError::DamagedFile(path));
+    }
     verify_manifest(&keyspaces.join(CATALOG))?;
     for entry in fs::read_dir(&keyspaces)? {
         let path = entry?.path();

@@ -199,3 +199,19 @@ async fn only_the_sender_gets_the_seed_even_if_one_recipient_has_every_output() 
     let file = fetch_route("/certificate?output_index=39&", MERCHANT).await.bytes().await.unwrap();
     assert_eq!(CertificateFile::decode(&file).unwrap().verify(&fixture.keys.network), Ok(id));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hidden_and_unknown_ids_have_the_same_minimum_response_time() {
+    let fixture = Fixture::start();
+    let entry = fixture.certify_payments([1]);
+    let id = entry.1.decode().unwrap().transfers[0].compute_id(fixture.keys.network.get_id());
+    fixture.publish_entries(0, [entry]).await;
+    let (client, stranger) = (reqwest::Client::new(), fixture.format_address(2000));
+    for id in [id, TransferId([7; 32])] {
+        let url = fixture.get_url(&format!("/v1/transfers/{id}?account={stranger}"));
+        let start_time = std::time::Instant::now();
+        assert_eq!(client.get(url).send().await.unwrap().status(), 404);
+        // No load on the machine can violate a lower bound.
+        assert!(start_time.elapsed() >= Duration::from_millis(20));
+    }
+}

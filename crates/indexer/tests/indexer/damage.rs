@@ -367,3 +367,35 @@ async fn known_issue_damaged_last_commit_is_dropped_without_a_synced_end() {
     let is_refused = fixture.open_indexer().is_err();
     assert!(is_refused, "known issue: damage in the last commit is taken for a torn write");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn indexes_with_a_damaged_version_file_are_rebuilt() {
+    let mut fixture = Fixture::start();
+    write_journal(&mut fixture).await;
+    fs::write(fixture.get_path("data/indexes/version"), "invalid").unwrap();
+    fixture.restart_indexer();
+    assert_eq!(fixture.read_feed(None).await.0, [1, 2, 3]);
+    fixture.stop_indexer().await;
+    fs::write(fixture.get_path("data/log/version"), "invalid").unwrap();
+    assert_is_refused(&fixture, "log/version is missing, incomplete or damaged");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn missing_lock_files_are_created() {
+    let mut fixture = Fixture::start();
+    write_journal(&mut fixture).await;
+    for name in ["data/indexes/lock", "data/log/lock"] {
+        fs::remove_file(fixture.get_path(name)).unwrap();
+    }
+    fixture.restart_indexer();
+    assert_eq!(fixture.read_feed(None).await.0, [1, 2, 3]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dangling_link_to_the_indexes_is_named_in_the_error() {
+    let mut fixture = Fixture::start();
+    fixture.stop_indexer().await;
+    fs::remove_dir_all(fixture.get_path("data/indexes")).unwrap();
+    symlink(fixture.get_path("absent"), fixture.get_path("data/indexes")).unwrap();
+    assert_is_refused(&fixture, "indexes is neither a directory nor a link to one");
+}

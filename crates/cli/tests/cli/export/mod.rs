@@ -115,6 +115,10 @@ async fn new_records_directory_is_durable_before_its_first_segment() {
     pay_merchant(&test, 0..1).await;
     exporter.wait_for_transfers(1).await;
     assert!(exporter.shell.get_path("synced").exists());
+    // The second segment shows that the write of the first has returned.
+    pay_merchant(&test, 1..2).await;
+    exporter.wait_for_transfers(2).await;
+    assert!(exporter.shell.get_path("segment_synced").exists());
 }
 
 #[tokio::test(flavor = "multi_thread")]

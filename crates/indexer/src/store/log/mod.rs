@@ -125,7 +125,7 @@ pub struct RecordLog {
     chunks: Keyspace,
     /// The position of a segment's first output to its outputs.
     segments: Keyspace,
-    /// The id of every record whose transfers are all in the log. A stored one has its number and
+    /// The ids of records whose transfers are all in the log. A stored one has its number and
     /// [`STORED_OUTPUT`] as its position, and a redundant one the end of the log at its arrival.
     record_ids: Keyspace,
     /// The start, and each address to its [`AccountGap`].
