@@ -9,7 +9,7 @@
 | An online backup reported a paid order as `cancelled` just after an outage | The check counted the wallet's earlier failures. | `failures_before_a_cancellation_do_not_end_its_check` |
 | After `wallet cancel`, a `pay` without a key repeated a signed row | The check finished the row, and nothing printed it. | `cancel_finishes_no_signed_payment` |
 | `wallet cancel KEY` refused other rows | Its state query refused unfunded payments. | `cancel_refuses_no_other_payment` |
-| An offline backup reported a paid row as `cancelled` | No answer counted as no newer copy. | `offline_backup_reports_no_paid_row_as_cancelled` |
+| An offline backup reported a paid row as `cancelled` | No answer counted as no newer copy. | That fix was [undone](bug-cancelled-order-is-paid.md), with the first cost below. |
 | A backup without a device number missed a proposal | Only devices read proposals. | `backup_without_a_device_number_finds_a_proposed_payment` |
 | A checked wallet got `indeterminate` behind its own pruned transfer | A failed lookup overrode the earlier check. | `checked_wallet_cancels_behind_its_own_pruned_transfer` |
 

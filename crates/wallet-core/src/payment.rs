@@ -101,16 +101,10 @@ pub struct FailedPayment {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum FailureCause {
     Indeterminate,
-    InsufficientFunds {
-        opening_fee: Amount,
-        balance: Amount,
-    },
+    InsufficientFunds { opening_fee: Amount, balance: Amount },
     InvalidRecipient,
     SignerFailed(String),
     UntrustedFee,
-    /// [`WalletError::Indeterminate`] after a cancellation without a quorum. The key stays used while the
-    /// failure is listed, because callers repeat a call after that error.
-    UncheckedCancellation,
 }
 
 impl FailedPayment {
@@ -118,9 +112,7 @@ impl FailedPayment {
     pub fn to_error(&self) -> WalletError {
         let Payment { key, output } = &self.payment;
         match self.cause.clone() {
-            FailureCause::Indeterminate | FailureCause::UncheckedCancellation => {
-                WalletError::Indeterminate(key.clone())
-            }
+            FailureCause::Indeterminate => WalletError::Indeterminate(key.clone()),
             FailureCause::InsufficientFunds { opening_fee, balance } => {
                 WalletError::InsufficientFunds { amount: output.amount, opening_fee, balance }
             }

@@ -135,8 +135,7 @@ export class Wallet {
 
   /**
    * Drops these payments and frees their keys, or throws `already_signed` and drops none. After
-   * dropping one that an unknown transfer may have made, it throws `indeterminate`. Without the
-   * network, that is any payment that the store had at its opening, and `forgetFailed` frees its key.
+   * dropping one that an unknown transfer may have made, it throws `indeterminate`.
    */
   cancelPayments(keys: readonly string[]): Promise<void> {
     return this.sendKeys("cancel_payments", keys);

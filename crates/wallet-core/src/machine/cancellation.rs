@@ -61,8 +61,7 @@ impl<S: Store> WalletMachine<S> {
         let (durable, status) = (self.select_unsigned_keys(&keys)?, self.get_copy_status());
         let indeterminate_count = self.state.restrictions.blocked_count.max(match status {
             CopyStatus::UnknownTransfer => usize::MAX,
-            CopyStatus::Unchecked => self.state.get_loaded_count(),
-            CopyStatus::ProposalsUnread | CopyStatus::Verified => 0,
+            CopyStatus::Unchecked | CopyStatus::ProposalsUnread | CopyStatus::Verified => 0,
         });
         let stored =
             self.iter_unfinished().enumerate().filter(|(_, each)| durable.contains(&each.key));
@@ -79,14 +78,10 @@ impl<S: Store> WalletMachine<S> {
         let mut indeterminate_key = (keys.into_iter())
             .find(|key| self.state.header.needs_restore || self.has_indeterminate_failure(key))
             .cloned();
-        let cause = match status {
-            CopyStatus::Unchecked => FailureCause::UncheckedCancellation,
-            _ => FailureCause::Indeterminate,
-        };
         for (payment, is_indeterminate) in dropped {
             let key = payment.key.clone();
             if is_indeterminate {
-                self.fail_payment(payment, cause.clone(), durable.contains(&key));
+                self.fail_payment(payment, FailureCause::Indeterminate, durable.contains(&key));
                 indeterminate_key.get_or_insert(key);
             } else {
                 self.results.push((key.clone(), Err(WalletError::Cancelled(key))));
@@ -111,8 +106,6 @@ impl<S: Store> WalletMachine<S> {
     }
 
     fn has_indeterminate_failure(&self, key: &IdempotencyKey) -> bool {
-        self.state
-            .get_failure(key)
-            .is_some_and(|each| matches!(each.to_error(), WalletError::Indeterminate(_)))
+        self.state.get_failure(key).is_some_and(|each| each.cause == FailureCause::Indeterminate)
     }
 }

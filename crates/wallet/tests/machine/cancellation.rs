@@ -149,6 +149,13 @@ fn cancellation_that_a_crash_interrupts_can_be_repeated() {
         let mut machine = model.open_machine(store.clone()).unwrap();
         machine.prepare_cancellation(&["a".parse().unwrap()]).unwrap();
         assert!(machine.poll(model.now).unwrap().results.is_empty());
+        let mut reopened = model.open_machine(store.copy_contents()).unwrap();
+        let results = model.run_machine(&mut reopened);
+        match is_paid {
+            true => assert!(matches!(results[..], [(_, Err(WalletError::Indeterminate(_)))])),
+            false => assert!(matches!(results[..], [(_, Err(WalletError::Cancelled(_)))])),
+        }
+        assert_eq!(model.sent.len(), usize::from(is_paid));
         assert_eq!(cancel_after_opening(&mut model, store), !is_paid);
     }
 }
@@ -168,21 +175,6 @@ fn cancellation_that_a_crash_interrupts_continues_after_the_opening() {
     assert_eq!(model.get_paid_memos(), ["c"]);
     assert!(matches!(results[0].1, Err(WalletError::Cancelled(_))), "{results:?}");
     pay_key(&mut model, &mut machine, "b").unwrap();
-}
-
-#[test]
-fn retry_after_an_offline_cancellation_pays_only_after_forget_failed() {
-    let mut model = Model::new(100);
-    let (_, store) = back_up_payment(&mut model, false, false);
-    let mut machine = model.open_machine(store.clone()).unwrap();
-    assert!(!cancel_after_check(&mut model, &mut machine, fail_action));
-    let mut machine = model.open_machine(store).unwrap();
-    assert_eq!(machine.enqueue(&[build_payment("a", 1)]).unwrap(), [PaymentStatus::Indeterminate]);
-    assert!(matches!(machine.enqueue(&[build_payment("a", 2)]), Err(WalletError::KeyConflict(_))));
-    model.run_machine(&mut machine);
-    assert!(model.sent.is_empty());
-    machine.forget_failed(&["a".parse().unwrap()]);
-    pay_key(&mut model, &mut machine, "a").unwrap();
 }
 
 #[test]
@@ -226,12 +218,13 @@ fn failures_before_a_cancellation_do_not_end_its_check() {
 }
 
 #[test]
-fn offline_wallet_reports_only_a_payment_of_this_opening_as_cancelled() {
+fn only_copy_cancels_offline_before_and_after_a_restart() {
     let mut model = Model::new(100);
     let (mut original, backup) = back_up_payment(&mut model, false, false);
-    let mut backup = model.open_machine(backup).unwrap();
+    let mut reopened = model.open_machine(backup).unwrap();
     assert!(cancel_after_check(&mut model, &mut original, fail_action));
-    assert!(!cancel_after_check(&mut model, &mut backup, fail_action));
+    assert!(cancel_after_check(&mut model, &mut reopened, fail_action));
+    assert!(reopened.list_failed().is_empty());
 }
 
 #[test]

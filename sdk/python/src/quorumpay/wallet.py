@@ -67,8 +67,6 @@ class Wallet:
         """Drops these payments and frees their keys, or raises `already_signed` and drops none.
 
         After dropping one that an unknown transfer may have made, it raises `indeterminate`.
-        Without the network, that is any payment that the store had at its opening, and
-        `forget_failed` frees its key.
         """
         start_coroutine(self._session.send_keys("cancel_payments", keys)).result()
 

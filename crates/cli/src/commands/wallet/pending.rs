@@ -93,19 +93,18 @@ pub fn cancel_payments(arguments: CancelArguments, console: Console) -> CommandR
             let output = OutputView::new(machine.get_network(), &payment.output);
             console.print_notice(format_args!("{:?}, dropped: {output}", payment.key));
         }
-        let cause = match machine.get_copy_status() {
-            CopyStatus::Unchecked => {
-                "no quorum has answered, and if this wallet is a backup, a newer copy"
-            }
-            _ => "a missing transfer of another copy",
-        };
         let message = format!(
-            "this wallet will not make the {} payment(s), but {cause} may have made some of them; check the account's history",
+            "this wallet will not make the {} payment(s), but a missing transfer of another copy may have made some of them; check the account's history",
             payments.len()
         );
         return Err(CommandError::new(ErrorKind::NeedsRestore, message));
     }
     result?;
+    if machine.get_copy_status() == CopyStatus::Unchecked && !payments.is_empty() {
+        console.print_notice(
+            "warning: no quorum has answered; if this wallet is a backup, a newer copy may have made the payments",
+        );
+    }
     print_payments(machine.get_network(), "cancelled", payments, console)
 }
 

@@ -4,10 +4,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use super::{State, StoreKey};
-use crate::{
-    FailedPayment, IdempotencyKey, MAX_QUEUED_PAYMENTS, Payment, PaymentStatus, Store, WalletError,
-    payment::FailureCause,
-};
+use crate::{FailedPayment, IdempotencyKey, MAX_QUEUED_PAYMENTS, Store, WalletError};
 
 /// A whole queue can fail at once. Each further failure evicts the oldest.
 const MAX_FAILURES: u64 = MAX_QUEUED_PAYMENTS as u64;
@@ -52,19 +49,6 @@ impl<S: Store> State<S> {
 
     pub fn get_failure(&self, key: &IdempotencyKey) -> Option<&FailedPayment> {
         self.failures.payments.get(self.failures.numbers.get(key)?)
-    }
-
-    /// Returns the status of `payment`, whose key has no payment number.
-    pub(super) fn get_unnumbered_status(
-        &self,
-        payment: &Payment,
-    ) -> Result<PaymentStatus, WalletError> {
-        let failed = self.get_failure(&payment.key);
-        match failed.filter(|failed| failed.cause == FailureCause::UncheckedCancellation) {
-            None => Ok(PaymentStatus::Absent),
-            Some(failed) if failed.payment == *payment => Ok(PaymentStatus::Indeterminate),
-            Some(_) => Err(WalletError::KeyConflict(payment.key.clone())),
-        }
     }
 
     pub fn record_failure(&mut self, failed: FailedPayment) {

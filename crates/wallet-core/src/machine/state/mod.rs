@@ -451,7 +451,7 @@ impl<S: Store> State<S> {
         let mut certificates = BTreeMap::new();
         let read_status = |payment: &Payment| {
             let Some(number) = self.read_number(&payment.key)? else {
-                return self.get_unnumbered_status(payment);
+                return Ok(PaymentStatus::Absent);
             };
             Ok(match self.read_payment(number)? {
                 (stored, _) if stored != *payment => Err(WalletError::KeyConflict(stored.key))?,
