@@ -55,7 +55,9 @@ impl CheckpointChecker {
     }
 
     pub fn record_transfer(&mut self, transfer: &Transfer) {
-        self.certified_transfers.push(transfer.clone());
+        if !self.certified_transfers.contains(transfer) {
+            self.certified_transfers.push(transfer.clone());
+        }
     }
 
     pub fn record_recovery(&mut self, validator: ValidatorIndex, ledger: &Ledger) {

@@ -334,6 +334,17 @@ impl Checker {
         self.validators[validator].history.compare_ledger(validator, ledger)
     }
 
+    /// Records the transfers of a Byzantine validator's uncommitted records from index `start`. Its
+    /// checkpoint rows may include them before an honest validator has applied them.
+    pub fn record_applied_transfers(&mut self, ledger: &Ledger, start: usize) {
+        for entry in &ledger.get_log().get_changes().records[start..] {
+            let record = RecordConverter::new(ledger.get_accounts()).expand_record(&entry.payload);
+            for transfer in &record.expect("a new record expands").transfers {
+                self.checkpoints.record_transfer(transfer);
+            }
+        }
+    }
+
     /// Checks `ledger` just after it has installed a checkpoint.
     pub fn check_installation(&mut self, validator: usize, ledger: &Ledger) -> Checked {
         let (history, installation) = (

@@ -18,9 +18,7 @@ impl Host {
     pub(super) fn observe_checkpoint_job(&mut self, environment: &mut Environment) -> Checked {
         let disk = self.disks.get_disks().archive;
         for name in disk.list_files().unwrap_or_default() {
-            // The checker knows only the transfers that an honest validator has applied.
-            if environment.scenario.is_honest(self.index)
-                && name.starts_with("checkpoint.")
+            if name.starts_with("checkpoint.")
                 && name.ends_with(".tmp")
                 && let Ok(Some(bytes)) = read_file(&*disk, &name)
             {

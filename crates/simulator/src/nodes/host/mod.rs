@@ -241,7 +241,6 @@ impl Host {
             self.misplaced = None;
             if let Some(lost) =
                 self.lost_log.take().filter(|lost| Some(lost.watermark) == watermark)
-                && parts.validator.get_status().incarnation <= lost.incarnation
             {
                 let ledger = parts.validator.get_ledger();
                 environment.checker.check_acknowledgments(self.index, &lost.state, ledger)?;
@@ -360,6 +359,8 @@ impl Host {
             let start = std::mem::replace(&mut process.checked_record_count, record_count);
             if is_honest && start < record_count {
                 environment.checker.check_records(index, validator.get_ledger(), start)?;
+            } else if start < record_count {
+                environment.checker.record_applied_transfers(validator.get_ledger(), start);
             }
             let is_recovering = validator.get_ledger().get_incarnations().is_recovering();
             if std::mem::replace(&mut process.was_recovering, is_recovering)
@@ -383,6 +384,8 @@ impl Host {
                 validator.get_ledger().get_checkpoints().get_last_installation() != installation;
             if has_installed && is_honest {
                 environment.checker.check_installation(index, validator.get_ledger())?;
+            } else if has_installed {
+                environment.checker.record_applied_transfers(validator.get_ledger(), 0);
             }
             process.checked_record_count =
                 validator.get_ledger().get_log().get_changes().records.len();

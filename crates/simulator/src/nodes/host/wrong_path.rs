@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use quorumpay_protocol::{Incarnation, recovery::Phase};
+use quorumpay_protocol::recovery::Phase;
 use quorumpay_storage::CommitPosition;
 
 use super::{Crash, Host};
@@ -14,8 +14,6 @@ use crate::{Counter, checker::DiskState, environment::Environment};
 /// What the checker requires of a log if it returns, which it can while the watermark is unchanged.
 pub(super) struct LostLog {
     pub watermark: CommitPosition,
-    /// A log with a higher incarnation has completed a later recovery.
-    pub incarnation: Incarnation,
     pub state: DiskState,
 }
 
@@ -23,12 +21,8 @@ impl Host {
     pub(super) fn record_loss(&mut self, environment: &mut Environment) {
         let state = environment.checker.record_disk_loss(self.index);
         if !self.can_log_return() {
-            let incarnation = self.highest_announced.max(self.active_incarnation);
-            self.lost_log = self.disks.read_watermark().map(|watermark| LostLog {
-                watermark,
-                incarnation,
-                state,
-            });
+            self.lost_log =
+                self.disks.read_watermark().map(|watermark| LostLog { watermark, state });
         }
     }
 
