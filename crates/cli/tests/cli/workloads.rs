@@ -1,9 +1,23 @@
 //! Small versions of the fault workloads. `bench` exits with an error on any violation.
 
-use quorumpay_harness::workload::DRAIN;
+use quorumpay_harness::{
+    accounts::Accounts,
+    bench::Bench,
+    cluster::{ClusterOptions, LocalCluster},
+    deployment::KeySource,
+    faults::disk::wipe_data,
+    generator::Partition,
+    process_id::ProcessId,
+    workload::{DRAIN, Workload},
+};
+use quorumpay_monitor::status::{fetch_status, is_voting};
+use quorumpay_protocol::{ValidatorIndex, message::Status};
 use serde_json::Value;
 
-use crate::shell::Shell;
+use crate::{
+    network::wait_until,
+    shell::{EXECUTABLE, Shell},
+};
 
 const RETAIL: &str =
     "{ name = 'retail', kind = 'payment', rate = 200, senders = { count = 5_000 } },";
@@ -77,12 +91,66 @@ fn slots_that_reach_a_quorum_of_locks_in_a_recovery_after_the_drain_are_resolved
     let faults = "
         { kind = 'kill', at_s = 0, indexes = [0, 2] },
         { kind = 'wipe', at_s = 0, indexes = [1] }";
-    let report = run_workload(7, 3, &[traffic], faults);
-    let equivocation = &report["equivocation"];
-    let source = &report["sources"]["equivocation"];
-    // A refused attack has every reply and no quorum. One that times out is unfinished instead.
-    assert!(source["refused"].as_u64() > Some(0), "{source}");
-    assert_eq!(equivocation["certified_once"], equivocation["slots"], "{equivocation}");
+    // A refused attack has every reply and no quorum. If the kills or the replies are seconds late, a
+    // run has none, and a longer one follows. Such a run may also lose vote requests with a connection.
+    let has_refused_attack = [3, 10, 30].into_iter().any(|duration_s| {
+        let report = run_workload(7, duration_s, &[traffic], faults);
+        let equivocation = &report["equivocation"];
+        let has_refused_attack = report["sources"]["equivocation"]["refused"].as_u64() > Some(0);
+        let expected = &equivocation[if has_refused_attack { "slots" } else { "locked_at_quorum" }];
+        assert_eq!(&equivocation["certified_once"], expected, "{equivocation}");
+        has_refused_attack
+    });
+    assert!(has_refused_attack, "every attack reached a quorum or timed out");
+}
+
+#[tokio::test]
+async fn attacked_slots_of_withheld_accounts_are_resolved() {
+    let workload = Workload::from_toml(&format!(
+        "name = 'test'\nseed = 1\nvalidators = 4\naccounts = 10_000\nwarmup_s = 0\nduration_s = 3\n\
+         traffic = [{EQUIVOCATION}]"
+    ))
+    .unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let genesis_path = directory.path().join("genesis.bin");
+    let genesis = Accounts::open_or_create(&workload, &genesis_path).unwrap().get_summary();
+    let options = ClusterOptions {
+        keys: KeySource::Seed(workload.seed),
+        ..ClusterOptions::new(EXECUTABLE, directory.path(), 4, &genesis_path, genesis)
+    };
+    let cluster = LocalCluster::start(options).await.unwrap();
+    let network = cluster.get_network();
+    let bench = Bench {
+        workload,
+        rate_scale: 1.0,
+        genesis_path,
+        history_path: None,
+        shard: Partition::ALL,
+        start_time: None,
+        notify: &|line| println!("{line}"),
+    };
+    let run = bench.attach(network.clone(), Vec::new()).await.unwrap();
+    let wait_for_status = async |index, condition: fn(&Status) -> bool| {
+        wait_until(async || {
+            fetch_status(network, ValidatorIndex(index)).await.ok().filter(condition)
+        })
+        .await
+    };
+    // A workload's faults have fixed times, so its second wipe could precede the first recovery.
+    let wipe_validators = async {
+        for index in [0, 1] {
+            wait_for_status(index, |status| status.lock_count >= 10).await;
+            let validator = cluster.get_process(ProcessId::validator(index.into()));
+            validator.kill().await.unwrap();
+            wipe_data(validator.get_setup()).await.unwrap();
+            validator.start().unwrap();
+            wait_for_status(index, is_voting).await;
+        }
+    };
+    let (result, ()) = tokio::join!(run.generate_load(), wipe_validators);
+    let validators = Vec::from_iter(network.get_committee().iter_indexes());
+    let report = run.audit(result.unwrap(), &validators).await.unwrap();
+    assert!(report.audit.passed, "{:?}", report.audit.violations);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Unfinished requests and unread replies. The honest client has the same address as the others.
 
-use std::net::Ipv4Addr;
+use std::{cell::Cell, net::Ipv4Addr};
 
 use quorumpay_client::{Operation, stream::GATEWAY_OPTIONS};
 use quorumpay_harness::process_id::ProcessId;
@@ -9,6 +9,7 @@ use quorumpay_protocol::{
     limits::{MAX_FRAME_BYTES, MAX_LIST_LENGTH},
     message::{Envelope, ReadRequest, Request},
 };
+use tokio::{task::spawn_blocking, time::sleep};
 use tokio_util::bytes::Bytes;
 
 use super::{
@@ -19,13 +20,50 @@ use super::{
 /// Within the HTTP limit of 1,024 connections for one address.
 const CONNECTION_COUNT: usize = 1000;
 
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
+/// More than a handshake or a few rejections.
+const MIN_BACKLOG_BYTES: u32 = 16 << 10;
+
 /// Asserts that no socket of the server at `address` queues more than twice its limit of 128 KiB. The
-/// resident set does not include those bytes.
-fn assert_kernel_holds_few_replies(address: SocketAddr) {
-    let sockets =
-        procfs::net::tcp().unwrap().into_iter().filter(|socket| socket.local_address == address);
-    let queued_bytes = sockets.map(|socket| socket.tx_queue).max().unwrap();
-    assert!((1..=256 << 10).contains(&queued_bytes), "a socket queues {queued_bytes} bytes");
+/// resident set does not include those bytes. The server closes such a socket after its send timeout, so
+/// this takes samples while it opens `connection_count` connections. On a busy machine they may all end
+/// without a backlog of replies, so it adds single ones until a sample has had [`MIN_BACKLOG_BYTES`].
+async fn open_connections_with_queue_cap<
+    T: Send + 'static,
+    F: Future<Output = Option<T>> + Send + 'static,
+>(
+    address: SocketAddr,
+    connection_count: usize,
+    open_connection: impl Fn() -> F,
+) -> Vec<T> {
+    let has_backlog = Cell::new(false);
+    let sample_queues = async || {
+        sleep(SAMPLE_INTERVAL).await;
+        let sockets = spawn_blocking(procfs::net::tcp).await.unwrap().unwrap();
+        let sockets = sockets.iter().filter(|socket| socket.local_address == address);
+        let queued_bytes = sockets.map(|socket| socket.tx_queue).max().unwrap();
+        assert!(queued_bytes <= 256 << 10, "a socket queues {queued_bytes} bytes");
+        has_backlog.set(has_backlog.get() || queued_bytes >= MIN_BACKLOG_BYTES);
+    };
+    let sample_repeatedly = async {
+        loop {
+            sample_queues().await;
+        }
+    };
+    let open_until_backlog = async {
+        let mut connections = open_connections(connection_count, &open_connection).await;
+        loop {
+            sample_queues().await;
+            if has_backlog.get() {
+                return connections;
+            }
+            connections.extend(open_connections(1, &open_connection).await);
+        }
+    };
+    tokio::select! {
+        connections = open_until_backlog => connections,
+        never = sample_repeatedly => never,
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
@@ -94,8 +132,10 @@ async fn unread_replies_do_not_exhaust_a_validator() {
     let (port, request) =
         (get_validator_port(&test), Bytes::from(codec::encode(&Envelope { id: 0, body })));
     run_with_caps(&test, async {
-        let _held = open_connections(200, || port.send_without_reading(request.clone(), 40)).await;
-        assert_kernel_holds_few_replies(port.address);
+        let _held = open_connections_with_queue_cap(port.address, 200, || {
+            port.send_without_reading(request.clone(), 40)
+        })
+        .await;
         settle_payroll(&test, Route::Direct, 0).await;
     })
     .await;
@@ -110,10 +150,10 @@ async fn unread_replies_do_not_exhaust_a_gateway() {
     let operation = codec::encode(&(0u64, Operation::Submit { transfer, notify_spendable: false }));
     let (port, request) = (get_gateway_port(&test), Bytes::from(operation.repeat(45)));
     run_with_caps(&test, async {
-        let _held =
-            open_connections(CONNECTION_COUNT, || port.send_without_reading(request.clone(), 1))
-                .await;
-        assert_kernel_holds_few_replies(port.address);
+        let _held = open_connections_with_queue_cap(port.address, CONNECTION_COUNT, || {
+            port.send_without_reading(request.clone(), 1)
+        })
+        .await;
         settle_payroll(&test, Route::Gateways, 1).await;
     })
     .await;
@@ -137,8 +177,7 @@ async fn unread_feeds_do_not_exhaust_an_indexer() {
                 request.clone(),
             )
         };
-        let _held = open_connections(3000, send_request).await;
-        assert_kernel_holds_few_replies(address);
+        let _held = open_connections_with_queue_cap(address, 3000, send_request).await;
         assert_feed_has_full_page(&test).await;
     })
     .await;

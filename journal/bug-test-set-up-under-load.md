@@ -1,0 +1,14 @@
+# Four tests failed in their set-up on a busy machine
+
+**Found by** a CI run at a load average of 200 to 300 on 32 cores. To reproduce them, each test ran on one core beside 6 or 10 busy loops.
+
+| test and failure | cause | fix |
+| --- | --- | --- |
+| `unread_replies_do_not_exhaust_a_gateway`, `unfinished_frames_do_not_exhaust_a_validator`: "every client connects" | One handshake every 5 ms is more than a starved server completes within the handshake timeout of 5 s. Only the gateway's test reproduced it | `open_connections` repeats an attempt that lasted that long, at half the rate in each round. An earlier failure still fails the test, and the number of connections is the same |
+| `unread_replies_do_not_exhaust_a_validator`: "a socket queues 0 bytes" | The clients send for a fixed time, and the test took one sample afterwards. A starved validator had built no backlog of replies on any of the 200 sockets | The test samples every 500 ms, and adds single clients until a socket has queued 16 KiB. Each sample must be within the cap. Before, one queued byte was enough |
+| `slots_that_reach_a_quorum_of_locks_in_a_recovery_after_the_drain_are_resolved`: no attack refused | An attack without all replies after 5 s counts as unfinished. Busy loops did not reproduce it; stopping the validators for 8 s did | A run without a refused attack must certify each slot with a quorum of locks, and a longer run follows, at most twice. The first run with a refused attack has the original assertion |
+
+**Failed attempts.** Sampling until any byte was queued passed on 36 bytes. Replacing all 200 clients repeated the overload until the test's timeout.
+Requiring every slot of a stalled run to be certified failed, because only 23 of its 204 slots had reached a quorum of locks.
+
+**Unchanged.** The honest client has 20 s and a scenario 120 s. The first limit is a requirement on the product, and beside 10 busy loops on one core the validator's payroll has exceeded it.
