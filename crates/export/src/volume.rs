@@ -6,7 +6,9 @@
 use std::{
     fs::{self, DirEntry, File},
     io::{self, ErrorKind},
+    os::unix::fs::MetadataExt,
     path::PathBuf,
+    time::SystemTime,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -23,12 +25,17 @@ pub struct DataLayout {
     pub name_prefix: &'static str,
 }
 
+/// The device, the inode and the creation time. A remount can change the device.
+type DirectoryId = (u64, u64, Option<SystemTime>);
+
 pub(crate) struct VolumeBinding {
     location: PathBuf,
     directory: PathBuf,
     data_prefix: &'static str,
     /// Empty until the first binding. A directory into which another one was copied has several.
     markers: Vec<PathBuf>,
+    /// Identifies the bound directory after a cleanup has deleted its markers.
+    directory_id: Option<DirectoryId>,
     /// Whether the bound directory has had data.
     pub has_data: bool,
 }
@@ -36,7 +43,14 @@ pub(crate) struct VolumeBinding {
 impl VolumeBinding {
     pub fn new(location: PathBuf, layout: DataLayout) -> Self {
         let (directory, data_prefix) = (location.join(layout.directory), layout.name_prefix);
-        Self { location, directory, data_prefix, markers: Vec::new(), has_data: false }
+        Self {
+            location,
+            directory,
+            data_prefix,
+            markers: Vec::new(),
+            directory_id: None,
+            has_data: false,
+        }
     }
 
     /// Binds the directory that is present, or fails if another one is bound. Only a directory with data
@@ -62,16 +76,23 @@ impl VolumeBinding {
 
     fn update_markers(&mut self) -> io::Result<()> {
         let has_data = !self.list_paths(self.data_prefix)?.is_empty();
-        if self.markers.is_empty() || (has_data && !self.has_data) {
+        let is_bound = self.directory_id.is_some() && self.directory_id == self.read_directory_id();
+        if is_bound || self.markers.is_empty() || (has_data && !self.has_data) {
             let mut markers = self.list_paths(MARKER_PREFIX)?;
             if markers.is_empty() {
                 markers.push(self.create_marker()?);
             }
             File::open(&self.directory)?.sync_all()?;
             File::open(&self.location)?.sync_all()?;
-            (self.markers, self.has_data) = (markers, has_data);
+            (self.markers, self.has_data) = (markers, has_data || self.has_data);
+            self.directory_id = self.read_directory_id();
         }
         Ok(())
+    }
+
+    fn read_directory_id(&self) -> Option<DirectoryId> {
+        let metadata = self.directory.metadata().ok()?;
+        Some((metadata.dev(), metadata.ino(), metadata.created().ok()))
     }
 
     fn create_marker(&self) -> io::Result<PathBuf> {
@@ -90,5 +111,42 @@ impl VolumeBinding {
         let has_prefix =
             |entry: &&DirEntry| entry.file_name().to_string_lossy().starts_with(prefix);
         Ok(entries.iter().filter(has_prefix).map(DirEntry::path).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tempfile::TempDir;
+
+    use super::*;
+
+    fn create_binding(location: &TempDir) -> VolumeBinding {
+        fs::create_dir_all(location.path().join("records/0")).unwrap();
+        let layout = DataLayout { directory: "records", name_prefix: "0" };
+        let mut binding = VolumeBinding::new(location.path().into(), layout);
+        binding.bind_directory().unwrap();
+        binding
+    }
+
+    #[test]
+    fn deleted_marker_is_replaced_only_in_the_bound_directory() {
+        let location = TempDir::new().unwrap();
+        let mut binding = create_binding(&location);
+        fs::remove_file(&binding.markers[0]).unwrap();
+        binding.bind_directory().unwrap();
+        fs::rename(&binding.directory, location.path().join("volume")).unwrap();
+        fs::create_dir_all(binding.directory.join("0")).unwrap();
+        binding.bind_directory().unwrap_err();
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a copy has the same marker")]
+    fn known_issue_unmount_from_a_copy_goes_unnoticed() {
+        let location = TempDir::new().unwrap();
+        let mut binding = create_binding(&location);
+        fs::rename(&binding.directory, location.path().join("volume")).unwrap();
+        fs::create_dir_all(binding.directory.join("0")).unwrap();
+        File::create(&binding.markers[0]).unwrap();
+        assert!(binding.bind_directory().is_err(), "known issue: a copy has the same marker");
     }
 }

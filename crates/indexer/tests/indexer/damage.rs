@@ -399,3 +399,27 @@ async fn dangling_link_to_the_indexes_is_named_in_the_error() {
     symlink(fixture.get_path("absent"), fixture.get_path("data/indexes")).unwrap();
     assert_is_refused(&fixture, "indexes is neither a directory nor a link to one");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: any log is accepted")]
+async fn known_issue_earlier_log_on_the_mount_point_is_accepted() {
+    let mut fixture = Fixture::start();
+    fixture.stop_indexer().await;
+    fixture.swap_volume("data/log");
+    fs::remove_dir_all(&fixture.config.data_directory).unwrap();
+    fixture.restart_indexer();
+    write_journal(&mut fixture).await;
+    fixture.swap_volume("data/log");
+    assert!(fixture.open_indexer().is_err(), "known issue: any log is accepted");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: an incomplete log is refused")]
+async fn known_issue_interrupted_first_start_on_a_mount_point_leaves_a_corrupt_log() {
+    let mut fixture = Fixture::start();
+    fixture.stop_indexer().await;
+    fs::remove_dir_all(&fixture.config.data_directory).unwrap();
+    fs::create_dir_all(fixture.get_path("data/log")).unwrap();
+    flush_keyspaces(&fixture, &[]);
+    assert!(fixture.open_indexer().is_ok(), "known issue: an incomplete log is refused");
+}
