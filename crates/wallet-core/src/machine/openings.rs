@@ -15,6 +15,9 @@ use rand::Rng;
 use super::{Action, InFlight, Obstacle, WalletMachine};
 use crate::{Store, WalletError};
 
+/// Leaves 32 addresses, which count as one operation against a gateway's `max_client_rate`.
+const MAX_HALVING_COUNT: u32 = 5;
+
 /// The reads for the next transfer.
 #[derive(Default)]
 pub(super) struct RecipientReads {
@@ -22,6 +25,8 @@ pub(super) struct RecipientReads {
     absent: BTreeSet<Address>,
     /// The length of the queue at the first read. Later payments do not delay the transfer.
     payment_count: Option<usize>,
+    /// How often a gateway's rate limit has halved their maximum length.
+    halving_count: u32,
 }
 
 /// For each address of a verified read, whether an honest validator has its account.
@@ -112,9 +117,17 @@ impl<S: Store> WalletMachine<S> {
     pub(super) fn start_recipient_read(&mut self) -> Result<Option<Action>, WalletError> {
         let payment_count =
             self.recipient_reads.payment_count.unwrap_or(self.get_unfinished_count());
+        // After `too_large`, a delivery can replace the obstacle with `rate_limited`.
+        if let Some(Obstacle::Request(error)) = &self.obstacle
+            && ["too_large", "rate_limited"].contains(&&*error.code)
+            && self.recipient_reads.halving_count < MAX_HALVING_COUNT
+        {
+            self.recipient_reads.halving_count += 1;
+        }
+        let max_length = MAX_SIGNED_READ_ADDRESSES >> self.recipient_reads.halving_count;
         let mut addresses = BTreeSet::new();
         for Output { recipient, .. } in self.iter_next_outputs().take(payment_count) {
-            if addresses.len() < MAX_SIGNED_READ_ADDRESSES && self.needs_read(recipient)? {
+            if addresses.len() < max_length && self.needs_read(recipient)? {
                 addresses.insert(*recipient);
             }
         }

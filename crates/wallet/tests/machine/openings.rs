@@ -184,3 +184,28 @@ fn quoted_opening_is_paid_once_and_other_recipients_are_still_read() {
     }
     assert_eq!(list_transfers(&model), [(1, 10), (1, 0), (1, 10), (1, 10)]);
 }
+
+#[test]
+fn recipient_read_is_halved_while_the_gateway_answers_too_large() {
+    let (mut model, _, mut machine) = open_wallet(100_000);
+    // Its certificate is delivered again after each failure.
+    machine.enqueue(&[build_payment_to(1, "first", 1)]).unwrap();
+    model.run_machine(&mut machine);
+    let payments = (10..1110).map(|index| build_payment_to(index, &index.to_string(), 1));
+    machine.enqueue(&Vec::from_iter(payments)).unwrap();
+    let mut refused_lengths = Vec::new();
+    for _ in 0..200 {
+        model.now += Duration::from_millis(200);
+        let result = match machine.poll(model.now).unwrap().action {
+            Some(Action::ReadRecipients(request)) if request.addresses.len() >= 64 => {
+                refused_lengths.push(request.addresses.len());
+                ActionResult::Failed(RequestError::new("too_large", "max_client_rate is 1"))
+            }
+            Some(action) => model.perform_action(action),
+            None => continue,
+        };
+        machine.handle_result(model.now, result);
+    }
+    assert_eq!(refused_lengths, [1024, 512, 256, 128, 64]);
+    assert_eq!(list_transfers(&model), [(1, 0), (1100, 11_000)]);
+}
