@@ -12,7 +12,7 @@ use axum::{
 };
 use base64::{Engine, prelude::BASE64_STANDARD};
 use quorumpay_http::{
-    Problem,
+    EmptyQuery, Problem,
     schema::{FieldError, Integer},
 };
 use serde::Deserialize;
@@ -149,8 +149,8 @@ pub async fn read_history(
         let admit_transfer = |output_count: usize| {
             output_total += OUTPUTS_PER_CERTIFICATE + output_count;
             let due_count = (output_total / OUTPUTS_PER_OPERATION).saturating_sub(charged_count);
+            admission = client.charge_further_operations(charged_count, due_count);
             charged_count += due_count;
-            admission = client.charge_operations(due_count);
             admission.is_ok()
         };
         let admit_transfer = (certificates == Some(true)).then_some(admit_transfer);
@@ -195,7 +195,9 @@ pub async fn read_counts(
     Extension(client): Extension<IndexerContext>,
     headers: HeaderMap,
     address: Result<Path<String>, PathRejection>,
+    query: EmptyQuery,
 ) -> Result<Json<AccountCounts>, Problem> {
+    query?;
     let (api, account) = (&client.handle, client.handle.parse_address(&address?)?);
     client.charge_operations(OPERATIONS_PER_LOOKUP)?;
     api.access.authorize_request(&headers, Resource::Account(account))?;

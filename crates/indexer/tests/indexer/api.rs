@@ -224,3 +224,29 @@ async fn long_poll_is_not_current_after_the_sources_have_failed_during_its_wait(
     fixture.archives.iter().for_each(|archive| archive.lock().is_rejecting = true);
     assert_eq!(fixture.get_route(MERCHANT, "feed?wait_ms=10000").await.1["is_current"], false);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn history_page_that_exceeds_the_burst_by_one_operation_is_too_large() {
+    let mut fixture = Fixture::start();
+    let transfer = fixture.keys.sign_transfer(1, 0, &vec![(MERCHANT, 1); 4096]);
+    fixture.publish_entries(0, [fixture.certify_batch(&[transfer])]).await;
+    for (rate, expected_status) in [(40, 413), (41, 200)] {
+        fixture.stop_indexer().await;
+        fixture.config.http.max_client_rate = std::num::NonZeroU32::new(rate);
+        fixture.restart_indexer();
+        let path = format!("/v1/accounts/{}/history?certificates=true", fixture.format_address(1));
+        assert_eq!(fetch_body(&fixture, &path).await.0, expected_status);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn counts_route_refuses_an_unknown_parameter() {
+    assert_eq!(Fixture::start().get_route(MERCHANT, "counts?extra=1").await.0, 400);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the slot route ignores unknown parameters")]
+async fn known_issue_slot_route_ignores_an_unknown_parameter() {
+    let (status, _) = Fixture::start().get_route(MERCHANT, "transfers/0?extra=1").await;
+    assert_eq!(status, 400, "known issue: the slot route ignores unknown parameters");
+}
