@@ -423,3 +423,25 @@ fn known_issue_one_user_restricts_the_others_behind_its_proxy() {
     tags.retain(|tag| simulation.replies[tag].1 == Reply::Outcome(Outcome::Overloaded));
     assert_eq!(tags.len(), 0, "known issue: the users of one client are restricted together");
 }
+
+#[test]
+#[should_panic(expected = "known issue: replays share one delivery budget")]
+fn known_issue_flood_of_replays_sheds_the_spendable_reply_of_another_client() {
+    let (mut simulation, mut tags) = (Simulation::new(), Vec::new());
+    let [flood, replay] = [0, 2].map(|sender| Operation::Submit {
+        transfer: simulation.cluster.test.sign_transfer(sender, 0, &[(1, 1)]),
+        notify_spendable: true,
+    });
+    for step in 0..400 {
+        for _ in 0..15 {
+            simulation.submit_operation(FLOODING_CLIENT, flood.clone());
+        }
+        if step % 20 == 0 {
+            tags.extend((0..8).map(|_| simulation.submit_operation(HONEST_CLIENT, replay.clone())));
+        }
+        simulation.run_for(5);
+    }
+    simulation.run_until_idle();
+    tags.retain(|tag| simulation.replies[tag].1 != Reply::Spendable);
+    assert_eq!(tags.len(), 0, "known issue: replays share one delivery budget");
+}
