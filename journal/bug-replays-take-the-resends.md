@@ -34,3 +34,9 @@ Each has an expected failure.
 - `overloaded` does not say why, so a payment that is shed while others complete still waits behind the replays.
 - A gateway that sheds nothing keeps its accounts with 800 ms of added delay, though not with 1.5 s. Payments finish, so this is a matter of speed, and
   we tried no fix. Moving them for delay is what turned delay into work in the old failover.
+
+## A test that any change could fail
+
+With this fix, one of the 24 seeds of the `Mixed` overload scenario fell to 74%, below the floor of 78% for each seed. Over 96 seeds, the mean was 88.7% before and 88.9% after,
+and two seeds were below 78% in both. So the floor had held only for that sample. The test now runs 96 seeds with the same mean and share of passes. Fewer than
+one in 24 may be below 78%, and none below 70%.
