@@ -4,6 +4,6 @@
 
 **Cause.** Their handlers never parsed the query.
 
-**Fix.** `read_counts` parses an `EmptyQuery`. `find_by_slot` still needs that change.
+**Fix.** Both parse an `EmptyQuery`.
 
-**Tests.** `counts_route_refuses_an_unknown_parameter`, `known_issue_slot_route_ignores_an_unknown_parameter`.
+**Tests.** `counts_route_refuses_an_unknown_parameter`, `slot_route_refuses_an_unknown_parameter`.

@@ -11,7 +11,7 @@ use axum::{
     http::HeaderMap,
 };
 use quorumpay_http::{
-    Problem, ProblemCode,
+    EmptyQuery, Problem, ProblemCode,
     schema::{self, Bytes32, FieldError, Integer, VoteEncoding},
 };
 use quorumpay_protocol::{CertificateFile, Slot, TransferId};
@@ -85,7 +85,9 @@ pub async fn find_by_slot(
     Extension(client): Extension<IndexerContext>,
     headers: HeaderMap,
     path: Result<Path<(String, Integer)>, PathRejection>,
+    query: EmptyQuery,
 ) -> Result<Json<FinalTransfer>, Problem> {
+    query?;
     let (api, Path((address, sequence))) = (&client.handle, path?);
     let slot = Slot { sender: api.parse_address(&address)?, sequence: sequence.into() };
     client.charge_operations(OPERATIONS_PER_LOOKUP)?;

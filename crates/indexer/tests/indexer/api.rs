@@ -245,8 +245,7 @@ async fn counts_route_refuses_an_unknown_parameter() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the slot route ignores unknown parameters")]
-async fn known_issue_slot_route_ignores_an_unknown_parameter() {
+async fn slot_route_refuses_an_unknown_parameter() {
     let (status, _) = Fixture::start().get_route(MERCHANT, "transfers/0?extra=1").await;
-    assert_eq!(status, 400, "known issue: the slot route ignores unknown parameters");
+    assert_eq!(status, 400);
 }
