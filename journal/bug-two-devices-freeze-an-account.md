@@ -69,3 +69,9 @@ A large proposal on the direct route takes up to 60 s longer to fail.
 - A recovery does not restore proposals, so a lost disk counts as one of the f faults for the slots that were open: `lost_proposals_count_as_a_fault`.
 - A device of 0.3.0 signs without an agreement.
 - A transfer that 0.3.0 sent is not in any ballot, so devices that hear none of its locks can choose another.
+
+## Seed 1982
+
+In that seed, three of four validators lose their disks one after another while a chosen transfer is still unsigned, so the devices sign two. That is the known limit beyond f,
+which the checks of signatures and of convergence already allow. The check of gateway replies did not, and took the true `equivocation` for a false accusation.
+It now accepts that reply for a slot that has two signed transfers, and only after such a disagreement.

@@ -172,6 +172,10 @@ impl Checker {
         state.signed.len()
     }
 
+    pub fn has_owner_signed_twice(&self, slot: &Slot) -> bool {
+        self.slots.get(slot).is_some_and(|state| state.signed.len() > 1)
+    }
+
     /// Counts the validators that lie, or have lost their proposals with a disk.
     pub fn count_faulty_acceptors(&self, scenario: &Scenario) -> usize {
         let validators = self.validators.iter().enumerate();

@@ -221,6 +221,13 @@ fn check_reply(environment: &mut Environment, tag: &Tag, reply: &Reply<Certifica
             checker.check_quorum_read(address, *min_sequence, account)
         }
         (Tag::Attack, _) => Ok(()),
+        // The accusation is true. The wallet's own check allows that only beyond f faulty acceptors.
+        (Tag::Wallet { .. }, Reply::Outcome(Outcome::Refused(Refusal::Equivocation(other))))
+            if checker.have_devices_disagreed
+                && checker.has_owner_signed_twice(other.transfer.get_slot()) =>
+        {
+            Ok(())
+        }
         _ => {
             let is_accused = matches!(
                 reply,
