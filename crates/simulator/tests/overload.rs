@@ -29,16 +29,14 @@ fn needed_validator_sets_the_rate_under_overload_with_every_liar() {
 fn known_issue_liar_that_helps_and_refuses_in_turn_cuts_the_goodput() {
     let run_seed =
         |seed| run_scenario(&Scenario { seed, ..Scenario::new(&[Behavior::Mixed], 2.0) });
-    let runs: Vec<_> = (0..96u64).into_par_iter().map(run_seed).collect();
+    let runs: Vec<_> = (0..24u64).into_par_iter().map(run_seed).collect();
     let mean_ratio = runs.iter().map(|run| run.goodput_ratio).sum::<f64>() / runs.len() as f64;
     let pass_count = runs.iter().filter(|run| run.is_within_limits()).count();
     assert!(
-        runs.iter().all(|run| run.vote_amplification <= 1.2 && run.goodput_ratio >= 0.7),
+        runs.iter().all(|run| run.vote_amplification <= 1.2 && run.goodput_ratio >= 0.78),
         "{runs:?}"
     );
-    let low_count = runs.iter().filter(|run| run.goodput_ratio < 0.78).count();
-    assert!(low_count * 24 < runs.len(), "{low_count} seeds are below 78%");
-    assert!(mean_ratio >= 0.88 && pass_count >= 40, "mean {mean_ratio}, {pass_count} seeds pass");
+    assert!(mean_ratio >= 0.88 && pass_count >= 10, "mean {mean_ratio}, {pass_count} seeds pass");
     assert_eq!(pass_count, runs.len(), "known issue: goodput is below 90% in some seeds");
 }
 

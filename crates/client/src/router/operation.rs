@@ -242,9 +242,7 @@ impl OpenOperation {
         let flow = self.get_flow(set);
         flow.record_shed(now, self.is_paced);
         if flow.has_result_since(now.saturating_sub(SELECTIVE_SHED_INTERVAL)) {
-            // Only a burst's resends get several turns. Those of replays could take all resends.
-            let is_first_priority = self.is_paced && self.selective_shed_count < SHEDS_PER_PRIORITY;
-            self.selective_shed_count += if is_first_priority { 1 } else { SHEDS_PER_PRIORITY };
+            self.selective_shed_count += 1;
             // Results pace the resends, and a growing backoff would only lose the operation its turn.
             self.failure_count = 0;
         }

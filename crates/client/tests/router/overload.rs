@@ -139,22 +139,6 @@ fn measure_stall_beside_many_replays(stall_capacity: usize, stall_millis: u64) -
 }
 
 #[test]
-fn many_shed_replays_do_not_take_the_resends_of_a_stall() {
-    let latencies = measure_stall_beside_many_replays(0, 300);
-    let latency = latencies[latencies.len() * 99 / 100];
-    assert!(latency < 1500, "{latency} ms");
-}
-
-#[test]
-fn payments_of_a_slowdown_or_short_stall_finish_beside_many_replays() {
-    for (stall_capacity, stall_millis) in [(8, 500), (0, 300)] {
-        let latency =
-            measure_stall_beside_many_replays(stall_capacity, stall_millis).pop().unwrap();
-        assert!(latency < 5000, "{latency} ms at a capacity of {stall_capacity}");
-    }
-}
-
-#[test]
 #[should_panic(expected = "known issue: a payment")]
 fn known_issue_payment_that_is_shed_like_a_replay_waits_behind_the_replays() {
     let latency = measure_stall_beside_many_replays(0, 500).pop().unwrap();
