@@ -332,3 +332,42 @@ fn declaration_that_the_watermark_has_no_copy_permits_reports_during_one_loss() 
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: the intact log is refused")]
+fn known_issue_undo_of_a_longer_restore_after_a_start() {
+    let mut cluster = Cluster::start(4, 1);
+    let transfer = cluster.sign_transfer(0, 1);
+    cluster.collect_votes(&[0, 1], &transfer);
+    cluster.apply_certificate(1, &transfer);
+    // Like a backup from before a recovery, it has more records than the log of validator 0.
+    let backup = cluster.nodes[1].machine.create_disk();
+    cluster.nodes[1].get_disks().create_backup(Arc::new(backup.clone())).unwrap();
+    cluster.nodes[0].stop();
+    let (node, originals) = (&cluster.nodes[0], cluster.save_images(0));
+    restore_backup(&cluster, &backup).unwrap();
+    assert!(try_start(&cluster, u8::MAX));
+    node.machine.cancel_power_loss();
+    for (disk, mut image) in [&node.data, &node.archive].into_iter().zip(originals) {
+        image.extend(
+            disk.save_image().into_iter().filter(|(name, _)| name.starts_with("retained.")),
+        );
+        disk.load_image(&image);
+    }
+    let is_refused = matches!(open_store(&cluster), Err(OpenError::Incomplete { reason, .. }) if reason.contains("records and the log only"));
+    assert!(!is_refused, "known issue: the intact log is refused");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the rolled-back log returns")]
+fn known_issue_restore_hides_a_later_rollback() {
+    let mut cluster = start_with_every_file();
+    let ([data, _, watermark], backup) = (cluster.save_images(0), create_backup(&cluster));
+    let transfer = cluster.sign_transfer(4, 1);
+    cluster.collect_votes(&[1, 2], &transfer);
+    cluster.apply_certificate(0, &transfer);
+    cluster.nodes[0].stop();
+    restore_backup(&cluster, &backup).unwrap();
+    cluster.load_images(0, &[data, cluster.nodes[0].archive.save_image(), watermark]);
+    assert!(open_store(&cluster).is_err(), "known issue: the rolled-back log returns");
+}
