@@ -16,3 +16,9 @@ removed the requests at every validator, for both devices, which now equals a ne
 
 **Not fixed.** A gateway can still remove shorter requests, or fill the list with old requests of eight devices:
 `known_issue_gateway_hides_a_request_behind_those_of_eight_devices`.
+
+## A regression
+
+A model that reviewed this fix stopped an account's devices with one faulty validator, whose reply had eight copies of one request and an invented longest one.
+The reply passed as a full list, merging removed the copies, and the wallet then refused the whole report. A full list now needs eight distinct devices:
+`copies_of_one_request_do_not_fill_a_report`.

@@ -263,7 +263,8 @@ impl AcceptorReport {
 
     /// Returns whether [`Self::merge_report`] can have produced this list from one with the request of `device` for `sequence`.
     fn covers_request(&self, device: u8, sequence: Sequence) -> bool {
-        self.pause_requests.len() == MAX_PAUSE_REQUESTS
+        let devices = self.pause_requests.iter().map(PauseRequest::get_device_number);
+        BTreeSet::from_iter(devices).len() == MAX_PAUSE_REQUESTS
             || (self.pause_requests.iter())
                 .any(|each| each.get_device_number() == device && each.sequence >= sequence)
     }

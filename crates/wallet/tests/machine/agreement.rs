@@ -604,6 +604,23 @@ fn report_keeps_the_longest_active_request_of_many_devices() {
 }
 
 #[test]
+fn copies_of_one_request_do_not_fill_a_report() {
+    let (mut model, [device, _]) = create_devices();
+    let [short, long] = [1, 2].map(|number| Proposal {
+        slot: Slot { sender: device.get_address(), sequence: Sequence::ZERO },
+        ballot: Ballot { round: 1, nonce: [number; 16] },
+        transfer: None,
+        openings: None,
+        terms: ProposalTerms { pause_ms: u16::from(number) * 1000, ..ProposalTerms::default() },
+    });
+    let request = model.submit_proposal(short).pause_requests[0];
+    let mut report = model.submit_proposal(long.clone());
+    assert!(report.verify(&model.cluster.test.network, &long, 1));
+    report.pause_requests = vec![request; 8];
+    assert!(!report.verify(&model.cluster.test.network, &long, 1));
+}
+
+#[test]
 fn payroll_shrinks_its_transfer_until_the_upload_fits_a_pause() {
     const UPLOAD_TIME_PER_OUTPUT: Duration = Duration::from_millis(30);
     let mut model = Model::new(10_000);
