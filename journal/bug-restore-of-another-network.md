@@ -6,6 +6,6 @@
 
 **Cause.** The restore verified only the backup's manifest.
 
-**Fix.** It first compares the network id in the backup's snapshot or log, as `validator check` does. So it now needs the network file, and reads those files once more.
+**Fix.** It first compares the network id in the backup's snapshot or log, as `validator check` does. So it reads those files once more. Requiring the network file broke the runbook's move to another host, so without it only the start notices.
 
 **Test.** `backup_of_another_network_is_refused_without_any_modification`.

@@ -78,13 +78,14 @@ impl Disks {
     pub fn restore_backup(
         &self,
         backup: Arc<dyn Disk>,
-        network_id: &NetworkId,
+        network_id: Option<&NetworkId>,
     ) -> Result<BackupSummary, OpenError> {
         // The verification of the manifest reports any other error, with the name of the damaged file.
-        if let Err(error @ OpenError::Ledger(LoadError::WrongNetwork { .. })) =
-            (Self { data: backup.clone(), ..self.clone() })
-                .create_overlay()
-                .check_network_id(network_id)
+        if let Some(network_id) = network_id
+            && let Err(error @ OpenError::Ledger(LoadError::WrongNetwork { .. })) =
+                (Self { data: backup.clone(), ..self.clone() })
+                    .create_overlay()
+                    .check_network_id(network_id)
         {
             return Err(error);
         }

@@ -121,7 +121,10 @@ fn create_backup(cluster: &Cluster) -> MemoryDisk {
 
 fn restore_backup(cluster: &Cluster, backup: &MemoryDisk) -> Result<(), OpenError> {
     let network_id = cluster.test.network.get_id();
-    cluster.nodes[0].get_disks().restore_backup(Arc::new(backup.clone()), network_id).map(drop)
+    cluster.nodes[0]
+        .get_disks()
+        .restore_backup(Arc::new(backup.clone()), Some(network_id))
+        .map(drop)
 }
 
 #[test]
