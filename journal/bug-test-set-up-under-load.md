@@ -12,3 +12,5 @@
 Requiring every slot of a stalled run to be certified failed, because only 23 of its 204 slots had reached a quorum of locks.
 
 **Unchanged.** The honest client has 20 s and a scenario 120 s. The first limit is a requirement on the product, and beside 10 busy loops on one core the validator's payroll has exceeded it.
+
+**Undone.** A reviewer found that the first and the third fix repeat a failed attempt with other timing, so a server that stalls could pass. Only the second stays, and those tests can still fail at such a load.

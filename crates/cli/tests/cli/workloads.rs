@@ -91,17 +91,12 @@ fn slots_that_reach_a_quorum_of_locks_in_a_recovery_after_the_drain_are_resolved
     let faults = "
         { kind = 'kill', at_s = 0, indexes = [0, 2] },
         { kind = 'wipe', at_s = 0, indexes = [1] }";
-    // A refused attack has every reply and no quorum. If the kills or the replies are seconds late, a
-    // run has none, and a longer one follows. Such a run may also lose vote requests with a connection.
-    let has_refused_attack = [3, 10, 30].into_iter().any(|duration_s| {
-        let report = run_workload(7, duration_s, &[traffic], faults);
-        let equivocation = &report["equivocation"];
-        let has_refused_attack = report["sources"]["equivocation"]["refused"].as_u64() > Some(0);
-        let expected = &equivocation[if has_refused_attack { "slots" } else { "locked_at_quorum" }];
-        assert_eq!(&equivocation["certified_once"], expected, "{equivocation}");
-        has_refused_attack
-    });
-    assert!(has_refused_attack, "every attack reached a quorum or timed out");
+    let report = run_workload(7, 3, &[traffic], faults);
+    let equivocation = &report["equivocation"];
+    let source = &report["sources"]["equivocation"];
+    // A refused attack has every reply and no quorum. One that times out is unfinished instead.
+    assert!(source["refused"].as_u64() > Some(0), "{source}");
+    assert_eq!(equivocation["certified_once"], equivocation["slots"], "{equivocation}");
 }
 
 #[tokio::test]

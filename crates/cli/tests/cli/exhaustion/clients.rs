@@ -6,13 +6,12 @@ use std::{
     time::Duration,
 };
 
-use quorumpay_client::VALIDATOR_OPTIONS;
 use quorumpay_transport::{ConnectionOptions, FrameReceiver, FrameSender, PublicKey, connect};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, BufReader, copy, copy_buf},
     net::{TcpListener, TcpSocket, TcpStream},
     task::JoinSet,
-    time::{Instant, sleep},
+    time::sleep,
 };
 use tokio_util::{bytes::Bytes, sync::CancellationToken, task::AbortOnDropHandle};
 
@@ -21,7 +20,7 @@ use crate::network::TIMEOUT;
 /// Below every receive timeout, so that a connection with one byte per interval stays open.
 const TRICKLE_INTERVAL: Duration = Duration::from_secs(1);
 const RECONNECT_DELAY: Duration = Duration::from_secs(1);
-/// Spreads the handshakes, so that few time out on a busy machine.
+/// Spreads the handshakes, so that none times out on a busy machine.
 const CONNECT_INTERVAL: Duration = Duration::from_millis(5);
 /// Spreads the requests, so that the server answers them instead of shedding them.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(200);
@@ -128,29 +127,16 @@ pub async fn send_bytes(source: Ipv4Addr, address: SocketAddr, bytes: Bytes) -> 
 }
 
 /// Returns the results of `connection_count` calls of `open_connection`, all of which must connect.
-/// A call is repeated only if it fails after the handshake timeout, which a busy machine can exceed.
 pub async fn open_connections<T: Send + 'static, F: Future<Output = Option<T>> + Send + 'static>(
     connection_count: usize,
     open_connection: impl Fn() -> F,
 ) -> Vec<T> {
-    let (mut connections, mut connect_interval) = (Vec::new(), CONNECT_INTERVAL);
-    while connections.len() < connection_count {
-        let mut tasks = JoinSet::new();
-        for _ in connections.len()..connection_count {
-            let (start_time, attempt) = (Instant::now(), open_connection());
-            tasks.spawn(async move { (attempt.await, start_time.elapsed()) });
-            sleep(connect_interval).await;
-        }
-        connect_interval *= 2;
-        for (connection, duration) in tasks.join_all().await {
-            assert!(
-                connection.is_some() || duration >= VALIDATOR_OPTIONS.handshake_timeout,
-                "a connection failed after {duration:?}, before the handshake timeout"
-            );
-            connections.extend(connection);
-        }
+    let mut tasks = JoinSet::new();
+    for _ in 0..connection_count {
+        tasks.spawn(open_connection());
+        sleep(CONNECT_INTERVAL).await;
     }
-    connections
+    tasks.join_all().await.into_iter().collect::<Option<_>>().expect("every client connects")
 }
 
 /// Starts `connection_count` clients that call `hold_connection` again whenever it has ended.
