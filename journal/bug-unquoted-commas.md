@@ -21,8 +21,8 @@ Nor is trusting a file whose rows are complete: a typed file with one comma and 
 
 ## Fix
 
-The two earlier searches stay. A word of four letters counts as a currency before thousands, a day may precede its month, and a word in mixed case after an
-unspaced year is a memo. Only whole cells match, so `4200;0;4200,00` is accepted. The tests are `comma_in_a_value_before_the_amount_is_ambiguous` and `date_or_identifier_is_no_part_of_an_amount`.
+The two earlier searches stay. A word of four letters counts as a currency before thousands, and a day may precede its month, unless a year follows in that cell.
+Accepting `May 31,2000,Inv 1047` also paid 2,027 for `May 31,2027,Rs 4200`, as a second reviewer found, so both are refused. Only whole cells match, so `4200;0;4200,00` is accepted. The tests are `comma_in_a_value_before_the_amount_is_ambiguous` and `date_or_identifier_is_no_part_of_an_amount`.
 
 ## Not fixed
 

@@ -91,18 +91,17 @@ pub fn find_split_number(
 pub fn find_split_date(header: &Header, row: &Row) -> Option<String> {
     let get_text = |index| str::from_utf8(row.cells.get(index)?).ok();
     let index = header.amount.checked_sub(1).filter(|index| *index != header.address)?;
-    let year = get_text(header.amount)?;
-    year.trim_start().parse().ok().filter(|year| YEARS.contains(year))?;
-    get_text(header.amount + 1)
-        .filter(|text| is_number(strip_currency(trim_cell(text)), None))
-        // Without a space, a program may have written the row, with a memo such as `Inv 1047`.
-        .filter(|text| year.starts_with(' ') || !has_mixed_case(text))?;
+    let is_year = |text: &str| text.trim_start().parse().is_ok_and(|year| YEARS.contains(&year));
+    let year = get_text(header.amount).filter(|text| is_year(text))?;
+    get_text(header.amount + 1).filter(|text| is_number(strip_currency(trim_cell(text)), None))?;
     let is_day_range = |word: &str| word.split('-').all(|day| day.parse::<u8>().is_ok());
     // A space after every comma is the file's style, and no sign of a date.
     let day =
         get_text(index).filter(|text| match year.starts_with(' ') && !text.starts_with(' ') {
             true => is_month(text) || text.contains(|c: char| c.is_ascii_digit()),
-            false => is_month(text) && text.split(' ').any(is_day_range),
+            false => {
+                is_month(text) && text.split(' ').any(is_day_range) && !text.split(' ').any(is_year)
+            }
         })?;
     let date = format!("{day},{year}");
     has_unquoted_cells(row, date.as_bytes()).then_some(date)

@@ -198,6 +198,7 @@ fn comma_in_a_value_before_the_amount_is_ambiguous() {
         "$A,May 1 - May 31,2027,4200.50",
         "$A,May 1-31,2027,4200.50",
         "$A,Q2,2027,4200.50",
+        "$A,May 31,2027,Rs 4200",
         "$A,2,500,2000€",
         "$A,1,500,4200.50\n$B,0,3900.50,2027-05",
     ] {
@@ -209,7 +210,7 @@ fn comma_in_a_value_before_the_amount_is_ambiguous() {
 #[test]
 fn date_or_identifier_is_no_part_of_an_amount() {
     for (columns, cells, expected) in [
-        ("period", "May 31,2000,Inv 1047", "2000"),
+        ("period", "31 May 2027,2000,410.00", "2000"),
         ("period", "2027-05-31,850.50,1047", "850.50"),
         ("period", "31-May-27,850.50,1047", "850.50"),
         ("period", "May,3.90075E+03,1047", "3900.75"),
