@@ -17,3 +17,5 @@ could not cancel during an outage, or get `cancelled` afterwards. We undid both 
 
 **Not fixed.** So an offline backup again reports a paid row as `cancelled`: `known_issue_offline_backup_cancels_a_paid_row`. Its store and inputs equal
 those of an only copy, so no rule can answer both correctly. An interrupted `wallet cancel` commits nothing, so run it again.
+
+**Open.** A model that reviewed this found that a numbered backup also reports `cancelled` if its gateway fails only `/v1/proposals`, because that counts as offline. No fix was tried.

@@ -25,13 +25,22 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 /// Stops the relays of `validators` after two checkpoints, adds records up to [`RECORD_COUNT`], and leaves
 /// `free_bytes` on their archive disks.
 fn fill_disks(account_count: usize, validators: Range<usize>, free_bytes: u64) -> Cluster {
+    fill_disks_after_checkpoints(account_count, validators, free_bytes, 2)
+}
+
+fn fill_disks_after_checkpoints(
+    account_count: usize,
+    validators: Range<usize>,
+    free_bytes: u64,
+    checkpoint_count: u8,
+) -> Cluster {
     let mut cluster = start_cluster(4, account_count);
     for index in validators.clone() {
         let settings = &mut cluster.nodes[index].settings;
         (settings.min_free_bytes, settings.archive_limit_bytes) = (MIN_FREE_BYTES, Some(100_000));
         restart_validator(&mut cluster, index);
     }
-    add_checkpoints(&mut cluster, 0..4, 2);
+    add_checkpoints(&mut cluster, 0..4, checkpoint_count.into());
     validators.clone().for_each(|index| drop(cluster.stop_relay(index)));
     add_records(&mut cluster, 0..4, RECORD_COUNT - 6);
     for node in &cluster.nodes[validators] {
@@ -123,4 +132,23 @@ fn known_issue_other_files_fill_more_than_f_disks_without_checkpoints() {
         !cluster.get_status(0).is_disk_full,
         "known issue: the second checkpoint needs a quorum that can vote"
     );
+}
+
+#[test]
+#[should_panic(expected = "known issue: the second checkpoint does not fit")]
+fn known_issue_all_disks_fill_before_the_first_checkpoint() {
+    let mut cluster = fill_disks_after_checkpoints(3000, 0..4, 250_000, 0);
+    for record in cluster.build_records(1, 0..600, 1) {
+        for index in 0..4 {
+            cluster.send_request(index, Role::Gateway, Request::Apply(vec![record.encode()]));
+        }
+    }
+    (0..4).for_each(|index| cluster.start_relay(index, &CatchUpCursors::default()));
+    let transfer_count = cluster.get_status(0).applied_count;
+    wait_for_checkpoint(&mut cluster, 0..4, transfer_count);
+    let record = cluster.test.certify_batch(&[cluster.test.sign_transfer(2, 0, &[(3, 1)])]);
+    cluster.apply_records(0..4, &[record]);
+    cluster.run_for(TIMEOUT);
+    prune_archive(&mut cluster, 0);
+    assert!(!cluster.get_status(0).is_disk_full, "known issue: the second checkpoint does not fit");
 }
