@@ -4,7 +4,7 @@ use std::{io::Read, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
     Announcement, ArchivePosition, Batch, BatchTree, CheckpointRank, HashedRecord, IndexSet,
-    LockPosition, Network, PrefixedBatch, SignedTransfer, Transfer, VoteList,
+    LockPosition, Network, PrefixedBatch, SignedTransfer, Transfer, TransferId, VoteList,
     compact::AccountIndex,
     message::{ApplyResult, RefusalReason},
 };
@@ -144,6 +144,11 @@ impl Ledger {
         locks.store_conflict(&mut self.accounts, log, transfers, ConflictKind::Proof);
     }
 
+    /// Completes the fingerprints of the locks of release 0.3.0. `read_id` reads the lock archive's index.
+    pub fn complete_fingerprints(&mut self, read_id: impl Fn(LockPosition) -> Option<TransferId>) {
+        self.local.locks.complete_fingerprints(&mut self.accounts, read_id);
+    }
+
     /// Moves a bounded number of old locks to the lock archive, and returns whether more are due.
     pub fn archive_old_locks(&mut self, now: Duration) -> bool {
         self.local.locks.archive_old_locks(&mut self.accounts, &mut self.local.log, now)
@@ -212,7 +217,7 @@ impl Ledger {
     /// its sequence going backwards.
     pub fn set_recovering(&mut self, is_recovering: bool) {
         if !is_recovering {
-            self.local.locks.withhold_locked_accounts(&mut self.accounts);
+            self.local.locks.withhold_locked_accounts(&mut self.accounts, false);
         }
         self.local.incarnations.set_recovering(&mut self.local.log, is_recovering);
     }

@@ -6,7 +6,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use borsh::BorshDeserialize;
 use quorumpay_protocol::{
     Address, ArchivePosition, Batch, BatchId, LogPosition, NetworkId, Record, SignedTransfer,
-    codec::get_encoded_length, compact::AccountIndex,
+    ValidatorIndex, codec::get_encoded_length, compact::AccountIndex,
 };
 
 use crate::{
@@ -57,6 +57,7 @@ pub struct LedgerLoader {
     /// Those of the snapshot, until its addresses are loaded.
     deferred_records: Vec<Record>,
     snapshot_bytes: u64,
+    lists_withheld_accounts: bool,
 }
 
 impl LedgerLoader {
@@ -69,6 +70,7 @@ impl LedgerLoader {
             postponed_bytes: 0,
             deferred_records: Vec::new(),
             snapshot_bytes,
+            lists_withheld_accounts: false,
         }
     }
 
@@ -163,6 +165,7 @@ impl LedgerLoader {
                 SnapshotItem::Withheld(account) => {
                     accounts.get_annotations_mut(check_index(account)?).set_flag(Flag::MayBeStale);
                 }
+                SnapshotItem::ListsWithheldAccounts => self.lists_withheld_accounts = true,
                 SnapshotItem::EndOfAccounts => accounts.index_loaded_accounts()?,
                 SnapshotItem::BaseRows(first) => {
                     accounts.load_base_rows(first, read_base_rows(&mut bytes)?)?;
@@ -200,6 +203,16 @@ impl LedgerLoader {
         match counters.into_iter().find(|(_, value)| *value > MAX_COUNTER) {
             Some((name, value)) => Err(Inconsistency::CounterTooLarge { name, value }.into()),
             None => Ok(()),
+        }
+    }
+
+    /// Follows the last chunk. A snapshot from before 0.4.0 does not say which locks a recovery of
+    /// `own_index` has inherited, so all of its locks count, except those beside an equivocation proof:
+    /// the earlier release has already served these accounts.
+    pub fn withhold_unlisted_accounts(&mut self, own_index: ValidatorIndex) {
+        let Ledger { accounts, local, .. } = &mut self.ledger;
+        if !self.lists_withheld_accounts && local.incarnations.get_incarnation(own_index).0 > 0 {
+            local.locks.withhold_locked_accounts(accounts, true);
         }
     }
 

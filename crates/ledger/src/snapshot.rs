@@ -55,6 +55,8 @@ pub enum SnapshotItem {
     Withheld(AccountIndex),
     ArchivedSlot(AccountIndex, PackedSlot),
     Acceptor(AccountIndex, Arc<AcceptorEntry>),
+    /// The snapshot has every [`Self::Withheld`]. Releases before 0.4.0 stored none.
+    ListsWithheldAccounts,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -144,6 +146,7 @@ impl SnapshotWriter {
             codec::encode_into(&SnapshotItem::Header(header), &mut chunk);
             codec::encode_into(&SnapshotItem::FingerprintKey(locks.fingerprint_key), &mut chunk);
             codec::encode_into(&SnapshotItem::Checkpoints(self.checkpoints.into()), &mut chunk);
+            codec::encode_into(&SnapshotItem::ListsWithheldAccounts, &mut chunk);
         }
         if write_accounts(accounts, locks, inherited_end, &mut chunk) != ScanProgress::Complete {
             return Some(chunk);

@@ -9,11 +9,10 @@ fn fixed_seeds_pass_and_reach_every_counted_situation() {
     assert!(unreached.is_empty(), "no seed reached {unreached:?}");
 }
 
-/// A sync fails, the validator restarts on a full disk, and it later loses power.
+/// A recovery's sync fails beside a damaged watermark copy, and the validator later loses power.
 #[test]
-#[should_panic(expected = "validator 6 misses a file of intact disks")]
-fn known_issue_power_loss_after_a_failed_sync_and_a_start_on_a_full_disk() {
-    run_seed(15229).unwrap_or_else(|failure| panic!("known issue: {failure}"));
+fn power_loss_after_a_failed_sync_and_a_start_on_a_full_disk_is_no_loss() {
+    run_seed(15229).unwrap_or_else(|failure| panic!("{failure}"));
 }
 
 #[test]

@@ -25,10 +25,12 @@ use crate::disk::{
 };
 use crate::format::{MANIFEST_MAGIC, compute_checksum, decode_envelope, encode_envelope};
 use crate::log::{
-    FILE_PREFIXES, FrameReader, HEADER_NAME, RESTORED_MARKER_NAME, get_segment_name, open_start,
-    read_header,
+    FILE_PREFIXES, FrameReader, HEADER_NAME, get_segment_name, open_start, read_header,
 };
-use crate::{CommitPosition, Disk, File, LogDisks, OpenMode, Result, SnapshotReader, StorageError};
+use crate::{
+    CommitPosition, Disk, File, LogDisks, OpenMode, RestoreState, Result, SnapshotReader,
+    StorageError,
+};
 
 const MANIFEST_NAME: &str = "backup.manifest";
 /// An attempt starts again just after a snapshot, when the log is short, so the second nearly
@@ -113,15 +115,22 @@ pub fn create_backup(
     Ok(manifest.get_summary())
 }
 
+/// The step that [`restore_backup`] takes next.
+pub enum RestoreStep<'a> {
+    /// It renames the original files, with this prefix `discarded.N.`.
+    Discard(&'a str),
+    /// It copies the backup. The undo of the restore removes each `archive.*` from here on.
+    Copy,
+}
+
 /// Verifies `backup`, renames the existing log, snapshot and `archives` to
 /// `discarded.N.*`, and copies the backup into their directories. A damaged or incomplete backup
-/// changes nothing. The caller holds the locks on `disks`. `prepare_restore` gets the prefix
-/// `discarded.N.`, before the first change.
+/// changes nothing. The caller holds the locks on `disks`. `prepare_restore` is called before each step.
 pub fn restore_backup(
     backup: &dyn Disk,
     disks: &LogDisks,
     archives: &[(&dyn Disk, &str)],
-    prepare_restore: impl FnOnce(&str) -> Result<()>,
+    prepare_restore: impl Fn(RestoreStep) -> Result<()>,
 ) -> Result<BackupSummary> {
     let manifest = verify_backup(backup)?;
     let restore_files = |disk: &dyn Disk, prefixes: &[&str]| -> Result<()> {
@@ -132,10 +141,12 @@ pub fn restore_backup(
         }
         Ok(disk.sync_directory()?)
     };
-    let archive_disks = archives.iter().map(|(disk, _)| *disk);
-    let new_prefix =
-        choose_discard_prefix(&Vec::from_iter(archive_disks.chain([&*disks.data])), &[""])?;
-    prepare_restore(&new_prefix)?;
+    let state = RestoreState::new(&*disks.data, archives.iter().map(|(disk, _)| *disk));
+    state.undo_pending_restore()?;
+    state.remove_pending_markers()?;
+    let new_prefix = choose_discard_prefix(state.get_disks(), &[""])?;
+    prepare_restore(RestoreStep::Discard(&new_prefix))?;
+    state.mark_pending(&new_prefix)?;
     // The marker exists exactly while no original file has its name, which an operator needs to know
     // to undo an interrupted restore.
     discard_files(&*disks.data, &[HEADER_NAME], &new_prefix)?;
@@ -143,7 +154,8 @@ pub fn restore_backup(
     for &(disk, name) in archives {
         discard_files(disk, &[&ArchiveNames::new(name).prefix], &new_prefix)?;
     }
-    replace_file(&*disks.data, RESTORED_MARKER_NAME, &[])?;
+    state.mark_restored(&new_prefix)?;
+    prepare_restore(RestoreStep::Copy)?;
     for &(disk, name) in archives {
         restore_files(disk, &[&ArchiveNames::new(name).prefix])?;
     }

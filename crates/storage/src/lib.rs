@@ -38,14 +38,17 @@ mod format;
 pub mod fuzzing;
 mod log;
 mod parity;
+mod restore_state;
 mod retained;
 mod snapshot;
 
 pub use archive::{Archive, ArchiveEntry, ArchiveReader, ArchiveStart, EntryState, Segment};
-pub use backup::{BackupSource, BackupSummary, EntryCounter, create_backup, restore_backup};
+pub use backup::{
+    BackupSource, BackupSummary, EntryCounter, RestoreStep, create_backup, restore_backup,
+};
 pub use disk::{
     BLOCK_SIZE, Disk, File, FileLock, OpenMode, OsDisk, OverlayDisk, overwrite_damaged_bytes,
-    read_file, remove_if_present, replace_file,
+    read_file, remove_if_present, replace_file, replace_or_overwrite_file,
 };
 #[cfg(feature = "testing")]
 pub use disk::{DiskImage, MemoryDisk, MemoryMachine};
@@ -56,5 +59,6 @@ pub use log::{
     LossReason, RESTORED_MARKER_NAME, Replay, SegmentAllocator, Uncommitted, WATERMARK_NAME,
     get_frame_size, repair_log,
 };
+pub use restore_state::RestoreState;
 pub use retained::RetainedFiles;
 pub use snapshot::{SnapshotReader, SnapshotWriter, list_snapshot_files, repair_snapshot};

@@ -9,7 +9,8 @@ use std::io;
 use std::sync::Arc;
 
 use crate::disk::{
-    choose_discard_prefix, discard_files, open_if_present, read_file, refuse_write, replace_file,
+    SUPERSEDED_PREFIX, choose_discard_prefix, discard_files, open_if_present, read_file,
+    refuse_write, replace_file,
 };
 use crate::format::{Magic, encode_envelope};
 use crate::log::FILE_PREFIXES;
@@ -65,6 +66,15 @@ impl RetainedFiles {
         }
         self.disk.sync_directory()?;
         self.remove_links()
+    }
+
+    /// Renames the files that a restore has given `discard_prefix`, so that its undo overwrites nothing.
+    pub fn supersede_discarded_files(&self, discard_prefix: &str) -> io::Result<()> {
+        for name in self.list_names(discard_prefix)? {
+            let new_name = format!("{discard_prefix}{SUPERSEDED_PREFIX}{name}");
+            self.disk.rename_file(&format!("{discard_prefix}{name}"), &new_name)?;
+        }
+        self.disk.sync_directory()
     }
 
     /// Removes the marker and the links, if there are any. A file that has no other name becomes

@@ -97,11 +97,10 @@ pub fn restore_backup(config: &Config, backup: &Path) -> Result<BackupSummary> {
         "backup {} is one of the validator's directories; move it elsewhere first",
         backup.display()
     );
-    // A new host gets its network file after the restore. Its start then checks the network.
-    let network = config.network.exists().then(|| config.load_network()).transpose()?;
+    let network = config.load_network()?;
     let (disks, _locks) = create_locked_disks(config)?;
     disks
-        .restore_backup(Arc::new(OsDisk::open(backup)?), network.as_ref().map(|each| each.get_id()))
+        .restore_backup(Arc::new(OsDisk::open(backup)?), Some(network.get_id()))
         .with_context(|| format!("cannot restore the backup {}", backup.display()))
 }
 

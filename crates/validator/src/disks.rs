@@ -6,8 +6,8 @@ use quorumpay_ledger::{ChangeLog, Changes, LedgerLoader, LoadError};
 use quorumpay_protocol::{ChainHash, NetworkId};
 use quorumpay_storage::{
     Archive, BackupSource, BackupSummary, CommitPosition, Disk, Inspection, Integrity, Log,
-    LogConfig, LogDisks, OverlayDisk, RetainedFiles, SnapshotReader, StorageError, repair_log,
-    repair_snapshot,
+    LogConfig, LogDisks, OverlayDisk, RESTORED_MARKER_NAME, RestoreState, RestoreStep,
+    RetainedFiles, SnapshotReader, StorageError, read_file, repair_log, repair_snapshot,
 };
 
 use crate::record_count_marker::RecordCountMarker;
@@ -91,12 +91,37 @@ impl Disks {
         }
         let backup = &*backup;
         let (log_disks, archives) = (self.get_log_disks(), self.get_archives());
-        quorumpay_storage::restore_backup(backup, &log_disks, &archives, |discard_prefix| {
-            RecordCountMarker::for_archives(&*self.archive).copy_file(discard_prefix)?;
-            // The backup's archives may fit a rolled-back log that the present ones refute.
-            self.mark_archives_rebuilt(count_archived_records(backup)?)
+        quorumpay_storage::restore_backup(backup, &log_disks, &archives, |step| {
+            self.prepare_restore(step)
+        })
+        .and_then(|summary| {
+            // Beside the original archives, this count would refuse their intact log.
+            self.mark_archives_rebuilt(count_archived_records(backup)?)?;
+            // The backup's log header may have an earlier format.
+            Log::upgrade_format(&log_disks).map(|()| summary)
         })
         .map_err(OpenError::Storage)
+    }
+
+    fn prepare_restore(&self, step: RestoreStep) -> Result<(), StorageError> {
+        let truncated = RecordCountMarker::for_truncated_archives(&*self.archive);
+        let RestoreStep::Discard(discard_prefix) = step else {
+            // The backup's archives may fit a rolled-back log that the original ones refute.
+            self.mark_archives_rebuilt(0)?;
+            return Ok(truncated.remove_file()?);
+        };
+        // An earlier release would complete the recovery without removing the markers.
+        Log::upgrade_format(&self.get_log_disks())?;
+        RecordCountMarker::for_archives(&*self.archive).copy_file(discard_prefix)?;
+        RecordCountMarker::for_recovered_archives(&*self.archive).copy_file(discard_prefix)?;
+        truncated.copy_file(discard_prefix)?;
+        self.raise_original_count(0)?;
+        // `archive.rebuilt` would apply the count of an earlier, undone restore to the original archives.
+        self.mark_archives_truncated(0)
+    }
+
+    pub(crate) fn get_restore_state(&self) -> RestoreState<'_> {
+        RestoreState::new(&*self.data, [&*self.archive])
     }
 
     /// Fails wherever a start in the network `network_id` would, and for any damaged archive entry. It
@@ -139,14 +164,23 @@ impl Disks {
 
     /// [`Self::find_intact_files`], with a view of those files.
     fn find_intact_view(&self) -> Result<(Self, Vec<Directory>), OpenError> {
-        // It is read before the log, which a running validator extends first.
-        let record_count = self.count_original_records()?;
+        // They are read before the log, which a running validator extends first.
+        let original_count = self.count_original_records()?;
+        let count_after_undo = self.count_records_after_undo()?;
+        let present_count = count_after_undo.unwrap_or(original_count);
         let check_present_files =
-            || self.check_files(record_count).map(|()| (self.clone(), Vec::new()));
+            || self.check_files(present_count).map(|()| (self.clone(), Vec::new()));
         let Some(watermark) = self.read_watermark()? else { return check_present_files() };
         let [log, archives] = self.get_retained_files();
         let (data, archive) =
             (log.open_view(Some(watermark))?, archives.open_view(Some(watermark))?);
+        // The retained archives are the restored ones, which may fit the log too.
+        if count_after_undo.is_some()
+            && data.is_none()
+            && let Ok(view) = check_present_files()
+        {
+            return Ok(view);
+        }
         let mut candidates = Vec::new();
         if let Some((data, archive)) = data.clone().zip(archive.clone()) {
             let directories = vec![Directory::Data, Directory::Archive];
@@ -158,6 +192,8 @@ impl Disks {
         );
         let mut retained_log_reason = String::new();
         for (disks, directories) in candidates {
+            let is_archive_retained = directories.contains(&Directory::Archive);
+            let record_count = if is_archive_retained { original_count } else { present_count };
             match disks.check_files(record_count) {
                 Err(OpenError::Incomplete { reason, .. }) => {
                     if retained_log_reason.is_empty() && directories.contains(&Directory::Data) {
@@ -175,9 +211,13 @@ impl Disks {
     }
 
     /// Repeats [`Self::find_intact_files`], which has failed with `error`, after a repair. It
-    /// modifies nothing unless that makes the files intact.
+    /// modifies nothing unless that makes the files intact, or undoes the renames of an interrupted restore.
     pub(crate) fn repair_files(&self, error: OpenError) -> Result<Vec<Directory>, OpenError> {
         let OpenError::Incomplete { reason, .. } = &error else { return Err(error) };
+        if self.get_restore_state().undo_pending_restore()? {
+            tracing::warn!("undid a restore that was interrupted before it had copied a file");
+            return self.find_intact_files().or_else(|error| self.repair_files(error));
+        }
         // After a failed repair, as in an absent directory, `error` describes the cause.
         if self.create_overlay().find_repaired_view().is_none() {
             return Err(error);
@@ -235,12 +275,19 @@ impl Disks {
             }
         }
         let [log, archives] = self.get_retained_files();
-        for (directory, files) in [(Directory::Data, log), (Directory::Archive, archives)] {
-            if directories.contains(&directory) {
-                files.reinstate_files()?;
-            }
+        let (restore_state, mut discard_prefix) = (self.get_restore_state(), None);
+        if directories.contains(&Directory::Data) {
+            // A restore beside a retained log has replaced only the files of an incomplete recovery.
+            discard_prefix = restore_state.find_discard_prefix()?;
+            discard_prefix.iter().try_for_each(|prefix| log.supersede_discarded_files(prefix))?;
+            log.reinstate_files()?;
         }
-        Ok(())
+        if directories.contains(&Directory::Archive) {
+            archives.reinstate_files()?;
+        }
+        // While `log.restored` existed, an undo removed the present archives and needed these.
+        discard_prefix.iter().try_for_each(|prefix| archives.supersede_discarded_files(prefix))?;
+        Ok(restore_state.remove_pending_markers()?)
     }
 
     /// Keeps what the watermark's log needs if the loss in `directory` proves to be a wrong path, and
@@ -256,27 +303,52 @@ impl Disks {
         if directory == Directory::Archive {
             log.link_files(watermark)?;
         }
-        // After an earlier attempt, the present archives are that attempt's.
-        if !self.has_retained_archives()? {
+        // After an earlier attempt, the present archives are that attempt's, unless a restore was undone.
+        if !self.has_retained_archives()? || self.count_records_after_undo()?.is_some() {
+            let maximum = RecordCountMarker::for_watermark(&*self.watermark);
+            // A higher count comes from a restore into another archive directory.
+            if read_file(&*self.data, RESTORED_MARKER_NAME)?.is_some()
+                && maximum.read_count(watermark)?.unwrap_or(0) <= self.count_original_records()?
+            {
+                // A restore by release 0.3.0 has written no marker.
+                self.mark_archives_rebuilt(0)?;
+            }
             archives.link_files(watermark)?;
         }
         self.mark_archives_rebuilt(0)
     }
 
     /// Stores the records that a log needs to return beside the present archives, at least `min_count`.
-    fn mark_archives_rebuilt(&self, min_count: u64) -> Result<(), StorageError> {
-        if let watermark @ Some(position) = self.read_watermark()? {
-            let markers @ [maximum, _] = &self.get_count_markers();
-            let stored_count = maximum.read_count(watermark)?.unwrap_or(0);
-            let count = self.count_original_records()?.max(stored_count).max(min_count);
-            markers.iter().try_for_each(|marker| marker.write_count(position, count))?;
+    pub(crate) fn mark_archives_rebuilt(&self, min_count: u64) -> Result<(), StorageError> {
+        let count = self.raise_original_count(min_count)?;
+        Ok(RecordCountMarker::for_archives(&*self.archive)
+            .write_count(self.read_watermark()?, count)?)
+    }
+
+    /// Raises the count beside the watermark to that of the original archives and `min_count`, and returns it.
+    fn raise_original_count(&self, min_count: u64) -> Result<u64, StorageError> {
+        let watermark = self.read_watermark()?;
+        let maximum = RecordCountMarker::for_watermark(&*self.watermark);
+        let stored_count = maximum.read_count(watermark)?.unwrap_or(0);
+        let count = self.count_original_records()?.max(stored_count).max(min_count);
+        maximum.write_count(watermark, count)?;
+        Ok(count)
+    }
+
+    /// Stores the length of the record archive if that exceeds `snapshot_count`.
+    pub(crate) fn mark_archives_truncated(&self, snapshot_count: u64) -> Result<(), StorageError> {
+        let count = count_archived_records(&*self.archive)?;
+        if count > snapshot_count {
+            RecordCountMarker::for_truncated_archives(&*self.archive).write_count(None, count)?;
         }
         Ok(())
     }
 
-    /// Returns whether an incomplete recovery may have written to the present archives.
+    /// Returns whether a log may return to archives that an incomplete recovery has written.
     pub(crate) fn has_rebuilt_archives(&self) -> Result<bool, StorageError> {
-        Ok(self.has_retained_archives()? || self.read_marked_count(&*self.archive)?.is_some())
+        Ok(self.has_retained_archives()?
+            || (self.read_watermark()?.is_some()
+                && self.read_marked_count(&*self.archive)?.is_some()))
     }
 
     fn get_count_markers(&self) -> [RecordCountMarker<'_>; 2] {
@@ -289,12 +361,15 @@ impl Disks {
     /// Returns the records that a log needs to return beside `archive`, if the present recovery has rebuilt that.
     fn read_marked_count(&self, archive: &dyn Disk) -> Result<Option<u64>, StorageError> {
         let watermark = self.read_watermark()?;
-        let Some(count) = RecordCountMarker::for_archives(archive).read_count(watermark)? else {
+        if !RecordCountMarker::has_archive_marker(archive)? {
             return Ok(None);
-        };
-        Ok(RecordCountMarker::for_watermark(&*self.watermark)
-            .read_count(watermark)?
-            .max(Some(count)))
+        }
+        let markers = [
+            RecordCountMarker::for_archives(archive),
+            RecordCountMarker::for_recovered_archives(archive),
+            RecordCountMarker::for_watermark(&*self.watermark),
+        ];
+        markers.iter().try_fold(None, |count, marker| Ok(count.max(marker.read_count(watermark)?)))
     }
 
     pub(crate) fn has_retained_archives(&self) -> Result<bool, StorageError> {
@@ -305,6 +380,7 @@ impl Disks {
 
     pub(crate) fn remove_retained_files(&self) -> io::Result<()> {
         self.get_count_markers().iter().try_for_each(RecordCountMarker::remove_file)?;
+        RecordCountMarker::for_recovered_archives(&*self.archive).remove_file()?;
         self.get_retained_files().iter().try_for_each(RetainedFiles::remove_links)
     }
 
@@ -333,6 +409,17 @@ impl Disks {
         let retained = archives.open_view(self.read_watermark()?)?;
         let archive = retained.as_deref().unwrap_or(&*self.archive);
         self.read_marked_count(archive)?.map_or_else(|| count_archived_records(archive), Ok)
+    }
+
+    /// Returns the length of the present record archive if the undo of a restore has put it back. The
+    /// retained archives are then the restored ones, and only they have a marker.
+    fn count_records_after_undo(&self) -> Result<Option<u64>, StorageError> {
+        let [_, archives] = self.get_retained_files();
+        let Some(retained) = archives.open_view(self.read_watermark()?)? else { return Ok(None) };
+        let is_undone = RecordCountMarker::has_archive_marker(&*retained)?
+            && !RecordCountMarker::has_archive_marker(&*self.archive)?;
+        // The retained count applies to an archive whose length is unreadable.
+        Ok(is_undone.then(|| count_archived_records(&*self.archive).ok()).flatten())
     }
 
     /// An error names [`Directory::Archive`] only if the log matches the watermark.
@@ -456,11 +543,13 @@ impl Disks {
     }
 }
 
-fn count_archived_records(disk: &dyn Disk) -> Result<u64, StorageError> {
-    match Archive::read_segment_bounds(disk, RECORD_ARCHIVE) {
-        Err(error) if error.is_not_found() => Ok(0),
-        bounds => Ok(bounds?.pop_last().unwrap_or(0)),
-    }
+/// Includes the records that an interrupted start has truncated.
+pub(crate) fn count_archived_records(disk: &dyn Disk) -> Result<u64, StorageError> {
+    let length = match Archive::read_segment_bounds(disk, RECORD_ARCHIVE) {
+        Err(error) if error.is_not_found() => None,
+        bounds => bounds?.pop_last(),
+    };
+    Ok(length.max(RecordCountMarker::for_truncated_archives(disk).read_count(None)?).unwrap_or(0))
 }
 
 fn read_snapshot_log(first_chunk: Option<Vec<u8>>) -> Result<ChangeLog, LoadError> {

@@ -54,6 +54,7 @@ pub struct Maintenance {
     was_full: bool,
     pruning_wait: PruningWait,
     reported_free_bytes: u64,
+    catch_up_limit_bytes: u64,
     /// The result of [`Self::record_log_loss`] for the present loss.
     marker_name: Option<String>,
 }
@@ -84,6 +85,7 @@ impl Maintenance {
             was_full: false,
             pruning_wait: PruningWait::None,
             reported_free_bytes: u64::MAX,
+            catch_up_limit_bytes: u64::MAX,
             marker_name: None,
         }
     }
@@ -106,6 +108,9 @@ impl Maintenance {
         if self.allocator.get_headroom()? < self.min_free_bytes && self.can_release_space() {
             while self.allocator.remove_prepared_segment()? {}
         }
+        // This is read first, so the free space reflects at least these bytes.
+        let catch_up_bytes = self.store_status.catch_up_bytes.load(SeqCst);
+        let catch_up_headroom = self.retention.get_catch_up_headroom()?.unwrap_or(u64::MAX);
         let (headroom_bytes, free_bytes) =
             (self.get_headroom()?, self.disks.data.get_free_bytes()?);
         metrics::gauge!("quorumpay_validator_disk_headroom_bytes").set(headroom_bytes as f64);
@@ -134,6 +139,14 @@ impl Maintenance {
         }
         if free_bytes != mem::replace(&mut self.reported_free_bytes, free_bytes) {
             events.push(Event::FreeBytes(free_bytes));
+        }
+        let spare_bytes = headroom_bytes.saturating_sub(self.min_free_bytes).min(catch_up_headroom);
+        let limit_bytes = catch_up_bytes.saturating_add(spare_bytes);
+        if limit_bytes != mem::replace(&mut self.catch_up_limit_bytes, limit_bytes) {
+            events.push(Event::CatchUpLimit(limit_bytes));
+        }
+        if self.is_snapshot_paused() {
+            events.push(Event::CommitBlocked);
         }
         // A snapshot may be larger than `min_free_bytes`, and must then start before the disk is full.
         if (is_full

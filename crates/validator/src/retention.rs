@@ -17,8 +17,8 @@ use std::sync::{
 };
 
 use parking_lot::Mutex;
-use quorumpay_ledger::CoveredPrefix;
-use quorumpay_protocol::ArchivePosition;
+use quorumpay_ledger::{CheckpointTable, CoveredPrefix};
+use quorumpay_protocol::{ArchivePosition, message::Request};
 use quorumpay_storage::{Archive, ArchiveReader, Disk, StorageError};
 
 use crate::Settings;
@@ -29,6 +29,9 @@ const SEGMENTS_PER_LIMIT: u64 = 32;
 const MAX_SEGMENT_BYTES: u64 = 256 << 20;
 /// The default limit follows the free space, which may be 0 for a while.
 const MIN_DEFAULT_SEGMENT_BYTES: u64 = 1 << 20;
+/// One step deletes smaller segments together, up to this size. A step for each would need more syncs
+/// than a slow disk completes.
+const PRUNING_STEP_BYTES: u64 = MIN_DEFAULT_SEGMENT_BYTES;
 /// A new segment of the lock archive is at least this fraction of the archive.
 const LOCK_SEGMENT_DIVISOR: u64 = 16;
 /// A disk is nearly full below this multiple of `min_free_bytes`. The default gives 4 GiB, which holds
@@ -65,12 +68,21 @@ struct Acknowledgment {
 }
 
 impl ConsumerPosition {
+    /// Moves the position if `request`, which is from its consumer, is an acknowledgment.
+    pub fn handle_request(&self, request: &Request) {
+        match request {
+            Request::AcknowledgeRecords(end) => self.set(*end),
+            Request::AcknowledgeFilteredRecords(end) => self.set_filtered(*end),
+            _ => {}
+        }
+    }
+
     pub fn set(&self, position: ArchivePosition) {
         *self.0.lock() = Acknowledgment { end: position, is_filtered: false };
     }
 
     /// Like [`Self::set`], for a consumer that stores only the transfers of some accounts.
-    pub fn set_filtered(&self, position: ArchivePosition) {
+    fn set_filtered(&self, position: ArchivePosition) {
         *self.0.lock() = Acknowledgment { end: position, is_filtered: true };
     }
 }
@@ -78,6 +90,8 @@ impl ConsumerPosition {
 #[derive(Default)]
 struct Bounds {
     covered: CoveredPrefix,
+    /// The value of `covered` after one more checkpoint.
+    next_covered: CoveredPrefix,
     checkpoint_bytes: u64,
     snapshot_record_count: u64,
     /// The entries of the lock archive to which the snapshot may refer.
@@ -138,10 +152,12 @@ impl Retention {
         position
     }
 
-    /// Takes the prunable prefix of a durable state, and the size of a checkpoint of that state.
-    pub(crate) fn record_commit(&self, covered: CoveredPrefix, checkpoint_bytes: u64) {
+    /// Takes the checkpoints of a durable state, and the size of a checkpoint of that state.
+    pub(crate) fn record_commit(&self, checkpoints: CheckpointTable, checkpoint_bytes: u64) {
         let mut bounds = self.bounds.lock();
-        (bounds.covered, bounds.checkpoint_bytes) = (covered, checkpoint_bytes);
+        bounds.covered = checkpoints.get_prunable_prefix();
+        bounds.next_covered = checkpoints.find_prefix(checkpoints.get_newest()).unwrap_or_default();
+        bounds.checkpoint_bytes = checkpoint_bytes;
     }
 
     pub(crate) fn get_checkpoint_bytes(&self) -> u64 {
@@ -172,7 +188,7 @@ impl Retention {
         self.segment_bytes.load(SeqCst)
     }
 
-    /// Deletes the oldest segment if that is necessary and allowed, and returns whether it did.
+    /// Deletes the oldest segment, or several small ones, if that is necessary and allowed. Returns whether it did.
     pub fn prune_segment(&self) -> Result<bool, StorageError> {
         // The tag makes a start refuse an older snapshot, which may refer to the pruned entries.
         let locks = self.bounds.lock().snapshot_locks.clone();
@@ -220,7 +236,10 @@ impl Retention {
         let is_dispensable = self.is_dispensable(used_bytes);
         let lacks_reserve = free_bytes / 2 < self.min_free_bytes || free_bytes < reserved_bytes;
         let is_nearly_full = is_nearly_full || (is_dispensable && lacks_reserve);
-        if (used_bytes > limit_bytes || is_nearly_full) && self.records.prune(end, checkpoint.0)? {
+        let step_bytes = used_bytes.saturating_sub(limit_bytes).min(PRUNING_STEP_BYTES);
+        if (used_bytes > limit_bytes || is_nearly_full)
+            && self.records.prune_segments(end, checkpoint.0, step_bytes)?
+        {
             return Ok(true);
         }
         let is_lost = self.limit_bytes.is_some()
@@ -239,10 +258,8 @@ impl Retention {
     /// Returns [`PruningWait::None`] unless new checkpoints are necessary and sufficient to free the disk.
     pub(crate) fn get_pruning_wait(&self) -> Result<PruningWait, StorageError> {
         let (used_bytes, free_bytes) = (self.get_used_bytes(), self.disk.get_free_bytes()?);
-        let (bounds, step_bytes) = (self.bounds.lock(), self.min_free_bytes / RESERVE_DIVISOR);
-        let payment_threshold =
-            self.min_free_bytes.saturating_add(step_bytes + bounds.checkpoint_bytes);
-        let catch_up_threshold = 2 * step_bytes + bounds.checkpoint_bytes;
+        let bounds = self.bounds.lock();
+        let (payment_threshold, catch_up_threshold) = self.compute_thresholds(&bounds);
         let missing_bytes = payment_threshold.saturating_sub(free_bytes);
         if missing_bytes == 0 || !(self.is_dispensable(used_bytes) || free_bytes < used_bytes / 4) {
             return Ok(PruningWait::None);
@@ -257,6 +274,25 @@ impl Retention {
             true if free_bytes >= catch_up_threshold => PruningWait::WithCatchUp,
             true => PruningWait::CheckpointsOnly,
         })
+    }
+
+    /// Returns the free bytes above the threshold of [`PruningWait::CheckpointsOnly`], or `None` below it.
+    pub(crate) fn get_catch_up_headroom(&self) -> Result<Option<u64>, StorageError> {
+        let (_, catch_up_threshold) = self.compute_thresholds(&self.bounds.lock());
+        Ok(self.disk.get_free_bytes()?.checked_sub(catch_up_threshold))
+    }
+
+    /// Returns the free bytes below which a [`PruningWait`] stops payments, and those for catch-up.
+    fn compute_thresholds(&self, bounds: &Bounds) -> (u64, u64) {
+        let step_bytes = self.min_free_bytes / RESERVE_DIVISOR;
+        let mut reserved_bytes = bounds.checkpoint_bytes;
+        if bounds.covered == CoveredPrefix::default() {
+            // The next checkpoint replaces no file, so only its pruning makes room for the one after it.
+            let pruned_bytes = self.count_prunable_bytes(bounds.next_covered.end.0);
+            reserved_bytes += bounds.checkpoint_bytes.saturating_sub(pruned_bytes);
+        }
+        let payment_threshold = self.min_free_bytes.saturating_add(step_bytes + reserved_bytes);
+        (payment_threshold, 2 * step_bytes + reserved_bytes)
     }
 
     fn is_dispensable(&self, used_bytes: u64) -> bool {

@@ -12,7 +12,7 @@ use std::{
 
 use quorumpay_checkpoint::CheckpointStore;
 use quorumpay_ledger::{Changes, Ledger, LedgerLoader, get_loader_count};
-use quorumpay_protocol::{Incarnation, Network};
+use quorumpay_protocol::{Incarnation, Network, TransferId, ValidatorIndex};
 use quorumpay_storage::{
     Archive, Integrity, Log, LogConfig, SnapshotReader, StorageError, Uncommitted, get_frame_size,
 };
@@ -22,10 +22,14 @@ use rand_chacha::ChaCha20Rng;
 use crate::{
     Action, Commit, Directory, Disks, Maintenance, OpenError, Retention, Scrubber, Settings,
     SnapshotRequest, Validator,
-    disks::{LOCK_ARCHIVE, RECORD_ARCHIVE},
+    disks::{LOCK_ARCHIVE, RECORD_ARCHIVE, count_archived_records},
     machine::{Archives, DuplicateMarker, EvidenceStore, StoredComponents, WatermarkUpdate},
     maintenance::ignore_full_disk,
+    record_count_marker::RecordCountMarker,
 };
+
+/// With less free space, `archive.truncated` could take a block that the replay needs.
+const MIN_FREE_BYTES_FOR_MARKER: u64 = 1 << 20;
 
 /// What [`LedgerStore::open`] does if a file is missing, outdated or unusable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,6 +65,8 @@ pub(crate) struct StoreStatus {
     pub has_unwritten_entries: AtomicBool,
     /// The number of durable commits.
     pub commit_count: AtomicU64,
+    /// [`Commit::catch_up_bytes`] of the last commit that has been written.
+    pub catch_up_bytes: AtomicU64,
     /// The last result of [`LedgerStore::check_open_files`].
     pub has_unlinked_file: AtomicBool,
     /// Whether the watermark names this log.
@@ -135,6 +141,7 @@ impl LedgerStore {
         let load_genesis = || -> Result<Ledger, OpenError> {
             Ok(Ledger::from_genesis(network.clone(), open_genesis().map_err(OpenError::Genesis)?)?)
         };
+        disks.get_restore_state().resolve_archive_markers(loss_policy == LossPolicy::Recover)?;
         let (genesis, intact_files) = thread::scope(|scope| {
             if get_loader_count(network.get_file().genesis.account_count as usize) == 1 {
                 return (load_genesis(), disks.find_intact_files());
@@ -162,7 +169,8 @@ impl LedgerStore {
             }
             Err(error) => return Err(error),
         };
-        let loaded = log_check.and_then(|()| Self::load(genesis, disks, &settings, rng.random()));
+        let loaded =
+            log_check.and_then(|()| Self::load(genesis, index, disks, &settings, rng.random()));
         let (ledger, store, log_bytes) = match loaded {
             Err(error @ OpenError::Incomplete { .. }) if loss_policy == LossPolicy::Recover => {
                 tracing::warn!(%error, "the stored state is unusable; recovering from genesis");
@@ -207,6 +215,7 @@ impl LedgerStore {
 
     fn load(
         genesis: Ledger,
+        index: ValidatorIndex,
         disks: &Disks,
         settings: &Settings,
         nonce: u64,
@@ -225,10 +234,11 @@ impl LedgerStore {
                 }
             }
             loader.check_snapshot()?;
+            loader.withhold_unlisted_accounts(index);
             tracing::info!("loaded the snapshot");
         }
         let ends = disks.check_archives(loader.get_log())?;
-        let [(_, snapshot_record_count), _] = ends;
+        let [(_, snapshot_record_count), (_, snapshot_lock_count)] = ends;
         // This is the first modification, so both archives are checked before it.
         Log::upgrade_format(&disks.get_log_disks())?;
         if !disks.has_retained_archives()? && disks.has_unlogged_records(snapshot_record_count)? {
@@ -237,16 +247,31 @@ impl LedgerStore {
             );
             disks.retain_files(Directory::Data)?;
         }
-        if disks.has_rebuilt_archives()? {
+        // The records after the snapshot are the only evidence of a rollback that includes the watermark.
+        let archived_count = count_archived_records(&*disks.archive)?;
+        let is_rebuilt = disks.has_rebuilt_archives()?;
+        let is_full = disks
+            .archive
+            .get_free_bytes()
+            .is_ok_and(|free_bytes| free_bytes < MIN_FREE_BYTES_FOR_MARKER);
+        let is_marked = (is_rebuilt || !is_full)
+            && ignore_full_disk(disks.mark_archives_truncated(snapshot_record_count))?.is_some();
+        if is_rebuilt {
             // This also syncs entries of an abandoned recovery on which a returning log now depends.
             for (name, length) in ends {
                 Archive::detach(disks.archive.clone(), name, length)?;
             }
         }
         let segment_bounds = Archive::read_segment_bounds(&*disks.archive, RECORD_ARCHIVE)?;
-        let [records, locks] =
-            ends.map(|(name, length)| Archive::open(disks.archive.clone(), name, length));
-        let (mut records, mut locks) = (records?, locks?);
+        // Without a marker, the length of the indexes remains the evidence, and the replay overwrites them.
+        let indexed_count = segment_bounds.last().copied().filter(|_| !is_marked && !is_rebuilt);
+        let mut records = Archive::open_with_indexes(
+            disks.archive.clone(),
+            RECORD_ARCHIVE,
+            snapshot_record_count,
+            indexed_count.unwrap_or(0),
+        )?;
+        let mut locks = Archive::open(disks.archive.clone(), LOCK_ARCHIVE, snapshot_lock_count)?;
         let retention = Retention::new([&records, &locks], disks.archive.clone(), settings)?;
         records.set_data_file_size(retention.get_segment_bytes());
         records.set_segment_bounds(segment_bounds);
@@ -262,8 +287,19 @@ impl LedgerStore {
         // The last frame is durable only now. Archived records that the log lacks would indicate a rollback.
         append_entries(&mut records, &mut locks, &changes)?;
         records.set_segment_bounds(BTreeSet::new());
+        ledger.complete_fingerprints(|position| {
+            let (id, _) = locks.get_reader().read_index(position.0, 1).ok()?.pop()?;
+            Some(TransferId(id))
+        });
         if !has_snapshot && log_bytes == 0 {
             ledger.record_network_id();
+        }
+        // The markers are removed only after the replayed records are durable.
+        let reader = records.get_reader();
+        reader.sync()?;
+        // If some of those records still wait for space, this marker stays until the next start.
+        if reader.get_length() >= archived_count || records.get_length() < archived_count {
+            RecordCountMarker::for_truncated_archives(&*disks.archive).remove_file()?;
         }
         // Removed archive segments that a power loss restores would indicate a rollback.
         disks.archive.sync_directory()?;
@@ -285,6 +321,9 @@ impl LedgerStore {
         nonce: u64,
     ) -> Result<Loaded, OpenError> {
         Log::upgrade_format(&disks.get_log_disks())?;
+        // Without a watermark, nothing has recorded the length of the archives yet.
+        disks.mark_archives_rebuilt(0)?;
+        RecordCountMarker::for_truncated_archives(&*disks.archive).remove_file()?;
         let log = Log::reset(&disks.get_log_disks(), settings.log, nonce)?;
         let records = Archive::reset(disks.archive.clone(), RECORD_ARCHIVE)?;
         let locks = Archive::reset(disks.archive.clone(), LOCK_ARCHIVE)?;
@@ -333,6 +372,7 @@ impl LedgerStore {
         let WatermarkUpdate { recorded_incarnation, has_been_active } = commit.watermark;
         let completes_recovery = has_been_active && !self.log.is_complete();
         if completes_recovery {
+            RecordCountMarker::bind_to_watermark(&*self.disks.archive)?;
             self.log.mark_complete()?;
         }
         self.log.set_incarnation(recorded_incarnation.map(|incarnation| incarnation.0));
@@ -354,7 +394,8 @@ impl LedgerStore {
         self.locks.set_data_file_size(self.retention.get_lock_segment_bytes());
         let is_written = append_entries(&mut self.records, &mut self.locks, &commit.changes)?;
         self.status.has_unwritten_entries.store(!is_written, SeqCst);
-        self.retention.record_commit(commit.prunable_prefix, commit.checkpoint_bytes);
+        self.status.catch_up_bytes.store(commit.catch_up_bytes, SeqCst);
+        self.retention.record_commit(commit.checkpoints, commit.checkpoint_bytes);
         let snapshot = commit.starts_snapshot.then(|| SnapshotRequest {
             position: durable.get_position(),
             is_installation: commit.is_installation,

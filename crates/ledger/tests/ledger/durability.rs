@@ -4,8 +4,8 @@ use quorumpay_ledger::{
     Inconsistency, Ledger, LedgerLoader, LoadError, RecordSource, count_base_rows,
 };
 use quorumpay_protocol::{
-    Address, Amount, Network, NetworkFile, SignedTransfer, genesis::write_genesis,
-    message::RefusalReason, testing::TestNetwork,
+    Address, Amount, Incarnation, Network, NetworkFile, Signed, SignedTransfer, ValidatorIndex,
+    genesis::write_genesis, message::RefusalReason, testing::TestNetwork,
 };
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
@@ -154,6 +154,54 @@ fn archived_lock_accepts_only_its_transfer_after_restarts_whenever_its_proof_cam
     }
     apply_batch(&network, &mut ledger, &others);
     assert_eq!((ledger.get_counts().locks, ledger.get_counts().proofs), (0, 0));
+}
+
+#[test]
+fn unlisted_lock_is_not_withheld_beside_an_equivocation_proof() {
+    let network = TestNetwork::new(4, &[100; 2]);
+    let (mut ledger, own_index) = (create_ledger(&network), ValidatorIndex(0));
+    let (committee, key) = (network.network.get_committee(), &network.validator_keys[0]);
+    ledger.record_announcement(Signed::sign(committee, own_index, key, &(), Incarnation(1)));
+    vote_on(&mut ledger, &[0, 1].map(|sender| network.sign_transfer(sender, 0, &[(0, 1)])));
+    ledger.store_proof(vec![network.sign_transfer(1, 0, &[(0, 2)])]);
+    // Unlike a snapshot of this release, a log lists no withheld accounts. This entry ends its postponed locks.
+    ledger.set_recovering(true);
+    let mut loader = create_loader(&network);
+    loader.replay_payload(&ledger.take_changes().log).unwrap();
+    loader.withhold_unlisted_accounts(own_index);
+
+    let ledger = loader.finish_replay().unwrap();
+    let states = ledger.get_locks().read_public_accounts(&[0, 1].map(TestNetwork::derive_address));
+    assert_eq!([0, 1].map(|index| states[index].is_withheld()), [true, false]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the sequence of an equivocator decreases")]
+fn known_issue_unlisted_lock_beside_a_proof_serves_a_decreased_sequence() {
+    let network = TestNetwork::new(4, &[100]);
+    let [applied, other] = [1, 2].map(|amount| [network.sign_transfer(0, 0, &[(0, amount)])]);
+    let read_state = |ledger: &Ledger| {
+        ledger.get_locks().read_public_accounts(&[TestNetwork::derive_address(0)])[0]
+    };
+    let mut lost_ledger = create_ledger(&network);
+    apply_batch(&network, &mut lost_ledger, &applied);
+
+    // The recovery inherits the applied transfer as a lock, and the other one as its proof.
+    let (mut ledger, own_index) = (create_ledger(&network), ValidatorIndex(0));
+    let (committee, key) = (network.network.get_committee(), &network.validator_keys[0]);
+    ledger.record_announcement(Signed::sign(committee, own_index, key, &(), Incarnation(1)));
+    vote_on(&mut ledger, &applied);
+    ledger.store_proof(other.into());
+    ledger.set_recovering(true);
+    let mut loader = create_loader(&network);
+    loader.replay_payload(&ledger.take_changes().log).unwrap();
+    loader.withhold_unlisted_accounts(own_index);
+
+    let state = read_state(&loader.finish_replay().unwrap());
+    assert!(
+        state.is_withheld() || state.next_sequence >= read_state(&lost_ledger).next_sequence,
+        "known issue: the sequence of an equivocator decreases"
+    );
 }
 
 #[test]

@@ -6,7 +6,7 @@ use quorumpay_protocol::{
     AccountState, ArchivePosition, EquivocationProof, Record, Sequence, SignedTransfer,
     access::SlotQuery,
     checkpoint::{CHUNK_ROWS, Row, SyncInput},
-    message::{ApplyResult, Request, Response, SlotStatus},
+    message::{ApplyResult, Envelope, Rejection, Request, Response, SlotStatus},
     recovery::{Phase, RecoveryInput},
     testing::TestNetwork,
 };
@@ -14,8 +14,12 @@ use quorumpay_storage::Disk;
 use quorumpay_testkit::{
     Role,
     byzantine::{ChunkMutation, PruningMutation},
+    run_until_idle,
 };
-use quorumpay_validator::{LedgerStore, LossPolicy, OpenError};
+use quorumpay_validator::{
+    Action, Effect, Event, IncomingRequest, LedgerStore, LossPolicy, OpenError, RequestSource,
+    ValidatorComponents,
+};
 
 use crate::cluster::{ACCOUNT_COUNT, Cluster};
 
@@ -153,6 +157,23 @@ fn records_that_a_consumer_lacks_stay_until_the_disk_is_nearly_full() {
     assert!((3..=6).contains(&get_archive_start(&mut cluster, 0)));
 }
 
+#[test]
+fn one_pruning_step_deletes_all_small_segments_above_the_limit() {
+    let mut cluster = start_cluster(4, ACCOUNT_COUNT);
+    cluster.nodes[0].settings.archive_limit_bytes = Some(10_000);
+    restart_validator(&mut cluster, 0);
+    let consumer =
+        cluster.nodes[0].get_components().maintenance.get_retention().add_consumer("export");
+    add_records(&mut cluster, 0..4, 60);
+    add_checkpoints(&mut cluster, 0..4, 2);
+    assert_eq!(get_archive_start(&mut cluster, 0), 0);
+
+    consumer.set(ArchivePosition(60));
+    let retention = cluster.nodes[0].get_components().maintenance.get_retention();
+    assert_eq!([(); 2].map(|()| retention.prune_segment().unwrap()), [true, false]);
+    assert!((30..60).contains(&get_archive_start(&mut cluster, 0)));
+}
+
 /// Fills the archive disk of validator 0, and restarts it with `limit_bytes`.
 fn fill_disk_with_history(snapshot_interval_bytes: u64, limit_bytes: Option<u64>) -> Cluster {
     let mut cluster = start_cluster(4, ACCOUNT_COUNT);
@@ -203,16 +224,28 @@ fn filtered_consumer_keeps_its_unread_records_and_alone_permits_no_pruning() {
         cluster.nodes[0].get_components().maintenance.get_retention().add_consumer(name)
     };
     let indexer = add_consumer(&mut cluster, "indexer");
-    indexer.set_filtered(ArchivePosition(20));
+    indexer.handle_request(&Request::AcknowledgeFilteredRecords(ArchivePosition(20)));
     assert_eq!(prune_and_check_disk(&mut cluster), (false, true));
 
-    indexer.set_filtered(ArchivePosition(0));
+    indexer.handle_request(&Request::AcknowledgeFilteredRecords(ArchivePosition(0)));
     add_consumer(&mut cluster, "export").set(ArchivePosition(1000));
     assert_eq!(prune_and_check_disk(&mut cluster), (false, true));
 
-    indexer.set_filtered(ArchivePosition(20));
+    indexer.handle_request(&Request::AcknowledgeFilteredRecords(ArchivePosition(20)));
     assert_eq!(prune_and_check_disk(&mut cluster), (true, false));
     assert!(get_archive_start(&mut cluster, 0) <= 20);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a filtered indexer of release 0.3.0 permits pruning")]
+fn known_issue_filtered_indexer_of_release_0_3_permits_pruning() {
+    let mut cluster = fill_disk_with_history(1, None);
+    let retention = cluster.nodes[0].get_components().maintenance.get_retention();
+    // That release also sends this request with `accounts`.
+    let request = Request::AcknowledgeRecords(ArchivePosition(20));
+    retention.add_consumer("indexer").handle_request(&request);
+    let (has_pruned, _) = prune_and_check_disk(&mut cluster);
+    assert!(!has_pruned, "known issue: a filtered indexer of release 0.3.0 permits pruning");
 }
 
 #[test]
@@ -424,6 +457,70 @@ fn installation_keeps_open_locks_and_the_transfers_that_only_this_validator_has(
     // Its relay also completes the open lock.
     cluster.wait_until_applied(4 * TIMEOUT, 0..4, 12);
     assert_convergence(&mut cluster, 12);
+}
+
+#[test]
+fn requests_are_rejected_while_an_installation_waits_for_space() {
+    let mut cluster = start_cluster(4, ACCOUNT_COUNT);
+    cluster.stop_validator(3);
+    cluster.nodes[3].settings.min_free_bytes = 1000;
+    cluster.start_validator(3);
+    wait_until_active(&mut cluster, 3);
+    cluster.stop_relay(3);
+    add_checkpoints(&mut cluster, 0..3, 1);
+    let Response::Checkpoints(listed) =
+        cluster.send_request(0, Role::Public, Request::ListCheckpoints)
+    else {
+        panic!("validator 0 lists no checkpoint");
+    };
+    let request = Request::FetchChunk { root: listed[0].checkpoint.root, index: 0 };
+    let Response::Chunk(Some(chunk)) = cluster.send_request(0, Role::Delegate, request) else {
+        panic!("validator 0 serves no chunk");
+    };
+    cluster.send_request(3, Role::Relay, Request::Sync(SyncInput::Start(listed[0].clone())));
+
+    let envelope = Envelope { id: u64::MAX, body: Request::Sync(SyncInput::Chunk(chunk)) };
+    let source = RequestSource::new(0, Role::Relay);
+    let request = IncomingRequest::new(&cluster.test.network, source, envelope, 0);
+    let network = cluster.test.network.clone();
+    let (data, now) = (cluster.nodes[3].data.clone(), cluster.nodes[3].get_time() + INTERVAL / 4);
+    let components = cluster.nodes[3].get_components();
+    let ValidatorComponents { validator, store, maintenance, .. } = components;
+    validator.handle_event(now, Event::Request(request));
+    let commit = loop {
+        match validator.poll_effect(now) {
+            Some(Effect::Commit(commit)) => break commit,
+            Some(Effect::Action(Action::Job(job))) => {
+                validator.handle_event(now, Event::Completed(job.run()))
+            }
+            Some(Effect::Action(Action::Reply(_))) => {}
+            None => assert!(validator.run_step(now), "the chunk starts no installation"),
+        }
+    };
+    maintenance.start_snapshot(store.commit(commit).unwrap().snapshot.unwrap()).unwrap();
+    validator.handle_event(now, Event::Committed);
+    let request_status = |components: &mut ValidatorComponents, now| {
+        let envelope = Envelope { id: 0, body: Request::GetStatus };
+        let request = IncomingRequest::new(&network, source, envelope, 0);
+        run_until_idle(components, now).unwrap();
+        components.validator.handle_event(now, Event::Request(request));
+        let mut replies = run_until_idle(components, now + INTERVAL).unwrap().into_iter();
+        replies.find(|reply| reply.response.id == 0).map(|reply| reply.response.body)
+    };
+    data.set_capacity(Some(data.get_used_bytes()));
+    assert_eq!(request_status(components, now), Some(Response::Rejected(Rejection::DiskFull)));
+
+    data.set_capacity(None);
+    let ValidatorComponents { validator, maintenance, .. } = components;
+    while let Some(chunk) = validator.continue_snapshot(maintenance.get_base_row_count()) {
+        maintenance.write_snapshot(Some(&chunk)).unwrap();
+    }
+    validator.handle_event(now, maintenance.write_snapshot(None).unwrap().unwrap());
+    let response = request_status(components, now + INTERVAL);
+    assert!(
+        matches!(response, Some(Response::Status(ref status)) if status.applied_count == 3),
+        "{response:?}"
+    );
 }
 
 #[test]

@@ -85,6 +85,8 @@ pub(crate) use require;
 struct SlotState {
     /// Everything that the owner has signed. More than one entry is an equivocation.
     signed: Vec<(TransferId, Signature)>,
+    /// Each validator's `loss_count` when a device first sent a proposal for the slot.
+    initial_loss_counts: Vec<u32>,
     votes: SlotVotes,
     certified: Option<TransferId>,
     /// The first record of the slot that a validator applied.
@@ -176,11 +178,22 @@ impl Checker {
         self.slots.get(slot).is_some_and(|state| state.signed.len() > 1)
     }
 
-    /// Counts the validators that lie, or have lost their proposals with a disk.
-    pub fn count_faulty_acceptors(&self, scenario: &Scenario) -> usize {
-        let validators = self.validators.iter().enumerate();
+    /// Registers that a device sends a proposal for `slot`.
+    pub fn record_proposal(&mut self, slot: Slot) {
+        let counts = &mut self.slots.entry(slot).or_default().initial_loss_counts;
+        if counts.is_empty() {
+            counts.extend(self.validators.iter().map(|state| state.loss_count));
+        }
+    }
+
+    /// Counts the validators that lie, or have lost a disk since the first proposal for `slot`.
+    pub fn count_faulty_acceptors(&self, scenario: &Scenario, slot: &Slot) -> usize {
+        let validators =
+            self.validators.iter().zip(&self.slots[slot].initial_loss_counts).enumerate();
         validators
-            .filter(|(index, state)| !scenario.is_honest(*index) || state.loss_count > 0)
+            .filter(|(index, (state, initial_count))| {
+                !scenario.is_honest(*index) || state.loss_count > **initial_count
+            })
             .count()
     }
 
@@ -225,6 +238,11 @@ impl Checker {
     pub fn cancel_disk_loss(&mut self, validator: usize, returned: DiskState) {
         let state = &mut self.validators[validator];
         state.loss_count = returned.loss_count;
+        for slot in self.slots.values_mut() {
+            if let Some(count) = slot.initial_loss_counts.get_mut(validator) {
+                *count = returned.loss_count.min(*count);
+            }
+        }
         // A vote in the meantime would also have to be on the returned disks.
         state.accepted.extend(returned.accepted);
         state.reported_view = returned.reported_view;
@@ -509,4 +527,27 @@ fn is_abstention(ledger: &Ledger, second: &TransferLocation) -> bool {
     locks
         .iter()
         .any(|(_, pair)| matches!((&pair[..], second), ([_, Archive(a)], Archive(b)) if a == b))
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+    use crate::environment::Random;
+
+    #[test]
+    fn disk_loss_counts_only_for_a_slot_with_an_earlier_proposal() {
+        let scenario = Scenario::draw(&mut Random::seed_from_u64(0));
+        let (honest, byzantine): (Vec<_>, Vec<_>) =
+            scenario.list_validators().into_iter().partition(|index| scenario.is_honest(*index));
+        let slots =
+            [0, 1].map(|number| Slot { sender: scenario.addresses[0], sequence: Sequence(number) });
+        let mut checker = Checker::new(&scenario);
+        checker.record_proposal(slots[0]);
+        checker.record_disk_loss(honest[0]);
+        slots.into_iter().for_each(|slot| checker.record_proposal(slot));
+        let counts = slots.map(|slot| checker.count_faulty_acceptors(&scenario, &slot));
+        assert_eq!(counts, [byzantine.len() + 1, byzantine.len()]);
+    }
 }

@@ -49,6 +49,13 @@ pub struct MisplacedDisks {
     archive: MemoryDisk,
 }
 
+/// A machine that has lost power fails every read, unlike the copy.
+fn copy_disk(disk: &MemoryDisk) -> MemoryDisk {
+    let copy = MemoryMachine::new(0).create_disk();
+    copy.load_image(&disk.save_image());
+    copy
+}
+
 pub struct SimulatedDisks {
     pub machine: MemoryMachine,
     data: MemoryDisk,
@@ -108,11 +115,15 @@ impl SimulatedDisks {
         (self.data, self.archive) = (misplaced.data, misplaced.archive);
     }
 
-    /// Reads a copy of the disk, because a machine that has lost power fails every read.
+    /// Returns copies of the disks that a corrected path would name.
+    pub fn copy_original_disks(&self, misplaced: &MisplacedDisks) -> Disks {
+        let [data, archive, watermark] = [&misplaced.data, &misplaced.archive, &self.watermark]
+            .map(|disk| Arc::new(copy_disk(disk)) as Arc<dyn Disk>);
+        Disks { data, archive, watermark }
+    }
+
     pub fn read_watermark(&self) -> Option<CommitPosition> {
-        let copy = MemoryMachine::new(0).create_disk();
-        copy.load_image(&self.watermark.save_image());
-        Log::read_watermark(&copy).ok()
+        Log::read_watermark(&copy_disk(&self.watermark)).ok()
     }
 
     pub fn is_mounted(&self) -> bool {

@@ -1,12 +1,12 @@
 //! A quorum driver with its links: a gateway if validators list it, and a direct client otherwise.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use quorumpay_driver::{
     Completion, Driver, DriverConfig, Failure, Operation, Outcome, PendingReason, Refusal, Reply,
     SpareVotes, verify_operations,
 };
-use quorumpay_protocol::{Address, Certificate, Sequence, Slot, access::SlotProof};
+use quorumpay_protocol::{Address, Certificate, Sequence, SignedTransfer, Slot, access::SlotProof};
 use quorumpay_validator::Role;
 use rand::Rng;
 
@@ -48,6 +48,8 @@ pub struct GatewayNode {
     /// Whether it withholds and forges replies to wallets during the fault period.
     is_dishonest: bool,
     last_certificate: Option<Certificate>,
+    /// The submitted transfer of each wallet and action number.
+    wallet_transfers: BTreeMap<(usize, u64), SignedTransfer>,
 }
 
 impl GatewayNode {
@@ -56,7 +58,14 @@ impl GatewayNode {
         environment.links.add_client(&mut environment.scheduler, client, role);
         let (driver, clock) = start_driver(environment);
         let is_dishonest = role == Role::Gateway && environment.scheduler.random.random_ratio(1, 4);
-        Self { client, driver, clock, is_dishonest, last_certificate: None }
+        Self {
+            client,
+            driver,
+            clock,
+            is_dishonest,
+            last_certificate: None,
+            wallet_transfers: BTreeMap::new(),
+        }
     }
 
     /// Forgets every operation and undelivered certificate.
@@ -85,6 +94,11 @@ impl GatewayNode {
                 .expect("a wallet has an account");
             let (key, now) = (&scenario.account_keys[account], self.clock.get_time(scheduler));
             *proof = SlotProof::sign(scenario.network.get_id(), key, slot.sequence, now);
+        }
+        if let (Tag::Wallet { wallet, action, .. }, Operation::Submit { transfer, .. }) =
+            (tag, &operation)
+        {
+            self.wallet_transfers.insert((wallet, action), transfer.clone());
         }
         if matches!(operation, Operation::SubmitCertificate(_))
             && self.is_tampering(environment, &tag)
@@ -136,7 +150,9 @@ impl GatewayNode {
         }
         for Completion { tag, reply } in output.completions {
             let mut reply = reply.build_certificate();
-            check_reply(environment, &tag, &reply)?;
+            if !self.is_true_accusation(environment, tag, &reply) {
+                check_reply(environment, &tag, &reply)?;
+            }
             if self.is_tampering(environment, &tag) {
                 reply = self.tamper_with_reply(environment, reply);
             }
@@ -144,6 +160,30 @@ impl GatewayNode {
             environment.scheduler.schedule_after(delay, Event::Reply { tag, reply });
         }
         Ok(())
+    }
+
+    /// Returns whether `reply` names another transfer that the wallet's key has signed for the submitted
+    /// slot. The wallet's own check allows that only beyond f faulty acceptors.
+    fn is_true_accusation(
+        &self,
+        environment: &Environment,
+        tag: Tag,
+        reply: &Reply<Certificate>,
+    ) -> bool {
+        let (
+            Tag::Wallet { wallet, action, .. },
+            Reply::Outcome(Outcome::Refused(Refusal::Equivocation(other))),
+        ) = (tag, reply)
+        else {
+            return false;
+        };
+        let (Environment { checker, scenario, .. }, slot) =
+            (environment, other.transfer.get_slot());
+        let submitted = self.wallet_transfers.get(&(wallet, action)).map(|signed| &signed.transfer);
+        checker.have_devices_disagreed
+            && checker.has_owner_signed_twice(slot)
+            && submitted.is_some_and(|own| own.get_slot() == slot && *own != other.transfer)
+            && other.verify(scenario.network.get_id()).is_some()
     }
 
     fn is_tampering(&self, environment: &Environment, tag: &Tag) -> bool {
@@ -221,13 +261,6 @@ fn check_reply(environment: &mut Environment, tag: &Tag, reply: &Reply<Certifica
             checker.check_quorum_read(address, *min_sequence, account)
         }
         (Tag::Attack, _) => Ok(()),
-        // The accusation is true. The wallet's own check allows that only beyond f faulty acceptors.
-        (Tag::Wallet { .. }, Reply::Outcome(Outcome::Refused(Refusal::Equivocation(other))))
-            if checker.have_devices_disagreed
-                && checker.has_owner_signed_twice(other.transfer.get_slot()) =>
-        {
-            Ok(())
-        }
         _ => {
             let is_accused = matches!(
                 reply,

@@ -246,7 +246,7 @@ impl WalletNode {
                     .add(Counter::DevicePayments, (self.device.is_some() && !*is_finished).into());
                 Counter::WalletPayments
             }
-            Err(WalletError::NotSent(_)) => {
+            Err(WalletError::NotSent(_) | WalletError::UnfetchedTransfers(_)) => {
                 let statuses = self.machine.enqueue(std::slice::from_ref(payment));
                 let is_unused = matches!(statuses.as_deref(), Ok([PaymentStatus::Absent]));
                 require!(is_unused, ExactlyOnce, "the unsent {:?} has {statuses:?}", payment.key);
@@ -310,7 +310,7 @@ impl WalletNode {
                 let signed_count = environment.checker.record_signature(&transfer);
                 let Environment { checker, scenario, .. } = environment;
                 let is_beyond_fault_bound = self.device.is_some()
-                    && checker.count_faulty_acceptors(scenario) > scenario.get_max_faulty();
+                    && checker.count_faulty_acceptors(scenario, slot) > scenario.get_max_faulty();
                 checker.have_devices_disagreed |= signed_count > 1 && is_beyond_fault_bound;
                 require!(
                     signed_count == 1 || is_beyond_fault_bound,
@@ -322,6 +322,7 @@ impl WalletNode {
                 (result, vec![Operation::Submit { transfer, notify_spendable: false }])
             }
             Action::Propose { proposal, awaits_all } => {
+                environment.checker.record_proposal(proposal.slot);
                 let Environment { scenario, scheduler, .. } = environment;
                 let is_adopted = proposal.transfer.as_ref().is_some_and(|transfer| {
                     self.orders

@@ -15,6 +15,7 @@ pub(crate) struct PinnedArchive {
     /// Their first entry and the chain before it.
     start: ArchiveStart,
     files: BTreeMap<String, Box<dyn File>>,
+    durable_count: u64,
     is_complete: bool,
 }
 
@@ -57,16 +58,16 @@ impl PinnedArchive {
                 files.insert(name.clone(), open_required(&**disk, &name, OpenMode::Read)?);
             }
             // Pruning replaces the first segment's index instead of removing it.
-            if ArchiveStart::read(&**disk, &names)?.number > start.number {
+            if read_start(&**disk, &names, durable_count)?.number > start.number {
                 return Err(crate::StorageError::Pruned { number: start.number });
             }
-            Ok(Self { disk: disk.clone(), names, start, files, is_complete })
+            Ok(Self { disk: disk.clone(), names, start, files, durable_count, is_complete })
         })
     }
 
     /// The header is copied last, so it covers the segments that were pruned before their turn.
     pub(crate) fn copy_files(self, destination: &dyn Disk) -> Result<()> {
-        let Self { disk, names, start, files, is_complete } = self;
+        let Self { disk, names, start, files, durable_count, is_complete } = self;
         files.iter().try_for_each(|(name, file)| copy_file(&**file, destination, name))?;
         for name in disk.list_files()? {
             if name.starts_with(&names.prefix)
@@ -84,7 +85,7 @@ impl PinnedArchive {
                 &names.head,
             )?;
         }
-        let copied = ArchiveStart::read(destination, &names)?;
+        let copied = read_start(destination, &names, durable_count)?;
         if copied.number > start.number {
             let tag = if is_complete { start.tag } else { copied.tag };
             let header = ArchiveStart { tag, ..start }.encode();
@@ -94,5 +95,13 @@ impl PinnedArchive {
         let head = destination.open_file(&names.head, OpenMode::Write)?;
         head.write_all_at(&copied.encode(), 0)?;
         Ok(head.sync()?)
+    }
+}
+
+/// A header is not durable until a snapshot counts an entry. Before that, a start writes it again.
+fn read_start(disk: &dyn Disk, names: &ArchiveNames, durable_count: u64) -> Result<ArchiveStart> {
+    match ArchiveStart::read(disk, names) {
+        Err(error) if durable_count == 0 && error.is_data_loss() => Ok(ArchiveStart::default()),
+        result => result,
     }
 }

@@ -131,8 +131,13 @@ impl Layout {
     }
 
     /// Removes the files of no segment: those of a tail that is not durable, and those that an
-    /// interrupted pruning has left.
-    pub(super) fn remove_other_files(&self, disk: &dyn Disk, names: &ArchiveNames) -> Result<()> {
+    /// interrupted pruning has left. An index stays if its first entry is in `indexed_entries`.
+    pub(super) fn remove_other_files(
+        &self,
+        disk: &dyn Disk,
+        names: &ArchiveNames,
+        indexed_entries: Range<u64>,
+    ) -> Result<()> {
         let mut indexes = list_numbered_files(disk, &names.index_prefix)?;
         let mut data_files = list_numbered_files(disk, &names.data_prefix)?;
         for segment in &self.segments {
@@ -141,7 +146,7 @@ impl Layout {
                 data_files.remove(&file_number.into());
             }
         }
-        for &first_entry in indexes.range(1..) {
+        for &first_entry in indexes.range(1..).filter(|number| !indexed_entries.contains(number)) {
             disk.remove_file(&names.get_index_name(first_entry))?;
         }
         for &file_number in data_files.range(..=u64::from(u32::MAX)) {

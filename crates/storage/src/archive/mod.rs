@@ -67,22 +67,38 @@ impl Archive {
     /// Verifies the last entry and that all files exist. An archive that is short or damaged
     /// gives an error with [`crate::StorageError::is_data_loss`], and is not modified.
     pub fn open(disk: Arc<dyn Disk>, name: &str, durable_count: u64) -> Result<Self> {
+        Self::open_with_indexes(disk, name, durable_count, 0)
+    }
+
+    /// [`Self::open`], which keeps the index files of the entries from `durable_count` to `indexed_count`,
+    /// so that [`Self::read_segment_bounds`] still counts them. The caller must append at least those
+    /// entries again, after [`Self::set_segment_bounds`].
+    pub fn open_with_indexes(
+        disk: Arc<dyn Disk>,
+        name: &str,
+        durable_count: u64,
+        indexed_count: u64,
+    ) -> Result<Self> {
+        let keeps_indexes = indexed_count > durable_count;
         let (reader, end) = match durable_count {
-            0 => (create_empty(disk, name)?, DataLocation::default()),
+            0 => (create_empty(disk, name, keeps_indexes)?, DataLocation::default()),
             _ => open_verified(disk, name, durable_count)
                 .map(|(reader, last)| (reader, last.get_end()))?,
         };
         let ArchiveState { disk, names, layout, written_files, .. } = &*reader.0;
+        reader.0.indexed_count.store(indexed_count, SeqCst);
         let mut files = None;
         if let Some(Segment { entries, byte_count, .. }) = layout.lock().segments.back_mut() {
             let last =
                 SegmentFiles::open(&reader.0, entries.start, end.file_number, OpenMode::Write)?;
             *byte_count -= last.data.get_length()? - end.offset;
             last.data.set_length(end.offset)?;
-            last.index.set_length(get_record_offset(entries.end - entries.start))?;
+            if !keeps_indexes {
+                last.index.set_length(get_record_offset(entries.end - entries.start))?;
+            }
             written_files.lock().push(files.insert(Arc::new(last)).clone());
         }
-        layout.lock().remove_other_files(&**disk, names)?;
+        layout.lock().remove_other_files(&**disk, names, durable_count..indexed_count)?;
         for segment in reader.list_segments().iter().rev().take(MAX_OPEN_SEGMENTS).rev() {
             if let Some(number) = segment.data_files.clone().next_back() {
                 let files =
@@ -277,17 +293,17 @@ impl Archive {
 fn repeat_while_pruning<T>(disk: &dyn Disk, name: &str, read: impl Fn() -> Result<T>) -> Result<T> {
     let names = ArchiveNames::new(name);
     loop {
-        let (start, result) = (ArchiveStart::read(disk, &names)?, read());
-        if result.is_ok() || ArchiveStart::read(disk, &names)? == start {
+        let (start, result) = (ArchiveStart::read(disk, &names).ok(), read());
+        if result.is_ok() || ArchiveStart::read(disk, &names).ok() == start {
             return result;
         }
     }
 }
 
 /// The head's name is made durable, so that a missing one always means a missing directory or a loss.
-fn create_empty(disk: Arc<dyn Disk>, name: &str) -> Result<ArchiveReader> {
+fn create_empty(disk: Arc<dyn Disk>, name: &str, keeps_index: bool) -> Result<ArchiveReader> {
     let names = ArchiveNames::new(name);
-    create_index(&*disk, &names.head)?;
+    create_index(&*disk, &names.head, keeps_index)?;
     disk.sync_directory()?;
     Ok(ArchiveReader::new(disk, names, Layout::default(), 0))
 }

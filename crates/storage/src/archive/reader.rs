@@ -37,7 +37,7 @@ pub(super) struct SegmentFiles {
 
 impl SegmentFiles {
     pub(super) fn open(
-        ArchiveState { disk, names, .. }: &ArchiveState,
+        ArchiveState { disk, names, indexed_count, .. }: &ArchiveState,
         first_entry: u64,
         file_number: u32,
         mode: OpenMode,
@@ -45,23 +45,31 @@ impl SegmentFiles {
         let data = disk.open_file(&names.get_data_name(file_number), mode)?.into();
         let index_name = names.get_index_name(first_entry);
         let index = match mode {
-            OpenMode::Create => create_index(&**disk, &index_name)?,
+            OpenMode::Create => {
+                create_index(&**disk, &index_name, first_entry < indexed_count.load(SeqCst))?
+            }
             _ => disk.open_file(&index_name, mode)?,
         };
         Ok(Self { first_entry, file_number, index: index.into(), data })
     }
 }
 
-/// Creates or empties the index file `name`. An intact header stays, because a scrub or a backup may be
-/// reading it.
-pub(super) fn create_index(disk: &dyn Disk, name: &str) -> Result<Box<dyn File>> {
+/// Creates the index file `name`, or empties it unless `keeps_length`. An intact header stays, because a
+/// scrub or a backup may be reading it.
+pub(super) fn create_index(
+    disk: &dyn Disk,
+    name: &str,
+    keeps_length: bool,
+) -> Result<Box<dyn File>> {
     let expected = encode_envelope(MAGIC, &());
     let mut actual = vec![0; expected.len()];
     if let Ok(file) = disk.open_file(name, OpenMode::Write)
         && file.read_exact_at(&mut actual, 0).is_ok()
         && actual == expected
     {
-        file.set_length(expected.len() as u64)?;
+        if !keeps_length {
+            file.set_length(expected.len() as u64)?;
+        }
         // After a failed sync, the header may be only in the page cache.
         file.write_all_at(&expected, 0)?;
         return Ok(file);
@@ -104,6 +112,8 @@ pub(super) struct ArchiveState {
     pub(super) layout: Mutex<Layout>,
     /// The number of flushed entries, pruned ones included.
     pub(super) length: AtomicU64,
+    /// The argument of [`Archive::open_with_indexes`](super::Archive::open_with_indexes).
+    pub(super) indexed_count: AtomicU64,
     /// The segments that may have unsynced writes, in order. Linux guarantees to report a write-back
     /// error only on descriptors that were open when it occurred.
     pub(super) written_files: Mutex<Vec<Arc<SegmentFiles>>>,
@@ -186,6 +196,7 @@ impl ArchiveReader {
             names,
             layout: layout.into(),
             length: length.into(),
+            indexed_count: 0.into(),
             written_files: Mutex::default(),
             open_segments: Mutex::default(),
             replaced_segment: Mutex::default(),
@@ -266,19 +277,27 @@ impl ArchiveReader {
     ///
     /// Entry `end` must be durable, and counted by each later [`Archive::open`](super::Archive::open).
     pub fn prune(&self, end: u64, tag: u64) -> Result<bool> {
+        self.prune_segments(end, tag, 0)
+    }
+
+    /// Like repeated calls of [`Self::prune`] until `target_bytes` are deleted, but with the syncs of one.
+    pub fn prune_segments(&self, end: u64, tag: u64, target_bytes: u64) -> Result<bool> {
         let ArchiveState { disk, names, layout, index_cache, data_cache, .. } = &*self.0;
-        let mut segments = Vec::new();
-        let start = loop {
+        let (mut segments, mut byte_count, mut start) = (Vec::new(), 0, None);
+        while start.is_none() || byte_count < target_bytes {
             let oldest = layout.lock().segments.get(segments.len()).cloned();
             let is_prunable =
                 |segment: &Segment| segment.entries.end <= end && end < self.get_length();
-            let Some(segment) = oldest.filter(is_prunable) else { return Ok(false) };
+            let Some(segment) = oldest.filter(is_prunable) else { break };
             let number = segment.entries.end;
+            byte_count += segment.byte_count;
             segments.push(segment);
             if let Some(chain) = ignore_data_loss(self.read_chain(number))? {
-                break ArchiveStart { number, chain, tag };
+                start = Some((ArchiveStart { number, chain, tag }, segments.len()));
             }
-        };
+        }
+        let Some((start, segment_count)) = start else { return Ok(false) };
+        segments.truncate(segment_count);
         {
             let _header_guard = self.0.header_lock.lock();
             start.write(&**disk, names)?;

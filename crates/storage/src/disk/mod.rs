@@ -36,6 +36,9 @@ pub const BLOCK_SIZE: usize = 4096;
 /// this much: 5 ms on a 200 MB/s disk, and under 1 ms on NVMe.
 pub(crate) const SYNC_STEP_SIZE: usize = 1 << 20;
 
+/// Follows `discarded.N.` in the names of files that the undo of a restore must not put back.
+pub(crate) const SUPERSEDED_PREFIX: &str = "superseded.";
+
 /// How [`Disk::open_file`] opens a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OpenMode {
@@ -117,11 +120,7 @@ pub fn replace_file(disk: &dyn Disk, name: &str, contents: &[u8]) -> io::Result<
 
 /// [`replace_file`] for an existing file, which is overwritten if the disk has no room for a copy.
 /// That is atomic for each sector, so each value in `contents` must lie within one.
-pub(crate) fn replace_or_overwrite_file(
-    disk: &dyn Disk,
-    name: &str,
-    contents: &[u8],
-) -> Result<()> {
+pub fn replace_or_overwrite_file(disk: &dyn Disk, name: &str, contents: &[u8]) -> Result<()> {
     match replace_file(disk, name, contents).map_err(StorageError::from) {
         Err(error) if error.is_disk_full() => {
             let file = disk.open_file(name, OpenMode::Write)?;
@@ -219,14 +218,20 @@ pub(crate) fn list_numbered_files(disk: &dyn Disk, prefix: &str) -> io::Result<B
     Ok(disk.list_files()?.iter().filter_map(|name| parse_numbered_name(prefix, name)).collect())
 }
 
-/// Returns `discarded.N.` with the lowest N that none of `disks` uses for any of `prefixes`.
+/// Returns `discarded.N.` with the lowest N that none of `disks` uses for any of `prefixes` or for
+/// [`SUPERSEDED_PREFIX`].
 pub(crate) fn choose_discard_prefix(disks: &[&dyn Disk], prefixes: &[&str]) -> io::Result<String> {
     let names =
         disks.iter().map(|disk| disk.list_files()).collect::<io::Result<Vec<_>>>()?.concat();
     let has_prefix = |prefix: &str| names.iter().any(|name| name.starts_with(prefix));
     Ok((1..)
         .map(|generation| format!("discarded.{generation}."))
-        .find(|unused| prefixes.iter().all(|prefix| !has_prefix(&format!("{unused}{prefix}"))))
+        .find(|unused| {
+            prefixes
+                .iter()
+                .chain([&SUPERSEDED_PREFIX])
+                .all(|prefix| !has_prefix(&format!("{unused}{prefix}")))
+        })
         .expect("a directory has finitely many files"))
 }
 

@@ -40,7 +40,7 @@ use crate::{BLOCK_SIZE, Disk, File, OpenMode, Result, SnapshotReader, StorageErr
 
 /// The file that holds the log id. The other files of a log count only while it exists.
 pub(crate) const HEADER_NAME: &str = "log.header";
-/// An empty file that marks a log as restored from a backup, until [`Log::mark_complete`].
+/// A file that marks a log as restored from a backup, until [`Log::mark_complete`].
 pub const RESTORED_MARKER_NAME: &str = "log.restored";
 /// The prefixes of all files of a log and its snapshots.
 pub(crate) const FILE_PREFIXES: [&str; 2] = ["log.", SNAPSHOT_PREFIX];
@@ -91,7 +91,12 @@ impl Log {
     /// Makes earlier releases refuse `disks`. It precedes any write that they could misread.
     pub fn upgrade_format(disks: &LogDisks) -> Result<()> {
         upgrade_watermark(&*disks.watermark)?;
-        if let Some(log_id) = ignore_data_loss(read_log_id(&*disks.data))? {
+        let log_id = read_log_id(&*disks.data).map_err(|error| match error {
+            // No release opens a log with an unreadable header, and a restore must replace it.
+            StorageError::Io(error) => StorageError::from_read_error(error),
+            error => error,
+        });
+        if let Some(log_id) = ignore_data_loss(log_id)? {
             update_header(&*disks.data, log_id)?;
         }
         Ok(())
@@ -116,9 +121,18 @@ impl Log {
 
     /// Renames the files of the log and its snapshots to `discarded.N.*`, and starts an empty log
     /// with the log id `nonce`. The caller must treat this like [`Integrity::Lost`].
+    ///
+    /// [`RESTORED_MARKER_NAME`] stays, so that the undo of that restore removes the new log too.
     pub fn reset(disks: &LogDisks, config: LogConfig, nonce: u64) -> Result<Self> {
         let watermark = read_watermark(&*disks.watermark)?;
-        discard_unretained_files(&*disks.data, &FILE_PREFIXES)?;
+        let prefixes: &[&str] =
+            match open_if_present(&*disks.data, RESTORED_MARKER_NAME, OpenMode::Read)? {
+                Some(_) => {
+                    &[HEADER_NAME, segments::SEGMENT_PREFIX, segments::SPARE_NAME, SNAPSHOT_PREFIX]
+                }
+                None => &FILE_PREFIXES,
+            };
+        discard_unretained_files(&*disks.data, prefixes)?;
         replace_file(&*disks.data, HEADER_NAME, &encode_envelope(LOG_HEADER_MAGIC, &nonce))?;
         Self::resume(disks, config, nonce, watermark, 0, CommitPosition::new_initial(nonce), false)
     }

@@ -5,8 +5,9 @@ use super::{
     CommitPosition, FrameReader, Log, LogConfig, LogDisks, RESTORED_MARKER_NAME, get_segment_name,
     open_start,
 };
+use crate::disk::copy_file;
 use crate::snapshot::remove_obsolete_snapshots;
-use crate::{OpenMode, Result, SnapshotReader, read_file};
+use crate::{OpenMode, Result, SnapshotReader, read_file, remove_if_present};
 
 /// Whether a log holds every commit that released an output.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -179,10 +180,7 @@ impl Replay {
         let end = self.frames.get_position();
         let loss = self.find_loss(end);
         if self.watermark.is_none_or(|stored| stored.value.position != end) {
-            // A torn watermark write has followed the frame's sync, and only that frame shows the tear.
-            let is_watermark_torn =
-                loss.is_none() && self.watermark.is_some_and(|stored| stored.is_other_copy_damaged);
-            self.sync_last_frame(end, !is_watermark_torn)?;
+            self.sync_last_frame(end)?;
         }
         let Self { disks, config, nonce, watermark, start, .. } = &self;
         let mut log =
@@ -197,15 +195,24 @@ impl Replay {
 
     /// Only the last frame can be unsynced. A sync alone would not do: after a failed `fdatasync`,
     /// Linux keeps the pages readable but marks them clean.
-    fn sync_last_frame(&self, end: CommitPosition, needs_rewrite: bool) -> Result<()> {
+    fn sync_last_frame(&self, end: CommitPosition) -> Result<()> {
         let Some(offset) = self.last_frame_offset else { return Ok(()) };
-        let segment = self.disks.data.open_file(&get_segment_name(end.segment), OpenMode::Write)?;
-        if needs_rewrite {
-            let length = end.offset.min(segment.get_length()?).saturating_sub(offset);
-            let mut frame = vec![0; length as usize];
-            segment.read_exact_at(&mut frame, offset)?;
-            segment.write_all_at(&frame, offset)?;
+        let (disk, name) = (&*self.disks.data, get_segment_name(end.segment));
+        let segment = disk.open_file(&name, OpenMode::Write)?;
+        // Only this frame may show that the damaged copy hides no commit, so a write must not tear it.
+        if self.watermark.is_some_and(|stored| stored.is_other_copy_damaged) {
+            let temporary_name = format!("{name}.tmp");
+            if copy_file(&*segment, disk, &temporary_name).is_ok() {
+                disk.rename_file(&temporary_name, &name)?;
+                return Ok(disk.sync_directory()?);
+            }
+            // A full disk, or an unreadable block outside the replayed frames, must not prevent a start.
+            remove_if_present(disk, &temporary_name)?;
         }
+        let length = end.offset.min(segment.get_length()?).saturating_sub(offset);
+        let mut frame = vec![0; length as usize];
+        segment.read_exact_at(&mut frame, offset)?;
+        segment.write_all_at(&frame, offset)?;
         Ok(segment.sync()?)
     }
 

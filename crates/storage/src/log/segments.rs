@@ -19,9 +19,9 @@ use crate::disk::{
 use crate::format::format_numbered_name;
 use crate::{BLOCK_SIZE, Disk, File, OpenMode, Result, StorageError};
 
-const SEGMENT_PREFIX: &str = "log.segment.";
+pub(super) const SEGMENT_PREFIX: &str = "log.segment.";
 /// The segment under preparation.
-const SPARE_NAME: &str = "log.spare";
+pub(super) const SPARE_NAME: &str = "log.spare";
 
 pub(crate) fn get_segment_name(number: u64) -> String {
     format_numbered_name(SEGMENT_PREFIX, number)

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::CommitPosition;
-use crate::disk::{AlignedBuffer, read_file, replace_file, replace_or_overwrite_file};
+use crate::disk::{AlignedBuffer, read_file, replace_file};
 use crate::format::{WATERMARK_MAGIC, decode_envelope, decode_header, encode_envelope};
 use crate::{BLOCK_SIZE, Disk, File, OpenMode, Result, StorageError};
 
@@ -30,6 +30,7 @@ pub(super) struct StoredWatermark {
     generation: u64,
     pub(super) value: Watermark,
     pub(super) is_other_copy_damaged: bool,
+    is_other_copy_equal: bool,
 }
 
 /// Returns `None` if the file is missing or has no intact copy.
@@ -43,11 +44,13 @@ pub(super) fn read_watermark(disk: &dyn Disk) -> Result<Option<StoredWatermark>>
         }
     }
     let is_other_copy_damaged = copies.len() < COPY_COUNT;
+    let is_other_copy_equal = matches!(copies[..], [(_, first), (_, second)] if first == second);
     let newest = copies.into_iter().max_by_key(|(generation, _)| *generation);
     Ok(newest.map(|(generation, value)| StoredWatermark {
         generation,
         value,
         is_other_copy_damaged,
+        is_other_copy_equal,
     }))
 }
 
@@ -62,7 +65,8 @@ fn decode_copy(block: &[u8]) -> Result<(u64, Watermark)> {
     })
 }
 
-/// Durably rewrites each intact copy in the present format, unless it has that.
+/// Durably rewrites each intact copy in the present format, unless it has that. A full disk leaves that
+/// to the next commits, because a write in place could tear both copies.
 pub(super) fn upgrade_watermark(disk: &dyn Disk) -> Result<()> {
     let old = read_file(disk, WATERMARK_NAME)?.unwrap_or_default();
     let mut contents = old.clone();
@@ -71,8 +75,12 @@ pub(super) fn upgrade_watermark(disk: &dyn Disk) -> Result<()> {
             encode_copy(block, generation, value);
         }
     }
-    if contents != old {
-        replace_or_overwrite_file(disk, WATERMARK_NAME, &contents)?;
+    if contents != old
+        && let Err(error) =
+            replace_file(disk, WATERMARK_NAME, &contents).map_err(StorageError::from)
+        && !error.is_disk_full()
+    {
+        return Err(error);
     }
     Ok(())
 }
@@ -134,17 +142,27 @@ impl WatermarkWriter {
     /// [`Self::write_value`] for a position that need not advance, where a torn copy would be a loss.
     /// Only on a full disk is it written in place.
     pub(super) fn replace_value(&mut self, value: Watermark) -> Result<()> {
-        let generation = self.generation;
         self.close_file();
         match self.write_value(value) {
             Err(error) if error.is_disk_full() => {
                 self.disk.sync_directory()?;
-                self.file = Some(self.disk.open_file(WATERMARK_NAME, OpenMode::Direct)?);
-                self.generation = generation;
-                self.write_value(value)
+                self.overwrite_value(read_watermark(&*self.disk)?.ok_or(error)?, value)
             }
             result => result,
         }
+    }
+
+    /// Makes `value` durable in place. It overwrites a copy only if the other one is before `value`.
+    fn overwrite_value(&mut self, stored: StoredWatermark, value: Watermark) -> Result<()> {
+        *self = Self::open(self.disk.clone(), Some(stored))?;
+        if stored.value == value {
+            if let Some(file) = self.file.as_ref().filter(|_| stored.is_other_copy_equal) {
+                return file.sync().map_err(StorageError::from_sync_error);
+            }
+            // The write repeats the newest generation.
+            self.generation = stored.generation.wrapping_sub(1);
+        }
+        self.write_value(value)
     }
 
     fn create_file(&mut self, value: Watermark) -> Result<()> {

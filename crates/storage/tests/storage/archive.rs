@@ -48,6 +48,35 @@ fn open_truncates_only_its_own_archive() {
 }
 
 #[test]
+fn kept_indexes_count_every_entry_after_a_power_loss_at_any_step_of_a_replay() {
+    let (fixture, expected) = (Fixture::new(1), make_payloads(0..14));
+    append_payloads(&mut open_archive(&fixture, 0).unwrap(), &expected[..12]).unwrap();
+    let read_bounds = || Archive::read_segment_bounds(&fixture.data, "a").unwrap();
+    let (image, bounds) = (fixture.data.save_image(), read_bounds());
+    assert!(bounds.len() > 2);
+    for durable_count in 0..=12 {
+        let replay_entries = || {
+            let disk = fixture.disks.data.clone();
+            let mut archive = Archive::open_with_indexes(disk, "a", durable_count as u64, 12)?;
+            archive.set_segment_bounds(read_bounds());
+            append_payloads(&mut archive, &expected[durable_count..12]).map(|_| archive)
+        };
+        assert!((0..1000).any(|operation_count| {
+            fixture.data.load_image(&image);
+            fixture.machine.lose_power_after(operation_count);
+            let is_complete = replay_entries().is_ok();
+            fixture.machine.power_cycle();
+            assert_eq!(read_bounds(), bounds);
+            let mut archive = replay_entries().unwrap();
+            assert!(fixture.data.save_image() == image);
+            append_payloads(&mut archive, &expected[12..]).unwrap();
+            assert_eq!(read_archive(&archive.get_reader()).unwrap(), expected);
+            is_complete
+        }));
+    }
+}
+
+#[test]
 fn open_reports_a_short_or_damaged_archive_and_changes_nothing() {
     let fixture = Fixture::new(1);
     assert!(matches!(expect_error(open_archive(&fixture, 1)), StorageError::Missing(_)));

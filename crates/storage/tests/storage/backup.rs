@@ -347,11 +347,28 @@ fn restore_is_undone_as_the_runbook_says_after_an_interruption_at_any_step() {
         if image.contains_key(RESTORED_MARKER_NAME) {
             image.retain(|name, _| name.starts_with("discarded."));
         }
-        image.remove("log.restored.tmp");
+        image.retain(|name, _| !name.starts_with("discarded.1.restore.pending"));
         let undo = |(name, bytes): (String, _)| (name.replace("discarded.1.", ""), bytes);
         assert!(DiskImage::from_iter(image.into_iter().map(undo)) == expected, "{operation_count}");
         if result.is_ok() {
             break;
+        }
+    }
+}
+
+#[test]
+fn backup_needs_an_archive_header_only_if_its_snapshot_counts_an_entry() {
+    for has_snapshot in [false, true] {
+        let source = Fixture::new(1);
+        let mut writer = Writer::create(&source.disks);
+        writer.commit_payloads(6);
+        has_snapshot.then(|| writer.write_snapshot_and_commit());
+        // A power loss does this before the first sync.
+        source.data.open_file("archive.a.index", OpenMode::Write).unwrap().set_length(0).unwrap();
+        let backup = source.machine.create_disk();
+        match create_backup(&describe_source(&source.disks.data, &["a"]), &backup, || Ok(())) {
+            Ok(_) if !has_snapshot => check_restore(&backup, 6),
+            result => assert!(has_snapshot && result.unwrap_err().is_data_loss()),
         }
     }
 }

@@ -20,6 +20,20 @@ fn create_log_beyond_watermark() -> Fixture {
     fixture
 }
 
+/// Returns a log of three commits, of which a failed sync has left the last only in the page cache.
+fn create_log_with_unsynced_frame() -> Fixture {
+    let fail_commit = |seed| {
+        let fixture = Fixture::new(seed);
+        let mut log = fixture.create_log(2);
+        fixture.data.fail_next_sync();
+        expect_error(commit_payload(&mut log, &make_payloads(2..3)[0]));
+        fixture
+    };
+    // A failed sync drops only some writes.
+    let seed = (0..20).find(|&seed| fail_commit(seed).restart().0 == make_payloads(0..2));
+    fail_commit(seed.expect("no seed drops the frame"))
+}
+
 #[test]
 fn log_that_ends_at_the_watermark_is_intact() {
     for commit_count in [0, 1, 4, 9] {
@@ -56,20 +70,45 @@ fn torn_watermark_write_is_intact_and_repaired() {
     assert_eq!(fixture.restart(), (make_payloads(0..3), Intact));
 }
 
-/// A power loss during that write could destroy the frame, which alone makes the log intact.
+/// Returns whether a start after a torn watermark write overwrites the last frame, which alone makes
+/// the log intact. A power loss during that write could destroy the frame.
+fn is_last_frame_overwritten(data_capacity: Option<u64>) -> bool {
+    let fixture = create_log_with_unsynced_frame();
+    fixture.key.corrupt_byte(WATERMARK_NAME, NEWEST_COPY + 20);
+    fixture.data.link_file(FIRST_SEGMENT, "original").unwrap();
+    fixture.data.set_capacity(data_capacity);
+    drop(fixture.open_log().unwrap());
+    assert_eq!(fixture.restart(), (make_payloads(0..3), Intact));
+    assert!(!fixture.data.list_files().unwrap().iter().any(|name| name.ends_with(".tmp")));
+    // Only a write makes the frame durable in the original file.
+    read_file(&fixture.data, "original").unwrap()
+        == read_file(&fixture.data, FIRST_SEGMENT).unwrap()
+}
+
 #[test]
-fn start_after_a_torn_watermark_write_omits_the_rewrite_of_the_last_frame() {
-    let count_operations = |is_torn| {
-        (0..100).find(|operation_count| {
-            let fixture = create_log_beyond_watermark();
-            if is_torn {
-                fixture.key.corrupt_byte("watermark", NEWEST_COPY + 20);
-            }
-            fixture.machine.lose_power_after(*operation_count);
-            fixture.open_log().is_ok_and(|(.., integrity)| integrity == Intact)
-        })
-    };
-    assert_eq!(count_operations(true).unwrap() + 1, count_operations(false).unwrap());
+fn start_beside_a_damaged_watermark_copy_makes_the_last_frame_durable_without_overwriting_it() {
+    assert!(!is_last_frame_overwritten(None));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a start on a full data disk can tear the last frame")]
+fn known_issue_start_on_a_full_data_disk_overwrites_the_frame_after_a_torn_watermark() {
+    assert!(
+        !is_last_frame_overwritten(Some(0)),
+        "known issue: a start on a full data disk can tear the last frame"
+    );
+}
+
+#[test]
+fn power_loss_at_any_step_of_a_start_after_a_torn_watermark_write_is_no_loss() {
+    assert!((0..100).any(|operation_count| {
+        let fixture = create_log_beyond_watermark();
+        fixture.key.corrupt_byte(WATERMARK_NAME, NEWEST_COPY + 20);
+        fixture.machine.lose_power_after(operation_count);
+        let is_complete = fixture.open_log().is_ok();
+        assert_eq!(fixture.restart(), (make_payloads(0..3), Intact));
+        is_complete
+    }));
 }
 
 #[test]
@@ -285,12 +324,20 @@ fn failed_sync_poisons_the_log() {
     assert!(matches!(expect_error(commit_payload(&mut log, b"")), StorageError::Poisoned(_)));
 }
 
+/// Inverts the last byte of each block, so that a rewrite of an equal copy changes the file.
+fn modify_watermark_padding(fixture: &Fixture) {
+    for block_end in [BLOCK_SIZE, 2 * BLOCK_SIZE] {
+        fixture.key.corrupt_byte(WATERMARK_NAME, block_end as u64 - 1);
+    }
+}
+
 /// A torn copy beside one that ends where the log does would be a loss.
 #[test]
 fn start_overwrites_no_watermark_copy_unless_the_disk_is_full() {
     for is_full in [false, true] {
         let fixture = Fixture::new(1);
         fixture.create_log(3);
+        modify_watermark_padding(&fixture);
         fixture.key.link_file(WATERMARK_NAME, "original").unwrap();
         let original = read_file(&fixture.key, "original").unwrap();
         fixture.key.set_capacity(is_full.then_some(0));
@@ -304,19 +351,55 @@ fn start_overwrites_no_watermark_copy_unless_the_disk_is_full() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a start on a full disk can tear the watermark")]
-fn known_issue_torn_watermark_of_a_start_on_a_full_disk_needs_a_recovery() {
-    let fixture = Fixture::new(1);
-    fixture.create_log(3);
-    let original = read_file(&fixture.key, WATERMARK_NAME).unwrap().unwrap();
-    fixture.key.link_file(WATERMARK_NAME, "original").unwrap();
-    fixture.key.set_capacity(Some(0));
-    drop(fixture.open_log().unwrap());
-    let overwritten = read_file(&fixture.key, "original").unwrap().unwrap();
-    if let Some(offset) = original.iter().zip(&overwritten).position(|(old, new)| old != new) {
-        fixture.key.corrupt_byte(WATERMARK_NAME, offset as u64);
+fn torn_watermark_write_of_a_start_on_a_full_disk_is_no_loss() {
+    for earlier_capacities in [&[][..], &[None], &[Some(0)], &[None, Some(0)]] {
+        let fixture = Fixture::new(1);
+        fixture.create_log(3);
+        for &capacity in earlier_capacities {
+            fixture.key.set_capacity(capacity);
+            drop(fixture.open_log().unwrap());
+        }
+        modify_watermark_padding(&fixture);
+        let original = read_file(&fixture.key, WATERMARK_NAME).unwrap().unwrap();
+        fixture.key.set_capacity(Some(0));
+        drop(fixture.open_log().unwrap());
+        let actual = read_file(&fixture.key, WATERMARK_NAME).unwrap().unwrap();
+        for offset in [0, BLOCK_SIZE] {
+            if original[offset..][..BLOCK_SIZE] != actual[offset..][..BLOCK_SIZE] {
+                fixture.key.corrupt_byte(WATERMARK_NAME, offset as u64 + 20);
+            }
+        }
+        assert_eq!(fixture.restart(), (make_payloads(0..3), Intact), "{earlier_capacities:?}");
     }
-    fixture.key.set_capacity(None);
-    let (_, integrity) = fixture.restart();
-    assert_eq!(integrity, Intact, "known issue: a start on a full disk can tear the watermark");
+}
+
+#[test]
+fn start_on_a_full_disk_makes_the_watermark_of_a_failed_sync_durable() {
+    for seed in 0..20 {
+        let fixture = Fixture::new(seed);
+        let mut log = fixture.create_log(3);
+        fixture.key.fail_next_sync();
+        expect_error(commit_payload(&mut log, b"lock"));
+        fixture.key.set_capacity(Some(0));
+        drop(fixture.open_log().unwrap());
+        fixture.machine.power_cycle();
+        assert_eq!(Log::read_watermark(&fixture.key).unwrap().get_commit_count(), 4);
+    }
+}
+
+#[test]
+fn start_rewrites_the_unsynced_last_frame_of_a_recovery_beside_a_damaged_watermark_copy() {
+    for seed in 0..20 {
+        let fixture = Fixture::new(seed);
+        fixture.create_log(3);
+        drop(fixture.open_log().unwrap());
+        fixture.key.corrupt_byte(WATERMARK_NAME, 20);
+        let (mut log, ..) = fixture.open_log().unwrap();
+        commit_payloads(&mut log, 3..4);
+        log.mark_complete().unwrap();
+        fixture.data.fail_next_sync();
+        expect_error(commit_payload(&mut log, &make_payloads(4..5)[0]));
+        drop(fixture.open_log().unwrap());
+        assert_eq!(fixture.restart(), (make_payloads(0..5), Intact));
+    }
 }

@@ -124,3 +124,18 @@ fn segment_with_an_unreadable_index_is_pruned_together_with_the_next() {
     assert_eq!(reader.get_start().number, 4);
     assert_eq!(fixture.data.list_files().unwrap().len(), reader.list_required_files().len());
 }
+
+#[test]
+fn pruning_of_several_segments_keeps_a_last_one_with_an_unreadable_index() {
+    let fixture = Fixture::new(0);
+    let (mut archive, payloads) = create_archive(&fixture);
+    append_payloads(&mut archive, &payloads).unwrap();
+    let reader = archive.get_reader();
+    let segments = reader.list_segments();
+    let entries = &segments[1].entries;
+    fixture.data.make_block_unreadable(&format!("archive.a.index.{:012}", entries.start), 0);
+    assert!(reader.prune_segments(entries.end, 0, u64::MAX).unwrap());
+    assert_eq!(reader.get_start().number, entries.start);
+    assert_eq!(reader.list_segments(), segments[1..]);
+    assert_eq!(fixture.data.list_files().unwrap().len(), reader.list_required_files().len());
+}

@@ -1,6 +1,6 @@
 //! The inputs and outputs of the state machine.
 
-use quorumpay_ledger::{Changes, CoveredPrefix};
+use quorumpay_ledger::{Changes, CheckpointTable};
 use quorumpay_protocol::{
     Incarnation,
     message::{Envelope, Response},
@@ -22,7 +22,7 @@ pub enum Event {
     Completed(Completion),
     /// The last [`Commit`] is durable. It precedes the completion of any job of that commit.
     Committed,
-    /// The last [`Commit`] waits for free space.
+    /// The last [`Commit`], or the snapshot of its installation, waits for free space.
     CommitBlocked,
     /// The snapshot of an installed checkpoint is durable. See [`crate::Maintenance::write_snapshot`].
     Installed,
@@ -37,6 +37,8 @@ pub enum Event {
     SnapshotDue,
     /// The free bytes of the data disk, which bound the snapshot of an installation.
     FreeBytes(u64),
+    /// The total of `Commit::catch_up_bytes` for which the disks had room at the last check.
+    CatchUpLimit(u64),
 }
 
 pub enum Effect {
@@ -63,10 +65,12 @@ pub struct Commit {
     pub(crate) starts_snapshot: bool,
     /// Whether that snapshot is the only record of an installed checkpoint.
     pub(crate) is_installation: bool,
-    pub(crate) prunable_prefix: CoveredPrefix,
+    pub(crate) checkpoints: CheckpointTable,
     /// The entries of the lock archive to which the state no longer refers.
     pub(crate) unreferenced_lock_count: u64,
     pub(crate) checkpoint_bytes: u64,
+    /// The bytes that catch-up has added to the log and the archive since the start, up to this commit.
+    pub(crate) catch_up_bytes: u64,
     pub(crate) watermark: WatermarkUpdate,
 }
 

@@ -41,6 +41,8 @@ pub(crate) struct GroupCommit {
     /// Holds back the next commit, and with it all that depends on an installed checkpoint, until the
     /// snapshot of that is durable.
     pub is_installing: bool,
+    /// [`Commit::catch_up_bytes`] of the next commit.
+    pub catch_up_bytes: u64,
 }
 
 impl GroupCommit {
@@ -55,6 +57,7 @@ impl GroupCommit {
             log_bytes: log_bytes + sample_snapshot_jitter(snapshot_interval.get_bytes(0), rng),
             is_snapshot_running: false,
             is_installing: false,
+            catch_up_bytes: 0,
         }
     }
 
@@ -124,7 +127,7 @@ impl GroupCommit {
         self.first_vote_time = None;
         self.withheld_cost = 0;
         let can_start_snapshot = self.can_start_snapshot(ledger);
-        let prunable_prefix = ledger.get_checkpoints().get_prunable_prefix();
+        let checkpoints = *ledger.get_checkpoints();
         let changes = ledger.take_changes();
         let needs_sync = !changes.log.is_empty();
         if needs_sync {
@@ -149,9 +152,10 @@ impl GroupCommit {
             actions: mem::take(&mut self.withheld),
             starts_snapshot,
             is_installation: self.is_installing,
-            prunable_prefix,
+            checkpoints,
             unreferenced_lock_count: ledger.get_locks().get_unreferenced_end().0,
             checkpoint_bytes: estimate_checkpoint_bytes(ledger),
+            catch_up_bytes: self.catch_up_bytes,
             watermark,
         }
     }

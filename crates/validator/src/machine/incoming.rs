@@ -87,3 +87,24 @@ impl IncomingRequest {
         (self.client, Envelope { id: self.id, body })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use quorumpay_protocol::testing::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue: no window limits this verification")]
+    fn known_issue_record_of_a_listed_gateway_is_verified_before_its_admission() {
+        let test = TestNetwork::new(4, &[1]);
+        let record = test.certify_batch(&[test.sign_transfer(0, 0, &[(0, 1); 4096])]);
+        let envelope = Envelope { id: 0, body: Request::Apply(vec![record.encode()]) };
+        let client = RequestSource::new(0, Role::Gateway);
+        let request = IncomingRequest::new(&test.network, client, envelope, 0);
+        assert!(
+            !matches!(request.body, IncomingBody::Records(_)),
+            "known issue: no window limits this verification"
+        );
+    }
+}

@@ -142,12 +142,18 @@ impl Validator {
                 group_commit.finish_commit();
                 self.archive_server.release_committed_queries(group_commit);
             }
-            Event::Installed => self.context.outbox.group_commit.is_installing = false,
+            Event::Installed => {
+                self.is_commit_blocked = false;
+                self.context.outbox.group_commit.is_installing = false;
+            }
             Event::SnapshotDamaged | Event::SnapshotDue => self.context.request_snapshot(),
             Event::DiskFull(is_full) => self.is_disk_full = is_full,
             Event::PruningWait(wait) => self.pruning_wait = wait,
             Event::LogLost(is_lost) => self.is_log_lost = is_lost,
             Event::FreeBytes(free_bytes) => self.free_bytes = free_bytes,
+            Event::CatchUpLimit(limit_bytes) => {
+                self.certificate_pipeline.catch_up_limit_bytes = Some(limit_bytes)
+            }
         }
     }
 

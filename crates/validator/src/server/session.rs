@@ -63,11 +63,7 @@ impl Session {
         now: Duration,
         request: &Request,
     ) -> Result<RequestSource, Rejection> {
-        if let Request::AcknowledgeRecords(end) = request {
-            self.positions.iter().for_each(|position| position.set(*end));
-        } else if let Request::AcknowledgeFilteredRecords(end) = request {
-            self.positions.iter().for_each(|position| position.set_filtered(*end));
-        }
+        self.positions.iter().for_each(|position| position.handle_request(request));
         if let Request::Authorize(delegation) = request
             && self.delegation.as_ref() != Some(delegation)
         {

@@ -1,12 +1,17 @@
 //! Copies that take the place of a validator's files.
 
-use std::sync::Arc;
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::Arc,
+};
 
 use quorumpay_protocol::{
     message::{Rejection, Response},
     recovery::Phase,
 };
-use quorumpay_storage::{Disk, MemoryDisk, OpenMode, replace_file};
+use quorumpay_storage::{
+    Disk, Log, MemoryDisk, MemoryMachine, OpenMode, RestoreState, remove_if_present, replace_file,
+};
 use quorumpay_validator::OpenError;
 
 use crate::{
@@ -125,6 +130,17 @@ fn restore_backup(cluster: &Cluster, backup: &MemoryDisk) -> Result<(), OpenErro
         .get_disks()
         .restore_backup(Arc::new(backup.clone()), Some(network_id))
         .map(drop)
+}
+
+#[test]
+fn restore_replaces_an_unreadable_log_header() {
+    let mut cluster = start_with_every_file();
+    let backup = create_backup(&cluster);
+    cluster.nodes[0].stop();
+    cluster.nodes[0].data.make_block_unreadable("log.header", 0);
+    restore_backup(&cluster, &backup).unwrap();
+    Log::check_header(&cluster.nodes[0].data).unwrap();
+    start_recovery(&cluster);
 }
 
 #[test]
@@ -336,9 +352,7 @@ fn declaration_that_the_watermark_has_no_copy_permits_reports_during_one_loss() 
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue: the intact log is refused")]
-fn known_issue_undo_of_a_longer_restore_after_a_start() {
+fn stop_with_longer_backup() -> (Cluster, MemoryDisk) {
     let mut cluster = Cluster::start(4, 1);
     let transfer = cluster.sign_transfer(0, 1);
     cluster.collect_votes(&[0, 1], &transfer);
@@ -347,30 +361,661 @@ fn known_issue_undo_of_a_longer_restore_after_a_start() {
     let backup = cluster.nodes[1].machine.create_disk();
     cluster.nodes[1].get_disks().create_backup(Arc::new(backup.clone())).unwrap();
     cluster.nodes[0].stop();
+    (cluster, backup)
+}
+
+/// Applies the steps of docs/runbook.md to the restore that has renamed files with `discard_prefix`.
+fn undo_restore(cluster: &Cluster, discard_prefix: &str) {
+    let node = &cluster.nodes[0];
+    let has_marker = node.data.save_image().contains_key("log.restored");
+    for disk in [&node.data, &node.archive] {
+        let names = disk.list_files().unwrap();
+        for name in &names {
+            let prefixes = ["archive.", "snapshot.", "log."];
+            if has_marker && prefixes.iter().any(|prefix| name.starts_with(prefix)) {
+                disk.remove_file(name).unwrap();
+            }
+        }
+        for name in &names {
+            if let Some(original_name) = name.strip_prefix(discard_prefix) {
+                disk.rename_file(name, original_name).unwrap();
+            }
+        }
+    }
+}
+
+#[test]
+fn intact_log_returns_if_a_longer_restore_is_undone_after_a_kill_at_any_step() {
+    let (cluster, backup) = stop_with_longer_backup();
+    let (node, images) = (&cluster.nodes[0], cluster.save_images(0));
+    assert!((0..1000).any(|operation_count| {
+        cluster.load_images(0, &images);
+        node.machine.lose_power_after(operation_count);
+        let is_restored = restore_backup(&cluster, &backup).is_ok();
+        node.machine.cancel_power_loss();
+        undo_restore(&cluster, "discarded.1.");
+        assert_eq!(open_store(&cluster).unwrap().validator.get_status().phase, Phase::Checking);
+        is_restored
+    }));
+}
+
+/// Restores a longer backup at validator 0, calls `start_validator`, and undoes the restore.
+fn undo_longer_restore(start_validator: impl FnOnce(&Cluster)) -> Cluster {
+    let (cluster, backup) = stop_with_longer_backup();
     let (node, originals) = (&cluster.nodes[0], cluster.save_images(0));
     restore_backup(&cluster, &backup).unwrap();
-    assert!(try_start(&cluster, u8::MAX));
-    node.machine.cancel_power_loss();
+    start_validator(&cluster);
     for (disk, mut image) in [&node.data, &node.archive].into_iter().zip(originals) {
         image.extend(
             disk.save_image().into_iter().filter(|(name, _)| name.starts_with("retained.")),
         );
         disk.load_image(&image);
     }
-    let is_refused = matches!(open_store(&cluster), Err(OpenError::Incomplete { reason, .. }) if reason.contains("records and the log only"));
-    assert!(!is_refused, "known issue: the intact log is refused");
+    cluster
+}
+
+fn start_recovery(cluster: &Cluster) {
+    assert!(try_start(cluster, u8::MAX));
+    cluster.nodes[0].machine.cancel_power_loss();
+}
+
+/// Removes the files of validator 0 that release 0.3.0 does not write.
+fn remove_count_markers(cluster: &Cluster) {
+    let node = &cluster.nodes[0];
+    remove_if_present(&node.watermark, "original-record-count").unwrap();
+    for name in ["archive.rebuilt", "retained.archive.rebuilt"] {
+        remove_if_present(&node.archive, name).unwrap();
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue: the rolled-back log returns")]
-fn known_issue_restore_hides_a_later_rollback() {
+fn intact_log_returns_if_a_longer_restore_is_undone_after_a_start() {
+    let cluster = undo_longer_restore(start_recovery);
+    assert_eq!(open_store(&cluster).unwrap().validator.get_status().phase, Phase::Checking);
+}
+
+#[test]
+fn intact_log_returns_if_a_longer_restore_of_0_3_is_undone_after_an_upgraded_start() {
+    let cluster = undo_longer_restore(|cluster| {
+        remove_count_markers(cluster);
+        start_recovery(cluster);
+    });
+    assert_eq!(open_store(&cluster).unwrap().validator.get_status().phase, Phase::Checking);
+}
+
+#[test]
+#[should_panic(expected = "known issue: archives that 0.3.0 has retained count as the originals")]
+fn known_issue_undo_of_a_longer_restore_after_a_start_of_0_3() {
+    let cluster = undo_longer_restore(|cluster| {
+        start_recovery(cluster);
+        remove_count_markers(cluster);
+    });
+    let has_returned = open_store(&cluster).is_ok();
+    remove_retained_files(&cluster.nodes[0].archive);
+    open_store(&cluster).unwrap();
+    assert!(has_returned, "known issue: archives that 0.3.0 has retained count as the originals");
+}
+
+#[test]
+fn intact_log_returns_after_an_undone_restore_and_any_step_of_a_start_on_a_wrong_directory() {
+    let cluster = undo_longer_restore(start_recovery);
+    let (node, images) = (&cluster.nodes[0], cluster.save_images(0));
+    assert!((0..=u8::MAX).any(|operation_count| {
+        cluster.load_images(0, &images);
+        node.data.wipe();
+        let has_started = try_start(&cluster, operation_count);
+        node.machine.power_cycle();
+        node.data.load_image(&images[0]);
+        assert_eq!(open_store(&cluster).unwrap().validator.get_status().phase, Phase::Checking);
+        has_started
+    }));
+}
+
+#[test]
+fn intact_log_returns_if_a_longer_restore_into_a_wrong_archive_directory_is_undone() {
+    let (cluster, backup) = stop_with_longer_backup();
+    let (node, [data, archive, _]) = (&cluster.nodes[0], cluster.save_images(0));
+    node.archive.wipe();
+    restore_backup(&cluster, &backup).unwrap();
+    node.archive.load_image(&archive);
+    start_recovery(&cluster);
+    node.data.load_image(&data);
+    assert_eq!(open_store(&cluster).unwrap().validator.get_status().phase, Phase::Checking);
+}
+
+/// Interrupts a restore of `backup` at each step, by a kill and by power losses, and calls `check_state`.
+fn interrupt_restores(
+    cluster: &mut Cluster,
+    backup: &MemoryDisk,
+    check_state: impl Fn(&mut Cluster),
+) {
+    let images = cluster.save_images(0);
+    for interrupt in [
+        MemoryMachine::cancel_power_loss,
+        MemoryMachine::power_cycle,
+        MemoryMachine::power_cycle_deterministically,
+    ] {
+        assert!((0..1000).any(|operation_count| {
+            cluster.load_images(0, &images);
+            cluster.nodes[0].machine.lose_power_after(operation_count);
+            let is_restored = restore_backup(cluster, backup).is_ok();
+            interrupt(&cluster.nodes[0].machine);
+            check_state(cluster);
+            is_restored
+        }));
+    }
+}
+
+#[track_caller]
+fn assert_undo_returns_log(cluster: &Cluster) {
+    undo_restore(cluster, "discarded.1.");
+    assert_eq!(open_store(cluster).unwrap().validator.get_status().phase, Phase::Checking);
+}
+
+#[test]
+fn intact_log_returns_if_a_second_restore_is_undone_after_any_step() {
+    let (mut cluster, backup) = stop_with_longer_backup();
+    restore_backup(&cluster, &backup).unwrap();
+    undo_restore(&cluster, "discarded.1.");
+    interrupt_restores(&mut cluster, &backup, |cluster| {
+        let images = cluster.save_images(0);
+        start_recovery(cluster);
+        assert_undo_returns_log(cluster);
+        cluster.load_images(0, &images);
+        assert_undo_returns_log(cluster);
+    });
+}
+
+#[test]
+fn intact_log_returns_if_a_restore_is_undone_after_any_step_and_a_start() {
     let mut cluster = start_with_every_file();
-    let ([data, _, watermark], backup) = (cluster.save_images(0), create_backup(&cluster));
-    let transfer = cluster.sign_transfer(4, 1);
+    let backup = create_backup(&cluster);
+    cluster.nodes[0].stop();
+    interrupt_restores(&mut cluster, &backup, |cluster| {
+        let has_marker = || cluster.nodes[0].data.save_image().contains_key("log.restored");
+        let expected = has_marker();
+        start_recovery(cluster);
+        // Without that marker, the undo would leave the files that the recovery writes.
+        assert_eq!(has_marker(), expected);
+        assert_undo_returns_log(cluster);
+    });
+}
+
+#[test]
+fn intact_log_returns_if_a_restore_into_a_wrong_archive_directory_stops_before_its_marker() {
+    let mut cluster = start_with_every_file();
+    let backup = create_backup(&cluster);
+    cluster.nodes[0].stop();
+    let [_, archive, _] = cluster.save_images(0);
+    cluster.nodes[0].archive.wipe();
+    interrupt_restores(&mut cluster, &backup, |cluster| {
+        if !cluster.nodes[0].data.save_image().contains_key("log.restored") {
+            cluster.nodes[0].archive.load_image(&archive);
+            start_recovery(cluster);
+            assert_undo_returns_log(cluster);
+        }
+    });
+}
+
+/// Interrupts a restore at each step, starts once with an empty directory instead of the image at
+/// `directory_index`, with and without a recovery, and expects the log to return on the right paths.
+fn check_start_on_wrong_directory_after_interrupted_restore(directory_index: usize) {
+    let mut cluster = start_with_every_file();
+    let backup = create_backup(&cluster);
+    cluster.nodes[0].stop();
+    interrupt_restores(&mut cluster, &backup, |cluster| {
+        let images = cluster.save_images(0);
+        let has_marker = images[0].contains_key("log.restored");
+        for has_quorum in [false, true] {
+            let mut wrong_images = images.clone();
+            wrong_images[directory_index].clear();
+            cluster.load_images(0, &wrong_images);
+            match has_quorum {
+                true => start_recovery(cluster),
+                false => assert_log_is_refused(cluster),
+            }
+            let mut right_images = cluster.save_images(0);
+            right_images[directory_index] = images[directory_index].clone();
+            cluster.load_images(0, &right_images);
+            if has_marker {
+                undo_restore(cluster, "discarded.1.");
+            }
+            assert_eq!(open_store(cluster).unwrap().validator.get_status().phase, Phase::Checking);
+        }
+    });
+}
+
+#[test]
+fn intact_log_returns_after_any_step_of_a_restore_and_a_start_on_a_wrong_data_directory() {
+    check_start_on_wrong_directory_after_interrupted_restore(0);
+}
+
+#[test]
+fn intact_log_returns_after_any_step_of_a_restore_and_a_start_on_a_wrong_archive_directory() {
+    check_start_on_wrong_directory_after_interrupted_restore(1);
+}
+
+#[test]
+fn log_header_is_reverted_if_the_archive_directory_is_the_right_data_directory() {
+    let cluster = Cluster::start(4, 1);
+    let [shared, wrong_data] = [(); 2].map(|()| cluster.nodes[0].machine.create_disk());
+    for name in ["archive.records.index", "log.header", "restore.pending"] {
+        replace_file(&shared, &format!("discarded.1.{name}"), b"").unwrap();
+    }
+    RestoreState::new(&wrong_data, [&shared as &dyn Disk]).resolve_archive_markers(true).unwrap();
+    let expected = ["archive.records.index", "discarded.1.superseded.restore", "log.header"];
+    assert_eq!(shared.list_files().unwrap(), expected);
+}
+
+#[test]
+fn restore_is_undone_after_any_step_and_starts_on_the_right_and_a_wrong_data_directory() {
+    let mut cluster = start_with_every_file();
+    let backup = create_backup(&cluster);
+    cluster.nodes[0].stop();
+    interrupt_restores(&mut cluster, &backup, |cluster| {
+        start_recovery(cluster);
+        let data = cluster.nodes[0].data.save_image();
+        cluster.nodes[0].data.wipe();
+        start_recovery(cluster);
+        cluster.nodes[0].data.load_image(&data);
+        assert_undo_returns_log(cluster);
+    });
+}
+
+#[test]
+fn undo_changes_nothing_after_a_start_has_reverted_a_restore_and_reinstated_the_archives() {
+    let (mut cluster, backup) = stop_with_longer_backup();
+    let (node, [data, archive, _]) = (&cluster.nodes[0], cluster.save_images(0));
+    node.archive.wipe();
+    restore_backup(&cluster, &backup).unwrap();
+    node.archive.load_image(&archive);
+    start_recovery(&cluster);
+    node.data.load_image(&data);
+    interrupt_restores(&mut cluster, &backup, |cluster| {
+        let files = cluster.nodes[0].data.save_image();
+        if !files.contains_key("log.restored") && !files.contains_key("log.header") {
+            start_recovery(cluster);
+            assert_undo_returns_log(cluster);
+        }
+    });
+}
+
+#[test]
+fn intact_log_returns_after_a_killed_start_between_two_undone_restores_and_a_wrong_directory() {
+    let mut cluster = start_with_every_file();
+    let backup = create_backup(&cluster);
+    cluster.nodes[0].stop();
+    let (node, images) = (&cluster.nodes[0], cluster.save_images(0));
+    let start_and_undo = || {
+        start_recovery(&cluster);
+        undo_restore(&cluster, str::from_utf8(&node.data.save_image()["log.restored"]).unwrap());
+    };
+    assert!((0..=u8::MAX).any(|operation_count| {
+        cluster.load_images(0, &images);
+        restore_backup(&cluster, &backup).unwrap();
+        start_and_undo();
+        let has_started = try_start(&cluster, operation_count);
+        node.machine.cancel_power_loss();
+        restore_backup(&cluster, &backup).unwrap();
+        // The state after a kill before the restore has copied this file.
+        node.archive.remove_file("archive.records.index").unwrap();
+        start_and_undo();
+        let data = node.data.save_image();
+        node.data.wipe();
+        start_recovery(&cluster);
+        node.data.load_image(&data);
+        assert_eq!(open_store(&cluster).unwrap().validator.get_status().phase, Phase::Checking);
+        has_started
+    }));
+}
+
+#[test]
+fn restore_that_stops_before_its_marker_is_undone_by_interrupted_starts_or_another_restore() {
+    let mut cluster = start_with_every_file();
+    let backup = create_backup(&cluster);
+    cluster.nodes[0].stop();
+    interrupt_restores(&mut cluster, &backup, |cluster| {
+        let images = cluster.save_images(0);
+        if images[0].contains_key("log.restored") {
+            return;
+        }
+        restore_backup(cluster, &backup).unwrap();
+        let files = cluster.nodes[0].data.save_image();
+        undo_restore(cluster, str::from_utf8(&files["log.restored"]).unwrap());
+        assert_eq!(open_store(cluster).unwrap().validator.get_status().phase, Phase::Checking);
+        assert!((0..=u8::MAX).any(|operation_count| {
+            cluster.load_images(0, &images);
+            let has_started = try_start(cluster, operation_count);
+            cluster.nodes[0].machine.power_cycle();
+            assert_eq!(open_store(cluster).unwrap().validator.get_status().phase, Phase::Checking);
+            has_started
+        }));
+    });
+}
+
+#[test]
+fn undo_keeps_a_log_that_has_returned_after_a_restore_on_a_wrong_archive_directory() {
+    let mut cluster = Cluster::start(4, 2);
+    cluster.nodes[0].settings.snapshot_interval_bytes = 1;
+    cluster.restart_node(0);
+    cluster.pass_start_up_check(0);
+    let [applied, locked] = [0, 1].map(|account| cluster.sign_transfer(account, 1));
+    cluster.collect_votes(&[0, 1], &applied);
+    cluster.apply_certificate(0, &applied);
+    cluster.nodes[0].settings.snapshot_interval_bytes = 1 << 30;
+    cluster.restart_node(0);
+    cluster.pass_start_up_check(0);
+    cluster.collect_votes(&[0], &locked);
+    let (backup, [_, archive, _]) = (create_backup(&cluster), cluster.save_images(0));
+    cluster.nodes[0].archive.wipe();
+    cluster.restart_node(0);
+    // The recovery writes files with the names of the retained log's.
+    cluster.deliver_attestations(0, &[1, 2]);
+    cluster.forge_confirmations(0);
+    cluster.deliver_reports(0, &[1]);
+    cluster.nodes[0].stop();
+    restore_backup(&cluster, &backup).unwrap();
+    cluster.nodes[0].archive.load_image(&archive);
+    let images = cluster.save_images(0);
+    assert!((0..=u8::MAX).any(|operation_count| {
+        cluster.load_images(0, &images);
+        let has_started = try_start(&cluster, operation_count);
+        cluster.nodes[0].machine.power_cycle();
+        let [_, archive, _] = cluster.save_images(0);
+        undo_restore(&cluster, "discarded.1.");
+        if !has_started {
+            // The removal of `archive.*` applies to the directory that the restore has used.
+            cluster.nodes[0].archive.load_image(&archive);
+        }
+        assert_eq!(open_store(&cluster).unwrap().validator.get_status().phase, Phase::Checking);
+        has_started
+    }));
+}
+
+#[test]
+fn rolled_back_log_does_not_return_after_a_restore_and_a_start() {
+    for is_undone in [true, false] {
+        let mut cluster = start_with_every_file();
+        let [backup, _] = roll_back_log(&mut cluster);
+        let (node, [data, mut archive, _]) = (&cluster.nodes[0], cluster.save_images(0));
+        restore_backup(&cluster, &backup).unwrap();
+        assert!(try_start(&cluster, u8::MAX));
+        node.machine.cancel_power_loss();
+        if is_undone {
+            let files = node.archive.save_image().into_iter();
+            archive.extend(files.filter(|(name, _)| name.starts_with("retained.")));
+            node.archive.load_image(&archive);
+        } else {
+            node.archive.corrupt_byte("archive.rebuilt", 14);
+        }
+        node.data.load_image(&data);
+        assert_log_is_refused(&cluster);
+    }
+}
+
+#[test]
+fn archives_show_a_rollback_that_follows_any_step_of_a_restore_or_a_start() {
+    for is_restore in [true, false] {
+        let mut cluster = start_with_every_file();
+        let ([data, _, watermark], backup) = (cluster.save_images(0), create_backup(&cluster));
+        let transfer = cluster.sign_transfer(4, 1);
+        cluster.collect_votes(&[1, 2], &transfer);
+        cluster.apply_certificate(0, &transfer);
+        cluster.nodes[0].stop();
+        let (node, images) = (&cluster.nodes[0], cluster.save_images(0));
+        assert!((0..=u8::MAX).any(|operation_count| {
+            cluster.load_images(0, &images);
+            let is_complete = if is_restore {
+                node.machine.lose_power_after(operation_count.into());
+                restore_backup(&cluster, &backup).is_ok()
+            } else {
+                node.data.load_image(&data);
+                try_start(&cluster, operation_count)
+            };
+            node.machine.power_cycle();
+            node.data.load_image(&data);
+            node.watermark.load_image(&watermark);
+            assert_log_is_refused(&cluster);
+            is_complete
+        }));
+    }
+}
+
+/// Calls `interrupt` at each step of an ordinary start with `free_bytes` on the archive disk, and then rolls
+/// back the log and the watermark. Returns the number of steps after which that log returns.
+fn count_rollbacks_hidden_by_a_start(free_bytes: i64, interrupt: fn(&MemoryMachine)) -> usize {
+    let mut hidden_count = 0;
+    for mut cluster in [Cluster::start(4, 6), start_with_every_file()] {
+        cluster.nodes[0].settings.snapshot_interval_bytes = 1 << 30;
+        cluster.restart_node(0);
+        cluster.pass_start_up_check(0);
+        cluster.collect_votes(&[0], &cluster.sign_transfer(3, 1));
+        let [data, _, watermark] = cluster.save_images(0);
+        let transfer = cluster.sign_transfer(4, 1);
+        cluster.collect_votes(&[1, 2], &transfer);
+        cluster.apply_certificate(0, &transfer);
+        cluster.nodes[0].stop();
+        let (node, images) = (&cluster.nodes[0], cluster.save_images(0));
+        let capacity = node.archive.get_used_bytes().saturating_add_signed(free_bytes);
+        assert!((0..=u8::MAX).any(|operation_count| {
+            cluster.load_images(0, &images);
+            node.archive.set_capacity(Some(capacity));
+            let has_started = try_start(&cluster, operation_count);
+            interrupt(&node.machine);
+            node.archive.set_capacity(None);
+            let [_, archive, _] = cluster.save_images(0);
+            assert_eq!(open_store(&cluster).unwrap().validator.get_status().phase, Phase::Checking);
+            assert!(!node.archive.save_image().contains_key("archive.truncated"));
+            cluster.load_images(0, &[data.clone(), archive, watermark.clone()]);
+            hidden_count += usize::from(open_store(&cluster).is_ok());
+            has_started
+        }));
+    }
+    hidden_count
+}
+
+#[test]
+fn archives_show_a_rollback_that_follows_any_step_of_an_ordinary_start() {
+    assert_eq!(count_rollbacks_hidden_by_a_start(1 << 40, MemoryMachine::cancel_power_loss), 0);
+}
+
+#[test]
+fn archives_show_a_rollback_that_follows_a_power_loss_during_or_after_a_start() {
+    for interrupt in [MemoryMachine::power_cycle_deterministically, MemoryMachine::power_cycle] {
+        for free_bytes in [1 << 40, 0] {
+            assert_eq!(count_rollbacks_hidden_by_a_start(free_bytes, interrupt), 0, "{free_bytes}");
+        }
+    }
+}
+
+#[test]
+fn archives_show_a_rollback_that_follows_any_step_of_a_start_on_a_full_archive_disk() {
+    // With a negative value, the space that a truncation frees is not available to the replay.
+    for free_bytes in [i64::MIN, -1, 0, 100, 4096] {
+        let actual =
+            count_rollbacks_hidden_by_a_start(free_bytes, MemoryMachine::cancel_power_loss);
+        assert_eq!(actual, 0, "{free_bytes} free bytes");
+    }
+}
+
+#[test]
+fn archives_show_a_rollback_that_follows_restores_or_starts_without_a_watermark() {
+    for restore_steps in [[false, false], [true, true], [true, false], [false, true]] {
+        // A log without a snapshot also fits the empty archives of a recovery from genesis.
+        let mut cluster = Cluster::start(4, 2);
+        cluster.collect_votes(&[0], &cluster.sign_transfer(1, 1));
+        let ([data, _, watermark], backup) = (cluster.save_images(0), create_backup(&cluster));
+        let transfer = cluster.sign_transfer(0, 1);
+        cluster.collect_votes(&[1, 2], &transfer);
+        cluster.apply_certificate(0, &transfer);
+        cluster.nodes[0].stop();
+        let node = &cluster.nodes[0];
+        node.data.wipe();
+        node.watermark.wipe();
+        let mut next_images = cluster.save_images(0);
+        for is_restore in restore_steps {
+            let images = next_images.clone();
+            assert!((0..=u8::MAX).any(|operation_count| {
+                cluster.load_images(0, &images);
+                let is_complete = if is_restore {
+                    node.machine.lose_power_after(operation_count.into());
+                    restore_backup(&cluster, &backup).is_ok()
+                } else {
+                    try_start(&cluster, operation_count)
+                };
+                node.machine.power_cycle();
+                next_images = cluster.save_images(0);
+                node.data.load_image(&data);
+                node.watermark.load_image(&watermark);
+                assert_log_is_refused(&cluster);
+                is_complete
+            }));
+        }
+    }
+}
+
+#[test]
+fn recovered_log_with_fewer_records_is_intact_after_a_kill_before_the_markers_are_removed() {
+    let mut cluster = Cluster::start(4, 1);
+    let transfer = cluster.sign_transfer(0, 1);
     cluster.collect_votes(&[1, 2], &transfer);
     cluster.apply_certificate(0, &transfer);
     cluster.nodes[0].stop();
-    restore_backup(&cluster, &backup).unwrap();
-    cluster.load_images(0, &[data, cluster.nodes[0].archive.save_image(), watermark]);
-    assert!(open_store(&cluster).is_err(), "known issue: the rolled-back log returns");
+    cluster.nodes[0].data.wipe();
+    cluster.nodes[0].start();
+    let marker = cluster.nodes[0].archive.save_image()["archive.rebuilt"].clone();
+    cluster.recover_node(0, &[1, 2]);
+    assert_eq!(cluster.get_status(0).record_count, 0);
+
+    replace_file(&cluster.nodes[0].archive, "archive.recovered", &marker).unwrap();
+    cluster.restart_node(0);
+    assert_eq!(cluster.get_phase(0), Phase::Checking);
+    assert!(!cluster.nodes[0].archive.save_image().contains_key("archive.recovered"));
+}
+
+#[test]
+fn recovered_log_with_fewer_records_is_intact_after_a_power_loss_at_any_later_step() {
+    assert!((0..1000).any(|operation_count| {
+        let mut cluster = Cluster::start(4, 1);
+        let transfer = cluster.sign_transfer(0, 1);
+        cluster.collect_votes(&[1, 2], &transfer);
+        cluster.apply_certificate(0, &transfer);
+        let node = &mut cluster.nodes[0];
+        node.stop();
+        node.data.wipe();
+        node.start();
+        let lost_position = Log::read_watermark(&node.watermark).unwrap();
+        node.machine.lose_power_after(operation_count);
+        // A node panics at a disk error.
+        let result = catch_unwind(AssertUnwindSafe(|| cluster.recover_node(0, &[1, 2])));
+        let node = &mut cluster.nodes[0];
+        assert!(result.is_ok() || !node.machine.is_powered());
+        node.restart();
+        let is_recovered = Log::read_watermark(&node.watermark).unwrap() != lost_position;
+        let expected = if is_recovered { Phase::Checking } else { Phase::Recovering };
+        assert_eq!(node.get_status().phase, expected, "operation {operation_count}");
+        result.is_ok()
+    }));
+}
+
+#[test]
+fn restart_rewrites_the_unsynced_frame_of_a_recovery_beside_a_damaged_watermark_copy() {
+    let mut cluster = Cluster::start(4, 1);
+    cluster.collect_votes(&[0], &cluster.sign_transfer(0, 1));
+    cluster.restart_node(0);
+    cluster.nodes[0].stop();
+    cluster.nodes[0].watermark.corrupt_byte("watermark", 20);
+    let images = cluster.save_images(0);
+    cluster.nodes[0].start();
+    cluster.deliver_attestations(0, &[1, 2]);
+    assert_eq!(cluster.get_phase(0), Phase::Recovering);
+    cluster.nodes[0].stop();
+    let node = &cluster.nodes[0];
+    let mut files = node.data.save_image().into_iter();
+    let (name, expected) = &files
+        .find(|(name, bytes)| images[0].get(name).is_some_and(|original| original != bytes))
+        .expect("the recovery has written no frame");
+    // A failed sync drops only some writes.
+    for _ in 0..16 {
+        cluster.load_images(0, &images);
+        let segment = node.data.open_file(name, OpenMode::Write).unwrap();
+        segment.write_all_at(expected, 0).unwrap();
+        node.data.fail_next_sync();
+        segment.sync().unwrap_err();
+        open_store(&cluster).unwrap();
+        node.machine.power_cycle();
+        open_store(&cluster).unwrap();
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the backup's record count applies to the originals")]
+fn known_issue_undo_of_two_restores_into_a_wrong_archive_directory() {
+    let (cluster, longer_backup) = stop_with_longer_backup();
+    let node = &cluster.nodes[0];
+    let restore_into_wrong_directory = |backup: &MemoryDisk| {
+        let archive = node.archive.save_image();
+        node.archive.wipe();
+        restore_backup(&cluster, backup).unwrap();
+        node.archive.load_image(&archive);
+    };
+    let data = node.data.save_image();
+    restore_into_wrong_directory(&create_backup(&cluster));
+    start_recovery(&cluster);
+    node.data.load_image(&data);
+    node.get_disks().verify_files(cluster.test.network.get_id()).unwrap();
+    restore_into_wrong_directory(&longer_backup);
+    node.data.load_image(&data);
+
+    let has_returned = open_store(&cluster).is_ok();
+    remove_if_present(&node.archive, "retained.archive.rebuilt").unwrap();
+    assert_eq!(open_store(&cluster).unwrap().validator.get_status().phase, Phase::Checking);
+    assert!(has_returned, "known issue: the backup's record count applies to the originals");
+}
+
+/// Kills a restore as soon as a file named `file_name` exists, and then kills a start
+/// with an empty directory at `directory_index` at each step. Calls `check_state` on the right directories.
+fn kill_restore_and_starts_on_wrong_directory(
+    file_name: &str,
+    directory_index: usize,
+    check_state: impl Fn(&Cluster),
+) {
+    let mut cluster = start_with_every_file();
+    let backup = create_backup(&cluster);
+    cluster.nodes[0].stop();
+    let (node, originals) = (&cluster.nodes[0], cluster.save_images(0));
+    assert!((0..1000).any(|operation_count| {
+        cluster.load_images(0, &originals);
+        node.machine.lose_power_after(operation_count);
+        restore_backup(&cluster, &backup).unwrap_err();
+        node.machine.cancel_power_loss();
+        cluster.save_images(0).iter().any(|image| image.contains_key(file_name))
+    }));
+    let (images, disk) = (cluster.save_images(0), [&node.data, &node.archive][directory_index]);
+    assert!((0..=u8::MAX).any(|operation_count| {
+        cluster.load_images(0, &images);
+        disk.wipe();
+        let has_started = try_start(&cluster, operation_count);
+        node.machine.cancel_power_loss();
+        disk.load_image(&images[directory_index]);
+        check_state(&cluster);
+        has_started
+    }));
+}
+
+#[test]
+fn intact_log_returns_after_a_killed_restore_and_a_killed_start_on_a_wrong_archive_directory() {
+    kill_restore_and_starts_on_wrong_directory("discarded.1.archive.records.index", 1, |cluster| {
+        assert_eq!(open_store(cluster).unwrap().validator.get_status().phase, Phase::Checking);
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: the undo has deleted the original archives")]
+fn known_issue_undo_after_a_killed_restore_and_a_killed_start_on_a_wrong_data_directory() {
+    kill_restore_and_starts_on_wrong_directory("log.restored", 0, |cluster| {
+        undo_restore(cluster, "discarded.1.");
+        let has_returned = open_store(cluster).is_ok();
+        assert!(has_returned, "known issue: the undo has deleted the original archives");
+    });
 }

@@ -2,12 +2,12 @@
 //!
 //! They hold two [`Round`]s: the first in the snapshot and the archives, the second in the log.
 
-use std::{fs, path::PathBuf};
+use std::{fs, path::PathBuf, sync::Arc};
 
 use quorumpay_protocol::{
     AccountState, Amount, Announcement, ArchivePosition, EquivocationProof, Incarnation, Record,
     Signed, SignedTransfer, ValidatorIndex,
-    message::{ReadRequest, Request, Response, SlotStatus, Status},
+    message::{ReadRequest, Rejection, Request, Response, SlotStatus, Status},
     recovery::Phase,
     testing::TestNetwork,
 };
@@ -90,6 +90,28 @@ fn directories_of_every_release_open_with_their_whole_state() {
     ["0.1.0", "0.2.0", "0.3.0"].into_iter().for_each(assert_whole_state);
 }
 
+#[test]
+fn recovered_validator_withholds_the_locks_of_an_earlier_releases_snapshot() {
+    for release in ["0.1.0", "0.2.0", "0.3.0"] {
+        let mut cluster = load_fixture(release);
+        // The snapshot has the lock of account 2, and the announcement of validator 2.
+        cluster.load_images(2, &cluster.save_images(0));
+        cluster.nodes[2].settings.snapshot_interval_bytes = 1;
+        // The second start reads a snapshot of this release, which also has the lock of account 6.
+        for round_index in 0..2 {
+            cluster.restart_node(2);
+            cluster.deliver_attestations(2, &[1, 3]);
+            let is_withheld = [2, 6].map(|account| {
+                let request = Request::ReadUnsigned(vec![TestNetwork::derive_address(account)]);
+                cluster.send_request(2, request) == Response::Rejected(Rejection::Unreadable)
+            });
+            assert_eq!(is_withheld, [true, false], "{release}");
+            let record = Round::new(&cluster.test, release, round_index).predecessor.encode();
+            cluster.send_request(2, Request::Apply(vec![record]));
+        }
+    }
+}
+
 /// Releases up to 0.3.0 read both files before they write, and refuse any version but 1.
 #[test]
 fn first_start_raises_the_versions_that_earlier_releases_refuse() {
@@ -98,18 +120,74 @@ fn first_start_raises_the_versions_that_earlier_releases_refuse() {
             let mut cluster = load_fixture(release);
             lost_disk.inspect(|&index| list_disks(&cluster, release)[index].0.wipe());
             cluster.restart_node(0);
-            cluster.nodes[0].machine.power_cycle_deterministically();
-
-            let [data, _, keys] = cluster.save_images(0);
-            let copies = keys.get("watermark").into_iter().flat_map(|bytes| bytes.chunks(4096));
-            for envelope in copies.chain([&data["log.header"][..]]) {
-                assert_eq!(envelope[4..8], 2u32.to_le_bytes(), "{release}, {lost_disk:?}");
-            }
+            assert_versions_are_raised(&cluster, &format!("{release}, {lost_disk:?}"));
         }
     }
 }
 
-fn load_fixture(release: &str) -> Cluster {
+#[test]
+fn restore_raises_the_versions_that_earlier_releases_refuse() {
+    let cluster = load_fixture("0.3.0");
+    let (disks, backup) = (cluster.nodes[0].get_disks(), cluster.nodes[1].machine.create_disk());
+    disks.create_backup(Arc::new(backup.clone())).unwrap();
+    disks.restore_backup(Arc::new(backup), None).unwrap();
+    assert_versions_are_raised(&cluster, "restore");
+}
+
+#[test]
+fn restore_raises_the_versions_before_it_marks_the_archives() {
+    let cluster = load_fixture("0.3.0");
+    let (node, images) = (&cluster.nodes[0], cluster.save_images(0));
+    let backup = Arc::new(cluster.nodes[1].machine.create_disk());
+    node.get_disks().create_backup(backup.clone()).unwrap();
+    assert!((0..1000).any(|operation_count| {
+        cluster.load_images(0, &images);
+        node.machine.lose_power_after(operation_count);
+        node.get_disks().restore_backup(backup.clone(), None).unwrap_err();
+        node.machine.cancel_power_loss();
+        let files = node.archive.save_image();
+        files.contains_key("archive.rebuilt") || files.contains_key("archive.truncated")
+    }));
+    assert_versions_are_raised(&cluster, "interrupted restore");
+}
+
+fn assert_versions_are_raised(cluster: &Cluster, case_name: &str) {
+    cluster.nodes[0].machine.power_cycle_deterministically();
+    let [data, _, keys] = cluster.save_images(0);
+    let copies = keys.get("watermark").into_iter().flat_map(|bytes| bytes.chunks(4096));
+    for envelope in copies.chain([&data["log.header"][..]]) {
+        assert_eq!(envelope[4..8], 2u32.to_le_bytes(), "{case_name}");
+    }
+}
+
+/// Starts on the files of 0.3.0 while disk `disk_index` is full. Returns the number of blocks of its file
+/// `name` that the start leaves unchanged, so that a power loss cannot tear them.
+fn count_unchanged_blocks(disk_index: usize, name: &str) -> usize {
+    let mut cluster = load_fixture("0.3.0");
+    let disk = list_disks(&cluster, "0.3.0")[disk_index].0.clone();
+    let original = read_file(&disk, name).unwrap().unwrap();
+    disk.set_capacity(Some(0));
+    cluster.nodes[0].start();
+    assert_eq!(cluster.nodes[0].get_status().phase, Phase::Checking);
+    let actual = read_file(&disk, name).unwrap().unwrap();
+    original.chunks(4096).zip(actual.chunks(4096)).filter(|(old, new)| old == new).count()
+}
+
+#[test]
+fn first_start_on_a_full_key_disk_keeps_one_watermark_copy() {
+    assert!(count_unchanged_blocks(2, "watermark") > 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: an upgrade on a full data disk can tear the log header")]
+fn known_issue_first_start_on_a_full_data_disk_overwrites_the_log_header() {
+    assert!(
+        count_unchanged_blocks(0, "log.header") > 0,
+        "known issue: an upgrade on a full data disk can tear the log header"
+    );
+}
+
+pub fn load_fixture(release: &str) -> Cluster {
     let cluster = Cluster::start(4, ACCOUNT_COUNT);
     for (disk, directory) in list_disks(&cluster, release) {
         disk.wipe();

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use quorumpay_ledger::LockedId;
 use quorumpay_protocol::{
     LockPosition, SignedTransfer,
     message::{Request, Response, SlotStatus},
@@ -9,7 +10,9 @@ use quorumpay_protocol::{
 use quorumpay_storage::MemoryDisk;
 use quorumpay_validator::{Directory, MAX_RECENT_LOCK_AGE, OpenError};
 
-use crate::{standby::open_store, support::Cluster, verification::ChangingDisk};
+use crate::{
+    format::load_fixture, standby::open_store, support::Cluster, verification::ChangingDisk,
+};
 
 /// Accounts 0 to 2 have open slots.
 const BUSY_SENDER: usize = 3;
@@ -134,4 +137,18 @@ fn known_issue_recovery_reads_every_earlier_equivocation() {
     cluster.wipe_and_announce(0, &[1, 2]);
     let Response::Report(page) = cluster.request_page(0, 1, 0) else { panic!("expected a report") };
     assert_eq!(page.body.locks, [], "known issue: a recovery reads every earlier equivocation");
+}
+
+#[test]
+fn start_completes_the_fingerprint_of_a_lock_of_release_0_3() {
+    let mut cluster = load_fixture("0.3.0");
+    cluster.restart_node(0);
+    let transfer = cluster.test.sign_transfer(2, 0, &[(8, 10)]).transfer;
+    let locks = cluster.nodes[0].get_components().validator.get_ledger().get_locks();
+    let (identity, _) = locks.find_archived_lock(transfer.get_slot()).unwrap();
+    let Some(LockedId::Archived(key, fingerprint)) = identity.locked_id else {
+        panic!("expected an archived lock of account 2")
+    };
+    let id = transfer.compute_id(cluster.test.network.get_id());
+    assert_eq!(fingerprint, key.compute_fingerprint(&id));
 }

@@ -15,6 +15,7 @@ mod known_issues;
 mod lock_archive;
 mod lookups;
 mod partial_votes;
+mod payments;
 mod prefixed_votes;
 mod proofs;
 mod queries;

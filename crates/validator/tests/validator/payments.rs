@@ -3,7 +3,7 @@
 use quorumpay_protocol::{
     Amount, PaymentCertificate,
     message::{ApplyResult, Request, Response},
-recovery::RecoveryInput,
+    recovery::{Phase, RecoveryInput},
 };
 
 use crate::support::Cluster;
@@ -22,7 +22,8 @@ fn transfer_of_either_kind_is_found_in_a_lock_or_in_an_equivocation_proof() {
         let [paid, conflict] =
             [5, 6].map(|amount| cluster.test.sign_transfer(sender, 0, &[(8, 1), (9, amount)]));
         let certificate = cluster.test.certify_transfer(&paid);
-        let id = certificate.to_record().unwrap().verify(&cluster.test.network).unwrap().compute_id();
+        let id =
+            certificate.to_record().unwrap().verify(&cluster.test.network).unwrap().compute_id();
         let payment = certificate.extract_payment(1).unwrap();
         cluster.collect_votes(&[0, 1], &paid);
         cluster.restart_node(1);
@@ -47,24 +48,44 @@ fn transfer_of_either_kind_is_found_in_a_lock_or_in_an_equivocation_proof() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue: an abstention keeps only two transfers")]
-fn known_issue_recoveries_drop_the_transfer_of_a_payment_certificate() {
+/// Recovers both honest voters of a transfer, and returns whether its payment certificate then applies.
+/// In each recovery, the liar reports two other transfers, before or after the honest reporters.
+fn apply_payment_after_recoveries(amounts: [u64; 3], is_liar_first: [bool; 2]) -> bool {
     let mut cluster = Cluster::start(4, 1);
     let [paid, second, third] =
-        [5, 6, 7].map(|amount| cluster.test.sign_transfer(0, 0, &[(8, 1), (9, amount)]));
+        amounts.map(|amount| cluster.test.sign_transfer(0, 0, &[(8, 1), (9, amount)]));
     cluster.collect_votes(&[0, 1], &paid);
-    for subject in 0..2 {
+    cluster.collect_votes(&[2], &third);
+    for (subject, is_liar_first) in is_liar_first.into_iter().enumerate() {
         let reporters = [1 - subject, 2];
         cluster.wipe_and_start_second_round(subject, &reporters);
+        if !is_liar_first {
+            cluster.deliver_reports(subject, &reporters);
+        }
         let mut page = cluster.fetch_page(subject, 3, 0).body;
         page.locks = vec![second.clone(), third.clone()];
         let (challenge, _) = cluster.get_challenge(subject);
         let page = cluster.forge_statement(3, &challenge, page);
         cluster.submit_input(subject, RecoveryInput::Page(page.into()));
-        cluster.recover_node(subject, &reporters);
+        cluster.deliver_reports(subject, &reporters);
+        assert_eq!(cluster.get_phase(subject), Phase::Active);
     }
     let payment = cluster.test.certify_transfer(&paid).extract_payment(1).unwrap();
-    let is_applied = (0..3).any(|index| apply_payment(&mut cluster, index, &payment).get_applied_id().is_some());
-    assert!(is_applied, "known issue: an abstention keeps only two transfers");
+    (0..3).any(|index| apply_payment(&mut cluster, index, &payment).get_applied_id().is_some())
+}
+
+#[test]
+fn recoveries_keep_the_first_reported_transfer_for_its_payment_certificate() {
+    assert!(apply_payment_after_recoveries([5, 6, 7], [false, false]));
+}
+
+#[test]
+#[should_panic(expected = "known issue: an abstention keeps only two transfers")]
+fn known_issue_recoveries_drop_the_transfer_of_a_payment_certificate() {
+    // No preference by order or by content may pass.
+    let results = [[5, 6, 7], [6, 7, 5], [7, 5, 6]].map(|amounts| {
+        [[true, true], [true, false], [false, true]]
+            .map(|is_liar_first| apply_payment_after_recoveries(amounts, is_liar_first))
+    });
+    assert_eq!(results, [[true; 3]; 3], "known issue: an abstention keeps only two transfers");
 }

@@ -9,6 +9,7 @@ use quorumpay_storage::{Disk, DiskImage, MemoryDisk, OpenMode, WATERMARK_NAME};
 use quorumpay_validator::{LedgerStore, LossPolicy, RequestSource, Role};
 
 use crate::{
+    format::load_fixture,
     standby::{open_store, start_with_every_file},
     support::Cluster,
 };
@@ -425,11 +426,84 @@ fn power_loss_at_the_end_of_a_recovery_restores_no_removed_archive_segment() {
     assert!(try_start(&cluster, u8::MAX));
     cluster.nodes[0].machine.power_cycle_deterministically();
     // A recovery need not sync the archives between its start and the replacement of the watermark.
-    let durable_archive = cluster.nodes[0].archive.save_image();
+    let mut durable_archive = cluster.nodes[0].archive.save_image();
     cluster.restart_node(0);
     cluster.recover_node(0, &[1, 2]);
     cluster.nodes[0].stop();
+    // The marker's rename is durable before that replacement.
+    let marker = durable_archive.remove("archive.rebuilt").unwrap();
+    durable_archive.insert("archive.recovered".into(), marker);
     cluster.nodes[0].archive.load_image(&durable_archive);
 
     assert_eq!(open_store(&cluster).unwrap().validator.get_status().phase, Phase::Checking);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a recovery reuses an incarnation of release 0.3")]
+fn known_issue_old_watermark_does_not_fence_a_log_that_release_0_3_has_resumed() {
+    let mut cluster = Cluster::start(4, 1);
+    let [a, b] = cluster.sign_equivocation();
+    let images = [0, 1, 2].map(|index| cluster.save_images(index));
+    cluster.wipe_node(0);
+    deliver_pages(&mut cluster, 6);
+    // Two attempts of 0.3.0 recorded incarnation 2 without a confirmation, so no honest peer has it.
+    for (index, peer_images) in images.iter().enumerate().skip(1) {
+        cluster.load_images(index, peer_images);
+        cluster.restart_node(index);
+    }
+    for (index, attesters) in [(1, [2, 3]), (2, [1, 3])] {
+        cluster.deliver_attestations(index, &attesters);
+    }
+    assert_eq!(restart_with_images(&mut cluster, &images[0][..2], 1), Phase::Active);
+    assert_eq!(cluster.get_status(0).incarnation, Incarnation(2));
+    cluster.collect_votes(&[0], &a);
+    cluster.nodes[0].watermark.load_image(&load_fixture("0.3.0").save_images(0)[2]);
+    cluster.wipe_and_recover(0, &[1, 2]);
+    cluster.collect_votes(&[1], &a);
+    cluster.collect_votes(&[0, 2], &b);
+
+    assert!(cluster.assemble_certificate(&b).is_some());
+    assert!(
+        cluster.assemble_certificate(&a).is_none(),
+        "known issue: a recovery reuses an incarnation of release 0.3"
+    );
+}
+
+#[test]
+fn log_of_release_0_3_resumes_beside_a_lost_disk() {
+    for page_count in 0.. {
+        let mut cluster = load_fixture("0.3.0");
+        let images = cluster.save_images(0);
+        cluster.wipe_node(0);
+        deliver_pages(&mut cluster, page_count);
+        if cluster.get_phase(0) == Phase::Active {
+            return assert_eq!(page_count, 9);
+        }
+        cluster.wipe_node(2);
+        assert_eq!(restart_with_images(&mut cluster, &images[..2], 1), Phase::Active);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a start truncates the archives to a copy's snapshot")]
+fn known_issue_interrupted_start_on_a_copy_with_an_older_snapshot_excludes_the_original() {
+    let mut cluster = Cluster::start(4, 1);
+    let old_data = cluster.nodes[0].data.save_image();
+    apply_transfer_with_snapshot(&mut cluster);
+    cluster.nodes[0].stop();
+    let images = cluster.save_images(0);
+    // The copy was made after the last commit, and before that commit's snapshot was complete.
+    let mut copy = old_data;
+    copy.extend(images[0].clone().into_iter().filter(|(name, _)| !name.starts_with("snapshot.")));
+    let can_return = (0..50).all(|operation_count| {
+        cluster.load_images(0, &[copy.clone(), images[1].clone(), images[2].clone()]);
+        try_start(&cluster, operation_count);
+        cluster.nodes[0].machine.cancel_power_loss();
+        let verify_files =
+            || cluster.nodes[0].get_disks().verify_files(cluster.test.network.get_id());
+        verify_files().expect("the copy stays intact");
+        cluster.nodes[0].data.load_image(&images[0]);
+        verify_files().is_ok()
+    });
+    assert!(can_return, "known issue: a start truncates the archives to a copy's snapshot");
 }

@@ -28,7 +28,7 @@ pub enum SlotLocation {
 pub struct LockIdentity {
     pub slot: Slot,
     /// `None` for an abstention.
-    locked_id: Option<LockedId>,
+    pub locked_id: Option<LockedId>,
     balance: Amount,
 }
 

@@ -45,6 +45,8 @@ impl<B: Borrow<Arc<HashedBatch>>> RecentLock<B> {
 /// Finding another transfer for such an existing lock still takes 2^128 hashes.
 pub type Fingerprint = [u8; 32];
 
+pub(super) const ABSENT_FINGERPRINT_HALF: [u8; 16] = [0; 16];
+
 /// Random for each ledger, and stored in its snapshots. No result depends on its value.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct FingerprintKey([u8; 16]);
@@ -71,9 +73,9 @@ impl LockedId {
     pub fn matches(&self, id: &TransferId) -> bool {
         match self {
             Self::Recent(locked_id) => locked_id == id,
-            Self::Archived(key, fingerprint) => key
-                .compute_fingerprint(id)
-                .starts_with(fingerprint.strip_suffix(&[0; 16]).unwrap_or(fingerprint)),
+            Self::Archived(key, fingerprint) => key.compute_fingerprint(id).starts_with(
+                fingerprint.strip_suffix(&ABSENT_FINGERPRINT_HALF).unwrap_or(fingerprint),
+            ),
         }
     }
 }
@@ -139,5 +141,17 @@ mod tests {
         fingerprint[16..].fill(0);
         assert!(LockedId::Archived(key, fingerprint).matches(&id));
         assert!(!LockedId::Archived(key, fingerprint).matches(&TransferId([3; 32])));
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a lock of 0.3.0 has half a fingerprint")]
+    fn known_issue_lock_of_an_earlier_release_matches_a_collision_of_16_bytes() {
+        let (key, colliding_id) = (FingerprintKey([1; 16]), TransferId([2; 32]));
+        let mut stored = key.compute_fingerprint(&colliding_id);
+        stored[16..].fill(0);
+        assert!(
+            !LockedId::Archived(key, stored).matches(&colliding_id),
+            "known issue: a lock of 0.3.0 has half a fingerprint"
+        );
     }
 }

@@ -11,7 +11,7 @@ use super::{
     archived::{AccountSet, ArchivedSlots},
     packed::PackedSlot,
     recent::RecentLocks,
-    slot::{ArchivedSlot, BorrowedLock, FingerprintKey, LockedId},
+    slot::{ABSENT_FINGERPRINT_HALF, ArchivedSlot, BorrowedLock, FingerprintKey, LockedId},
 };
 use crate::{
     format::{ConflictKind, LogEntry},
@@ -175,13 +175,35 @@ impl LockTable {
     }
 
     /// Flags each account that is locked now as [`Flag::MayBeStale`]. Snapshots store that flag, so one
-    /// in progress gets a copy of the row.
-    pub fn withhold_locked_accounts(&self, accounts: &mut AccountStore) {
+    /// in progress gets a copy of the row. `skips_proofs` omits the accounts with an equivocation proof.
+    pub fn withhold_locked_accounts(&self, accounts: &mut AccountStore, skips_proofs: bool) {
         let recent = self.iter_recent_locks().map(|lock| lock.account);
         for account in self.iter_archived_accounts(AccountIndex(0)).chain(recent) {
-            if self.is_locked(accounts, account) {
+            let is_skipped =
+                skips_proofs && accounts.get_annotations(account).has_flag(Flag::HasProof);
+            if !is_skipped && self.is_locked(accounts, account) {
                 accounts.get_account_mut(account).annotations.set_flag(Flag::MayBeStale);
             }
+        }
+    }
+
+    /// Completes each half fingerprint of release 0.3.0 for whose entry `read_id` returns a matching id.
+    pub fn complete_fingerprints(
+        &mut self,
+        accounts: &mut AccountStore,
+        read_id: impl Fn(LockPosition) -> Option<TransferId>,
+    ) {
+        let complete_slot = |account| {
+            let slot = self.get_archived_slot(accounts, account)?;
+            let prefix = slot.fingerprint.strip_suffix(&ABSENT_FINGERPRINT_HALF)?;
+            let fingerprint = self.fingerprint_key.compute_fingerprint(&read_id(slot.entry?)?);
+            // A stale entry of the archive must not change the lock.
+            let is_locked_id = fingerprint.starts_with(prefix);
+            is_locked_id.then(|| (account, pack_slot(&ArchivedSlot { fingerprint, ..slot })))
+        };
+        let slots = self.iter_archived_accounts(AccountIndex(0)).filter_map(complete_slot);
+        for (account, packed) in Vec::from_iter(slots) {
+            self.set_archived_slot(accounts, account, packed);
         }
     }
 

@@ -42,6 +42,8 @@ pub(crate) struct CertificatePipeline {
     early_certificates: [Vec<CertifyRequest>; TrafficClass::COUNT],
     pub sync_state: SyncState,
     pub covers: CoverCache,
+    /// The last [`crate::Event::CatchUpLimit`].
+    pub catch_up_limit_bytes: Option<u64>,
 }
 
 impl CertificatePipeline {
@@ -75,6 +77,15 @@ impl CertificatePipeline {
             return None;
         }
         let records = task.records.as_mut().expect("only a verified task is ready");
+        // The relay repeats the request, and the next check of the free space decides if a disk is full.
+        let catch_up_bytes = context.outbox.group_commit.catch_up_bytes;
+        if task.permit.role == Role::Relay
+            && records.len() > 0
+            && self.catch_up_limit_bytes.is_some_and(|limit_bytes| catch_up_bytes > limit_bytes)
+        {
+            context.outbox.reject_request(context.now, task.permit, Rejection::Overloaded);
+            return None;
+        }
         // Earlier tasks may have opened the missing accounts while this one was verified.
         if !task.unresolved.is_empty() && !mem::replace(&mut task.is_retried, true) {
             let unresolved = mem::take(&mut task.unresolved);
@@ -208,9 +219,16 @@ impl CertificatePipeline {
             None => ledger.apply_record(&hashed, source),
             Some(accounts) => ledger.apply_imported_record(&hashed, accounts),
         };
+        let changes = context.ledger.get_log().get_changes();
+        let (log_bytes, record_count) = (changes.log.len(), changes.records.len());
         let (result, applied_count) =
             self.apply_leaves(context, &hashed.tree, &hashed.record.indexes, apply);
         if source == RecordSource::CatchUp {
+            let changes = context.ledger.get_log().get_changes();
+            let archive_bytes: usize =
+                changes.records[record_count..].iter().map(|entry| entry.payload.len()).sum();
+            context.outbox.group_commit.catch_up_bytes +=
+                (changes.log.len() - log_bytes + archive_bytes) as u64;
             let age =
                 context.get_unix_time().saturating_sub(find_median_time(&hashed.record.votes));
             self.sync_state.record_catch_up(context.now, age, applied_count as u32);

@@ -1,0 +1,165 @@
+//! The progress of a restore that renames the original files to `discarded.N.*`.
+//!
+//! | marker | original files | undone by |
+//! | --- | --- | --- |
+//! | `discarded.N.restore.pending`, in each directory | some may still have their names | the next start or restore, or the operator |
+//! | `log.restored`, which contains `discarded.N.` | all are renamed | the operator |
+
+use std::io;
+
+use crate::disk::{SUPERSEDED_PREFIX, ignore_absence, open_if_present};
+use crate::log::HEADER_NAME;
+use crate::{Disk, OpenMode, RESTORED_MARKER_NAME, read_file, remove_if_present, replace_file};
+
+/// It follows the discard prefix, so an operator's undo renames it too, which cancels it.
+const PENDING_NAME: &str = "restore.pending";
+/// The pending marker becomes `discarded.N.superseded.restore` once the renames are reverted.
+const REVERTED_NAME: &str = "restore";
+
+/// The markers of a restore in the data directory and the archive directories, which may be the same.
+pub struct RestoreState<'a> {
+    data: &'a dyn Disk,
+    /// The archive directories, and then `data`.
+    disks: Vec<&'a dyn Disk>,
+}
+
+impl<'a> RestoreState<'a> {
+    /// Refers to the markers on `data` and `archives`.
+    pub fn new(data: &'a dyn Disk, archives: impl IntoIterator<Item = &'a dyn Disk>) -> Self {
+        Self { data, disks: archives.into_iter().chain([data]).collect() }
+    }
+
+    pub(crate) fn get_disks(&self) -> &[&'a dyn Disk] {
+        &self.disks
+    }
+
+    pub(crate) fn mark_pending(&self, discard_prefix: &str) -> io::Result<()> {
+        let name = format!("{discard_prefix}{PENDING_NAME}");
+        self.disks.iter().try_for_each(|disk| replace_file(*disk, &name, discard_prefix.as_bytes()))
+    }
+
+    pub(crate) fn mark_restored(&self, discard_prefix: &str) -> io::Result<()> {
+        self.data.rename_file(&format!("{discard_prefix}{PENDING_NAME}"), RESTORED_MARKER_NAME)?;
+        self.data.sync_directory()?;
+        self.remove_pending_markers()
+    }
+
+    /// Gives the original files their names back if a restore has stopped while it renamed them, and
+    /// returns whether it did. It overwrites no file, and may be interrupted and repeated.
+    pub fn undo_pending_restore(&self) -> io::Result<bool> {
+        self.resolve_archive_markers(false)?;
+        let Some(discard_prefix) = find_pending_prefix(self.data)? else { return Ok(false) };
+        // The header loses its name first, and gets it back last. A second one belongs to a newer log.
+        if has_file(self.data, HEADER_NAME)?
+            && has_file(self.data, &format!("{discard_prefix}{HEADER_NAME}"))?
+        {
+            return self.remove_pending_markers().map(|()| false);
+        }
+        self.revert_renames(&discard_prefix).map(|()| true)
+    }
+
+    /// Resolves each pending marker that only an archive directory has. The renames are reverted if
+    /// those in the data directory were, or if `is_recovery_allowed`: a recovery on a wrong data
+    /// directory must retain complete archives.
+    pub fn resolve_archive_markers(&self, is_recovery_allowed: bool) -> io::Result<()> {
+        if find_pending_prefix(self.data)?.is_some() {
+            return Ok(());
+        }
+        for disk in &self.disks {
+            let Some(prefix) = find_pending_prefix(*disk)? else { continue };
+            if has_file(self.data, &get_superseded_name(&prefix, REVERTED_NAME))? {
+                self.revert_renames(&prefix)?;
+            } else if self.find_discard_prefix()?.as_ref() == Some(&prefix) {
+                // The restore has stopped in `mark_restored`.
+                self.data.sync_directory()?;
+                self.remove_pending_markers()?;
+            } else if is_recovery_allowed {
+                self.revert_renames(&prefix)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes `discard_prefix` from the names in each directory that has its pending marker.
+    fn revert_renames(&self, discard_prefix: &str) -> io::Result<()> {
+        let pending_name = format!("{discard_prefix}{PENDING_NAME}");
+        // With a wrong `data`, the header may be in an archive directory.
+        let steps = [false, true]
+            .into_iter()
+            .flat_map(|is_header_step| self.disks.iter().map(move |disk| (*disk, is_header_step)));
+        for (disk, is_header_step) in steps {
+            // The restore has used another directory, or this one is already reverted.
+            if !has_file(disk, &pending_name)? {
+                continue;
+            }
+            for name in disk.list_files()? {
+                if let Some(original_name) = name.strip_prefix(discard_prefix)
+                    && original_name != PENDING_NAME
+                    && !original_name.starts_with(SUPERSEDED_PREFIX)
+                    && (original_name == HEADER_NAME) == is_header_step
+                {
+                    match has_file(disk, original_name)? {
+                        // It is the copy of a marker, which a later undo must not put back.
+                        true => disk.rename_file(
+                            &name,
+                            &get_superseded_name(discard_prefix, original_name),
+                        )?,
+                        false => disk.rename_file(&name, original_name)?,
+                    }
+                }
+            }
+            disk.sync_directory()?;
+        }
+        // This reserves `discard_prefix`, so an operator's undo finds no files that were discarded later.
+        for disk in &self.disks {
+            if ignore_absence(
+                disk.rename_file(
+                    &pending_name,
+                    &get_superseded_name(discard_prefix, REVERTED_NAME),
+                ),
+            )?
+            .is_some()
+            {
+                disk.sync_directory()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Also removes the temporary files of those markers, and markers that an operator has renamed.
+    pub fn remove_pending_markers(&self) -> io::Result<()> {
+        for disk in &self.disks {
+            for name in list_names(*disk)?.iter().filter(|name| name.contains(PENDING_NAME)) {
+                remove_if_present(*disk, name)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns `discarded.N.` of the restore that has left a marker. Release 0.3.0 has not recorded it.
+    pub fn find_discard_prefix(&self) -> io::Result<Option<String>> {
+        let contents = read_file(self.data, RESTORED_MARKER_NAME)?.unwrap_or_default();
+        let restored =
+            String::from_utf8(contents).ok().filter(|text| text.starts_with("discarded."));
+        Ok(find_pending_prefix(self.data)?.or(restored))
+    }
+}
+
+fn find_pending_prefix(disk: &dyn Disk) -> io::Result<Option<String>> {
+    let names = list_names(disk)?;
+    let mut prefixes = names.iter().filter_map(|name| name.strip_suffix(PENDING_NAME));
+    Ok(prefixes.find(|prefix| !prefix.is_empty()).map(str::to_owned))
+}
+
+fn get_superseded_name(discard_prefix: &str, name: &str) -> String {
+    format!("{discard_prefix}{SUPERSEDED_PREFIX}{name}")
+}
+
+fn has_file(disk: &dyn Disk, name: &str) -> io::Result<bool> {
+    Ok(open_if_present(disk, name, OpenMode::Read)?.is_some())
+}
+
+/// A missing directory counts as empty.
+fn list_names(disk: &dyn Disk) -> io::Result<Vec<String>> {
+    Ok(ignore_absence(disk.list_files())?.unwrap_or_default())
+}
