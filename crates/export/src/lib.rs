@@ -9,6 +9,7 @@
 mod checkpoints;
 mod config;
 mod health;
+mod mount_points;
 mod records;
 mod segment;
 mod server;
@@ -18,6 +19,7 @@ mod verify;
 mod volume;
 
 pub use config::Config;
+pub use mount_points::check_mount_points;
 pub use segment::{InvalidSegment, SegmentStore};
 pub use server::{run, run_export};
 pub use source::Source;

@@ -30,13 +30,18 @@ const REPAIR_TIMEOUT: Duration = Duration::from_mins(10);
 const REPAIR_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Continues after the last readable segment. One segment is uploaded while the next is collected.
+///
+/// `next_number` outlasts the call and never decreases, because a missing segment may have been moved.
 pub(crate) async fn export_records(
     source: &Source,
     store: &SegmentStore,
     interval: Duration,
     health: &Health,
+    next_number: &mut u64,
 ) -> Result<Infallible> {
-    let (mut number, last) = health.watch_step(RecordDownload, store.find_end()).await?;
+    let (free_number, last) = health.watch_step(RecordDownload, store.find_end()).await?;
+    let mut previous_number = free_number.checked_sub(1);
+    *next_number = free_number.max(*next_number);
     let (start, omitted) = last.map(|last| (last.compute_end(), last.omitted)).unwrap_or_default();
     // The position may have another meaning in a rebuilt archive.
     let list = source.list_records(start.position, 0).await?;
@@ -52,11 +57,13 @@ pub(crate) async fn export_records(
         loop {
             let segment = segments.recv().await.expect("`collector` outlives this future");
             let (end, record_count) = (segment.header.compute_end(), segment.records.len());
-            health.watch_step(SegmentUpload, store.create_segment(number, segment)).await?;
+            let creation = store.create_segment(*next_number, previous_number, segment);
+            health.watch_step(SegmentUpload, creation).await?;
+            previous_number = Some(*next_number);
+            *next_number += 1;
             health.record_success(SegmentUpload);
             counter!("quorumpay_exporter_records_total").increment(record_count as u64);
             source.acknowledge_records(end.position).await?;
-            number += 1;
         }
     };
     let segment = Segment::new(*source.network.get_id(), start);

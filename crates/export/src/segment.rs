@@ -127,11 +127,16 @@ impl SegmentStore {
     }
 
     /// Fails if the segment exists, so two exporters with one location overwrite nothing. It also fails
-    /// if a directory lacks the previous segment, because an older copy has replaced it.
-    pub(crate) async fn create_segment(&self, number: u64, segment: Segment) -> Result<()> {
+    /// if a directory lacks the segment `previous_number`, because an older copy has replaced it.
+    pub(crate) async fn create_segment(
+        &self,
+        number: u64,
+        previous_number: Option<u64>,
+        segment: Segment,
+    ) -> Result<()> {
         let parts = vec![encode_envelope(MAGIC, &segment.header), codec::encode(&segment.records)];
         drop(segment);
-        if let Some(previous) = number.checked_sub(1) {
+        if let Some(previous) = previous_number {
             self.objects.check_entry(&get_segment_name(previous))?;
         }
         self.objects.create_object(&get_segment_name(number), parts).await

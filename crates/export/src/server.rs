@@ -15,7 +15,7 @@ use quorumpay_service::{
 use tokio::time::sleep_until;
 
 use crate::{
-    Config, ObjectStore, SegmentStore, Source,
+    Config, ObjectStore, SegmentStore, Source, check_mount_points,
     checkpoints::export_checkpoints,
     health::{Activity, Health},
     records::export_records,
@@ -49,7 +49,8 @@ pub fn run(config: &Config) -> Result<()> {
 pub async fn run_export(config: &Config, readiness: Readiness) -> Result<Infallible> {
     let network = config.load_network()?.into();
     let key = load_key_file(&config.key).context("configuration key `key`")?;
-    let objects = ObjectStore::open_or_create(&config.store, LAYOUT)
+    check_mount_points(&config.key, config.store.get_directory())?;
+    let objects = ObjectStore::open_or_create(&config.store, LAYOUT, &config.key)
         .context("configuration table `store`")?;
     let (store, health) = (SegmentStore { objects, network }, Health::new(readiness));
     counter!("quorumpay_exporter_records_total").increment(0);
@@ -59,9 +60,9 @@ pub async fn run_export(config: &Config, readiness: Readiness) -> Result<Infalli
         let connection = connect.await.context("cannot connect to the validator")?;
         anyhow::Ok(Source { network: store.network.clone(), connection })
     };
+    let (interval, mut next_number) = (config.get_segment_interval(), 0);
     let run_record_session = async || {
-        export_records(&connect_source().await?, &store, config.get_segment_interval(), &health)
-            .await
+        export_records(&connect_source().await?, &store, interval, &health, &mut next_number).await
     };
     let (interval_s, mut pending) = (config.get_checkpoint_interval_s(), None);
     let run_checkpoint_session = async || {

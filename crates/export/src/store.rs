@@ -60,6 +60,11 @@ impl StoreConfig {
         Self { secret_access_key_file: file, ..self }
     }
 
+    /// Returns `location`, unless it is a bucket.
+    pub fn get_directory(&self) -> Option<PathBuf> {
+        (!self.location.contains("://")).then(|| self.location.as_str().into())
+    }
+
     fn build_s3_client(&self, bucket: &str) -> Result<impl object_store::ObjectStore> {
         let credentials = (&self.access_key_id, &self.secret_access_key_file);
         let mut builder = match (credentials, self.use_environment_credentials) {
@@ -117,8 +122,12 @@ pub struct ObjectStore {
 
 impl ObjectStore {
     /// Opens the store for a writer. A new directory is private to its owner and group, and its parent
-    /// must exist, so that an unmounted volume is noticed.
-    pub fn open_or_create(config: &StoreConfig, layout: DataLayout) -> Result<Self> {
+    /// must exist, so that an unmounted volume is noticed. Its mount point is listed beside `key_path`.
+    pub fn open_or_create(
+        config: &StoreConfig,
+        layout: DataLayout,
+        key_path: &Path,
+    ) -> Result<Self> {
         let location = &config.location;
         if !location.contains("://") {
             if !Path::new(location).exists() {
@@ -130,7 +139,7 @@ impl ObjectStore {
         }
         let store = Self::open(config)?;
         let volume = store.get_directory().map(|location| {
-            let mut volume = VolumeBinding::new(location, layout);
+            let mut volume = VolumeBinding::new(location, layout, key_path.into());
             // A full disk must not fail the start. `bind_volume` repeats this, and reports the error.
             volume.bind_directory().ok();
             Arc::new(Mutex::new(volume))

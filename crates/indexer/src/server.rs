@@ -4,7 +4,7 @@ use std::{net::SocketAddr, num::NonZeroUsize, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use quorumpay_client::DelegateCredential;
-use quorumpay_export::ObjectStore;
+use quorumpay_export::{ObjectStore, StoreConfig, check_mount_points};
 use quorumpay_http::HttpListener;
 use quorumpay_protocol::{Network, ValidatorIndex};
 use quorumpay_service::{
@@ -82,6 +82,9 @@ impl Indexer {
         let validators = config.list_sources(network.get_committee())?;
         let access = AccessPolicy::load(config, *network.get_id())?;
         let filter = config.parse_filter(&network)?;
+        let parquet_directory = config.parquet.as_ref().and_then(StoreConfig::get_directory);
+        let log_directory = config.data_directory.join("log");
+        check_mount_points(&config.key, parquet_directory.into_iter().chain([log_directory]))?;
         let store = HistoryStore::open(config, *network.get_id(), filter).with_context(|| {
             format!("cannot open {} (`data_directory`)", config.data_directory.display())
         })?;
@@ -140,7 +143,7 @@ fn start_tasks(
     metrics::counter!("quorumpay_indexer_parquet_errors_total").increment(0);
     metrics::gauge!("quorumpay_indexer_overdue_records").set(0);
     if let Some(parquet) = &config.parquet {
-        let objects = ObjectStore::open_or_create(parquet, LAYOUT)
+        let objects = ObjectStore::open_or_create(parquet, LAYOUT, &config.key)
             .context("configuration table `parquet`")?;
         let (network, store) = (sources.network.clone(), sources.store.clone());
         let interval = config.get_parquet_interval();

@@ -21,7 +21,10 @@ pub enum StoreError {
     WrongNetwork { expected: NetworkId, actual: NetworkId },
     #[error("the store has format version {actual}, expected {expected}")]
     UnsupportedVersion { expected: u8, actual: u8 },
-    #[error("`indexes` covers {0} records that `log` lacks; delete `indexes` to rebuild it")]
+    #[error(
+        "`indexes` covers {0} records that `log` lacks; mount its volume, or delete `indexes` to \
+         continue with this log"
+    )]
     ForeignIndexes(u64),
     #[error("the store is corrupt: the log has no payment at {0:?}")]
     MissingPayment(Position),
@@ -32,11 +35,17 @@ pub enum StoreError {
     DamagedJournal { path: PathBuf, offset: usize },
     #[error(
         "the store is corrupt: the log has lost the synced record {0}; restore a copy of \
-         `data_directory`, or start with an empty one"
+         `data_directory`, or start with an empty one. If this is a copy of a running indexer, \
+         delete its `log/synced_end`"
     )]
     LostRecord(u64),
     #[error("{0} is absent or empty; mount its volume, or start with an empty `data_directory`")]
     AbsentLog(PathBuf),
+    #[error(
+        "`log` is not the one that the previous start used; mount its volume, or delete `log_created` \
+         and `indexes` to continue with this log"
+    )]
+    ReplacedLog,
     #[error("{0} is neither a directory nor a link to one; mount its volume, or remove it")]
     NotDirectory(PathBuf),
     #[error("files in {0} have been deleted or replaced")]

@@ -28,6 +28,11 @@ pub fn list_database_entries(directory: &Path) -> io::Result<Vec<DirEntry>> {
         .collect()
 }
 
+/// Returns whether `directory` exists, and has any entry of a database.
+pub fn has_database(directory: &Path) -> io::Result<bool> {
+    Ok(directory.try_exists()? && !list_database_entries(directory)?.is_empty())
+}
+
 /// Returns whether `directory` has a database, and fails unless that has `min_keyspace_count` keyspaces,
 /// a journal and only intact manifests.
 pub fn verify_manifests(directory: &Path, min_keyspace_count: usize) -> Result<bool> {

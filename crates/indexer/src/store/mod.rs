@@ -19,6 +19,7 @@ mod filter;
 mod indexes;
 mod journal;
 mod log;
+mod log_marker;
 mod lookups;
 mod manifests;
 mod options;
@@ -64,7 +65,8 @@ use self::{
     error::Result,
     indexes::Indexes,
     log::{LogEntry, RecordLog},
-    manifests::list_database_entries,
+    log_marker::{LogMarker, check_log_presence},
+    manifests::{has_database, list_database_entries},
     options::ExpiryFilter,
     position::Position,
     table::Key,
@@ -76,8 +78,8 @@ use crate::{Config, number_set::NumberSet};
 /// Slots that one task looks up: enough to outweigh the cost of handing it to another thread.
 const MIN_LOOKUPS_PER_TASK: usize = 128;
 const FILTER_KEY: &str = "accounts";
-/// An empty file in `data_directory`, which outlasts an unmount of the log's volume.
-const LOG_MARKER_NAME: &str = "log_created";
+/// The subdirectory in which a database is created.
+const STAGING_NAME: &str = "database.new";
 /// Each result takes at most 2 MiB until it is serialized, and then counts against the memory budget.
 const MAX_CONCURRENT_QUERIES: usize = 32;
 /// Skipping this many expired index entries takes about as long as a page of 100 entries.
@@ -142,10 +144,18 @@ impl HistoryStore {
         let (cache_bytes, expiry) = (config.get_cache_bytes() / 4, ExpiryFilter::default());
         let open_log = |path: &Path| RecordLog::open(path, network_id, cache_bytes, expiry.clone());
         let open_indexes = |path: &Path| Indexes::open(path, 3 * cache_bytes, &expiry);
+        let log = open_database(&disk, directory, "log", open_log)?;
+        let marker = LogMarker::verify_log(&disk, &log)?;
+        // Releases before 0.4.0 write no marker, and the rebuild deletes their only reference to the log.
+        if marker.is_first_start()
+            && let Some(checkpoint) = Indexes::read_outdated_checkpoint(&directory.join("indexes"))
+        {
+            find_replay_start(&log, checkpoint)?;
+        }
         let store = Self {
             network_id,
             filter,
-            log: open_database(&disk, directory, "log", open_log)?,
+            log,
             indexes: open_database(&disk, directory, "indexes", open_indexes)?.into(),
             waiters: Waiters::default(),
             credit_counts: CountCache::new(MAX_CACHED_COUNTS),
@@ -157,8 +167,6 @@ impl HistoryStore {
             writer: Mutex::default(),
             _lock: lock,
         };
-        File::create(directory.join(LOG_MARKER_NAME))?;
-        disk.sync_directory()?;
         if !store.filter.is_subset(&store.log.load_metadata(FILTER_KEY)?) {
             return Err(StoreError::WiderFilter);
         }
@@ -168,11 +176,8 @@ impl HistoryStore {
             // A new source may bring missing payments that `find_gap_fill` cannot recognize.
             store.log.save_comparison(Comparison { is_outdated: true, ..comparison })?;
         }
-        let start = *store.log.lock_start();
-        let end = max_by_key(start, store.indexes.load_checkpoint()?, |cursor| cursor.position);
-        if store.log.read_chain(end.get_record_count())? != Some(end.chain) {
-            return Err(StoreError::ForeignIndexes(end.get_record_count()));
-        }
+        let end = find_replay_start(&store.log, store.indexes.load_checkpoint()?)?;
+        store.log.delete_expired_records()?;
         let mut writer = Writer { end, flush_thread: None, subset_id_budget: 0 };
         while let Some(entry) = store.log.read_entry(writer.end.get_record_count())? {
             let mut end = writer.end;
@@ -180,7 +185,7 @@ impl HistoryStore {
             store.index_entries(&mut writer, &[entry], end)?;
         }
         store.log.confirm_end(writer.end)?;
-        store.log.flush_gaps()?;
+        marker.save_marker(&disk, &store.log)?;
         *store.writer.lock() = Some(writer);
         Ok(store)
     }
@@ -385,31 +390,24 @@ impl HistoryStore {
     }
 }
 
-/// Fails if `directory` has had a log, and now has none. A new log would acknowledge records that the
-/// original one lacks.
-fn check_log_presence(directory: &Path) -> Result<()> {
-    let has_database = |name| -> Result<bool> {
-        let path = directory.join(name);
-        Ok(path.try_exists()? && !list_database_entries(&path)?.is_empty())
-    };
-    // Releases before 0.4.0 write no marker.
-    let had_log = directory.join(LOG_MARKER_NAME).try_exists()? || has_database("indexes")?;
-    match had_log && !has_database("log")? {
-        true => Err(StoreError::AbsentLog(directory.join("log"))),
-        false => Ok(()),
+/// Returns where the replay into indexes with `checkpoint` starts, or fails if `log` lacks their records.
+fn find_replay_start(log: &RecordLog, checkpoint: ArchiveCursor) -> Result<ArchiveCursor> {
+    let start = max_by_key(*log.lock_start(), checkpoint, |cursor| cursor.position);
+    match log.read_chain(start.get_record_count())? == Some(start.chain) {
+        true => Ok(start),
+        false => Err(StoreError::ForeignIndexes(start.get_record_count())),
     }
 }
 
-/// Opens the database `name` in `directory`, which is that of `disk`. A new one is created under
-/// another name first, because creation takes many steps and a crash can interrupt it. Outdated
-/// indexes are replaced by empty ones.
+/// Opens or creates the database `name` in `directory`, which is that of `disk`. Outdated indexes are
+/// replaced by empty ones.
 fn open_database<T>(
     disk: &OsDisk,
     directory: &Path,
     name: &str,
     open: impl Fn(&Path) -> Result<T>,
 ) -> Result<T> {
-    let (path, temporary_path) = (directory.join(name), directory.join(format!("{name}.new")));
+    let path = directory.join(name);
     if !path.is_dir() && (path.try_exists()? || path.is_symlink()) {
         return Err(StoreError::NotDirectory(path));
     }
@@ -417,16 +415,10 @@ fn open_database<T>(
     if path.join("version").try_exists()? && !path.join("lock").try_exists()? {
         File::create(path.join("lock"))?;
     }
-    if !path.try_exists()? {
-        if temporary_path.try_exists()? {
-            fs::remove_dir_all(&temporary_path)?;
-        }
-        fs::create_dir(&temporary_path)?;
-        drop(open(&temporary_path)?);
-        fs::rename(&temporary_path, &path)?;
-    }
+    fs::create_dir_all(&path)?;
     fs::set_permissions(&path, Permissions::from_mode(DIRECTORY_MODE))?;
     disk.sync_directory()?;
+    create_database(&path, &open)?;
     match open(&path) {
         Err(StoreError::OutdatedIndexes) => {
             tracing::info!("rebuilding the indexes, which are damaged or precede format version 4");
@@ -435,6 +427,29 @@ fn open_database<T>(
         }
         result => result,
     }
+}
+
+/// Creates a database unless `directory`, which may be a mount point, has one. A crash can interrupt
+/// that, so it happens in [`STAGING_NAME`]. `version` is moved last, and the next start continues until then.
+fn create_database<T>(directory: &Path, open: impl Fn(&Path) -> Result<T>) -> Result<()> {
+    let staging_path = directory.join(STAGING_NAME);
+    if !has_database(directory)? {
+        fs::create_dir_all(&staging_path)?;
+        File::open(directory)?.sync_all()?;
+        delete_database(&staging_path)?;
+        drop(open(&staging_path)?);
+    } else if !staging_path.try_exists()? {
+        return Ok(());
+    }
+    if !directory.join("version").try_exists()? {
+        let mut entries = list_database_entries(&staging_path)?;
+        entries.sort_by_key(|entry| entry.file_name() == "version");
+        for entry in entries {
+            fs::rename(entry.path(), directory.join(entry.file_name()))?;
+            File::open(directory)?.sync_all()?;
+        }
+    }
+    Ok(fs::remove_dir_all(staging_path)?)
 }
 
 /// Keeps `directory` itself, which may be a mount point or a symbolic link. `version` is deleted first,
@@ -465,9 +480,13 @@ pub(crate) mod tests {
     use super::*;
 
     pub fn open_store(directory: &Path) -> Arc<HistoryStore> {
+        open_network_store(directory, NetworkId([0; 32]))
+    }
+
+    pub fn open_network_store(directory: &Path, network_id: NetworkId) -> Arc<HistoryStore> {
         let http = HttpConfig::new(([127, 0, 0, 1], 0).into());
         let config = Config::new("".into(), "".into(), directory.into(), http);
-        HistoryStore::open(&config, NetworkId([0; 32]), AccountFilter(None)).unwrap().into()
+        HistoryStore::open(&config, network_id, AccountFilter(None)).unwrap().into()
     }
 
     /// Commits a batch of 8 transfers, and then its 254 proper subsets. Returns the number of stored ids.
@@ -503,6 +522,35 @@ pub(crate) mod tests {
         let id_count =
             count_subset_ids(AccountFilter(Some([TestNetwork::derive_address(10)].into())));
         assert!(id_count < 255, "known issue: each subset has a stored id");
+    }
+
+    #[test]
+    fn interrupted_creation_of_a_log_on_a_mount_point_is_repeated() {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = OsDisk::open(directory.path()).unwrap();
+        fs::create_dir(directory.path().join("log")).unwrap();
+        let create_incomplete_log = |path: &Path| -> Result<()> {
+            fjall::Database::builder(path).open()?;
+            Err(StoreError::Poisoned)
+        };
+        open_database(&disk, directory.path(), "log", create_incomplete_log).unwrap_err();
+        assert_eq!(open_store(directory.path()).get_record_numbers().unwrap(), 0..0);
+    }
+
+    #[test]
+    fn interrupted_move_of_a_new_log_is_completed() {
+        for moved_names in ["0.jnl", "keyspaces", "lock", "synced_end"].into_iter().powerset() {
+            let directory = tempfile::tempdir().unwrap();
+            let [path, staging_path] =
+                ["log", "log/database.new"].map(|name| directory.path().join(name));
+            fs::create_dir_all(&staging_path).unwrap();
+            RecordLog::open(&staging_path, NetworkId([0; 32]), 0, ExpiryFilter::default()).unwrap();
+            for name in moved_names {
+                fs::rename(staging_path.join(name), path.join(name)).unwrap();
+            }
+            assert_eq!(open_store(directory.path()).get_record_numbers().unwrap(), 0..0);
+            assert!(!staging_path.exists());
+        }
     }
 
     #[test]

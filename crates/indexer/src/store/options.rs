@@ -88,20 +88,46 @@ impl CompactionFilter for ExpiryFilter {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use quorumpay_protocol::{NetworkId, testing::TestNetwork};
 
-    #[test]
-    fn compaction_drops_exactly_the_entries_of_deleted_records() {
-        let (directory, filter) = (tempfile::tempdir().unwrap(), ExpiryFilter::default());
+    use super::*;
+    use crate::store::{RecordLog, RecordOrigin, tests::open_store};
+
+    /// Returns whether the entries of records 4 and 5 outlast a compaction with `filter`.
+    fn compact_entries(filter: &ExpiryFilter) -> [bool; 2] {
+        let directory = tempfile::tempdir().unwrap();
         let database =
             filter.configure_database(directory.path(), &["ids"]).unwrap().open().unwrap();
         let keyspace = database.keyspace("ids", get_paged_options).unwrap();
         keyspace.insert("expired", codec::encode(&Position::new(4, 4095, 4095))).unwrap();
         keyspace.insert("retained", codec::encode(&Position::new(5, 0, 0))).unwrap();
         keyspace.rotate_memtable_and_wait().unwrap();
-        filter.set_deleted_count(5);
         keyspace.major_compact().unwrap();
-        let is_present = ["expired", "retained"].map(|key| keyspace.contains_key(key).unwrap());
-        assert_eq!(is_present, [false, true]);
+        ["expired", "retained"].map(|key| keyspace.contains_key(key).unwrap())
+    }
+
+    #[test]
+    fn compaction_drops_exactly_the_entries_of_deleted_records() {
+        let filter = ExpiryFilter::default();
+        filter.set_deleted_count(5);
+        assert_eq!(compact_entries(&filter), [false, true]);
+    }
+
+    #[test]
+    fn log_drops_no_index_entry_before_it_is_accepted() {
+        let (directory, keys) = (tempfile::tempdir().unwrap(), TestNetwork::new(4, &[1]));
+        let records = (0..5).map(|sender| {
+            let transfer = keys.sign_transfer(sender, 0, &[(9, 1)]);
+            keys.certify_batch(&[transfer]).verify(&keys.network).unwrap()
+        });
+        let store = open_store(directory.path());
+        store.commit_records(records.collect(), RecordOrigin::Source).unwrap();
+        assert!(store.log.expire_records(5).unwrap());
+        drop(store);
+        let (path, filter) = (directory.path().join("log"), ExpiryFilter::default());
+        let log = RecordLog::open(&path, NetworkId([0; 32]), 0, filter.clone()).unwrap();
+        assert_eq!(compact_entries(&filter), [true, true]);
+        log.delete_expired_records().unwrap();
+        assert_eq!(compact_entries(&filter), [false, true]);
     }
 }

@@ -184,10 +184,13 @@ async fn pages_are_not_current_while_a_quorum_of_archives_is_unread() {
     assert!(!fixture.read_feed(None).await.1.is_current);
 
     fixture.archives[0].lock().is_withholding = false;
-    fixture.publish_entries(0, []).await;
-    let page = client.read_history(&address, None, 1).await.unwrap();
-    assert_eq!((page.is_current, page.entries.len()), (true, 1));
-    assert!(fixture.read_feed(None).await.1.is_current);
+    // After a slow commit, the indexer must list the other archives again before a page is current.
+    wait_for_value(true, async || {
+        let page = client.read_history(&address, None, 1).await.unwrap();
+        assert!(!page.is_current || page.entries.len() == 1, "a current page lacks the payment");
+        page.is_current && fixture.read_feed(None).await.1.is_current
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -2,6 +2,7 @@
 
 use std::{fs, net::TcpListener, path::PathBuf};
 
+use futures::FutureExt;
 use quorumpay_export::{ExportSummary, StoreConfig, verify_export};
 use quorumpay_protocol::{CheckpointRank, message::Rejection};
 use quorumpay_service::Readiness;
@@ -322,6 +323,32 @@ async fn export_continues_on_a_volume_that_is_mounted_before_the_first_segment()
     assert_eq!(read_summary(&fixture).await.transfer_count, 10);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn start_is_refused_without_a_volume_that_an_earlier_start_has_listed() {
+    let mut fixture = crate::parquet::configure_parquet().await;
+    let config = fixture.build_exporter_config();
+    fs::remove_dir_all(&fixture.config.data_directory).unwrap();
+    for (name, key) in
+        [("data", &fixture.config.key), ("parquet", &fixture.config.key), ("export", &config.key)]
+    {
+        fs::create_dir(fixture.get_path(name)).unwrap();
+        let mount_point = fixture.get_path(name).canonicalize().unwrap();
+        fs::write(key.with_added_extension("mounts"), mount_point.to_str().unwrap()).unwrap();
+        let error = match name {
+            "export" => quorumpay_export::run_export(&config, Readiness::new())
+                .now_or_never()
+                .and_then(Result::err),
+            _ => fixture.open_indexer().err(),
+        };
+        let message = format!("{:#}", error.expect("the start is refused"));
+        assert!(message.contains(&format!("{name} is no longer a mount point")), "{message}");
+        assert_eq!(fs::read_dir(mount_point).unwrap().count(), 0);
+        fs::remove_file(key.with_added_extension("mounts")).unwrap();
+    }
+    fixture.restart_indexer();
+}
+
+/// No start has listed the mount point, as with a key in a read-only directory.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "known issue: an export starts on a mount point")]
 async fn known_issue_exporter_without_its_volume_acknowledges_records() {

@@ -150,6 +150,31 @@ async fn open_old_store(archive: &[u8]) -> Fixture {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn first_start_refuses_a_log_that_lacks_the_records_of_flushed_old_indexes() {
+    let mut fixture = Fixture::start();
+    fixture.stop_indexer().await;
+    fixture.swap_volume("data/log");
+    std::fs::remove_dir_all(&fixture.config.data_directory).unwrap();
+    tar::Archive::new(GzDecoder::new(STORE_V2)).unpack(&fixture.config.data_directory).unwrap();
+    // The earlier release stores this checkpoint if it flushes its indexes after the first record.
+    let ([record, ..], mut end) = (build_records(&fixture.keys), ArchiveCursor::default());
+    end.advance(&record.verify(&fixture.keys.network).unwrap().compute_id());
+    let database = fjall::Database::builder(fixture.get_path("data/indexes")).open().unwrap();
+    let metadata = database.keyspace("metadata", Default::default).unwrap();
+    metadata.insert("checkpoint", codec::encode(&end)).unwrap();
+    drop((metadata, database));
+
+    fixture.swap_volume("data/log");
+    for _ in 0..2 {
+        let error = fixture.open_indexer().err().expect("the earlier log is refused");
+        assert!(format!("{error:#}").contains("mount its volume"), "{error:#}");
+    }
+    fixture.swap_volume("data/log");
+    fixture.restart_indexer();
+    assert_serves_records(&fixture).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn history_cursor_of_version_3_continues_in_the_order_of_arrival() {
     let (fixture, mut end) = (Fixture::start(), ArchiveCursor::default());
     for (sender, time_ms) in [(1, 40), (2, 10), (3, 30), (4, 20)] {
@@ -189,4 +214,16 @@ async fn known_issue_log_of_release_0_2_pins_block_indexes_in_memory() {
     fixture.restart_indexer();
     fixture.stop_indexer().await;
     assert!(!is_pinning(&fixture), "known issue: the log pins block indexes");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn old_store_opens_after_a_copy_that_has_written_the_log_before_the_indexes() {
+    let mut fixture = Fixture::start();
+    fixture.stop_indexer().await;
+    std::fs::remove_dir_all(&fixture.config.data_directory).unwrap();
+    tar::Archive::new(GzDecoder::new(STORE_V2)).unpack(&fixture.config.data_directory).unwrap();
+    let journal = std::fs::File::open(fixture.get_path("data/log/0.jnl")).unwrap();
+    journal.set_modified(std::time::UNIX_EPOCH).unwrap();
+    fixture.restart_indexer();
+    assert_serves_records(&fixture).await;
 }

@@ -117,8 +117,9 @@ impl RecordLog {
         Ok((entries[0].0, codec::encode(&gap)))
     }
 
-    /// Deletes the records before the start, which is durable.
-    pub(super) fn delete_expired_records(&self) -> Result<()> {
+    /// Deletes the records before the start, which is durable. Compactions then drop their index entries,
+    /// so the indexes must belong to this log.
+    pub(in crate::store) fn delete_expired_records(&self) -> Result<()> {
         let numbers =
             [self.load_metadata(DELETED_COUNT_KEY)?, self.start.read().get_record_count()];
         let positions = numbers.map(|number| Position::new(number, 0, 0).0);

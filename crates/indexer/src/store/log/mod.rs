@@ -208,7 +208,6 @@ impl RecordLog {
         log.metadata.insert(IDENTITY_KEY, codec::encode(&identity))?;
         // A commit that a kill interrupted before its sync is about to become visible.
         log.database.persist(PersistMode::SyncAll)?;
-        log.delete_expired_records()?;
         log.delete_old_chunks()?;
         Ok(log)
     }
