@@ -46,6 +46,7 @@ pub use quorumpay_driver::{
     self as driver, CertifiedTransfer, Completion, Failure, Operation, Outcome, PendingReason,
     Refusal, Reply, SlotReport, VerifiedOperation, Verifier, verify_operations,
 };
+pub use route::estimate_direct_upload_time;
 pub use router::{GatewayRanking, GatewayRouter, RouterAction, RouterEvent, RouterOutput};
 pub use validator_connection::{ConnectionError, VALIDATOR_OPTIONS, ValidatorConnection};
 pub use validator_links::ValidatorLinks;

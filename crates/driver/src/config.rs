@@ -49,7 +49,7 @@ impl Default for DriverConfig {
 /// A connection closes if one frame takes longer.
 const MAX_UPLOAD_TIME: Duration = Duration::from_secs(60);
 
-pub(crate) fn estimate_upload_time(output_upload_time: Duration, output_count: usize) -> Duration {
+pub fn estimate_upload_time(output_upload_time: Duration, output_count: usize) -> Duration {
     MAX_UPLOAD_TIME.min(output_upload_time * output_count as u32)
 }
 

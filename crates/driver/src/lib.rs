@@ -44,7 +44,7 @@ mod verifier;
 mod voting;
 
 pub use candidate::TransferClass;
-pub use config::{DriverConfig, SpareVotes};
+pub use config::{DriverConfig, SpareVotes, estimate_upload_time};
 pub use driver::Driver;
 pub use operation::{
     Operation, VerifiedOperation, build_read_request, check_address_count, verify_operations,

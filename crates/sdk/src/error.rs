@@ -76,7 +76,7 @@ impl From<WalletError> for SdkError {
             Cancelled(_) => "cancelled",
             Corrupt(_) => "corrupt_store",
             Fenced | InUse(_) => "in_use",
-            Indeterminate(_) => "indeterminate",
+            Indeterminate(_) | UnfetchedTransfers(_) | UnknownKey(_) => "indeterminate",
             InsufficientFunds { .. } => "insufficient_funds",
             InvalidRecipient => "invalid_recipient",
             KeyConflict(_) => "key_conflict",

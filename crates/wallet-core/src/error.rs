@@ -37,6 +37,13 @@ pub enum WalletError {
     /// The wallet has forgotten the payment, so its idempotency key can be used again.
     #[error("the payment was not signed before its timeout, and will not be made: {}", describe_delay(.0))]
     NotSent(Option<Obstacle>),
+    /// Replaces [`Self::NotSent`] while [`Progress::has_unfetched_transfers`](crate::Progress) is set.
+    #[error(
+        "the payment was not signed before its timeout, but another copy of this wallet may have \
+         made it in a transfer that is not fetched yet: {}. Repeat it under the same idempotency key",
+        describe_delay(.0)
+    )]
+    UnfetchedTransfers(Option<Obstacle>),
     /// The wallet holds the payment, and makes it exactly once, after a restart too.
     #[error("the payment is not final at its timeout, and the wallet keeps it: {}", describe_delay(.0))]
     Timeout(Option<Obstacle>),
@@ -72,6 +79,12 @@ pub enum WalletError {
          the payment under the same idempotency key or check the account's history"
     )]
     Indeterminate(IdempotencyKey),
+    /// A cancellation named a key that the store lacks. It has dropped the payments of its other keys.
+    #[error(
+        "this store has no payment with the key {0:?}, but another copy of this wallet may have made \
+         one. Check the account's history"
+    )]
+    UnknownKey(IdempotencyKey),
     /// The payment stays queued, and the wallet can still make it.
     #[error(
         "payment {0:?} stays queued, because a transfer whose certificate is missing may have made \
@@ -165,6 +178,14 @@ impl From<io::Error> for WalletError {
 }
 
 impl WalletError {
+    /// Returns the error of a payment that is dropped unsigned at its timeout.
+    pub fn new_expired(obstacle: Option<Obstacle>, has_unfetched_transfers: bool) -> Self {
+        match has_unfetched_transfers {
+            true => Self::UnfetchedTransfers(obstacle),
+            false => Self::NotSent(obstacle),
+        }
+    }
+
     pub fn check_version(expected: u32, actual: u32) -> Result<(), Self> {
         (actual == expected).then_some(()).ok_or(Self::UnsupportedVersion { expected, actual })
     }

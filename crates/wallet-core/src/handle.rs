@@ -86,7 +86,8 @@ impl WalletHandle {
 
     /// Durably drops the unsigned payments with `keys` and frees those keys, or fails with
     /// [`WalletError::AlreadySigned`] and drops none. After dropping a payment that an unknown transfer
-    /// may have made, it fails with [`WalletError::Indeterminate`].
+    /// may have made, it fails with [`WalletError::Indeterminate`]. For an unused key that another copy may
+    /// have paid, it fails with [`WalletError::UnknownKey`].
     ///
     /// It first waits for a check for such transfers, unless one has succeeded since the opening. The
     /// payments stay queued until then. If the wallet stops, its next opening completes the cancellation.

@@ -45,7 +45,7 @@ pub use directory::WalletDirectory;
 pub use file_store::FileStore;
 pub use key_file::{KeyFile, generate_key};
 pub use network_time::{fetch_gateway_time, fetch_network_time};
-pub use other_copies::run_copy_check;
+pub use other_copies::{complete_copy_check, run_copy_check};
 pub use quorumpay_wallet_core::*;
 pub use routes::RouteRotation;
 pub use signer::{Signer, SignerError};

@@ -17,6 +17,15 @@ pub async fn run_copy_check<S: Store>(
     client: Client,
 ) -> Result<WalletMachine<S>, WalletError> {
     machine.commit_changes()?;
+    complete_copy_check(&mut machine, client).await?;
+    machine.discard_uncommitted_changes()
+}
+
+/// Completes a started check and commits nothing, so `machine` has the findings only in memory.
+pub async fn complete_copy_check<S: Store>(
+    machine: &mut WalletMachine<S>,
+    client: Client,
+) -> Result<(), WalletError> {
     let (network, address) = (machine.get_network().clone(), machine.get_address());
     let AccountKey::Local(key) = machine.get_key().clone() else {
         return Err(WalletError::WrongKey);
@@ -33,5 +42,5 @@ pub async fn run_copy_check<S: Store>(
         let retry_time = machine.get_next_timeout().filter(|_| machine.is_checking_copies());
         sleep_until(start + retry_time.unwrap_or_default()).await;
     }
-    machine.discard_uncommitted_changes()
+    Ok(())
 }

@@ -8,9 +8,9 @@ use std::{
 use futures::{StreamExt, future::try_join, stream::FuturesUnordered};
 use quorumpay_client::{Client, Failure, Route, VALIDATOR_OPTIONS, ValidatorConnection};
 use quorumpay_protocol::{
-    Network, Sequence, Slot, ValidatorIndex,
+    Certificate, Network, Sequence, Slot, ValidatorIndex,
     access::{QueryScope, SlotProof, SlotQuery},
-    message::{Rejection, Request, Response, SlotStatus},
+    message::{ReadRequest, Rejection, Request, Response, SlotStatus},
 };
 use quorumpay_service::Clock;
 use tokio::{
@@ -90,6 +90,22 @@ pub(crate) async fn collect_replies(
         return ActionResult::QueryGateway { reads, report };
     }
     ActionResult::QueryState(replies)
+}
+
+/// Returns the verified certificate of the account's last transfer, if it has `sequence` and a validator
+/// serves it.
+pub(crate) async fn fetch_last_certificate(
+    network: &Network,
+    signer: &AccountSigner,
+    sequence: Sequence,
+) -> Option<Certificate> {
+    let slot = Slot { sender: signer.address, sequence };
+    let read = ReadRequest { nonce: rand::random(), addresses: vec![slot.sender] };
+    let state_query = StateQuery { read, slot, grace_period: Duration::MAX };
+    let proofs = SlotProofs { signer, signed: Mutex::default() };
+    let replies = query_validators(network, &proofs, &state_query, QUERY_TIMEOUT).await;
+    (replies.into_values().filter_map(|reply| Some(*reply.certificate?)))
+        .find(|found| *found.transfer.get_slot() == slot && found.verify(network).is_ok())
 }
 
 /// Returns the replies that arrive within the state query's grace period after the first quorum.

@@ -13,6 +13,7 @@ use crate::{
     AccountKey, Dispatcher, Payment, Progress, Receipt, RestorePolicy, Signer, Store, WalletError,
     WalletHandle, WalletMachine,
     history_client::{HistoryClient, IMPORT_TIMEOUT},
+    query_client::fetch_last_certificate,
     signer::AccountSigner,
     worker::run_worker,
 };
@@ -89,8 +90,8 @@ impl Wallet {
         }
     }
 
-    /// Imports the missing transfers from the indexers at `urls`, and keeps a partial result. It
-    /// fails if each indexer has failed or timed out.
+    /// Imports the missing transfers from the indexers at `urls`, and the account's last one also from
+    /// the validators. It keeps a partial result, and fails if a transfer is still missing.
     pub async fn import_history(&self, urls: &[String]) -> Result<(), WalletError> {
         let mut failures = Vec::new();
         for url in urls {
@@ -98,6 +99,7 @@ impl Wallet {
                 failures.push(format!("indexer {url} failed: {error:#}"));
             }
         }
+        self.import_from_validators().await?;
         let cause =
             if urls.is_empty() { "no indexer is listed".into() } else { failures.join("; ") };
         let is_complete = self.get_progress()?.missing_transfer_count == 0;
@@ -109,6 +111,18 @@ impl Wallet {
         drop(self.handle);
         // The task fails only by a panic, which the runtime has reported.
         let _ = self.worker.await;
+    }
+
+    /// A gateway's reply to a state query has no certificate, so the last transfer can be missing too.
+    async fn import_from_validators(&self) -> Result<(), WalletError> {
+        let Progress { next_sequence, missing_sequences, .. } = self.get_progress()?;
+        if let Some(last) = next_sequence.get_previous()
+            && missing_sequences.last().is_some_and(|range| range.contains(&last.0))
+            && let Some(found) = fetch_last_certificate(&self.network, &self.signer, last).await
+        {
+            self.import_certificates(vec![found]).await?;
+        }
+        Ok(())
     }
 
     async fn import_from_indexer(&self, url: &str) -> anyhow::Result<()> {

@@ -135,7 +135,8 @@ export class Wallet {
 
   /**
    * Drops these payments and frees their keys, or throws `already_signed` and drops none. After
-   * dropping one that an unknown transfer may have made, it throws `indeterminate`.
+   * dropping one that an unknown transfer may have made, it throws `indeterminate`. So it does for
+   * an unused key that another copy of the wallet may have paid.
    */
   cancelPayments(keys: readonly string[]): Promise<void> {
     return this.sendKeys("cancel_payments", keys);

@@ -15,6 +15,15 @@ use crate::{
 /// The largest output, of 107 bytes, at 256 kbit/s.
 const OUTPUT_UPLOAD_TIME: Duration = Duration::from_micros(3350);
 
+/// Returns the time that a direct client allows for `output_count` outputs to reach all validators.
+pub fn estimate_direct_upload_time(network: &Network, output_count: usize) -> Duration {
+    quorumpay_driver::estimate_upload_time(get_output_upload_time(network), output_count)
+}
+
+fn get_output_upload_time(network: &Network) -> Duration {
+    OUTPUT_UPLOAD_TIME * network.get_committee().get_size() as u32
+}
+
 #[derive(Clone)]
 struct Tag {
     caller_tag: u64,
@@ -33,7 +42,7 @@ impl DirectBackend {
     pub fn new(network: Arc<Network>, config: &ClientConfig) -> Self {
         let driver_config = DriverConfig {
             timeout: config.timeout,
-            output_upload_time: OUTPUT_UPLOAD_TIME * network.get_committee().get_size() as u32,
+            output_upload_time: get_output_upload_time(&network),
             ..DriverConfig::default()
         };
         let driver = Driver::new(network.clone(), driver_config, rand::random());

@@ -5,5 +5,5 @@ mod direct;
 mod gateways;
 
 pub use backend::Backend;
-pub use direct::DirectBackend;
+pub use direct::{DirectBackend, estimate_direct_upload_time};
 pub use gateways::GatewayBackend;

@@ -183,6 +183,23 @@ fn slow_upload_is_not_repeated_for_resubmissions() {
     assert_eq!(simulation.get_certificate(resubmission).transfer, transfer.transfer);
 }
 
+/// Relays have certified the transfer during its upload, and its certificate takes 15 s to download.
+#[test]
+#[should_panic(expected = "known issue: the certificate was requested again")]
+fn known_issue_direct_payroll_repeats_its_slow_certificate_download() {
+    let config = DriverConfig { output_upload_time: to_duration(200), ..DriverConfig::default() };
+    let mut simulation = Simulation::with_config(4, config);
+    let transfer = simulation.sign_transfer(0, 0, &[(1, 1); 100]);
+    simulation.apply_transfer(0..4, &transfer);
+    simulation.submit_transfer(&transfer);
+    simulation.run_for(1);
+    simulation.set_queueing_delay(0..4, 15_000);
+    simulation.run_for(3000);
+    let request_count =
+        simulation.count_requests(|each| matches!(each, Request::GetCertificate(_)));
+    assert!(request_count <= 1, "known issue: the certificate was requested again");
+}
+
 #[test]
 fn rejected_lookup_pauses_other_queries_only_if_it_was_not_cancelled() {
     // Only a late reply with 200 outputs causes a cancellation.

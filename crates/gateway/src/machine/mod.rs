@@ -38,8 +38,10 @@ use verification::verify_in_parallel;
 const MAX_QUEUEING_TIME: Duration = Duration::from_millis(300);
 /// The interval of that check.
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(50);
-/// The queue of each class. Half of it holds that time of 170,000 payments/s.
+/// The queue of each class but reads. Half of it holds that time of 170,000 payments/s.
 const QUEUE_CAPACITY: usize = 16 << 20;
+/// Half of it holds that time of the reads' budget. A queued read takes several times its cost in memory.
+const READ_QUEUE_CAPACITY: usize = 6 << 20;
 /// Finding a forgery in a batch costs about this many valid signatures.
 const FORGERY_WEIGHT: usize = 4;
 
@@ -91,7 +93,13 @@ impl<T: Clone + Send> GatewayMachine<T> {
         Self {
             driver: Driver::new(network.clone(), config, seed),
             network,
-            queues: Class::ALL.map(|_| FairQueue::new(QUEUE_CAPACITY)),
+            queues: Class::ALL.map(|class| {
+                FairQueue::new(if class == Class::Read {
+                    READ_QUEUE_CAPACITY
+                } else {
+                    QUEUE_CAPACITY
+                })
+            }),
             admission: Admission::new(max_in_flight.saturating_mul(PAYMENT_BYTES)),
             clients: Clients::default(),
             large_reply_budgets: Default::default(),

@@ -44,6 +44,17 @@ fn unfunded_future_sequences_stay_within_the_restricted_share() {
 }
 
 #[test]
+fn read_queue_holds_only_what_its_budget_admits_before_the_timeout() {
+    let (mut simulation, read) = (Simulation::new(), build_read(0, 0));
+    let reads = (0..300_000).map(|tag| (tag, read.clone()));
+    simulation.machine.submit_operations(simulation.now, FLOODING_CLIENT, reads);
+    simulation.machine.poll(simulation.now);
+    // 300 ms of 250,000 reads per second.
+    let open_count = simulation.machine.get_open_count();
+    assert!((75_000..80_000).contains(&open_count), "{open_count} reads are not shed");
+}
+
+#[test]
 fn reads_with_an_unreachable_min_sequence_stay_within_the_restricted_share() {
     let (mut simulation, read) = (Simulation::new(), build_read(0, u64::MAX));
     let tags = simulation.run_load(1000, |simulation, _| {

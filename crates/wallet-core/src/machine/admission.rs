@@ -75,6 +75,19 @@ impl<S: Store> WalletMachine<S> {
             .ok_or(WalletError::PossibleRepeat { keys, missing_transfer_count })
     }
 
+    /// Ends the unconfirmed provisional payments that `is_repeat` selects with [`WalletError::PossibleRepeat`].
+    pub(super) fn refuse_provisional_repeats(&mut self, is_repeat: impl Fn(&Payment) -> bool) {
+        let missing_transfer_count = self.state.count_missing_transfers();
+        let repeats = self.provisional.iter_payments().filter(|payment| is_repeat(payment));
+        let keys = repeats.map(|payment| payment.key.clone());
+        for key in Vec::from_iter(keys.filter(|key| !self.confirmed_keys.contains(key))) {
+            self.provisional.remove_payment(&key);
+            let error =
+                WalletError::PossibleRepeat { keys: vec![key.clone()], missing_transfer_count };
+            self.results.push((key, Err(error)));
+        }
+    }
+
     /// Exempts `keys` from [`Self::check_repeats`] until the wallet is closed. Payments that a missing
     /// transfer blocks continue once all of their keys are exempt.
     pub fn confirm_repeats(&mut self, keys: impl IntoIterator<Item = IdempotencyKey>) {
@@ -91,7 +104,10 @@ impl<S: Store> WalletMachine<S> {
                 (transfer.get_slot().sequence, self.is_from_other_device(transfer));
             let is_own =
                 self.state.resolve_transfer(transfer_id, certificate, is_from_other_device)?;
-            if self.state.remove_missing_sequence(sequence) && !is_own && !is_from_other_device {
+            let is_foreign = self.state.remove_missing_sequence(sequence) && !is_own;
+            if is_foreign && is_from_other_device {
+                self.record_unnumbered_outputs(transfer);
+            } else if is_foreign {
                 self.state.record_foreign_outputs(transfer);
                 if sequence >= self.state.restrictions.blocking_sequence {
                     self.end_outdated_payments(self.state.restrictions.blocked_count);
@@ -108,7 +124,7 @@ impl<S: Store> WalletMachine<S> {
         if self.search.has_failed {
             self.skip_used_slots();
         }
-        self.state.update_missing_sequences(Vec::clear);
+        self.state.forget_missing_sequences();
         self.unblock_payments();
     }
 

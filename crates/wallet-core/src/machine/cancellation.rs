@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{CopyStatus, InFlight, WalletMachine};
+use super::{CopyStatus, WalletMachine};
 use crate::{
     FailedPayment, IdempotencyKey, Store, UnfinishedPayment, WalletError, payment::FailureCause,
 };
@@ -33,8 +33,8 @@ impl<S: Store> WalletMachine<S> {
     /// From the next commit on, the stored payments are never signed, even after a restart.
     pub fn prepare_cancellation(&mut self, keys: &[IdempotencyKey]) -> Result<(), WalletError> {
         let stored_keys = self.select_unsigned_keys(&BTreeSet::from_iter(keys))?;
-        let has_provisional = keys.iter().any(|key| self.provisional.get_payment(key).is_some());
-        if !stored_keys.is_empty() || (has_provisional && !self.is_newest_copy()) {
+        // A newer copy may also have used a key that this store lacks.
+        if !stored_keys.is_empty() || (!keys.is_empty() && !self.is_newest_copy()) {
             self.start_copy_check();
         }
         self.state.mark_cancelling(&stored_keys);
@@ -55,12 +55,15 @@ impl<S: Store> WalletMachine<S> {
     /// Ends the unsigned payments with `keys` as [`WalletError::Cancelled`], and frees their keys. It
     /// ignores an unused key, and cancels nothing if one is signed or final. A payment that another copy may
     /// have made, by [`Self::get_copy_status`], ends as [`WalletError::Indeterminate`], which is then the
-    /// result too. So it is for any key of an outdated copy.
+    /// result too. So it is for any key of a copy that is outdated, or may be by that status. Otherwise an
+    /// unused key that a transfer of another copy may have paid gives [`WalletError::UnknownKey`].
     pub fn cancel_payments(&mut self, keys: &[IdempotencyKey]) -> Result<(), WalletError> {
         let keys = BTreeSet::from_iter(keys);
         let (durable, status) = (self.select_unsigned_keys(&keys)?, self.get_copy_status());
         let indeterminate_count = self.state.restrictions.blocked_count.max(match status {
             CopyStatus::UnknownTransfer => usize::MAX,
+            // A wallet without a device number must also cancel with validators of 0.3.0, which have no proposals.
+            CopyStatus::ProposalsUnread if self.is_device() => self.state.get_loaded_count(),
             CopyStatus::Unchecked | CopyStatus::ProposalsUnread | CopyStatus::Verified => 0,
         });
         let stored =
@@ -68,15 +71,17 @@ impl<S: Store> WalletMachine<S> {
         let mut dropped =
             Vec::from_iter(stored.map(|(index, each)| (each.clone(), index < indeterminate_count)));
         let may_be_outdated = status == CopyStatus::UnknownTransfer && !self.is_newest_copy();
+        let unknown_key = self.find_foreign_key(keys.difference(&durable).copied())?;
         let provisional = keys.iter().filter_map(|key| self.provisional.remove_payment(key));
         dropped.extend(provisional.map(|payment| (payment, may_be_outdated)));
-        self.state.remove_payments(|payment| durable.contains(&payment.key));
+        self.remove_stored_payments(|payment| durable.contains(&payment.key));
         self.unblock_payments();
-        if let Some(InFlight::QueryState { queue_ends, .. }) = &mut self.in_flight {
-            queue_ends.durable = queue_ends.durable.saturating_sub(durable.len() as u64);
-        }
         let mut indeterminate_key = (keys.into_iter())
-            .find(|key| self.state.header.needs_restore || self.has_indeterminate_failure(key))
+            .find(|key| {
+                may_be_outdated
+                    || self.state.header.needs_restore
+                    || self.has_indeterminate_failure(key)
+            })
             .cloned();
         for (payment, is_indeterminate) in dropped {
             let key = payment.key.clone();
@@ -84,10 +89,12 @@ impl<S: Store> WalletMachine<S> {
                 self.fail_payment(payment, FailureCause::Indeterminate, durable.contains(&key));
                 indeterminate_key.get_or_insert(key);
             } else {
+                self.state.record_cancellation(&key);
                 self.results.push((key.clone(), Err(WalletError::Cancelled(key))));
             }
         }
-        indeterminate_key.map_or(Ok(()), |key| Err(WalletError::Indeterminate(key)))
+        let error = indeterminate_key.map(WalletError::Indeterminate);
+        error.or(unknown_key.cloned().map(WalletError::UnknownKey)).map_or(Ok(()), Err)
     }
 
     /// Returns those of `keys` that belong to unsigned stored payments, or an error if one is signed or final.
@@ -103,6 +110,19 @@ impl<S: Store> WalletMachine<S> {
             }
         }
         Ok(selected)
+    }
+
+    /// Returns the first of `keys`, none of which is in the stored queue, that another copy may have paid.
+    fn find_foreign_key<'a>(
+        &self,
+        keys: impl Iterator<Item = &'a IdempotencyKey>,
+    ) -> Result<Option<&'a IdempotencyKey>, WalletError> {
+        for key in keys.filter(|key| self.provisional.get_payment(key).is_none()) {
+            if self.has_indeterminate_failure(key) || self.state.may_be_foreign_key(key)? {
+                return Ok(Some(key));
+            }
+        }
+        Ok(None)
     }
 
     fn has_indeterminate_failure(&self, key: &IdempotencyKey) -> bool {

@@ -26,7 +26,7 @@ pub enum CopyStatus {
     /// No quorum has answered.
     #[default]
     Unchecked,
-    /// Like [`Self::Verified`], but the wallet has no device number, and has not read the proposals.
+    /// Like [`Self::Verified`], but the wallet has not read the proposals. For a device, only a check sets it.
     ProposalsUnread,
     /// A certificate, lock or proposal is another copy's, or may be.
     UnknownTransfer,
@@ -39,6 +39,8 @@ pub(super) struct CopyCheck {
     status: CopyStatus,
     /// The account's next sequence when a quorum first answered.
     pub first_sequence: Option<Sequence>,
+    /// The last slot that a quorum showed without an unknown lock while the wallet had a pending transfer.
+    pending_sequence: Option<Sequence>,
     /// Present while the check runs.
     attempts: Option<Attempts>,
 }
@@ -57,11 +59,12 @@ impl<S: Store> WalletMachine<S> {
     }
 
     pub fn get_copy_status(&self) -> CopyStatus {
-        let header = &self.state.header;
-        let known_end = header.next_sequence + u64::from(self.state.get_pending().is_some());
+        let (header, known_end) = (&self.state.header, self.get_known_end());
+        let is_own_slot = self.copy_check.pending_sequence == Some(header.next_sequence)
+            && self.proven_sequence <= known_end;
         if self.is_newest_copy() && !header.needs_restore && self.proven_sequence <= known_end {
             CopyStatus::Verified
-        } else if header.needs_restore || self.is_next_slot_used() {
+        } else if header.needs_restore || (self.is_next_slot_used() && !is_own_slot) {
             CopyStatus::UnknownTransfer
         } else {
             self.copy_check.status
@@ -82,10 +85,13 @@ impl<S: Store> WalletMachine<S> {
         if !self.state.header.needs_restore {
             let (status, seed) = (self.get_copy_status(), self.nonce_generator.random());
             let blocked_count = self.state.restrictions.blocked_count;
+            let cancelling_count = self.state.get_cancelling_keys().len();
             self = Self::open(self.network, self.key, self.state.into_store(), seed)?;
             let has_skipped_slots = blocked_count > self.state.restrictions.blocked_count;
-            self.copy_check.status =
-                if has_skipped_slots { CopyStatus::UnknownTransfer } else { status };
+            // The check ends an unsigned payment only if another wallet's transfer has its output.
+            let has_ended_payments = cancelling_count < self.state.get_cancelling_keys().len();
+            let is_unknown = has_skipped_slots || has_ended_payments;
+            self.copy_check.status = if is_unknown { CopyStatus::UnknownTransfer } else { status };
         }
         Ok(self)
     }
@@ -98,12 +104,26 @@ impl<S: Store> WalletMachine<S> {
             || self.copy_check.first_sequence.is_some_and(|first| next_sequence > first + 1)
     }
 
+    /// A used slot counts even with a pending transfer, because another copy's may be certified instead.
+    pub(super) fn has_unfetched_transfers(&self) -> bool {
+        self.copy_check.first_sequence.unwrap_or(self.proven_sequence)
+            > self.state.header.next_sequence
+    }
+
+    /// Returns the first sequence whose transfer is unknown. A proposal can lose its slot, so it does not count.
+    fn get_known_end(&self) -> Sequence {
+        self.state.header.next_sequence + u64::from(self.state.get_pending().is_some())
+    }
+
     /// Takes the proof that a quorum is at the next slot, with `balance` and no unknown lock. A copy cannot
-    /// have proposed without a balance, nor replaced the slot's transfer.
+    /// have proposed without a balance, nor replaced a device's signed transfer. That of a wallet without a
+    /// number is in no ballot.
     pub(super) fn record_open_slot(&mut self, balance: Amount) {
-        if balance == Amount::ZERO || self.state.get_open_transfer().is_some() {
+        let is_pending = self.state.get_pending().is_some();
+        self.copy_check.pending_sequence = is_pending.then_some(self.state.header.next_sequence);
+        if balance == Amount::ZERO || (is_pending && self.state.get_device().is_some()) {
             self.copy_check.status = CopyStatus::Verified;
-        } else if !self.is_device() {
+        } else if !self.is_device() || self.is_checking_copies() {
             self.copy_check.status = self.copy_check.status.max(CopyStatus::ProposalsUnread);
         }
     }
@@ -115,7 +135,7 @@ impl<S: Store> WalletMachine<S> {
     }
 
     /// Each cancellation gets its own attempts, because the network may have returned just before it.
-    pub(super) fn start_copy_check(&mut self) {
+    pub fn start_copy_check(&mut self) {
         if !self.is_copy_status_final() {
             self.copy_check.attempts.get_or_insert_default().failure_count = 0;
         }
@@ -135,9 +155,9 @@ impl<S: Store> WalletMachine<S> {
         if let Some(attempts) = &mut self.copy_check.attempts {
             attempts.deadline.get_or_insert(now + RETRY_TIMEOUT);
         }
+        // The submission of a transfer for a used slot only fetches the certificate.
+        self.is_submission_due &= self.is_next_slot_used();
         if !self.is_slot_unlocked {
-            // The submission of a transfer for a used slot only fetches the certificate.
-            self.is_submission_due &= self.is_next_slot_used();
             return self.start_slot_request();
         }
         // Devices start at round 1, so this ballot preempts none.
@@ -149,21 +169,31 @@ impl<S: Store> WalletMachine<S> {
         Action::Propose { proposal, awaits_all: true }
     }
 
-    /// Any transfer that a validator has accepted can still be chosen, so each must be another device's.
+    /// Any transfer that a validator has accepted can still be chosen, unless a quorum has accepted a higher
+    /// ballot. So each must be the wallet's open transfer or another device's.
     pub(super) fn handle_proposal_query(
         &mut self,
         proposal: &Proposal,
         report: Result<AcceptorReport, Failure>,
     ) -> Result<(), Obstacle> {
         let report = report.map_err(|failure| Obstacle::UnansweredProposal(failure.to_string()))?;
-        if !report.verify(&self.network, proposal, self.network.get_committee().get_quorum()) {
+        let quorum = self.network.get_committee().get_quorum();
+        if !report.verify(&self.network, proposal, quorum) {
             return Err(Obstacle::InvalidReply);
         }
         let other_device_id = (report.transfer.as_deref())
             .filter(|transfer| self.is_from_other_device(transfer))
             .map(|transfer| transfer.compute_id(self.network.get_id()));
-        let mut ids = report.states.iter().filter_map(|state| state.body.accepted?.transfer_id);
-        let is_verified = ids.all(|id| Some(id) == other_device_id);
+        let own_id =
+            self.state.get_open_transfer().map(|own| own.compute_id(self.network.get_id()));
+        let headers = report.states.iter().filter_map(|state| state.body.accepted);
+        let ballots = headers.clone().map(|header| header.ballot);
+        let chosen_ballot = (ballots.clone())
+            .find(|ballot| ballots.clone().filter(|each| each == ballot).count() >= quorum);
+        let mut ids = headers
+            .filter(|header| Some(header.ballot) >= chosen_ballot)
+            .filter_map(|header| header.transfer_id);
+        let is_verified = ids.all(|id| [own_id, other_device_id].contains(&Some(id)));
         self.copy_check.status =
             if is_verified { CopyStatus::Verified } else { CopyStatus::UnknownTransfer };
         is_verified.then_some(()).ok_or(Obstacle::CompetingDevice)

@@ -2,13 +2,20 @@
 //!
 //! A device's number is the first byte of the nonce or the seed of its transfers. So it can tell another
 //! device's transfer, which it follows, from one of a newer copy of its own store, which stops it.
+//! The second byte is [`DEVICE_MARKER`]. A transfer without it may be that of a replacement for this
+//! store, so the device repeats none of its outputs without a confirmation.
+
+use std::collections::HashSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorumpay_protocol::{Seed, Sequence, Transfer, proposal::get_device_number};
+use quorumpay_protocol::{Randomness, Seed, Sequence, Transfer, proposal::get_device_number};
 use rand::Rng;
 
 use super::{Obstacle, WalletMachine, state_query::VerifiedAccountState};
-use crate::{Store, WalletError};
+use crate::{Payment, Store, WalletError, payment::FailureCause};
+
+/// A wallet without a device number never has this as the second byte of a nonce or seed.
+const DEVICE_MARKER: u8 = 0xde;
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Device {
@@ -101,9 +108,32 @@ impl<S: Store> WalletMachine<S> {
         })
     }
 
+    /// Takes a locked or certified `transfer` for which [`Self::is_from_other_device`] holds. If it lacks
+    /// [`DEVICE_MARKER`], records its outputs and ends the unsigned, unconfirmed payments that equal one.
+    pub(super) fn record_unnumbered_outputs(&mut self, transfer: &Transfer) {
+        if let Randomness::Nonce([_, DEVICE_MARKER, ..])
+        | Randomness::Seed([_, DEVICE_MARKER, ..]) = transfer.get_randomness()
+        {
+            return;
+        }
+        self.state.record_foreign_outputs(transfer);
+        let outputs: HashSet<_> = transfer.get_outputs().iter().collect();
+        let is_repeat = |payment: &Payment| outputs.contains(&payment.output);
+        let keys = (self.iter_unfinished().skip(self.count_signed_payments()))
+            .filter(|payment| is_repeat(payment) && !self.confirmed_keys.contains(&payment.key))
+            .map(|payment| payment.key.clone());
+        self.refuse_payments(keys.collect(), &FailureCause::Indeterminate);
+        self.refuse_provisional_repeats(is_repeat);
+        self.unblock_payments();
+    }
+
     pub(super) fn draw_random_bytes(&mut self) -> Seed {
         let mut bytes: Seed = self.nonce_generator.random();
-        bytes[0] = self.state.get_device().map_or(bytes[0], |device| device.number);
+        match self.state.get_device() {
+            Some(device) => (bytes[0], bytes[1]) = (device.number, DEVICE_MARKER),
+            None if bytes[1] == DEVICE_MARKER => return self.draw_random_bytes(),
+            None => {}
+        }
         bytes
     }
 }

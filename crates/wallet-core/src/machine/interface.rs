@@ -162,6 +162,8 @@ pub struct Progress {
     pub undelivered_slots: Vec<Slot>,
     /// Whether a state query that began after the last request for one has succeeded.
     pub is_state_queried: bool,
+    /// Whether the wallet has yet to fetch a transfer from before its opening, which may be a newer copy's.
+    pub has_unfetched_transfers: bool,
     pub restore: RestoreState,
     pub obstacle: Option<Obstacle>,
 }

@@ -246,6 +246,7 @@ impl<S: Store> WalletMachine<S> {
             undelivered_count: self.get_undelivered_count(),
             undelivered_slots: self.list_undelivered_slots(),
             is_state_queried: !self.needs_state_query && !is_querying_state,
+            has_unfetched_transfers: self.has_unfetched_transfers(),
             restore: self.restore,
             obstacle: self.get_obstacle(),
         }
@@ -328,7 +329,9 @@ impl<S: Store> WalletMachine<S> {
     /// error, the caller drops the machine and opens the store again.
     pub fn poll(&mut self, now: Duration) -> Result<Effects, WalletError> {
         while let Some(payment) = self.provisional.pop_expired(now) {
-            self.results.push((payment.key, Err(WalletError::NotSent(self.get_obstacle()))));
+            let error =
+                WalletError::new_expired(self.get_obstacle(), self.has_unfetched_transfers());
+            self.results.push((payment.key, Err(error)));
         }
         self.finish_cancellations()?;
         self.refresh_pauses(now);

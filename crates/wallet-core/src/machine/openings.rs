@@ -98,6 +98,7 @@ impl<S: Store> WalletMachine<S> {
     pub(super) fn record_openings(&mut self, transfer: &Transfer) {
         let (payments, opening_fee) = transfer.split_opening_fee();
         for Output { recipient, .. } in payments {
+            self.recipient_reads.absent.remove(recipient);
             let quoted = self.quoted_existence.get_mut(recipient);
             let was_known = quoted.is_some_and(|exists| std::mem::replace(exists, true));
             if opening_fee > Amount::ZERO && !was_known {

@@ -238,6 +238,7 @@ impl<S: Store> WalletMachine<S> {
         }
         let is_cancelling = self.is_checking_copies();
         self.record_open_slot(balances[0]);
+        self.is_slot_unlocked |= self.is_checking_copies();
         if self.state.get_pending().is_some() {
             return Ok(());
         }
@@ -276,7 +277,6 @@ impl<S: Store> WalletMachine<S> {
         if self.restore != previous_restore {
             self.report_unresolved_payments();
         }
-        self.is_slot_unlocked |= self.is_checking_copies();
         if self.restore == RestoreState::NotNeeded {
             self.is_slot_unlocked = true;
             self.activate_device();
@@ -292,6 +292,9 @@ impl<S: Store> WalletMachine<S> {
             self.state.set_pending(transfers[0].clone());
         } else if self.state.get_pending().is_none() && !transfers.is_empty() {
             self.state.set_pending(transfers[0].clone());
+            if self.is_from_other_device(&transfers[0].transfer) {
+                self.record_unnumbered_outputs(&transfers[0].transfer);
+            }
         }
     }
 
@@ -356,6 +359,9 @@ impl<S: Store> WalletMachine<S> {
         }
         // Another device has used the slot, but the user may have replaced these payments meanwhile.
         self.end_payments(self.state.restrictions.indeterminate_count, None);
+        if is_from_other_device {
+            self.record_unnumbered_outputs(transfer);
+        }
     }
 
     /// Another copy has signed. It may have spent the proven balance and made the queued payments.
@@ -399,8 +405,18 @@ impl<S: Store> WalletMachine<S> {
         let is_refused = |payment: &Payment| keys.contains(&payment.key);
         let refused =
             Vec::from_iter(self.iter_unfinished().filter(|each| is_refused(each)).cloned());
-        self.state.remove_payments(is_refused);
+        self.remove_stored_payments(is_refused);
         refused.into_iter().for_each(|payment| self.fail_payment(payment, cause.clone(), true));
+    }
+
+    /// Removes unsigned payments. That renumbers the later ones, also for a state query in flight.
+    pub(super) fn remove_stored_payments(&mut self, is_removed: impl Fn(&Payment) -> bool) {
+        let previous_end = self.state.get_queue_numbers().end;
+        self.state.remove_payments(is_removed);
+        if let Some(InFlight::QueryState { queue_ends, .. }) = &mut self.in_flight {
+            let removed_count = previous_end - self.state.get_queue_numbers().end;
+            queue_ends.durable = queue_ends.durable.saturating_sub(removed_count);
+        }
     }
 
     /// Reports a payment that has left its queue.

@@ -155,14 +155,7 @@ impl<S: Store> WalletMachine<S> {
         }
         self.state.restrictions.blocked_count = self.state.get_queue().len();
         self.unblock_payments();
-        let missing_transfer_count = self.state.count_missing_transfers();
-        let keys = self.provisional.iter_payments().map(|payment| payment.key.clone());
-        for key in Vec::from_iter(keys.filter(|key| !self.confirmed_keys.contains(key))) {
-            self.provisional.remove_payment(&key);
-            let error =
-                WalletError::PossibleRepeat { keys: vec![key.clone()], missing_transfer_count };
-            self.results.push((key, Err(error)));
-        }
+        self.refuse_provisional_repeats(|_| true);
         (self.search, self.failure_count, self.obstacle) = Default::default();
         self.needs_state_query = true;
     }

@@ -584,6 +584,28 @@ fn gateway_of_a_busy_device_cannot_hide_a_request() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: no route reports a request for a pause")]
+fn known_issue_only_gateway_of_both_devices_removes_each_request() {
+    let mut model = Model::new(10_000);
+    for node in &mut model.cluster.nodes {
+        node.interceptor = Some(Box::new(|_, mut response| {
+            if let Response::Acceptor(report) = &mut response {
+                report.pause_requests.clear();
+            }
+            Some(response)
+        }));
+    }
+    let mut busy = open_busy_devices(&mut model, 1);
+    let mut slow = open_device(&mut model, create_store(KeyOrigin::Generated), 9);
+    slow.enqueue(&[build_payment("a", 1)]).unwrap();
+    run_slow_device(&mut model, &mut slow, &mut busy, 40);
+    assert!(
+        model.get_paid_memos().contains(&"a"),
+        "known issue: no route reports a request for a pause"
+    );
+}
+
+#[test]
 fn report_keeps_the_longest_active_request_of_many_devices() {
     for (other_pause_ms, delay_s) in [(1000, 0), (9000, 10)] {
         let (mut model, [device, _]) = create_devices();

@@ -1,6 +1,6 @@
 //! Cancelling unsigned payments.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use quorumpay_wallet::*;
 
@@ -85,7 +85,10 @@ fn cancel_after_check(
     }
     assert_eq!(model.certified.len(), certified_count);
     let result = cancel_keys(machine, &["a"]);
-    assert!(matches!(result, Ok(()) | Err(WalletError::Indeterminate(_))), "{result:?}");
+    assert!(
+        matches!(result, Ok(()) | Err(WalletError::Indeterminate(_) | WalletError::UnknownKey(_))),
+        "{result:?}"
+    );
     assert!(machine.iter_unfinished().all(|payment| payment.key.as_str() != "a"));
     machine.commit_changes().unwrap();
     result.is_ok()
@@ -156,6 +159,7 @@ fn cancellation_that_a_crash_interrupts_can_be_repeated() {
             false => assert!(matches!(results[..], [(_, Err(WalletError::Cancelled(_)))])),
         }
         assert_eq!(model.sent.len(), usize::from(is_paid));
+        assert_eq!(reopened.list_failed().len(), usize::from(is_paid));
         assert_eq!(cancel_after_opening(&mut model, store), !is_paid);
     }
 }
@@ -219,12 +223,43 @@ fn failures_before_a_cancellation_do_not_end_its_check() {
 
 #[test]
 fn only_copy_cancels_offline_before_and_after_a_restart() {
+    for is_device in [false, true] {
+        let mut model = Model::new(100);
+        let (original, store) = back_up_payment(&mut model, is_device, false);
+        for mut machine in [original, model.open_machine(store).unwrap()] {
+            assert!(cancel_after_check(&mut model, &mut machine, fail_action));
+            assert!(machine.list_failed().is_empty());
+            model.run_machine(&mut machine);
+            assert!(model.sent.is_empty());
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: an offline backup cancels a stored payment")]
+fn known_issue_offline_backup_cancels_a_payment_of_an_earlier_opening() {
     let mut model = Model::new(100);
-    let (mut original, backup) = back_up_payment(&mut model, false, false);
-    let mut reopened = model.open_machine(backup).unwrap();
-    assert!(cancel_after_check(&mut model, &mut original, fail_action));
-    assert!(cancel_after_check(&mut model, &mut reopened, fail_action));
-    assert!(reopened.list_failed().is_empty());
+    let (mut newer, store) = back_up_payment(&mut model, false, false);
+    model.run_machine(&mut newer);
+    assert_eq!(model.get_paid_memos(), ["a"]);
+    let mut backup = model.open_machine(store).unwrap();
+    assert!(
+        !cancel_after_check(&mut model, &mut backup, fail_action),
+        "known issue: an offline backup cancels a stored payment"
+    );
+}
+
+#[test]
+fn numbered_backup_that_cannot_read_proposals_reports_indeterminate() {
+    let mut model = Model::new(100);
+    let (mut newer, store) = back_up_payment(&mut model, true, false);
+    model.propose_payment(&mut newer, &build_payment("a", 1), 0..VALIDATOR_COUNT);
+    let mut backup = model.open_machine(store).unwrap();
+    assert!(!cancel_after_check(&mut model, &mut backup, |model, action| match action {
+        Action::Propose { .. } => fail_action(model, action),
+        action => model.perform_action(action),
+    }));
+    assert_eq!(backup.list_failed().len(), 1);
 }
 
 #[test]
@@ -286,6 +321,22 @@ fn known_issue_reopened_wallet_cannot_cancel_behind_its_own_pruned_transfer() {
     );
 }
 
+#[test]
+fn backup_behind_its_own_pruned_transfer_cancels_no_payment_that_is_locked_in_the_next_slot() {
+    let mut model = Model::new(100);
+    let (mut newer, backup) = queue_behind_own_pruned_transfer(&mut model);
+    model.is_indexer_down = false;
+    let signed = std::iter::repeat_with(|| model.sign_payments(&mut newer, &[]))
+        .find(|signed| signed.transfer.get_slot().sequence.0 == 1);
+    model.set_down_count(3);
+    model.submit_transfer(signed.unwrap());
+    model.set_down_count(0);
+    model.is_indexer_down = true;
+    assert!(!cancel_after_opening(&mut model, backup));
+    model.run_machine(&mut newer);
+    assert_eq!(model.get_paid_memos(), ["signed", "a"]);
+}
+
 /// Cancels "a" in a wallet without a device number. With `is_proposed`, its newer copy is a device that has
 /// proposed "a".
 fn cancel_without_device_number(is_proposed: bool, drops_proposals: bool) -> bool {
@@ -318,5 +369,289 @@ fn known_issue_backup_without_a_device_number_cancels_if_its_proposal_query_is_d
     assert!(
         !cancel_without_device_number(true, true),
         "known issue: a backup without a device number misses a proposal"
+    );
+}
+
+/// Returns a backup from before the wallet received and made the payment "a".
+fn back_up_before_payment(model: &mut Model, is_device: bool) -> MemoryStore {
+    let store = create_store(KeyOrigin::Generated);
+    let mut newer = match is_device {
+        true => open_device(model, store.clone(), 0),
+        false => model.open_machine(store.clone()).unwrap(),
+    };
+    let backup = store.copy_contents();
+    assert!(cancel_after_opening(model, backup.copy_contents()));
+    pay_key(model, &mut newer, "a").unwrap();
+    backup
+}
+
+#[test]
+fn backup_cancels_no_key_that_only_its_newer_copy_has_used() {
+    for (is_device, is_indexer_down) in [(false, false), (true, false), (true, true)] {
+        let mut model = Model::new(100);
+        let backup = back_up_before_payment(&mut model, is_device);
+        (model.is_pruned, model.is_indexer_down) = (is_indexer_down, is_indexer_down);
+        let mut machine = model.open_machine(backup).unwrap();
+        assert!(!cancel_after_check(&mut model, &mut machine, Model::perform_action));
+    }
+}
+
+#[test]
+fn wallet_cancels_no_unknown_key_after_accepting_its_missing_history() {
+    let mut model = Model::new(100);
+    let backup = back_up_before_payment(&mut model, false);
+    (model.is_pruned, model.has_indexer) = (true, false);
+    let mut machine = model.open_machine(backup.clone()).unwrap();
+    machine.request_restore(RestorePolicy::AllValidators);
+    model.run_machine(&mut machine);
+    machine.accept_missing_history();
+    machine.commit_changes().unwrap();
+    assert!(!cancel_after_opening(&mut model, backup));
+}
+
+#[test]
+fn restored_wallet_cancels_no_key_that_another_copy_has_paid() {
+    for is_missing in [false, true] {
+        let mut model = Model::new(100);
+        let backup = back_up_before_payment(&mut model, false);
+        (model.is_pruned, model.has_indexer) = (is_missing, !is_missing);
+        let mut machine = model.open_machine(backup.clone()).unwrap();
+        machine.request_restore(RestorePolicy::AllValidators);
+        model.run_machine(&mut machine);
+        assert_eq!(machine.get_progress().restore, RestoreState::NotNeeded);
+        assert_eq!(machine.get_progress().missing_transfer_count, u64::from(is_missing));
+        assert!(!cancel_after_opening(&mut model, backup));
+    }
+}
+
+#[test]
+fn backup_behind_an_unfetched_transfer_does_not_report_not_sent() {
+    let mut model = Model::new(100);
+    let backup = back_up_before_payment(&mut model, true);
+    (model.is_pruned, model.is_indexer_down) = (true, true);
+    let mut machine = model.open_machine(backup).unwrap();
+    let deadline = model.now + Duration::from_secs(5);
+    machine.enqueue_with_deadline(&build_payment("a", 1), deadline).unwrap();
+    let message = model.run_machine(&mut machine).remove(0).1.unwrap_err().to_string();
+    assert!(message.contains("another copy") && message.contains("indexer is down"), "{message}");
+}
+
+#[test]
+fn device_cancels_no_payment_that_an_unnumbered_wallet_has_locked() {
+    let mut model = Model::new(100);
+    let (_, store) = back_up_payment(&mut model, true, false);
+    let mut unnumbered = model.open_machine(create_store(KeyOrigin::Generated)).unwrap();
+    let signed = model.sign_payments(&mut unnumbered, &[build_payment("a", 1)]);
+    model.set_down_count(3);
+    model.submit_transfer(signed);
+    model.set_down_count(0);
+    assert!(!cancel_after_opening(&mut model, store));
+}
+
+#[test]
+fn device_whose_proposal_lost_its_slot_does_not_report_not_sent() {
+    let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+    let mut older = open_device(&mut model, store.clone(), 0);
+    let mut newer = model.open_machine(store.copy_contents()).unwrap();
+    model.propose_payment(&mut older, &build_payment("proposed", 2), 0..0);
+    pay_key(&mut model, &mut newer, "a").unwrap();
+    assert_eq!(model.get_paid_memos(), ["a"]);
+    (model.is_pruned, model.is_indexer_down) = (true, true);
+    let mut machine = model.open_machine(store).unwrap();
+    let deadline = model.now + Duration::from_secs(5);
+    machine.enqueue_with_deadline(&build_payment("a", 1), deadline).unwrap();
+    let results = model.run_machine(&mut machine);
+    assert!(matches!(results[..], [(_, Err(WalletError::UnfetchedTransfers(_)))]), "{results:?}");
+}
+
+#[test]
+fn device_with_a_missing_transfer_cancels_no_unknown_key() {
+    let mut model = Model::new(100);
+    let backup = back_up_before_payment(&mut model, true);
+    (model.is_pruned, model.has_indexer) = (true, false);
+    assert!(!cancel_after_opening(&mut model, backup));
+}
+
+#[test]
+fn device_cancels_no_key_that_only_an_unnumbered_wallet_has_paid() {
+    let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+    open_device(&mut model, store.clone(), 0);
+    let mut unnumbered = model.open_machine(create_store(KeyOrigin::Generated)).unwrap();
+    pay_key(&mut model, &mut unnumbered, "a").unwrap();
+    assert!(!cancel_after_opening(&mut model, store));
+}
+
+#[test]
+fn device_cancels_an_unused_key_after_a_transfer_of_another_device() {
+    let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+    open_device(&mut model, store.clone(), 0);
+    let mut other = open_device(&mut model, create_store(KeyOrigin::Generated), 1);
+    pay_key(&mut model, &mut other, "b").unwrap();
+    assert!(cancel_after_opening(&mut model, store));
+}
+
+#[test]
+fn upgraded_device_cancels_no_unused_key_if_it_has_followed_a_transfer() {
+    const VERSION_KEY: u8 = 0;
+    for has_followed in [false, true] {
+        let (mut model, mut store) = (Model::new(100), create_store(KeyOrigin::Generated));
+        let mut machine = open_device(&mut model, store.clone(), 0);
+        if has_followed {
+            let mut other = open_device(&mut model, create_store(KeyOrigin::Generated), 1);
+            pay_key(&mut model, &mut other, "a").unwrap();
+        }
+        pay_key(&mut model, &mut machine, "b").unwrap();
+        store.commit_batch(&[(vec![VERSION_KEY], Some(2u32.to_le_bytes().into()))].into()).unwrap();
+        assert_eq!(cancel_after_opening(&mut model, store), !has_followed);
+    }
+}
+
+#[test]
+fn cancellation_is_repeatable_until_the_next_transfer_of_an_unnumbered_wallet() {
+    let mut model = Model::new(100);
+    let (_, store) = back_up_payment(&mut model, true, false);
+    let mut unnumbered = model.open_machine(create_store(KeyOrigin::Generated)).unwrap();
+    pay_key(&mut model, &mut unnumbered, "b").unwrap();
+    for _ in 0..2 {
+        assert!(cancel_after_opening(&mut model, store.clone()));
+    }
+    pay_key(&mut model, &mut unnumbered, "a").unwrap();
+    assert!(!cancel_after_opening(&mut model, store));
+}
+
+#[test]
+fn device_with_a_proposal_cancels_no_payment_that_its_newer_copy_has_proposed() {
+    for (is_proposed, acceptors) in [(false, 0..0), (false, 0..VALIDATOR_COUNT), (true, 0..0)] {
+        let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+        let mut older = open_device(&mut model, store.clone(), 0);
+        let mut newer = model.open_machine(store.copy_contents()).unwrap();
+        model.propose_payment(&mut older, &build_payment("proposed", 2), acceptors);
+        if is_proposed {
+            model.propose_payment(&mut newer, &build_payment("a", 1), 0..VALIDATOR_COUNT);
+        }
+        let mut machine = model.open_machine(store).unwrap();
+        let is_cancelled = cancel_after_check(&mut model, &mut machine, Model::perform_action);
+        assert_eq!(is_cancelled, !is_proposed);
+    }
+}
+
+#[test]
+fn wallet_whose_signed_transfer_lost_its_slot_does_not_report_not_sent() {
+    let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+    let mut newer = model.open_machine(store.copy_contents()).unwrap();
+    let mut older = model.open_machine(store.clone()).unwrap();
+    model.sign_payments(&mut older, &[build_payment("signed", 2)]);
+    pay_key(&mut model, &mut newer, "a").unwrap();
+    assert_eq!(model.get_paid_memos(), ["a"]);
+    (model.is_pruned, model.is_indexer_down) = (true, true);
+    let mut machine = model.open_machine(store).unwrap();
+    let deadline = model.now + Duration::from_secs(5);
+    machine.enqueue_with_deadline(&build_payment("a", 1), deadline).unwrap();
+    let mut results = Vec::new();
+    while results.is_empty() {
+        model.now = model.now.max(machine.get_next_timeout().unwrap());
+        let effects = machine.poll(model.now).unwrap();
+        results = effects.results;
+        let result = match effects.action {
+            Some(action @ Action::Submit(_)) => fail_action(&mut model, action),
+            Some(action) => model.perform_action(action),
+            None => continue,
+        };
+        machine.handle_result(model.now, result);
+    }
+    assert!(matches!(results[..], [(_, Err(WalletError::UnfetchedTransfers(_)))]), "{results:?}");
+}
+
+#[test]
+fn wallet_with_a_signed_transfer_cancels_no_payment_that_a_device_has_proposed() {
+    for (is_proposed, action_count) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
+        let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+        let mut newer = open_device(&mut model, store.copy_contents(), 0);
+        let mut older = model.open_machine(store.clone()).unwrap();
+        model.sign_payments(&mut older, &[build_payment("signed", 2)]);
+        if is_proposed {
+            model.propose_payment(&mut newer, &build_payment("a", 1), 0..VALIDATOR_COUNT);
+        }
+        let mut machine = model.open_machine(store).unwrap();
+        model.run_actions(&mut machine, action_count).unwrap();
+        assert_eq!(
+            cancel_after_check(&mut model, &mut machine, Model::perform_action),
+            !is_proposed
+        );
+    }
+}
+
+#[test]
+fn wallet_with_a_signed_transfer_cancels_and_queries_again_before_its_submission() {
+    for (lock_count, drops_proposals) in [(0, false), (0, true), (3, false), (3, true)] {
+        let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+        let mut machine = model.open_machine(store.clone()).unwrap();
+        let signed = model.sign_payments(&mut machine, &[build_payment("signed", 2)]);
+        model.reachable = 0..lock_count;
+        model.submit_transfer(signed);
+        model.set_down_count(0);
+        let mut machine = model.open_machine(store).unwrap();
+        machine.enqueue(&[build_payment("a", 1)]).unwrap();
+        assert!(cancel_after_check(&mut model, &mut machine, |model, action| match action {
+            Action::Propose { .. } if drops_proposals => fail_action(model, action),
+            action => model.perform_action(action),
+        }));
+        assert_eq!(machine.get_copy_status() == CopyStatus::Verified, !drops_proposals);
+        model.now = model.now.max(machine.get_next_timeout().unwrap());
+        let action = machine.poll(model.now).unwrap().action.unwrap();
+        assert!(matches!(action, Action::QueryState(_)), "{action:?}");
+        machine.handle_result(model.now, model.perform_action(action));
+        model.run_machine(&mut machine);
+        assert_eq!(model.get_paid_memos(), ["signed"]);
+    }
+}
+
+/// Cancels "a" in a reopened device whose proposal `acceptors` have accepted. Validator 0 has accepted
+/// a lower ballot of another device. With `is_from_copy`, that ballot repeats a copy's proposal of "a".
+fn cancel_beside_lower_ballot(acceptors: Range<usize>, is_from_copy: bool) -> bool {
+    let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+    let mut other = open_device(&mut model, store.copy_contents(), 0);
+    let mut machine = open_device(&mut model, store.clone(), 1);
+    if is_from_copy {
+        let mut copy = model.open_machine(store.copy_contents()).unwrap();
+        model.propose_payment(&mut copy, &build_payment("a", 1), 0..1);
+    }
+    model.propose_payment(&mut other, &build_payment("other", 3), 0..1);
+    model.reachable = 1..VALIDATOR_COUNT;
+    model.propose_payment(&mut machine, &build_payment("proposed", 2), acceptors.clone());
+    model.reachable = 0..VALIDATOR_COUNT;
+    let mut machine = model.open_machine(store).unwrap();
+    let is_cancelled = cancel_after_check(&mut model, &mut machine, Model::perform_action);
+    model.reachable = 0..QUORUM;
+    model.run_actions(&mut other, 50).unwrap();
+    let expected = match acceptors.len() {
+        QUORUM.. => "proposed",
+        _ if is_from_copy => "a",
+        _ => "other",
+    };
+    assert_eq!(model.get_paid_memos()[0], expected);
+    is_cancelled
+}
+
+#[test]
+fn proposal_below_a_chosen_one_does_not_prevent_a_cancellation() {
+    for is_from_copy in [false, true] {
+        for start in [1, VALIDATOR_COUNT - QUORUM] {
+            assert!(cancel_beside_lower_ballot(start..VALIDATOR_COUNT, is_from_copy));
+        }
+    }
+}
+
+#[test]
+fn device_cancels_no_payment_of_a_copy_that_another_device_has_proposed_again() {
+    assert!(!cancel_beside_lower_ballot(QUORUM..VALIDATOR_COUNT, true));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a lower proposal may be a copy's")]
+fn known_issue_two_unchosen_proposals_make_a_cancellation_indeterminate() {
+    assert!(
+        cancel_beside_lower_ballot(QUORUM..VALIDATOR_COUNT, false),
+        "known issue: a lower proposal may be a copy's"
     );
 }

@@ -1,5 +1,7 @@
 //! Several devices with one key.
 
+use std::time::Duration;
+
 use quorumpay_protocol::{Seed, Sequence, SignedTransfer, Slot, Transfer, testing::TestNetwork};
 use quorumpay_wallet::*;
 
@@ -150,7 +152,7 @@ fn device_needs_no_restore_after_an_indexer_outage() {
         pay_key(&mut model, &mut first, key).unwrap();
     }
     model.is_indexer_down = true;
-    let deadline = model.now + std::time::Duration::from_secs(5);
+    let deadline = model.now + Duration::from_secs(5);
     second.enqueue_with_deadline(&build_payment("d", 1), deadline).unwrap();
     let results = model.run_machine(&mut second);
     assert!(matches!(results[..], [(_, Err(WalletError::NotSent(_)))]), "{results:?}");
@@ -312,4 +314,66 @@ fn lookup_requests_one_certificate_at_first_and_after_a_large_one() {
         follower.handle_result(model.now, model.perform_action(action));
     }
     assert_eq!(lookups, [0..1, 1..2, 2..6]);
+}
+
+/// Restores the key into a store without a device number, and pays `key` from it.
+fn pay_from_unnumbered_wallet(model: &mut Model, key: &str) {
+    let mut machine = model.open_machine(create_store(KeyOrigin::Imported)).unwrap();
+    machine.request_restore(RestorePolicy::AllValidators);
+    model.run_machine(&mut machine);
+    pay_key(model, &mut machine, key).unwrap();
+}
+
+#[test]
+fn device_repeats_a_payment_of_an_unnumbered_wallet_only_after_a_confirmation() {
+    for is_stored in [true, false] {
+        let (mut model, [mut device, _]) = create_devices();
+        pay_from_unnumbered_wallet(&mut model, "a");
+        for payment in ["a", "b"].map(|key| build_payment(key, 1)) {
+            match is_stored {
+                true => drop(device.enqueue(&[payment]).unwrap()),
+                false => drop(device.enqueue_with_deadline(&payment, Duration::MAX).unwrap()),
+            }
+        }
+        let results = model.run_machine(&mut device);
+        assert_eq!(model.get_paid_memos(), ["a", "b"]);
+        assert!(matches!(
+            (is_stored, &results[0].1),
+            (true, Err(WalletError::Indeterminate(_)))
+                | (false, Err(WalletError::PossibleRepeat { .. }))
+        ));
+        let retry = pay_key(&mut model, &mut device, "a");
+        assert!(matches!(retry, Err(WalletError::PossibleRepeat { .. })));
+        device.confirm_repeats(["a".parse().unwrap()]);
+        pay_key(&mut model, &mut device, "a").unwrap();
+    }
+}
+
+#[test]
+fn blocked_payment_is_not_made_if_the_missing_transfer_of_an_unnumbered_wallet_has_it() {
+    let (mut model, [mut device, _]) = create_devices();
+    pay_from_unnumbered_wallet(&mut model, "a");
+    (model.is_pruned, model.has_indexer) = (true, false);
+    device.enqueue(&["a", "b"].map(|key| build_payment(key, 1))).unwrap();
+    model.run_machine(&mut device);
+    device.import_certificate(&model.certified[&0]).unwrap();
+    let results = model.run_machine(&mut device);
+    assert_eq!(model.get_paid_memos(), ["a", "b"]);
+    assert!(matches!(results[..], [(_, Err(WalletError::Indeterminate(_))), (_, Ok(_))]));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a random byte of 0.3.0 equals the marker of a device")]
+fn known_issue_device_repeats_one_in_256_transfers_of_an_unnumbered_wallet_of_0_3() {
+    let (mut model, [mut device, _]) = create_devices();
+    let slot = Slot { sender: TestNetwork::derive_address(0), sequence: Sequence::ZERO };
+    let transfer = Transfer::new_randomized(slot, vec![build_payment("a", 1).output], [0xde; _]);
+    let (network_id, key) =
+        (model.cluster.test.network.get_id(), TestNetwork::derive_account_key(0));
+    model.submit_transfer(transfer.unwrap().sign(network_id, &key));
+    pay_key(&mut model, &mut device, "a").ok();
+    assert!(
+        model.get_paid_memos().len() < 2,
+        "known issue: a random byte of 0.3.0 equals the marker of a device"
+    );
 }

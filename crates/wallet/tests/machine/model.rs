@@ -14,7 +14,7 @@ use quorumpay_testkit::{Cluster, build_vote_request};
 use quorumpay_wallet::*;
 
 pub const VALIDATOR_COUNT: usize = 7;
-const QUORUM: usize = 5;
+pub const QUORUM: usize = 5;
 /// The last genesis account of [`Model::new`].
 pub const FUNDER: usize = 4;
 const FUNDER_BALANCE: u64 = 1000;

@@ -15,7 +15,7 @@ use quorumpay_testkit::{Cluster, byzantine::ReadMutation};
 use quorumpay_validator::OpeningAllowance;
 use quorumpay_wallet::*;
 
-use crate::model::*;
+use crate::{devices::open_device, model::*};
 
 const FEE_ACCOUNT: usize = 2;
 
@@ -74,6 +74,25 @@ fn fee_output_is_not_the_receipt_of_a_later_payment() {
     assert_eq!(model.get_paid_memos(), ["first", "quorumpay:opening-fee", "second"]);
     let result = machine.enqueue(&[build_payment("quorumpay:opening-fee", 10)]);
     assert!(matches!(result, Err(WalletError::ReservedMemo)));
+}
+
+#[test]
+fn device_pays_no_fee_for_a_recipient_that_another_device_has_opened_since_its_read() {
+    let (mut model, ..) = open_wallet(100);
+    let [mut slow, mut fast] =
+        [0, 1].map(|number| open_device(&mut model, create_store(KeyOrigin::Generated), number));
+    slow.enqueue(&[build_payment_to(10, "slow", 1)]).unwrap();
+    let first_phase = loop {
+        match slow.poll(model.now).unwrap().action.unwrap() {
+            action @ Action::Propose { .. } => break action,
+            action => slow.handle_result(model.now, model.perform_action(action)),
+        }
+    };
+    fast.enqueue(&[build_payment_to(10, "fast", 2)]).unwrap();
+    model.run_machine(&mut fast);
+    slow.handle_result(model.now, model.perform_action(first_phase));
+    model.run_machine(&mut slow);
+    assert_eq!(list_transfers(&model), [(1, 10), (1, 0)]);
 }
 
 #[test]

@@ -35,7 +35,11 @@ fn open_old_store(
 }
 
 fn sign_first_transfer(model: &Model, payments: &[Payment]) -> SignedTransfer {
-    let slot = Slot { sender: TestNetwork::derive_address(0), sequence: Sequence::ZERO };
+    sign_transfer(model, Sequence::ZERO, payments)
+}
+
+fn sign_transfer(model: &Model, sequence: Sequence, payments: &[Payment]) -> SignedTransfer {
+    let slot = Slot { sender: TestNetwork::derive_address(0), sequence };
     let outputs = Vec::from_iter(payments.iter().map(|payment| payment.output.clone()));
     let transfer = Transfer::new_randomized(slot, outputs, Default::default()).unwrap();
     transfer.sign(model.cluster.test.network.get_id(), &TestNetwork::derive_account_key(0))
@@ -61,8 +65,8 @@ fn payment_with_the_memo_of_the_fee_is_made_once() {
     }
 }
 
-#[test]
-fn final_payment_that_was_taken_for_the_fee_is_not_made_again() {
+/// Upgrades a store that has taken a final payment for the fee, and returns that payment's status.
+fn run_store_with_a_misread_fee(is_repeat_signed: bool) -> (Model, PaymentStatus) {
     let (mut model, payments) =
         (Model::new(100), ["a", OpeningFee::MEMO].map(|key| build_payment(key, 1)));
     model.submit_transfer(sign_first_transfer(&model, &payments));
@@ -74,11 +78,68 @@ fn final_payment_that_was_taken_for_the_fee_is_not_made_again() {
         contents.queue = vec![payments[1].clone()];
         contents.certificates = vec![(transfer_id, certificate)];
         contents.next_sequence = Sequence(1);
+        contents.pending =
+            is_repeat_signed.then(|| sign_transfer(&model, Sequence(1), &contents.queue));
     });
     model.run_machine(&mut machine);
-    assert_eq!(model.get_paid_memos(), ["a", OpeningFee::MEMO]);
     let status = machine.read_statuses(&payments).unwrap().remove(1);
+    (model, status)
+}
+
+#[test]
+fn final_payment_that_was_taken_for_the_fee_is_not_made_again() {
+    let (model, status) = run_store_with_a_misread_fee(false);
+    assert_eq!(model.get_paid_memos(), ["a", OpeningFee::MEMO]);
     assert!(matches!(status, PaymentStatus::Final(Receipt { output_index: 1, .. })));
+}
+
+/// A migration numbers the finished payments in the order of their keys.
+#[test]
+fn queued_payment_that_equals_the_last_final_one_is_made() {
+    for memo in ["a", OpeningFee::MEMO] {
+        let mut model = Model::new(100);
+        let payments = ["order-9", "order-10", "order-11"]
+            .map(|key| Payment { key: key.parse().unwrap(), ..build_payment(memo, 1) });
+        model.submit_transfer(sign_first_transfer(&model, &payments[..2]));
+        let certificate = model.certified[&0].clone();
+        let transfer_id = certificate.verify(&model.cluster.test.network).unwrap();
+        let mut machine = open_old_store(&model, |contents| {
+            contents.finished = Vec::from([1, 0].map(|output_index| {
+                let status = StoredStatus::Final { sequence: Sequence::ZERO, output_index };
+                (payments[usize::from(output_index)].clone(), status)
+            }));
+            contents.queue = vec![payments[2].clone()];
+            contents.certificates = vec![(transfer_id, certificate)];
+            contents.next_sequence = Sequence(1);
+        });
+        model.run_machine(&mut machine);
+        assert_eq!(model.get_paid_memos(), [memo; 3]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a repeat that 0.3.0 has signed is made")]
+fn known_issue_repeat_that_release_0_3_has_signed_is_made() {
+    let (model, _) = run_store_with_a_misread_fee(true);
+    assert!(
+        model.get_paid_memos().len() < 3,
+        "known issue: a repeat that 0.3.0 has signed is made"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: an unpaid key of 0.3.0 stays indeterminate")]
+fn known_issue_unpaid_key_of_release_0_3_stays_indeterminate_after_a_restore() {
+    let (mut model, payment) = (Model::new(100), build_payment("a", 1));
+    let mut machine = open_old_store(&model, |contents| {
+        contents.finished = vec![(payment.clone(), StoredStatus::Indeterminate)];
+    });
+    machine.request_restore(RestorePolicy::AllValidators);
+    model.run_machine(&mut machine);
+    assert!(
+        !matches!(machine.read_statuses(&[payment]).unwrap()[..], [PaymentStatus::Indeterminate]),
+        "known issue: an unpaid key of 0.3.0 stays indeterminate"
+    );
 }
 
 #[test]

@@ -73,6 +73,10 @@ enum StoreKey<'a> {
     FailureNumbers,
     /// The [`FailedPayment`](crate::FailedPayment) with this number.
     Failure([u8; 8]),
+    /// Increases with each recorded transfer of another copy, whose idempotency keys are unknown.
+    ForeignRevision,
+    /// The nonzero [`Self::ForeignRevision`] at which the payment with this key was cancelled.
+    Cancellation(&'a IdempotencyKey),
 }
 
 /// What keeps a wallet from signing although it has not proved to be outdated.
@@ -215,6 +219,7 @@ pub(crate) struct State<S> {
     fencing_token: Option<u64>,
     received: Vec<CertificateFile>,
     missing_sequences: Vec<Range<u64>>,
+    foreign_revision: u64,
     staged: StagedValues,
     store: S,
     /// After a failed commit the store may or may not hold the staged values.
@@ -257,6 +262,7 @@ impl<S: Store> State<S> {
             fencing_token: staged.read(&store, StoreKey::FencingToken)?,
             received: transfers.chain(payments.into_iter().map(CertificateFile::Payment)).collect(),
             missing_sequences: staged.read(&store, StoreKey::MissingSequences)?.unwrap_or_default(),
+            foreign_revision: staged.read(&store, StoreKey::ForeignRevision)?.unwrap_or_default(),
             staged,
             store,
             has_failed: false,
@@ -433,8 +439,10 @@ impl<S: Store> State<S> {
         self.prefetch_value(StoreKey::ExistingAccount(address));
     }
 
+    /// Announces the entries that cancelling `key` reads.
     pub fn prefetch_number(&self, key: &IdempotencyKey) {
         self.prefetch_value(StoreKey::Number(key));
+        self.prefetch_value(StoreKey::Cancellation(key));
     }
 
     pub fn prefetch_unresolved(&self, sequence: Sequence) {
@@ -572,6 +580,36 @@ impl<S: Store> State<S> {
         for output in transfer.get_outputs() {
             self.staged.write(StoreKey::ForeignOutput(output), &transfer.get_slot().sequence);
         }
+        self.increment_foreign_revision();
+    }
+
+    /// Their transfers still count for [`Self::may_be_foreign_key`].
+    pub fn forget_missing_sequences(&mut self) {
+        if self.count_missing_transfers() > 0 {
+            self.increment_foreign_revision();
+        }
+        self.update_missing_sequences(Vec::clear);
+    }
+
+    fn increment_foreign_revision(&mut self) {
+        self.foreign_revision = self.foreign_revision.saturating_add(1);
+        self.staged.write(StoreKey::ForeignRevision, &self.foreign_revision);
+    }
+
+    /// Exempts `key` from [`Self::may_be_foreign_key`] until the next transfer of another copy.
+    pub fn record_cancellation(&mut self, key: &IdempotencyKey) {
+        if self.foreign_revision > 0 {
+            self.staged.write(StoreKey::Cancellation(key), &self.foreign_revision);
+        }
+    }
+
+    /// Returns whether a missing or recorded transfer of another copy may have paid the unused `key`.
+    pub fn may_be_foreign_key(&self, key: &IdempotencyKey) -> Result<bool, WalletError> {
+        if self.count_missing_transfers() > 0 {
+            return Ok(true);
+        }
+        let read_revision = || self.staged.read(&self.store, StoreKey::Cancellation(key));
+        Ok(self.foreign_revision > 0 && read_revision()? != Some(self.foreign_revision))
     }
 
     pub fn is_foreign_output(&self, output: &Output) -> Result<bool, WalletError> {

@@ -73,6 +73,7 @@ pub struct StoreUpgrade {
     own_sequences: BTreeSet<u64>,
     /// The store's records are complete from this sequence on.
     end_sequence: u64,
+    next_sequence: u64,
     missing_sequences: Vec<Range<u64>>,
 }
 
@@ -90,6 +91,7 @@ impl StoreUpgrade {
             unread_numbers: 0..header.queue_start,
             own_sequences: BTreeSet::new(),
             end_sequence: device.map_or(header.next_sequence, |device| device.first_sequence).0,
+            next_sequence: header.next_sequence.0,
             missing_sequences: values.read(store, StoreKey::MissingSequences)?.unwrap_or_default(),
         }))
     }
@@ -98,14 +100,8 @@ impl StoreUpgrade {
     pub fn read_batch(&mut self, store: &impl Store) -> Result<bool, WalletError> {
         let start = self.unread_numbers.start;
         let end = self.unread_numbers.end.min(start.saturating_add(BATCH_LENGTH));
-        let keys = (start..end).map(|number| StoreKey::Payment(number.to_be_bytes()));
-        keys.clone().for_each(|key| store.prefetch_value(&codec::encode(&key)));
-        for key in keys {
-            let entry: Option<(Payment, _)> = StagedValues::default().read(store, key)?;
-            if let Some((_, StoredStatus::Final { sequence, .. })) = entry {
-                self.own_sequences.insert(sequence.0);
-            }
-        }
+        let outputs = read_final_outputs(store, start..end)?;
+        self.own_sequences.extend(outputs.into_iter().map(|(sequence, _)| sequence.0));
         self.unread_numbers.start = end;
         Ok(!self.unread_numbers.is_empty())
     }
@@ -123,6 +119,10 @@ impl StoreUpgrade {
         let mut values = StagedValues::default();
         values.write(StoreKey::Version, &FORMAT_VERSION);
         values.write(StoreKey::MissingSequences, &missing);
+        // A device of 0.3.0 also followed the transfers of a wallet without a number.
+        if (self.end_sequence..self.next_sequence).any(|each| !self.own_sequences.contains(&each)) {
+            values.write(StoreKey::ForeignRevision, &1u64);
+        }
         values.0
     }
 }
@@ -139,10 +139,12 @@ impl<S: Store> State<S> {
         let outputs = last.transfer.get_outputs();
         let previous = StoreKey::Payment(self.header.queue_start.wrapping_sub(1).to_be_bytes());
         if outputs.last() == Some(&first.output)
+            && last.transfer.split_opening_fee().0.len() < outputs.len()
             && let Some((Payment { .. }, StoredStatus::Final { sequence, output_index })) =
                 self.staged.read(&self.store, previous)?
             && sequence == last.transfer.get_slot().sequence
             && usize::from(output_index) + 2 == outputs.len()
+            && !self.has_final_payment(sequence, output_index + 1)?
         {
             self.pop_payment(Some(StoredStatus::Final {
                 sequence,
@@ -151,4 +153,27 @@ impl<S: Store> State<S> {
         }
         Ok(())
     }
+
+    /// Reads all finished payments, because [`import_store`] numbers them in an arbitrary order.
+    fn has_final_payment(&self, sequence: Sequence, index: u16) -> Result<bool, WalletError> {
+        let outputs = read_final_outputs(&self.store, 0..self.header.queue_start)?;
+        Ok(outputs.contains(&(sequence, index)))
+    }
+}
+
+/// Returns the sequence and the output index of each final payment with one of `numbers`.
+fn read_final_outputs(
+    store: &impl Store,
+    numbers: Range<u64>,
+) -> Result<Vec<(Sequence, u16)>, WalletError> {
+    let keys = numbers.map(|number| StoreKey::Payment(number.to_be_bytes()));
+    keys.clone().for_each(|key| store.prefetch_value(&codec::encode(&key)));
+    let mut outputs = Vec::new();
+    for key in keys {
+        let entry: Option<(Payment, _)> = StagedValues::default().read(store, key)?;
+        if let Some((_, StoredStatus::Final { sequence, output_index })) = entry {
+            outputs.push((sequence, output_index));
+        }
+    }
+    Ok(outputs)
 }
