@@ -573,6 +573,38 @@ def test_backup_reports_no_paid_order_as_cancelled(
         assert [failed.error.code for failed in wallet.list_failed()] == ["indeterminate"]
 
 
+def test_device_cancels_no_key_that_an_unnumbered_wallet_has_paid(open_wallet, payment):
+    with open_wallet(device=0) as wallet:
+        wallet.synchronize(TIMEOUT_S)
+        wallet.cancel_payments([payment.key])
+    with open_wallet("unnumbered") as other:
+        other.pay(payment, TIMEOUT_S)
+        other.deliver_certificates(TIMEOUT_S)
+    for _ in range(2):
+        with open_wallet(device=0) as wallet:
+            wallet.synchronize(TIMEOUT_S)
+            with expect_error("indeterminate"):
+                wallet.cancel_payments([payment.key])
+
+
+def test_key_is_reused_during_its_cancellation(devnet, open_wallet, payment, proxy):
+    is_online, changed = threading.Event(), replace(payment, amount=7)
+    proxy.intercept = lambda _, forward: is_online.wait(TIMEOUT_S) and forward()
+    client = qp.Client(devnet.network, [proxy.url], timeout_s=TIMEOUT_S)
+    with open_wallet(client=client) as wallet:
+        [cancelled] = wallet.enqueue([payment])
+        call = start_cancellation(wallet, payment.key)
+        with expect_error("key_conflict"):
+            wallet.enqueue([changed])
+        is_online.set()
+        call.result(TIMEOUT_S)
+        [paid] = wallet.enqueue([changed])
+        with expect_error("cancelled"):
+            cancelled.result(TIMEOUT_S)
+        assert paid.result(TIMEOUT_S).certificate.transfer.outputs[0].amount == 7
+        assert wallet.synchronize(TIMEOUT_S).proven_balance == BALANCE - 7
+
+
 def test_retry_during_a_cancellation_is_cancelled_too(devnet, open_wallet, payment, proxy):
     is_online = threading.Event()
     proxy.intercept = lambda _, forward: is_online.wait(TIMEOUT_S) and forward()

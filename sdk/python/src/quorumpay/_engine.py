@@ -4,13 +4,13 @@ import asyncio
 import os
 import time
 from collections.abc import Awaitable, Callable, Sequence
-from concurrent.futures import Future
 from itertools import count
 from typing import Any
 
 from . import _native
 from ._connections import ConnectionPool
 from ._core import build_error, call_native
+from ._receipts import PaymentResults, ReceiptFuture, settle_futures
 from ._runtime import check_process, get_runtime
 from .certificate import Certificate, Receipt
 from .errors import QuorumPayError, WalletError
@@ -18,7 +18,6 @@ from .network import Network
 
 # Answers a request to the store or the signer of one wallet.
 RequestHandler = Callable[[Any], Awaitable[object]]
-_PaymentResults = list[tuple[Future[Receipt], Receipt | QuorumPayError]]
 
 
 class Engine:
@@ -29,7 +28,7 @@ class Engine:
         self.wallets: dict[int, RequestHandler] = {}
         self._ids = count()
         self._calls: dict[int, asyncio.Future[Any]] = {}
-        self._receipts: dict[tuple[int, int], Future[Receipt]] = {}
+        self._receipts: dict[tuple[int, int], ReceiptFuture] = {}
         self._requests: dict[int, asyncio.Task[None]] = {}
         self._next_poll: asyncio.Handle | None = None
 
@@ -37,7 +36,7 @@ class Engine:
         return next(self._ids) % 2**32
 
     async def execute_call(
-        self, kind: str, receipts: Sequence[Future[Receipt]] = (), **fields: object
+        self, kind: str, receipts: Sequence[ReceiptFuture] = (), **fields: object
     ) -> Any:
         """Returns the call's value. `receipts` get the results of its payments."""
         check_process(self.process_id)
@@ -60,7 +59,7 @@ class Engine:
         delay_ms = output["delay_ms"]
         self._next_poll = loop.call_later(delay_ms / 1000, self._poll_core) if delay_ms else None
         certificates: dict[str, Certificate] = {}
-        results: _PaymentResults = []
+        results: PaymentResults = []
         for event in output["events"]:
             match event["type"]:
                 case "request":
@@ -81,15 +80,15 @@ class Engine:
                 case _:
                     self._finish_call(event)
         if results:
-            get_runtime().callback_pool.submit(_settle_futures, results)
+            get_runtime().callback_pool.submit(settle_futures, results)
 
     def _finish_payment(
-        self, event: Any, result: Receipt | QuorumPayError, results: _PaymentResults
+        self, event: Any, result: Receipt | QuorumPayError, results: PaymentResults
     ) -> None:
         future = self._receipts.pop((event["id"], event["index"]))
         # Until its call returns, a future has no callback that could block the event loop.
         if event["id"] in self._calls:
-            _settle_futures([(future, result)])
+            settle_futures([(future, result)])
         else:
             results.append((future, result))
 
@@ -133,11 +132,3 @@ class Engine:
             async for chunk in response.aiter_raw():
                 send_response({"chunk": chunk})
         send_response("done")
-
-
-def _settle_futures(results: _PaymentResults) -> None:
-    for future, result in results:
-        if isinstance(result, Receipt):
-            future.set_result(result)
-        else:
-            future.set_exception(result)

@@ -11,6 +11,7 @@ from typing import Any, Literal
 from weakref import WeakValueDictionary
 
 from ._core import build_error, check_amount
+from ._receipts import ReceiptFuture
 from ._runtime import get_runtime, start_thread
 from .certificate import Receipt
 from .client import Client
@@ -114,17 +115,17 @@ class Session:
                     _store_owners.pop(id(self._store), None)
 
     async def pay(self, payment: Payment, timeout_s: float | None) -> Receipt:
-        future: Future[Receipt] = Future()
+        future = ReceiptFuture()
         await self.execute_call("pay", timeout_s, [future], payment=_convert_payment(payment))
         return future.result()
 
     async def enqueue(self, payments: Sequence[Payment]) -> list[Future[Receipt]]:
-        futures: list[Future[Receipt]] = [Future() for _ in payments]
+        futures = [ReceiptFuture() for _ in payments]
         for future in futures:
             future.set_running_or_notify_cancel()
         values = list(map(_convert_payment, payments))
         await self.execute_call("enqueue", None, futures, payments=values)
-        return futures
+        return list(futures)
 
     async def list_unfinished(self) -> list[UnfinishedPayment]:
         return [UnfinishedPayment(**value) for value in await self.execute_call("list_unfinished")]
@@ -147,7 +148,7 @@ class Session:
         self,
         name: str,
         timeout_s: float | None = None,
-        receipts: Sequence[Future[Receipt]] = (),
+        receipts: Sequence[ReceiptFuture] = (),
         **arguments: object,
     ) -> Any:
         arguments["timeout_ms"] = None if timeout_s is None else timeout_s * 1000

@@ -8,7 +8,7 @@ from typing import Any, Self
 
 from ._core import call_native
 from ._engine import Engine
-from ._runtime import start_coroutine
+from ._runtime import run_cleanup, start_coroutine
 from .certificate import AnyCertificate, Certificate, tag_certificate
 from .crypto import SigningKey
 from .errors import QuorumPayError
@@ -88,7 +88,7 @@ class Client:
         await asyncio.wrap_future(start_coroutine(self._engine.connections.close_connections()))
 
     def close(self) -> None:
-        start_coroutine(self._engine.connections.close_connections()).result()
+        run_cleanup(self._engine.connections.close_connections())
 
     def rank_gateways(self, public_key: bytes) -> list[str]:
         """Returns the URLs in the order that the account of `public_key` prefers."""

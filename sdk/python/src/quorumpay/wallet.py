@@ -4,7 +4,8 @@ from collections.abc import Sequence
 from concurrent.futures import Future
 from typing import Self
 
-from ._runtime import start_coroutine
+from ._receipts import PendingCallbacks
+from ._runtime import run_cleanup, start_coroutine
 from ._session import FailedPayment, KeyOrigin, Payment, Progress, Session, UnfinishedPayment
 from .certificate import AnyCertificate, Receipt, tag_certificate
 from .client import Client
@@ -36,6 +37,7 @@ class Wallet:
         """
         self.address = client.network.format_address(key.public_key)
         self._session = Session(client, key, store)
+        self._callbacks = PendingCallbacks()
         try:
             start_coroutine(self._session.open(origin, device)).result()
         except BaseException:
@@ -57,7 +59,9 @@ class Wallet:
 
     def enqueue(self, payments: Sequence[Payment]) -> list[Future[Receipt]]:
         """Durably queues all of `payments` or none. They never expire."""
-        return start_coroutine(self._session.enqueue(list(payments))).result()
+        futures = start_coroutine(self._session.enqueue(list(payments))).result()
+        self._callbacks.track_futures(futures)
+        return futures
 
     def list_unfinished(self) -> list[UnfinishedPayment]:
         """Returns the payments that the wallet holds, in the order in which it will make them."""
@@ -67,6 +71,7 @@ class Wallet:
         """Drops these payments and frees their keys, or raises `already_signed` and drops none.
 
         After dropping one that an unknown transfer may have made, it raises `indeterminate`.
+        So it does for an unused key that another copy of the wallet may have paid.
         """
         start_coroutine(self._session.send_keys("cancel_payments", keys)).result()
 
@@ -117,5 +122,14 @@ class Wallet:
         return start_coroutine(self._session.read_progress("get_progress")).result()
 
     def close(self) -> None:
-        """Waits for a commit in progress and closes the store. Unfinished payments stay queued."""
-        start_coroutine(self._session.close()).result()
+        """Waits for a commit in progress and closes the store. Unfinished payments stay queued.
+
+        It waits for the futures' callbacks, unless none returns for 5 s. Those of futures that
+        are already done can still call the wallet.
+        """
+        try:
+            have_returned = self._callbacks.wait_for_callbacks(includes_unfinished=False)
+        finally:
+            run_cleanup(self._session.close())
+        if have_returned:
+            self._callbacks.wait_for_callbacks(includes_unfinished=True)
