@@ -146,9 +146,12 @@ fn classify_wallet_error(error: &WalletError) -> ErrorKind {
         PossibleRepeat { .. } => ErrorKind::NotConfirmed,
         HistoryUnavailable(_) => ErrorKind::Unavailable,
         InUse(_) | Fenced => ErrorKind::WalletInUse,
-        Blocked(_) | Indeterminate(_) | NeedsRestore | RestoreUnconfirmed { .. } => {
-            ErrorKind::NeedsRestore
-        }
+        Blocked(_)
+        | Indeterminate(_)
+        | UnfetchedTransfers(_)
+        | UnknownKey(_)
+        | NeedsRestore
+        | RestoreUnconfirmed { .. } => ErrorKind::NeedsRestore,
         KeyConflict(_) => ErrorKind::IdempotencyConflict,
         PassphraseRequired(_) | WrongPassphrase(_) => ErrorKind::Passphrase,
         QueueFull(_)

@@ -12,10 +12,13 @@ use std::{
 
 use anyhow::Context;
 use quorumpay_protocol::genesis;
+use rustix::fs::{XattrFlags, fgetxattr, fremovexattr, fsetxattr};
 use tempfile::NamedTempFile;
 
 pub const DEFAULT_MODE: u32 = 0o666;
 pub const PRIVATE_MODE: u32 = 0o600;
+const ACL_ATTRIBUTE: &str = "system.posix_acl_access";
+const MAX_ATTRIBUTE_BYTES: usize = 64 << 10;
 const DESCRIPTOR_DIRECTORY: &str = "/dev/fd";
 /// The size limit of a TOML file.
 const PREFIX_BYTES: u64 = 1 << 20;
@@ -57,8 +60,8 @@ pub struct OutputFile {
     file: Option<NamedTempFile>,
     buffer: Vec<u8>,
     destination: PathBuf,
-    /// False for a pipe, a device, a descriptor, a file whose owner a new file cannot have, or one in
-    /// a directory that is not writable.
+    /// False for a pipe, a device, a descriptor, a file whose owner or ACL a new file cannot have, or
+    /// one in a directory that is not writable.
     can_rename: bool,
 }
 
@@ -156,15 +159,28 @@ impl Write for OutputFile {
     }
 }
 
-/// Returns false if this process cannot give `target` the user and group of `source`.
+/// Returns false if this process cannot give `target` the user, the group and the ACL of `source`.
 fn copy_owner_and_mode(source: &File, target: &File) -> io::Result<bool> {
     let (expected, actual) = (source.metadata()?, target.metadata()?);
     let has_owner = (expected.uid(), expected.gid()) == (actual.uid(), actual.gid())
         || fchown(target, Some(expected.uid()), Some(expected.gid())).is_ok();
-    if has_owner {
+    let is_copied = has_owner && copy_acl(source, target).is_ok();
+    if is_copied {
         target.set_permissions(expected.permissions())?;
     }
-    Ok(has_owner)
+    Ok(is_copied)
+}
+
+/// Gives `target` the POSIX ACL of `source`, or none. The mode alone would grant the ACL's mask to the
+/// file's group, and enable the entries that `target` has inherited from its directory.
+pub fn copy_acl(source: &File, target: &File) -> io::Result<()> {
+    let mut acl = vec![0; MAX_ATTRIBUTE_BYTES];
+    if let Ok(length) = fgetxattr(source, ACL_ATTRIBUTE, &mut acl[..]) {
+        fsetxattr(target, ACL_ATTRIBUTE, &acl[..length], XattrFlags::empty())?;
+    } else if fgetxattr(target, ACL_ATTRIBUTE, &mut acl[..]).is_ok() {
+        fremovexattr(target, ACL_ATTRIBUTE)?;
+    }
+    Ok(())
 }
 
 fn resolve_parent(path: &Path) -> Option<PathBuf> {

@@ -104,6 +104,18 @@ impl<'a> Archive<'a> {
             .map_or(Ok(()), |part| visit_events(part, visit))
     }
 
+    /// Visits the part that the relationship `id` of the sheet refers to.
+    pub fn visit_related_part(
+        &mut self,
+        sheet_name: &str,
+        id: &str,
+        visit: impl FnMut(&Event),
+    ) -> Result<(), XlsxError> {
+        let sheet_path = self.find_sheet_path(sheet_name)?;
+        let path = self.resolve_relationship(&sheet_path, "Id", |other| other == id)?;
+        visit_events(self.open_part(&path.replace("worksheets/../", ""))?, visit)
+    }
+
     /// Also passes each event of the sheet to `visit`.
     pub fn read_layout(
         &mut self,
@@ -291,6 +303,10 @@ pub fn get_attribute(element: &BytesStart, name: &str) -> Option<String> {
     let mut attributes = attributes.with_checks(false).flatten();
     let attribute = attributes.find(|attribute| attribute.key.local_name().as_ref() == name)?;
     Some(attribute.normalized_value(XmlVersion::default()).ok()?.into())
+}
+
+pub fn is_attribute_set(element: &BytesStart, name: &str) -> bool {
+    !matches!(get_attribute(element, name).as_deref(), None | Some("0" | "false"))
 }
 
 pub fn parse_attribute<T: std::str::FromStr>(element: &BytesStart, name: &str) -> Option<T> {

@@ -65,7 +65,8 @@ impl CellFormat {
     pub fn get_color(&self) -> Option<Option<Color>> {
         let section = self.parsed.as_ref()?.sections().first()?;
         match (&section.condition, &section.color) {
-            (None, None) => None,
+            // `ssfmt` ignores an indexed color with a space, such as `[Color 6]`.
+            (None, None) if !self.code.to_ascii_lowercase().contains("[color ") => None,
             (None, Some(ast::Color::Named(NamedColor::White))) => Some(Some(WHITE)),
             _ => Some(None),
         }

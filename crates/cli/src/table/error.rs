@@ -39,6 +39,8 @@ pub enum RowError {
     CoveredCell(&'static str),
     #[error("the {0} has the color of its background; change its color, or delete the row")]
     InvisibleCell(&'static str),
+    #[error("a shape or text box covers the {0}; move it, or delete the row")]
+    CellUnderShape(&'static str),
     #[error("the {0} has more digits than its column can display; widen the column")]
     WideCell(&'static str),
     #[error("it is hidden or filtered out, or too low to read; show it, or delete it")]

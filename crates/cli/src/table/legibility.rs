@@ -1,5 +1,5 @@
-//! Finds the amounts that a sheet cannot display, because of their color or their column's width.
-//! An amount counts as legible wherever that depends on a condition, a table style or a picture.
+//! Finds the amounts that a sheet cannot display, because of their color, a shape or their column's width.
+//! An amount counts as legible wherever that depends on a condition, a dark table style or a picture.
 
 use std::{collections::HashMap, mem::take, ops::RangeInclusive};
 
@@ -7,10 +7,12 @@ use calamine::Dimensions;
 use quick_xml::events::{BytesStart, Event};
 
 use super::{
-    archive::{get_attribute, parse_attribute},
+    archive::{Archive, get_attribute, is_attribute_set, parse_attribute},
+    cell_size::MaxCellSize,
     conditional::{merge_ranges, select_rows},
     display::display_number,
     row::{CellKind, MAX_CELL_BYTES, Row},
+    shapes::{ColumnShapes, DrawingContext},
     styles::{Color, Styles, WHITE},
 };
 
@@ -18,6 +20,8 @@ use super::{
 const MIN_SEPARATOR_WIDTH: f64 = 0.4;
 /// Bounds the memory for texts whose runs have colors of their own.
 const MAX_COLORED_TEXTS: usize = 1 << 16;
+/// The style of a further table counts as dark.
+const MAX_READ_TABLES: usize = 4;
 
 /// What affects the legibility of one column.
 pub struct ColumnLegibility {
@@ -27,12 +31,17 @@ pub struct ColumnLegibility {
     width: Option<f64>,
     /// Whether a table style or a picture can be behind a cell without a fill.
     has_background: bool,
+    /// The ids of the sheet's relationships.
+    table_ids: Vec<String>,
+    drawing_id: Option<String>,
+    shapes: ColumnShapes,
+    max_cell_size: MaxCellSize,
     /// The hull of the rows with conditional formats.
     conditional_rows: Option<RangeInclusive<u64>>,
     /// The hull of the rows in which the cell is merged with the next column.
     merged_rows: Option<RangeInclusive<u64>>,
-    /// By rich text, the colors of its runs that have digits.
-    run_colors: HashMap<Vec<u8>, Vec<Color>>,
+    /// By rich text, the colors of its runs that have digits. An unknown color is `None`.
+    run_colors: HashMap<Vec<u8>, Vec<Option<Color>>>,
     rich_text: RichText,
 }
 
@@ -40,8 +49,8 @@ pub struct ColumnLegibility {
 #[derive(Default)]
 struct RichText {
     text: Vec<u8>,
-    digit_colors: Vec<Color>,
-    run_color: Option<Color>,
+    digit_colors: Vec<Option<Color>>,
+    run_color: Option<Option<Color>>,
 }
 
 impl ColumnLegibility {
@@ -55,6 +64,10 @@ impl ColumnLegibility {
             styles,
             width: None,
             has_background: false,
+            table_ids: Vec::new(),
+            drawing_id: None,
+            shapes: ColumnShapes::default(),
+            max_cell_size: MaxCellSize::default(),
             conditional_rows: None,
             merged_rows,
             run_colors: HashMap::new(),
@@ -64,6 +77,7 @@ impl ColumnLegibility {
 
     /// Takes each event of the shared strings and of the sheet.
     pub fn handle_event(&mut self, event: &Event) {
+        self.max_cell_size.handle_event(event, self.column);
         match event {
             Event::Start(element) | Event::Empty(element) => self.handle_element(element),
             Event::Text(text) if self.rich_text.text.len() + text.len() <= MAX_CELL_BYTES => {
@@ -86,12 +100,16 @@ impl ColumnLegibility {
         match element.local_name().into_inner() {
             "si" | "is" => self.rich_text = RichText::default(),
             "r" => self.rich_text.run_color = None,
-            "color" => self.rich_text.run_color = self.styles.parse_color(element),
+            "color" => self.rich_text.run_color = Some(self.styles.parse_color(element)),
             "col" => {
                 let bounds = parse_attribute(element, "min").zip(parse_attribute(element, "max"));
                 if bounds.is_some_and(|(first, last)| (first..=last).contains(&(self.column + 1))) {
                     self.width = parse_attribute(element, "width");
                 }
+            }
+            "drawing" => self.drawing_id = get_attribute(element, "id"),
+            "tablePart" if self.table_ids.len() < MAX_READ_TABLES => {
+                self.table_ids.push(get_attribute(element, "id").unwrap_or_default());
             }
             "tablePart" | "picture" => self.has_background = true,
             "conditionalFormatting" => {
@@ -105,6 +123,34 @@ impl ColumnLegibility {
         }
     }
 
+    /// Reads the sheet's tables and drawing, after its last event. An unreadable part hides no amount.
+    pub fn read_related_parts(&mut self, archive: &mut Archive, sheet_name: &str) {
+        for id in &self.table_ids {
+            let result = archive.visit_related_part(sheet_name, id, |event| {
+                if let Event::Start(element) | Event::Empty(element) = event
+                    && element.local_name().into_inner() == "tableStyleInfo"
+                    && let Some(name) = get_attribute(element, "name")
+                {
+                    let has_emphasized_column = is_attribute_set(element, "showFirstColumn")
+                        || is_attribute_set(element, "showLastColumn");
+                    self.has_background |= !is_light_table_style(&name, has_emphasized_column);
+                }
+            });
+            self.has_background |= result.is_err();
+        }
+        if let Some(id) = &self.drawing_id {
+            let visit = |event: &Event| self.max_cell_size.handle_event(event, self.column);
+            let _ = archive.visit_optional_part("styles.xml", visit);
+            let context = DrawingContext {
+                column: self.column as u64,
+                max_cell_extent: self.max_cell_size.compute_extent(),
+                has_opaque_style_fills: self.styles.has_opaque_style_fills,
+            };
+            let visit = |event: &Event| self.shapes.handle_event(event, &context);
+            let _ = archive.visit_related_part(sheet_name, id, visit);
+        }
+    }
+
     pub fn mark_cell(&self, row: &mut Row) {
         if let Some(kind) = self.find_illegible_kind(row) {
             row.metadata[self.column].kind = kind;
@@ -114,6 +160,9 @@ impl ColumnLegibility {
     fn find_illegible_kind(&self, row: &Row) -> Option<CellKind> {
         let text = row.cells.get(self.column).filter(|text| !text.is_empty())?;
         let cell = &row.metadata[self.column];
+        if self.shapes.covers_row(row.number) {
+            return Some(CellKind::UnderShape);
+        }
         let style = self.styles.get_cell_style(cell.style_index)?;
         let has_row = |rows: &Option<RangeInclusive<u64>>| {
             rows.as_ref().is_some_and(|rows| rows.contains(&row.number))
@@ -137,10 +186,22 @@ impl ColumnLegibility {
 
         let background = style.fill.unwrap_or((!self.has_background).then_some(WHITE))?;
         let format_color = cell.format.as_ref().and_then(|format| format.get_color());
+        let matches_background = |color: &Color| {
+            color.is_invisible_on(background)
+                && (!color.is_system_text || self.table_ids.is_empty())
+        };
         let is_invisible = match self.run_colors.get(text).filter(|_| cell.kind == CellKind::Text) {
-            Some(colors) => colors.contains(&background),
-            None => format_color.unwrap_or(style.font_color) == Some(background),
+            Some(colors) => colors.iter().flatten().any(matches_background),
+            None => matches_background(&format_color.unwrap_or(style.font_color)?),
         };
         (is_invisible && !has_row(&self.conditional_rows)).then_some(CellKind::Invisible)
     }
+}
+
+/// Returns whether the rows of the built-in style `name` are unfilled or pale, below its header.
+fn is_light_table_style(name: &str, has_emphasized_column: bool) -> bool {
+    let medium_number = name.strip_prefix("TableStyleMedium").and_then(|text| text.parse().ok());
+    name.starts_with("TableStyleLight")
+        || matches!(medium_number, Some(1..=7_u8))
+        || (matches!(medium_number, Some(15..=21)) && !has_emphasized_column)
 }

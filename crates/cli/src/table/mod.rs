@@ -5,6 +5,7 @@
 
 mod amount;
 mod archive;
+mod cell_size;
 mod conditional;
 mod delimited;
 mod display;
@@ -14,6 +15,7 @@ mod legibility;
 mod parser;
 mod quoting;
 mod row;
+mod shapes;
 mod styles;
 #[cfg(test)]
 mod tests;

@@ -15,8 +15,20 @@ use super::{
 /// The largest amount has seven groups in the Indian notation.
 const MAX_NUMBER_CELLS: usize = 7;
 const YEARS: Range<u16> = 1900..2100;
-const MONTH_PREFIXES: [&str; 12] =
-    ["jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"];
+const MONTHS: [&str; 12] = [
+    "january",
+    "february",
+    "march",
+    "april",
+    "may",
+    "june",
+    "july",
+    "august",
+    "september",
+    "october",
+    "november",
+    "december",
+];
 
 /// Fails if a cell contains further rows, the address of the row in which it starts, or the end of the file.
 pub fn check_quotes(row: &Row, prefix: AddressPrefix) -> Result<(), RowError> {
@@ -91,20 +103,34 @@ pub fn find_split_number(
 pub fn find_split_date(header: &Header, row: &Row) -> Option<String> {
     let get_text = |index| str::from_utf8(row.cells.get(index)?).ok();
     let index = header.amount.checked_sub(1).filter(|index| *index != header.address)?;
-    let is_year = |text: &str| text.trim_start().parse().is_ok_and(|year| YEARS.contains(&year));
     let year = get_text(header.amount).filter(|text| is_year(text))?;
     get_text(header.amount + 1).filter(|text| is_number(strip_currency(trim_cell(text)), None))?;
-    let is_day_range = |word: &str| word.split('-').all(|day| day.parse::<u8>().is_ok());
     // A space after every comma is the file's style, and no sign of a date.
     let day =
         get_text(index).filter(|text| match year.starts_with(' ') && !text.starts_with(' ') {
             true => is_month(text) || text.contains(|c: char| c.is_ascii_digit()),
-            false => {
-                is_month(text) && text.split(' ').any(is_day_range) && !text.split(' ').any(is_year)
-            }
+            false => has_date_without_year(text),
         })?;
     let date = format!("{day},{year}");
     has_unquoted_cells(row, date.as_bytes()).then_some(date)
+}
+
+/// Returns whether the words after the last year of `text` include a month and a day or a range of days.
+fn has_date_without_year(text: &str) -> bool {
+    let words: Vec<_> = text.split_whitespace().rev().take_while(|word| !is_year(word)).collect();
+    let is_month_name = |word: &&str| {
+        let word = word.trim_matches(|c: char| !c.is_alphabetic()).to_lowercase();
+        is_month(&word) && MONTHS.iter().any(|month| month.starts_with(&word))
+    };
+    // A month's first letters suffice in `Mayo 31`, but not in `Marketing 2 East`.
+    let may_end_date = |word: &str| is_month(word) || !word.starts_with(char::is_alphabetic);
+    let is_day = |day: &str| day.trim_end_matches(|c| "stndrh.".contains(c)).parse::<u8>().is_ok();
+    words.iter().any(|word| word.split(['-', '–']).all(is_day))
+        && (words.iter().any(is_month_name) || (is_month(text) && may_end_date(words[0])))
+}
+
+fn is_year(text: &str) -> bool {
+    text.trim_start().parse().is_ok_and(|year| YEARS.contains(&year))
 }
 
 /// Returns whether the row's source has `joined_cells`, without a quotation mark or another delimiter.
@@ -155,5 +181,5 @@ fn has_mixed_case(text: &str) -> bool {
 
 fn is_month(text: &str) -> bool {
     let text = text.trim_start_matches(|c: char| !c.is_alphabetic()).to_lowercase();
-    MONTH_PREFIXES.iter().any(|month| text.starts_with(month))
+    MONTHS.iter().any(|month| text.starts_with(&month[..3]))
 }

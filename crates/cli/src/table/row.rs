@@ -39,6 +39,8 @@ pub enum CellKind {
     Conditional,
     /// It has the color of its background.
     Invisible,
+    /// An opaque shape covers it.
+    UnderShape,
     /// Its column displays `#` or fewer digits.
     TooWide,
 }
@@ -83,6 +85,7 @@ impl Row {
             (CellKind::Covered, _) => return Err(RowError::CoveredCell(name)),
             (CellKind::Conditional, _) => return Err(RowError::ConditionalCell(name)),
             (CellKind::Invisible, _) => return Err(RowError::InvisibleCell(name)),
+            (CellKind::UnderShape, _) => return Err(RowError::CellUnderShape(name)),
             (CellKind::TooWide, _) => return Err(RowError::WideCell(name)),
             (CellKind::Text | CellKind::Date(_), None) => return Ok(text.into()),
             (CellKind::Text, _) if text.is_empty() => return Ok(text.into()),

@@ -58,6 +58,7 @@ pub fn read_rows(
         ColumnLegibility::new(header.amount, archive.read_styles()?, &merged_ranges);
     archive.visit_optional_part("sharedStrings.xml", |event| legibility.handle_event(event))?;
     let layout = archive.read_layout(&sheet, |event| legibility.handle_event(event))?;
+    legibility.read_related_parts(&mut archive, &sheet);
     let is_hidden =
         |index: &usize| layout.hidden_columns.iter().any(|range| range.contains(&(index + 1)));
     if let Some(index) = header.iter_used_columns().find(is_hidden) {

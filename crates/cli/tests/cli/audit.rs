@@ -86,6 +86,18 @@ async fn audit_fails_on_a_wrong_supply() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: `status` counts a liar as voting")]
+async fn known_issue_status_counts_a_validator_that_refuses_every_vote() {
+    let behavior = Behavior::RefuseEverything;
+    let test =
+        TestCluster::start_with_faults(4, &[100], &[(FaultKind::Byzantine { behavior }, 1)]).await;
+    test.cluster.set_behavior(1, Some(behavior)).unwrap();
+    let status = run_tool(&test, "status", 0).await;
+    let failure_count = status["tolerated_failures"].as_u64().unwrap();
+    assert_eq!(failure_count, 0, "known issue: `status` counts a liar as voting");
+}
+
+#[tokio::test]
 async fn status_shows_the_lag_and_the_distance_from_the_quorum() {
     let test = TestCluster::start(&[100]).await;
     test.kill_relays().await;

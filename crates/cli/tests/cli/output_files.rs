@@ -10,7 +10,10 @@ use std::{
     process::Command,
 };
 
-use rustix::process::Signal;
+use rustix::{
+    fs::{XattrFlags, getxattr, setxattr},
+    process::Signal,
+};
 
 use crate::shell::{Shell, expect_exit_code};
 
@@ -149,4 +152,35 @@ fn replaced_file_keeps_its_owner() {
     let expected = read_owner();
     shell.run_command(&format!("{DESCRIBE_COMMAND} output"));
     assert_eq!(read_owner(), expected);
+}
+
+#[test]
+fn hard_link_to_a_replaced_file_keeps_its_contents() {
+    let shell = create_validator_keys();
+    shell.write_file("output", "previous");
+    let [path, link] = ["output", "link"].map(|name| shell.get_path(name));
+    fs::hard_link(&path, &link).unwrap();
+    shell.run_command(&format!("{DESCRIBE_COMMAND} output"));
+    assert!(fs::read_to_string(path).unwrap().contains("public_key"));
+    assert_eq!(fs::read_to_string(link).unwrap(), "previous");
+}
+
+#[test]
+fn replaced_file_keeps_its_acl_and_inherits_none() {
+    const ACCESS_ACL: &str = "system.posix_acl_access";
+    // Version 2, and the permissions, tag and id of `u::rw,u:1234:r,g::-,m::r,o::-`.
+    let words = [2, 0x6_0001, !0, 0x4_0002, 1234, 0x4, !0, 0x4_0010, !0, 0x20, !0];
+    let acl = words.map(u32::to_le_bytes).concat();
+    for (name, attribute) in [("output", ACCESS_ACL), (".", "system.posix_acl_default")] {
+        let shell = create_validator_keys();
+        shell.write_file("output", "");
+        setxattr(shell.get_path(name), attribute, &acl, XattrFlags::empty()).unwrap();
+        let read_acl = || {
+            let mut bytes = [0; 64];
+            getxattr(shell.get_path("output"), ACCESS_ACL, &mut bytes).map(|_| bytes)
+        };
+        let expected = read_acl();
+        shell.run_command(&format!("{DESCRIBE_COMMAND} output"));
+        assert_eq!(read_acl(), expected, "{attribute}");
+    }
 }

@@ -1,6 +1,6 @@
 //! Edited payroll files under a run id that was paid, and the runs of release 0.1.0.
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, process::Command};
 
 use quorumpay_protocol::{Amount, Network, Output, testing::TestNetwork};
 use quorumpay_wallet::{KeyFile, Payment, PaymentStatus, WalletDirectory};
@@ -285,4 +285,70 @@ async fn runs_of_the_first_release_are_not_paid_again() {
     shell.run_command(&prepare_payroll(&shell, &july, "july"));
     shell.run_command(&prepare_payroll(&shell, &[(ana, "4200.50,August 2027")], "august"));
     shell.wait_for_balance("firm", 100_000 - 16_201 - 30 - 8401 - 3900);
+}
+
+#[test]
+fn device_does_not_repeat_the_payroll_of_an_unnumbered_wallet() {
+    let shell = Shell::start_devnet();
+    shell.create_funded_wallet("device", 100);
+    let [first, second] = ["first", "second"].map(|name| shell.create_funded_wallet(name, 1));
+    shell.write_file("rows.csv", format!("address,amount\n{first},10\n{second},20\n"));
+    shell.run_command("wallet restore --wallet device --device 1 --yes");
+    shell.run_command("wallet export --wallet device --key-file key.pem");
+    shell.run_command("wallet restore --wallet unnumbered --key-file key.pem --yes");
+    let command = "wallet payroll rows.csv --run-id 2027-01 --yes --wallet";
+    shell.run_command(&format!("{command} unnumbered"));
+    // In one of 256 runs, the seed starts with the device's number, which outdates the device.
+    let output = shell.build_command(&format!("{command} device")).output().unwrap();
+    let message = String::from_utf8(output.stdout).unwrap();
+    assert!(message.contains("--allow-repeat") || message.contains("outdated copy"), "{message}");
+    shell.wait_for_balance("device", 70);
+}
+
+fn read_row_statuses(shell: &Shell) -> Vec<String> {
+    let mut reader = csv::Reader::from_path(shell.get_path("results.csv")).unwrap();
+    reader.records().map(|record| record.unwrap()[4].into()).collect()
+}
+
+/// Returns whether `command` succeeds although each sync after the first `sync_count` fails.
+fn run_with_failing_sync(shell: &Shell, command: &str, sync_count: u32) -> bool {
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/failing_sync.c");
+    let library = shell.get_path("failing_sync.so");
+    let status = Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status();
+    assert!(status.unwrap().success());
+    let mut command = shell.build_command(command);
+    command.env("LD_PRELOAD", library).env("SUCCESSFUL_SYNC_COUNT", sync_count.to_string());
+    command.output().unwrap().status.success()
+}
+
+#[test]
+fn row_that_is_unpaid_after_a_failed_sync_is_not_paid_later() {
+    let (shell, ana, _) = start_firm();
+    let mut resumed_count = 0;
+    assert!((0..100).any(|sync_count| {
+        let options = format!("run-{sync_count} --results results.csv");
+        let command = prepare_payroll(&shell, &[(&ana, &format!("1,Run {sync_count}"))], &options);
+        shell.run_command(&format!("{command} --dry-run"));
+        let is_success = run_with_failing_sync(&shell, &command, sync_count);
+        if shell.run_command("wallet resume --wallet firm")["resumed"][0]["status"] == "final" {
+            assert_ne!(read_row_statuses(&shell), ["unpaid"], "sync_count = {sync_count}");
+            resumed_count += 1;
+        }
+        is_success
+    }));
+    assert!(resumed_count > 0);
+}
+
+#[test]
+fn resumed_row_is_reported_as_paid_although_the_new_rows_lack_funds() {
+    let (shell, ana, ben) = start_firm();
+    let rows = [(&*ana, "60000,May"), (&*ben, "60000,May")];
+    let command = prepare_payroll(&shell, &rows[..1], "may");
+    assert!((0..100).any(|sync_count| {
+        assert!(!run_with_failing_sync(&shell, &command, sync_count));
+        shell.run_command("wallet pending --wallet firm")["unfinished"][0].is_object()
+    }));
+    let options = "may --only-new-rows --results results.csv";
+    shell.expect_error(5, &prepare_payroll(&shell, &rows, options));
+    assert_eq!(read_row_statuses(&shell), ["paid", "unpaid"]);
 }

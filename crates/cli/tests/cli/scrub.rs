@@ -2,6 +2,7 @@
 
 use std::{
     fs::{self, File},
+    io,
     ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
@@ -48,12 +49,21 @@ struct DamagedRange {
 impl DamagedRange {
     /// Flips the bits of `mask` at `offsets` of the last file whose name starts with `prefix`.
     fn create(test: &TestCluster, prefix: &str, offsets: Range<usize>, mask: u8) -> Self {
+        Self::try_create(test, prefix, offsets, mask).unwrap()
+    }
+
+    fn try_create(
+        test: &TestCluster,
+        prefix: &str,
+        offsets: Range<usize>,
+        mask: u8,
+    ) -> io::Result<Self> {
         let path = find_file(test, prefix).unwrap();
-        let original = fs::read(&path).unwrap()[offsets.clone()].to_vec();
+        let original = fs::read(&path)?[offsets.clone()].to_vec();
         let damaged = Vec::from_iter(original.iter().map(|byte| byte ^ mask));
-        let file = File::options().write(true).open(&path).unwrap();
-        file.write_all_at(&damaged, offsets.start as u64).unwrap();
-        Self { path, offsets, original }
+        let file = File::options().write(true).open(&path)?;
+        file.write_all_at(&damaged, offsets.start as u64)?;
+        Ok(Self { path, offsets, original })
     }
 
     fn is_intact_in(&self, path: &Path) -> bool {
@@ -128,7 +138,17 @@ async fn scrub_repairs_archives_snapshots_and_checkpoints() {
 #[tokio::test(flavor = "multi_thread")]
 async fn snapshot_beyond_repair_is_written_again() {
     let test = start_cluster(toml::toml! { scrub_interval_s = 1 }).await;
-    DamagedRange::create(&test, "snapshot.base.", 64..90, 0xff).wait_for_repair().await;
+    // The last transfer's snapshot may be in progress, and replace the base once.
+    let repair_base = async || -> io::Result<()> {
+        let DamagedRange { path, offsets, original } =
+            DamagedRange::try_create(&test, "snapshot.base.", 64..90, 0xff)?;
+        let check_bytes = |bytes: Vec<u8>| (bytes[offsets.clone()] == original).then_some(());
+        wait_until(async || fs::read(&path).map(check_bytes).transpose()).await
+    };
+    if let Err(error) = repair_base().await {
+        assert_eq!(error.kind(), io::ErrorKind::NotFound);
+        repair_base().await.unwrap();
+    }
     let base_path = find_file(&test, "snapshot.base.").unwrap();
     fs::write(&base_path, []).unwrap();
     wait_until(async || (!base_path.exists()).then_some(())).await;

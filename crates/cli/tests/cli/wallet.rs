@@ -1,6 +1,8 @@
 //! The wallet and certificate commands against a devnet.
 
-use std::{fs, net::TcpListener, process::Stdio, sync::Arc, thread::sleep, time::Instant};
+use std::{
+    cell::Cell, fs, net::TcpListener, process::Stdio, sync::Arc, thread::sleep, time::Instant,
+};
 
 use quorumpay_client::{Client, ClientConfig, Route};
 use quorumpay_protocol::{
@@ -318,8 +320,9 @@ fn two_devices_make_equal_payments_without_a_restore() {
     for name in ["phone", "phone", "laptop", "phone", "laptop"] {
         shell.run_command(&pay(name));
     }
-    shell.expect_error(9, &pay("backup"));
     shell.write_file("may.csv", format!("address,amount\n{shop},1\n"));
+    shell.expect_error(9, "wallet payroll may.csv --run-id may --dry-run --wallet backup");
+    shell.expect_error(9, &pay("backup"));
     shell.run_command("wallet payroll may.csv --run-id may --dry-run --wallet phone");
     shell.wait_for_balance("shop", 25);
 }
@@ -375,6 +378,37 @@ fn device_makes_its_stored_payment_after_an_indexer_outage() {
     enqueue_payments(&shell, "phone", &shop, &["a"]);
     shell.expect_error(6, "wallet resume --wallet phone --network outage.toml --timeout 3");
     assert_eq!(shell.run_command("wallet resume --wallet phone")["resumed"][0]["sequence"], 2);
+}
+
+#[test]
+fn dry_run_of_a_device_needs_an_indexer_for_queued_rows() {
+    let shell = Shell::start_devnet();
+    let shop = leave_device_behind(&shell, |url| vec![url.replace("http:", "https:")]);
+    let row_key = "payroll-ee4d988c65de860fabbfbcd27f73d50b-0";
+    enqueue_payments(&shell, "phone", &shop, &[row_key]);
+    shell.write_file("may.csv", format!("address,amount\n{shop},0.000005\n"));
+    let dry_run = "wallet payroll may.csv --run-id may --dry-run --wallet phone";
+    assert_eq!(shell.run_command(dry_run)["unfinished"]["row_count"], 1);
+    for option in ["", " --allow-repeat"] {
+        shell.expect_error(9, &format!("{dry_run} --network outage.toml --timeout 3{option}"));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dry_run_of_a_device_retries_a_failing_indexer() {
+    let (shell, request_count) = (Shell::start_devnet(), Cell::new(0));
+    let shop = leave_device_behind(&shell, |url| {
+        vec![start_lying_indexer(url.into(), move |_, body| {
+            // One check for copies makes four attempts.
+            if request_count.replace(request_count.get() + 1) < 6 {
+                body.clear();
+            }
+        })]
+    });
+    shell.write_file("may.csv", format!("address,amount\n{shop},2\n"));
+    shell.run_command(
+        "wallet payroll may.csv --run-id may --dry-run --wallet phone --network outage.toml",
+    );
 }
 
 #[test]
@@ -489,6 +523,7 @@ fn known_issue_offline_backup_cancels_a_paid_row() {
     shell.create_funded_wallet("alice", 100);
     let exit_code = cancel_in_backup(&shell, "alice", false);
     assert_eq!(shell.run_command("wallet pending --wallet backup")["unfinished"], json!([]));
+    assert!(matches!(exit_code, Some(0 | 9)), "exit_code = {exit_code:?}");
     assert_eq!(exit_code, Some(9), "known issue: an offline backup cancels a paid row");
 }
 
@@ -601,4 +636,44 @@ async fn forging_indexer_does_not_hide_an_honest_one() {
     });
     enqueue_payments(&shell, "phone", &shop, &["a"]);
     assert_eq!(shell.run_command("wallet resume --wallet phone")["resumed"][0]["sequence"], 2);
+}
+
+#[test]
+fn final_payment_is_repeated_although_another_is_unfinished() {
+    let shell = Shell::start_devnet();
+    shell.create_funded_wallet("alice", 100);
+    let bob = shell.create_wallet("bob");
+    let pay = format!("wallet pay --wallet alice --to {bob} --amount 0.000005 --idempotency-key");
+    let expected = shell.run_command(&format!("{pay} a"));
+    enqueue_payments(&shell, "alice", &bob, &["b", "c"]);
+    shell.signal_processes("validator", Signal::STOP);
+    let repeat = shell.run_command(&format!("{pay} a --timeout 1"));
+    assert_eq!(repeat["transfer_id"], expected["transfer_id"]);
+    shell.expect_error(6, &format!("{pay} b --timeout 1"));
+    shell.expect_error(14, &format!("{pay} d --timeout 1"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: an offline backup reports a paid key as not sent")]
+fn known_issue_offline_backup_reports_a_paid_key_as_not_sent() {
+    let shell = Shell::start_devnet();
+    shell.create_funded_wallet("alice", 100);
+    copy_wallet(&shell, "alice", "backup");
+    let bob = shell.create_wallet("bob");
+    let pay = format!("wallet pay --to {bob} --amount 1 --idempotency-key a --wallet");
+    shell.run_command(&format!("{pay} alice"));
+    shell.signal_processes("validator", Signal::STOP);
+    let output = shell.build_command(&format!("{pay} backup --timeout 1")).output().unwrap();
+    let exit_code = output.status.code();
+    assert!(matches!(exit_code, Some(9 | 14)), "{output:?}");
+    assert_eq!(exit_code, Some(9), "known issue: an offline backup reports a paid key as not sent");
+}
+
+#[test]
+fn device_reports_no_row_of_an_unnumbered_wallet_as_cancelled() {
+    let shell = Shell::start_devnet();
+    shell.create_funded_wallet("alice", 100);
+    copy_wallet(&shell, "alice", "unnumbered");
+    shell.run_command("wallet restore --wallet alice --device 0 --yes");
+    assert_eq!(cancel_in_backup(&shell, "unnumbered", true), Some(9));
 }

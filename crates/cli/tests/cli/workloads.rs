@@ -191,6 +191,21 @@ fn payments_complete_beside_byzantine_validators_and_a_gateway_crash() {
 }
 
 #[test]
+fn reads_of_senders_with_withheld_certificates_complete_without_relays() {
+    let traffic = "
+        { name = 'reads', kind = 'balance_read', rate = 100, senders = { count = 20 } },
+        { name = 'abandoned', kind = 'abandoned', rate = 10, deliver_to = 0, senders = { count = 20 } },";
+    // No relay completes a transfer before the end of the drain.
+    let pause_s = 3 + DRAIN.as_secs();
+    let faults = format!(
+        "{{ kind = 'pause', role = 'relay', at_s = 0, duration_s = {pause_s}, count = 4 }}"
+    );
+    let report = run_workload(4, 2, &[traffic], &faults);
+    assert_all_completed(&report, "abandoned");
+    assert_all_completed(&report, "reads");
+}
+
+#[test]
 fn validators_with_lost_disks_recover_and_then_replace_others() {
     let faults = "
         { kind = 'byzantine', behavior = 'sign_everything', at_s = 0, indexes = [0] },

@@ -27,6 +27,7 @@ use super::{
 use crate::{
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},
+    output_file::copy_acl,
     table::TableOptions,
 };
 
@@ -279,12 +280,13 @@ pub fn set_fee(arguments: SetFeeArguments, console: Console) -> CommandResult {
     print_network(&network, None, console)
 }
 
-/// An existing file keeps its mode and, if permitted, its owner, and a symbolic link its target.
+/// An existing file keeps its mode and, if permitted, its owner and ACL, and a symbolic link its target.
 fn write_network_file(path: &Path, network: &Network) -> anyhow::Result<()> {
     let path = &path.canonicalize().unwrap_or_else(|_| path.into());
     let mut file = create_temporary_file(path)?;
     if let Ok(metadata) = path.metadata() {
         fchown(&file, Some(metadata.uid()), Some(metadata.gid())).ok();
+        File::open(path).and_then(|existing| copy_acl(&existing, file.as_file())).ok();
         file.as_file().set_permissions(metadata.permissions())?;
     }
     file.write_all(network.get_file().to_toml().as_bytes())?;

@@ -1,6 +1,6 @@
 //! `quorumpay wallet pay`.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::Context;
 use quorumpay_protocol::{Amount, CertificateFile, Memo, Output};
@@ -10,7 +10,7 @@ use quorumpay_wallet::{
 use serde::Serialize;
 
 use super::{
-    repeats::confirm_repeats,
+    repeats::{confirm_repeats, explain_repeats},
     resume::{
         PaymentView, describe_resumed_payments, forget_failures, list_printed_keys,
         run_after_payments,
@@ -99,13 +99,27 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     // This command has a new result for the key.
     machine.forget_failed(std::slice::from_ref(&payment.key));
     run_after_payments(&session, machine, console, others, async |wallet, results| {
+        let print_warning = || {
+            console.print_notice(format_args!(
+                "warning: earlier payments are unfinished; {RESUME_ADVICE}"
+            ))
+        };
         let results = match results {
             // Exit code 6 would say that the wallet holds this payment too.
             Err(error) if error.get_kind() == ErrorKind::Unfinished && !is_repeat => {
-                console.print_notice(format_args!(
-                    "warning: earlier payments are unfinished; {RESUME_ADVICE}"
-                ));
-                Err(WalletError::NotSent(wallet.get_progress()?.obstacle))?
+                print_warning();
+                let progress = wallet.get_progress()?;
+                Err(WalletError::new_expired(progress.obstacle, progress.has_unfetched_transfers))?
+            }
+            // The payment may be finished although another is not.
+            Err(error) if is_repeat => {
+                let result = wallet.pay_with_timeout(payment.clone(), Duration::ZERO).await;
+                result.map_err(|own_error| match own_error {
+                    WalletError::Timeout(_) => error,
+                    own_error => own_error.into(),
+                })?;
+                print_warning();
+                &[]
             }
             results => results?,
         };
@@ -120,12 +134,14 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
                     format!("{error}; {RESUME_ADVICE}"),
                 ));
             }
-            Err(error @ WalletError::NotSent(_)) => return Err(error.into()),
+            Err(error @ (WalletError::NotSent(_) | WalletError::UnfetchedTransfers(_))) => {
+                return Err(error.into());
+            }
             result => result,
         };
         session.deliver_certificates(wallet, console).await;
         forget_failures(wallet, vec![(payment.clone(), result.clone())]).await;
-        let receipt = result?;
+        let receipt = result.map_err(|error| explain_repeats(&session.network, payments, error))?;
 
         if is_repeat {
             console

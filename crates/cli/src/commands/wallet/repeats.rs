@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 
+use quorumpay_protocol::Network;
 use quorumpay_wallet::{FileStore, Payment, PaymentStatus, WalletError, WalletMachine};
 
 use crate::{
@@ -25,9 +26,18 @@ pub fn confirm_repeats(
     }
     let new_payments = (payments.iter().zip(statuses))
         .filter_map(|(payment, status)| (*status == PaymentStatus::Absent).then_some(payment));
-    let Err(error) = machine.check_repeats(new_payments) else { return Ok(()) };
+    let result = machine.check_repeats(new_payments);
+    result.map_err(|error| explain_repeats(machine.get_network(), payments, error))
+}
+
+/// Converts `error`, and adds the affected `payments` and the remedy to [`WalletError::PossibleRepeat`].
+pub fn explain_repeats(
+    network: &Network,
+    payments: &[Payment],
+    error: WalletError,
+) -> CommandError {
     let WalletError::PossibleRepeat { keys, missing_transfer_count } = &error else {
-        return Err(error.into());
+        return error.into();
     };
     let mut message = error.to_string();
     if *missing_transfer_count > 0 {
@@ -35,9 +45,9 @@ pub fn confirm_repeats(
     } else {
         let listed: HashSet<_> = keys.iter().take(MAX_LISTED_PAYMENTS).collect();
         for payment in payments.iter().filter(|payment| listed.contains(&payment.key)) {
-            message += &format!("\n  {}", OutputView::new(machine.get_network(), &payment.output));
+            message += &format!("\n  {}", OutputView::new(network, &payment.output));
         }
     }
     message += "\nThis command paid nothing. Check `quorumpay wallet history`, and pass --allow-repeat to pay anyway";
-    Err(CommandError::new(ErrorKind::NotConfirmed, message))
+    CommandError::new(ErrorKind::NotConfirmed, message)
 }

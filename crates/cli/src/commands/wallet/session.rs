@@ -2,11 +2,14 @@
 
 use std::{fmt::Display, path::PathBuf, sync::Arc, time::Duration};
 
-use quorumpay_client::{Client, ClientConfig, Failure, Route, find_version_mismatch};
+use quorumpay_client::{
+    Client, ClientConfig, Failure, PendingReason, Route, estimate_direct_upload_time,
+    find_version_mismatch,
+};
 use quorumpay_protocol::{AccountState, Network};
 use quorumpay_wallet::{
-    FileStore, RouteRotation, Wallet, WalletDirectory, WalletMachine, fetch_gateway_time,
-    fetch_network_time,
+    FileStore, Obstacle, RestoreState, RouteRotation, Wallet, WalletDirectory, WalletMachine,
+    complete_copy_check, fetch_gateway_time, fetch_network_time,
 };
 use tokio::runtime::Runtime;
 
@@ -92,13 +95,36 @@ impl Session {
             .map_err(|error| self.explain_timeout(error))
     }
 
+    /// Reads the transfers that `machine` lacks into its memory, and repeats an incomplete check until
+    /// `retry_timeout` has passed. It pays and commits nothing.
+    pub fn check_copies(
+        &self,
+        machine: &mut WalletMachine<FileStore>,
+        retry_timeout: Duration,
+    ) -> CommandResult {
+        let deadline = std::time::Instant::now() + retry_timeout;
+        loop {
+            machine.start_copy_check();
+            self.runtime.block_on(complete_copy_check(machine, self.client.clone()))?;
+            let progress = machine.get_progress();
+            if !progress.has_unfetched_transfers
+                || progress.restore != RestoreState::NotNeeded
+                || std::time::Instant::now() >= deadline
+            {
+                return Ok(());
+            }
+            self.runtime.block_on(async { tokio::time::sleep(CLIENT_TIMEOUT / 10).await });
+        }
+    }
+
     /// Waits for an operation of `wallet`. On a timeout, the error says what the wallet still holds.
     pub async fn wait_for<T>(
         &self,
         wallet: &Wallet,
         operation: impl Future<Output = T>,
     ) -> CommandResult<T> {
-        if let Ok(value) = tokio::time::timeout(self.timeout, operation).await {
+        let get_extension = async || self.estimate_transit_time(wallet).await.unwrap_or_default();
+        if let Some(value) = wait_with_extension(operation, self.timeout, get_extension).await {
             return Ok(value);
         }
         let progress = wallet.get_progress()?;
@@ -121,6 +147,20 @@ impl Session {
                 ),
             ),
         })
+    }
+
+    /// Returns the time for a direct upload of the signed payments and the download of their certificate,
+    /// or `None` if the wallet's obstacle shows that they are not in transit.
+    async fn estimate_transit_time(&self, wallet: &Wallet) -> Option<Duration> {
+        let obstacle = wallet.get_progress().ok()?.obstacle;
+        if self.client.get_config().route != Route::Direct
+            || !matches!(obstacle, None | Some(Obstacle::Pending(PendingReason::NoQuorum)))
+        {
+            return None;
+        }
+        let payments = wallet.list_unfinished().await.ok()?;
+        let signed_count = payments.iter().filter(|each| each.is_signed).count();
+        Some(2 * estimate_direct_upload_time(&self.network, signed_count))
     }
 
     /// Waits for a quorum to acknowledge the wallet's certificates, so that the payees can spend at
@@ -189,5 +229,55 @@ impl Session {
     fn report_unavailable(&self, cause: impl Display) -> CommandError {
         let message = format!("no result after {:?}: {cause}", self.timeout);
         CommandError::new(ErrorKind::Unavailable, message)
+    }
+}
+
+/// Returns `None` after `timeout` plus the result of `get_extension`, which is called again each second.
+async fn wait_with_extension<T>(
+    operation: impl Future<Output = T>,
+    timeout: Duration,
+    get_extension: impl AsyncFn() -> Duration,
+) -> Option<T> {
+    const POLL_INTERVAL: Duration = Duration::from_secs(1);
+    let expiry = async {
+        tokio::time::sleep(timeout).await;
+        let start = tokio::time::Instant::now();
+        while let Ok(extension) = tokio::time::timeout(POLL_INTERVAL, get_extension()).await
+            && start.elapsed() < extension
+        {
+            tokio::time::sleep(POLL_INTERVAL.min(extension)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        value = operation => Some(value),
+        () = expiry => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn timeout_is_extended_only_while_a_transfer_may_be_in_transit() {
+        for (duration_s, outage_time_s, expected) in [
+            (85, 999, (true, 85)),
+            (500, 999, (false, 130)),
+            (85, 40, (false, 40)),
+            (85, 0, (false, 30)),
+        ] {
+            let start = Instant::now();
+            let get_extension = async || match start.elapsed().as_secs() < outage_time_s {
+                true => Duration::from_secs(100),
+                false => Duration::ZERO,
+            };
+            let operation = sleep(Duration::from_secs(duration_s));
+            let result =
+                wait_with_extension(operation, Duration::from_secs(30), get_extension).await;
+            assert_eq!((result.is_some(), start.elapsed().as_secs()), expected);
+        }
     }
 }

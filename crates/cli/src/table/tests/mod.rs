@@ -197,6 +197,15 @@ fn comma_in_a_value_before_the_amount_is_ambiguous() {
         "$A,31 May,2027,4200.50",
         "$A,May 1 - May 31,2027,4200.50",
         "$A,May 1-31,2027,4200.50",
+        "$A,Mayo 31,2027,4200.50",
+        "$A,30 Juni,2027,4200.50",
+        "$A,May-Jun 15,2027,4200.50",
+        "$A,May 1–31,2027,4200.50",
+        "$A,May 31 (Mon),2027,4200.50",
+        "$A,Week ending May 31st,2027,4200.50",
+        "$A,15 Nov - 14 Dez,2027,4200.50",
+        "$A,May 1 - May 31st,2027,4200.50",
+        "$A,Dec 15 2026 - Jan 14,2027,4200.50",
         "$A,Q2,2027,4200.50",
         "$A,May 31,2027,Rs 4200",
         "$A,2,500,2000€",
@@ -211,6 +220,9 @@ fn comma_in_a_value_before_the_amount_is_ambiguous() {
 fn date_or_identifier_is_no_part_of_an_amount() {
     for (columns, cells, expected) in [
         ("period", "31 May 2027,2000,410.00", "2000"),
+        ("department", "Marketing 2 East,2000,Inv 1047", "2000"),
+        ("period", "31 May 2027 09:00,2000,410.00", "2000"),
+        ("department", "Team 3 Marketing,2000,410.00", "2000"),
         ("period", "2027-05-31,850.50,1047", "850.50"),
         ("period", "31-May-27,850.50,1047", "850.50"),
         ("period", "May,3.90075E+03,1047", "3900.75"),
@@ -238,6 +250,9 @@ fn known_issue_unquoted_comma_that_gives_an_ordinary_row() {
     let templates = [
         "address,amount,memo\n$A,4200,15 May salary",
         "address,note,amount,memo\n$A,Invoice 1046, 1047,4200.50",
+        "address,note,amount,memo\n$A,31 de mayo,2027,4200.50",
+        "address,note,amount,memo\n$A,Juni 30 Lohn,2027,4200.50",
+        "address,note,amount,memo\n$A,31-May,2027,4200.50",
         "address,name,gross,amount,memo\n$A,Smith, John,5000.00,4200.50",
         "address,name,gross,amount,memo\n$A,Smith,John,5000.00,4200.50",
     ];

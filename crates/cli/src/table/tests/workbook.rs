@@ -19,7 +19,8 @@ fn build_archive(parts: impl IntoIterator<Item = (String, impl Read)>) -> Vec<u8
 /// Takes each sheet's name, state and rows. `|` separates cells, which are text or a `<c>` element.
 /// Style 1 is a date, 2 has a time too, 3 is malformed, 4 is a Thai integer, and 5 has a currency.
 /// Styles 6 to 9 have a white font: without a fill, on blue, on white, and under `[Blue]`. Style 10 has
-/// `[White]`, 11 shrinks to fit, and 12 has a small font. Differential format 1 divides by 1,000, and
+/// `[White]`, 11 shrinks to fit, and 12 has a small font. Styles 13 and 14 have a black fill, with the
+/// system's text color and the automatic one. Differential format 1 divides by 1,000, and
 /// 3 is white. Shared string 0 has 1 MiB. XML after `~` follows the rows.
 fn build_workbook(sheets: &[(&str, &str, &str)]) -> Vec<u8> {
     let format_cell = |cell: &str| match cell.starts_with('<') {
@@ -51,21 +52,27 @@ fn build_workbook(sheets: &[(&str, &str, &str)]) -> Vec<u8> {
          <numFmt numFmtId='165' formatCode='\"$\"General'/><numFmt numFmtId='168' formatCode='[Blue]0'/>\
          <numFmt numFmtId='169' formatCode='[White]0'/></numFmts>\
          <fonts><font><sz val='11'/></font><font><sz val='11'/><color theme='0'/></font>\
-         <font><sz val='6'/></font></fonts><fills><fill><patternFill patternType='none'/></fill>\
+         <font><sz val='6'/></font><font><color theme='1'/></font></fonts>\
+         <fills><fill><patternFill patternType='none'/></fill>\
          <fill><patternFill patternType='solid'><fgColor rgb='FF000080'/></patternFill></fill>\
-         <fill><patternFill patternType='solid'><fgColor indexed='9'/></patternFill></fill></fills>\
+         <fill><patternFill patternType='solid'><fgColor indexed='9'/></patternFill></fill>\
+         <fill><patternFill patternType='solid'><fgColor rgb='FF000000'/></patternFill></fill></fills>\
          <cellXfs><xf numFmtId='0'/><xf numFmtId='14'/><xf numFmtId='22'/>\
          <xf numFmtId='164'/><xf numFmtId='59'/><xf numFmtId='165'/><xf fontId='1'/>\
          <xf fontId='1' fillId='1'/><xf fontId='1' fillId='2'/><xf fontId='1' numFmtId='168'/>\
-         <xf numFmtId='169'/><xf><alignment shrinkToFit='1'/></xf><xf fontId='2'/></cellXfs>\
+         <xf numFmtId='169'/><xf><alignment shrinkToFit='1'/></xf><xf fontId='2'/>\
+         <xf fontId='3' fillId='3'/><xf fillId='3'/></cellXfs>\
          <dxfs><dxf><font/></dxf><dxf><numFmt numFmtId='166' formatCode='0.0,'/></dxf>\
          <dxf><numFmt numFmtId='167' formatCode='#,##0.00'/></dxf>\
          <dxf><font><color theme='0'/></font></dxf></dxfs></styleSheet>";
+    let theme = "<a:dk1><a:sysClr val='windowText' lastClr='000000'/></a:dk1>\
+         <a:lt1><a:sysClr val='window' lastClr='FFFFFF'/></a:lt1>\
+         <a:fillStyleLst><a:solidFill/></a:fillStyleLst>";
     let common_parts = [
         ("_rels/.rels", format!("<Relationships>{root_link}</Relationships>")),
         ("xl/workbook.xml", format!("<workbook><sheets>{entries}</sheets></workbook>")),
         ("xl/_rels/workbook.xml.rels", format!("<Relationships>{links}</Relationships>")),
-        ("xl/theme/theme1.xml", "<a:lt1><a:sysClr val='window' lastClr='FFFFFF'/></a:lt1>".into()),
+        ("xl/theme/theme1.xml", theme.into()),
         ("xl/styles.xml", styles.into()),
         ("xl/sharedStrings.xml", format!("<sst><si><t>{}</t></si></sst>", "x".repeat(1 << 20))),
     ];
@@ -315,6 +322,152 @@ fn amount_in_the_color_of_its_background_is_an_error() {
 }
 
 #[test]
+fn amount_in_a_color_similar_to_its_background_is_an_error() {
+    for (style_index, color, is_valid) in [
+        (0, "rgb='FFFEFEFE'", false),
+        (0, "theme='0' tint='-0.05'", false),
+        (7, "rgb='FF000088'", false),
+        (0, "theme='0' tint='-0.15'", true),
+        (0, "rgb='FFFFFF00'", true),
+        (7, "rgb='FF000080' tint='0.4'", true),
+        (7, "rgb='FF000000'", true),
+    ] {
+        let run = format!("<r><rPr><color {color}/></rPr><t>4200</t></r>");
+        let result =
+            parse_sheet(&format!("$A|<c s='{style_index}' t='inlineStr'><is>{run}</is></c>"));
+        assert_eq!(result.is_ok(), is_valid, "{color}: {result:?}");
+        assert!(result.err().is_none_or(|message| message.contains("color of its background")));
+    }
+}
+
+/// Parses a sheet whose amount in B2 has `style_index`, and whose `element` refers to the part `xml`.
+fn parse_with_related_part(style_index: u32, element: &str, xml: &str) -> Result<usize, String> {
+    parse_with_elements(style_index, &format!("<{element} r:id='1'/>"), xml)
+}
+
+/// `elements` follow the rows, and can refer to the part `xml` by the relationship id 1.
+fn parse_with_elements(style_index: u32, elements: &str, xml: &str) -> Result<usize, String> {
+    let sheet = format!("address|amount\n$A|<c s='{style_index}'><v>4200</v></c>~{elements}");
+    let file = build_workbook(&[("May", "visible", &sheet)]);
+    let mut archive = ZipWriter::new_append(Cursor::new(file)).unwrap();
+    for (name, text) in [
+        ("xl/worksheets/_rels/May.xml.rels", "<Relationship Id='1' Target='../parts/1.xml'/>"),
+        ("xl/parts/1.xml", xml),
+    ] {
+        archive.start_file(name, SimpleFileOptions::default()).unwrap();
+        io::copy(&mut text.as_bytes(), &mut archive).unwrap();
+    }
+    parse_bytes(&archive.finish().unwrap().into_inner()).map(|rows| rows.len())
+}
+
+#[test]
+fn white_amount_in_a_light_table_is_an_error() {
+    for (name, attributes, is_valid) in [
+        ("TableStyleLight1", "", false),
+        ("TableStyleMedium2", "", false),
+        ("TableStyleMedium9", "", true),
+        ("TableStyleMedium16", "", false),
+        ("TableStyleMedium16", "showLastColumn='0'", false),
+        ("TableStyleMedium16", "showLastColumn='1'", true),
+        ("TableStyleMedium16", "showFirstColumn='1'", true),
+        ("TableStyleMedium22", "", true),
+        ("TableStyleDark1", "", true),
+        ("Custom", "", true),
+    ] {
+        let xml = format!("<table><tableStyleInfo name='{name}' {attributes}/></table>");
+        let result = parse_with_related_part(6, "tablePart", &xml);
+        assert_eq!(result.is_ok(), is_valid, "{name} {attributes}: {result:?}");
+        assert!(result.err().is_none_or(|message| message.contains("color of its background")));
+        assert_eq!(parse_with_related_part(0, "tablePart", &xml), Ok(1));
+    }
+}
+
+#[test]
+fn amount_under_an_opaque_rectangle_is_an_error() {
+    let drawing = "<twoCellAnchor><from><col>1</col><colOff>0</colOff><row>1</row><rowOff>0</rowOff></from>\
+        <to><col>2</col><colOff>9</colOff><row>2</row><rowOff>9</rowOff></to><sp><cNvPr/><spPr><xfrm/>\
+        <prstGeom prst='rect'/><solidFill><srgbClr/></solidFill><ln><solidFill/></ln></spPr></sp></twoCellAnchor>";
+    let message = parse_with_related_part(0, "drawing", drawing).unwrap_err();
+    assert!(message.contains("shape") && message.contains("B2"), "{message}");
+    for (pattern, replacement) in [
+        ("<colOff>0", "<colOff>9"),
+        ("<rowOff>0", "<rowOff>9"),
+        ("<col>2", "<col>1"),
+        ("<row>2", "<row>1"),
+        ("<cNvPr/>", "<cNvPr hidden='1'/>"),
+        ("<xfrm/>", "<xfrm rot='900000'/>"),
+        ("rect", "line"),
+        ("<srgbClr/>", "<alpha val='50000'/>"),
+        ("<solidFill><srgbClr/></solidFill>", "<noFill/>"),
+        ("sp>", "grpSp>"),
+        ("</to>", "</malformed>"),
+    ] {
+        let result = parse_with_related_part(0, "drawing", &drawing.replace(pattern, replacement));
+        assert_eq!(result, Ok(1), "{replacement}");
+    }
+}
+
+#[test]
+fn amount_under_a_rectangle_with_a_style_fill_is_an_error() {
+    let drawing = "<twoCellAnchor><from><col>1</col><colOff>0</colOff><row>1</row><rowOff>0</rowOff></from>\
+        <to><col>2</col><colOff>9</colOff><row>2</row><rowOff>9</rowOff></to><sp><spPr>\
+        <prstGeom prst='rect'><avLst/></prstGeom></spPr>\
+        <style><fillRef idx='1'><schemeClr/></fillRef></style></sp></twoCellAnchor>";
+    for (pattern, replacement, is_valid) in [
+        ("", "", false),
+        ("</spPr>", "<ln><noFill/></ln></spPr>", false),
+        ("</spPr>", "<noFill/><ln/></spPr>", true),
+        ("</spPr>", "<blipFill/></spPr>", true),
+        ("idx='1'", "idx='0'", true),
+        ("<schemeClr/>", "<schemeClr><alpha val='50000'/></schemeClr>", true),
+        ("<schemeClr/>", "<schemeClr><alpha val='100000'/></schemeClr>", false),
+        ("prstGeom", "custGeom", true),
+    ] {
+        let result = parse_with_related_part(0, "drawing", &drawing.replace(pattern, replacement));
+        assert_eq!(result.is_ok(), is_valid, "{replacement}: {result:?}");
+        assert!(result.err().is_none_or(|message| message.contains("shape")));
+    }
+}
+
+#[test]
+fn amount_under_a_rectangle_with_a_one_cell_anchor_is_an_error() {
+    for (width, height, elements, is_valid) in [
+        (450, 34, "", false),
+        (80, 34, "", true),
+        (450, 12, "", true),
+        (450, 34, "<cols><col min='1' max='1' width='90'/></cols>", true),
+        (450, 34, "<cols><col min='3' max='3' width='90'/></cols>", false),
+        (450, 34, "<sheetFormatPr defaultColWidth='90'/>", true),
+        (450, 34, "<sheetFormatPr defaultRowHeight='60'/>", true),
+        (450, 34, "<row ht='60'/>", true),
+        (450, 34, "<sz val='48'/>", true),
+        (450, 34, "<alignment wrapText='1'/>", true),
+        (450, 34, "<t>a\nb</t>", true),
+        (450, 34, "<t>a&#10;b</t>", true),
+    ] {
+        let drawing = format!(
+            "<oneCellAnchor><from><col>0</col><colOff>0</colOff><row>1</row><rowOff>0</rowOff></from>\
+             <ext cx='{}' cy='{}'/><sp><prstGeom prst='rect'/><solidFill/></sp></oneCellAnchor>",
+            width * 12_700,
+            height * 12_700
+        );
+        let result = parse_with_elements(0, &format!("{elements}<drawing r:id='1'/>"), &drawing);
+        assert_eq!(result.is_ok(), is_valid, "{width} {height} {elements}: {result:?}");
+        assert!(result.err().is_none_or(|message| message.contains("shape")));
+    }
+}
+
+#[test]
+fn amount_in_the_system_text_color_on_black_is_an_error() {
+    let message = parse_sheet("$A|<c s='13'><v>4200</v></c>").unwrap_err();
+    assert!(message.contains("color of its background"), "{message}");
+    let run = "<r><rPr><color indexed='13'/></rPr><t>4200</t></r>";
+    parse_sheet(&format!("$A|<c s='13' t='inlineStr'><is>{run}</is></c>")).unwrap();
+    let table = "<table><tableStyleInfo name='TableStyleDark1'/></table>";
+    assert_eq!(parse_with_related_part(13, "tablePart", table), Ok(1));
+}
+
+#[test]
 fn amount_with_more_digits_than_its_column_displays_is_an_error() {
     for (cell, width, elements, is_valid) in [
         ("<c><v>4200</v></c>", 2, "", false),
@@ -342,6 +495,31 @@ fn known_issue_amount_that_a_conditional_color_hides() {
          dxfId='3'><formula>YEAR(TODAY())>2000</formula></cfRule></conditionalFormatting>",
     );
     assert!(result.is_err(), "known issue: an illegible amount is paid");
+}
+
+/// Excel displays the automatic color as black on any fill, and LibreOffice as white on a dark one.
+#[test]
+#[should_panic(expected = "known issue: an illegible amount is paid")]
+fn known_issue_amount_in_the_automatic_color_on_black() {
+    let result = parse_sheet("$A|<c s='14'><v>4200</v></c>");
+    assert!(result.is_err(), "known issue: an illegible amount is paid");
+}
+
+#[test]
+#[should_panic(expected = "known issue: an illegible amount is paid")]
+fn known_issue_white_amount_in_a_tinted_table() {
+    let table = "<table><tableStyleInfo name='TableStyleMedium23'/></table>";
+    let result = parse_with_related_part(6, "tablePart", table);
+    assert!(result.is_err(), "known issue: an illegible amount is paid");
+}
+
+#[test]
+fn indexed_color_of_a_number_format_replaces_the_font_color() {
+    use crate::table::display::CellFormat;
+    for code in ["[Color6]0.00", "[Color 6]0.00"] {
+        let format = CellFormat::parse(code, None, ssfmt::DateSystem::Date1900).unwrap();
+        assert!(matches!(format.get_color(), Some(None)), "{code}");
+    }
 }
 
 #[test]

@@ -99,6 +99,8 @@ async fn export_has_no_hole_after_its_directory_was_empty_or_outdated() {
     fs::remove_file(location.join("records/00000000/000000000001")).unwrap();
     pay_merchant(&test, 2..3).await;
     assert_eq!(exporter.wait_for_transfers(3).await["discontinuities"], json!([]));
+    // A job may have moved that segment, and would overwrite it with another of the same name.
+    assert!(!location.join("records/00000000/000000000001").exists());
 }
 
 #[tokio::test(flavor = "multi_thread")]

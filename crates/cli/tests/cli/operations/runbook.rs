@@ -193,7 +193,14 @@ async fn validator_moves_to_another_host_and_the_network_id_stays() {
     );
     deployment.install_host(NEW_HOST);
     deployment.run_validator_command(0, "backup backup");
-    deployment.run_validator_command(NEW_HOST, "restore backup");
+    let command = format_validator_command(NEW_HOST, "restore backup");
+    let message = deployment.shell.expect_error(3, &command);
+    assert!(message.contains("network.toml"), "{message}");
+    deployment.run_script(
+        "",
+        &format!("cp host0/etc/quorumpay/network.toml host{NEW_HOST}/etc/quorumpay"),
+    );
+    deployment.shell.run_command(&command);
     deployment.stop_host(0).await;
     deployment.run_script(STATE_DIRECTORY, "rm keys/validator.key");
 

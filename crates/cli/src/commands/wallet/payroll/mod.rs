@@ -11,25 +11,33 @@ mod repeats;
 mod results;
 mod rows;
 
-use std::{collections::BTreeMap, fmt, fs, path::PathBuf};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    fmt, fs,
+    path::PathBuf,
+    time::Duration,
+};
 
 use anyhow::Context;
 use comparison::Comparison;
+use futures::FutureExt;
 use indicatif::{ProgressBar, ProgressStyle};
 use keys::{StoredRun, parse_run_id};
 use openings::quote_opening_fees;
 use quorumpay_protocol::Amount;
 use quorumpay_wallet::{
-    FileStore, Payment, RestoreState, Wallet, WalletError, WalletMachine, describe_delay,
+    FileStore, Payment, PendingPayment, RestoreState, Wallet, WalletError, WalletMachine,
+    describe_delay,
 };
 use repeats::EqualPayments;
 use results::{RowResult, RowStatus, write_certificates, write_results};
 use rows::Payroll;
 use serde::Serialize;
+use tokio::task::unconstrained;
 
 use super::{
-    repeats::confirm_repeats,
-    resume::{forget_failures, run_with_earlier_payments},
+    repeats::{confirm_repeats, explain_repeats},
+    resume::{PaymentResult, forget_failures, run_with_earlier_payments},
     session::{Session, SessionArguments},
 };
 use crate::{
@@ -108,8 +116,11 @@ struct Run<'a> {
     arguments: &'a Arguments,
     session: &'a Session,
     payroll: Payroll,
-    /// One for each row that is not skipped.
-    payments: Vec<Payment>,
+    /// One for each row that is not skipped. Here and below, the index is that in `results`.
+    payments: BTreeMap<usize, Payment>,
+    /// The rows that await a result of the wallet.
+    handles: VecDeque<(usize, PendingPayment)>,
+    errors: BTreeMap<usize, WalletError>,
     omitted_row_count: usize,
     results: Vec<RowResult>,
     /// The fees of the rows that are not queued yet.
@@ -125,10 +136,12 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let mut run = Run::new(&arguments, &session, &mut machine, payroll, console)?;
 
     let outcome = if arguments.dry_run {
-        run.check_account(&machine)
+        run.check_account(&mut machine)
     } else {
         run_with_earlier_payments(&session, machine, console, async |wallet| {
-            run.pay_rows(wallet, console).await
+            let outcome = run.pay_rows(wallet, console).await;
+            run.record_available_results();
+            outcome
         })
     };
     // A run that queued nothing leaves an earlier results file in place.
@@ -218,11 +231,15 @@ impl<'a> Run<'a> {
             .filter(|(_, result)| result.status == RowStatus::Unpaid)
             .map(|(output, _)| output.recipient);
         let unpaid_opening_fees = quote_opening_fees(session, machine, recipients.collect())?;
+        let indexes =
+            (0..results.len()).filter(|index| results[*index].status != RowStatus::Skipped);
         Ok(Self {
             arguments,
             session,
             payroll,
-            payments,
+            payments: indexes.zip(payments).collect(),
+            handles: VecDeque::new(),
+            errors: BTreeMap::new(),
             omitted_row_count,
             results,
             unpaid_opening_fees,
@@ -230,7 +247,7 @@ impl<'a> Run<'a> {
     }
 
     /// Checks a dry run, which must not start the wallet: that would pay its unfinished payments.
-    fn check_account(&self, machine: &WalletMachine<FileStore>) -> CommandResult {
+    fn check_account(&self, machine: &mut WalletMachine<FileStore>) -> CommandResult {
         let (account, progress) = (self.session.read_account()?, machine.get_progress());
         // This copy has signed at most one transfer whose certificate it lacks.
         let max_sequence = progress.next_sequence + u64::from(progress.unfinished_count > 0);
@@ -242,9 +259,36 @@ impl<'a> Run<'a> {
         let is_slot_open = account.next_sequence <= progress.next_sequence;
         let unfinished =
             machine.list_unfinished().into_iter().filter(|each| is_slot_open || !each.is_signed);
+        if machine.is_following_devices() && !is_slot_open {
+            self.check_later_transfers(machine)?;
+        }
         self.check_funds(unfinished.fold(account.balance, |balance, each| {
             balance.checked_sub(each.payment.output.amount).unwrap_or(balance)
         }))
+    }
+
+    /// Only a transfer's device number tells another device from a newer copy of this one.
+    fn check_later_transfers(&self, machine: &mut WalletMachine<FileStore>) -> CommandResult {
+        let summary = self.summarize();
+        let has_unconfirmed_rows = summary.unfinished.row_count > 0
+            || (summary.unpaid.row_count > 0 && !self.arguments.allow_repeat);
+        let retry_timeout =
+            if has_unconfirmed_rows { self.session.timeout } else { Duration::ZERO };
+        self.session.check_copies(machine, retry_timeout)?;
+        let progress = machine.get_progress();
+        if progress.restore != RestoreState::NotNeeded {
+            return Err(WalletError::NeedsRestore.into());
+        }
+        if progress.has_unfetched_transfers && has_unconfirmed_rows {
+            let message = format!(
+                "another copy of this wallet may have paid the rows: {}",
+                describe_delay(&progress.obstacle)
+            );
+            return Err(CommandError::new(ErrorKind::NeedsRestore, message));
+        }
+        let payments = Vec::from_iter(self.payments.values().cloned());
+        let statuses = machine.read_statuses(&payments)?;
+        confirm_repeats(machine, &payments, &statuses, self.arguments.allow_repeat)
     }
 
     fn check_funds(&self, balance: Amount) -> CommandResult {
@@ -256,8 +300,9 @@ impl<'a> Run<'a> {
     }
 
     async fn pay_rows(&mut self, wallet: &Wallet, console: Console) -> CommandResult {
-        let summary = self.summarize();
-        if summary.unpaid.row_count > 0 {
+        self.enqueue_rows(wallet, &[RowStatus::Unfinished, RowStatus::Indeterminate]).await?;
+        let unpaid_count = self.summarize().unpaid.row_count;
+        if unpaid_count > 0 {
             let unfinished_count = wallet.get_progress()?.unfinished_count;
             if unfinished_count > 0 {
                 console.print_notice(format_args!(
@@ -270,56 +315,98 @@ impl<'a> Run<'a> {
                     let message = format!(
                         "{} row(s) were not queued and will not be paid, because earlier payments \
                          are unfinished: {}. Run this command again",
-                        summary.unpaid.row_count,
+                        unpaid_count,
                         describe_delay(&wallet.get_progress()?.obstacle),
                     );
-                    return Err(CommandError::new(ErrorKind::NotSent, message));
+                    return Err(match wallet.get_progress()?.has_unfetched_transfers {
+                        true => CommandError::new(ErrorKind::NeedsRestore, message)
+                            .with_note("Another copy of this wallet may have paid them"),
+                        false => CommandError::new(ErrorKind::NotSent, message),
+                    });
                 }
                 result => result??.proven_balance,
             };
+            // No payment is unfinished now, so each handle has its result.
+            self.record_available_results();
             self.check_funds(balance)?;
             if !self.arguments.yes {
+                let summary = self.summarize();
                 console.print_notice(format_args!("{summary}\nbalance: {balance}"));
                 let Subtotal { row_count, amount } = summary.unpaid;
                 require_confirmation(&format!("Pay {amount} in {row_count} row(s)?"))?;
             }
         }
 
-        let handles = wallet.enqueue(self.payments.clone()).await?;
+        self.enqueue_rows(wallet, &[RowStatus::Unpaid]).await?;
         self.unpaid_opening_fees = Amount::ZERO;
-        for result in self.results.iter_mut().filter(|result| result.status == RowStatus::Unpaid) {
-            result.status = RowStatus::Unfinished;
-        }
         let style = ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} rows final")?;
-        let progress_bar = ProgressBar::new(handles.len() as u64).with_style(style);
-        let mut failures = Vec::new();
-        let results = self.results.iter_mut().filter(|result| result.status != RowStatus::Skipped);
-        for ((handle, result), payment) in handles.into_iter().zip(results).zip(&self.payments) {
-            match self.session.wait_for(wallet, handle.wait_for_receipt()).await? {
-                Ok(_) if result.status == RowStatus::AlreadyPaid => {}
-                Ok(receipt) => {
-                    *result = RowResult { status: RowStatus::Paid, receipt: Some(receipt) }
-                }
-                Err(error) => {
-                    use WalletError::{Blocked, Corrupt, Fenced, Indeterminate, Io, Stopped};
-                    match error {
-                        Indeterminate(_) => result.status = RowStatus::Indeterminate,
-                        // The store keeps the row.
-                        Blocked(_) | Corrupt(_) | Fenced | Io(_) | Stopped => {}
-                        _ => result.status = RowStatus::Unpaid,
-                    }
-                    failures.push((payment.clone(), Err(error)));
-                }
-            }
+        let progress_bar = ProgressBar::new(self.handles.len() as u64).with_style(style);
+        while let Some((index, handle)) = self.handles.pop_front() {
+            let result = self.session.wait_for(wallet, handle.wait_for_receipt()).await?;
+            self.record_result(index, result);
             progress_bar.inc(1);
         }
         progress_bar.finish_and_clear();
-        if let Some((_, Err(error))) = failures.first().cloned() {
-            forget_failures(wallet, failures).await;
-            return Err(error.into());
+        if let Some(error) = self.errors.values().next() {
+            let failures = (self.errors.iter())
+                .map(|(index, error)| (self.payments[index].clone(), Err(error.clone())));
+            forget_failures(wallet, failures.collect()).await;
+            return Err(error.clone().into());
         }
         self.session.deliver_certificates(wallet, console).await;
         Ok(())
+    }
+
+    /// Passes the rows with one of `statuses` to `wallet` in one commit, and keeps their handles.
+    async fn enqueue_rows(&mut self, wallet: &Wallet, statuses: &[RowStatus]) -> CommandResult {
+        let (indexes, payments): (Vec<_>, Vec<_>) = (self.payments.iter())
+            .filter(|(index, _)| statuses.contains(&self.results[**index].status))
+            .map(|(index, payment)| (*index, payment.clone()))
+            .unzip();
+        let handles = wallet.enqueue(payments.clone()).await;
+        let status = match &handles {
+            Ok(_) => RowStatus::Unfinished,
+            // The next opening can find a commit whose sync has failed.
+            Err(error) if is_store_failure(error) => RowStatus::Indeterminate,
+            Err(error) => {
+                return Err(explain_repeats(&self.session.network, &payments, error.clone()));
+            }
+        };
+        for &index in &indexes {
+            self.errors.remove(&index);
+            if self.results[index].status == RowStatus::Unpaid {
+                self.results[index].status = status;
+            }
+        }
+        let handles = handles.context("the wallet may hold the rows; run this command again")?;
+        self.handles.extend(indexes.into_iter().zip(handles));
+        Ok(())
+    }
+
+    /// Records the results that have arrived, and drops all handles.
+    fn record_available_results(&mut self) {
+        for (index, handle) in std::mem::take(&mut self.handles) {
+            // Tokio's cooperative budget would hide a result that has arrived.
+            if let Some(result) = unconstrained(handle.wait_for_receipt()).now_or_never() {
+                self.record_result(index, result);
+            }
+        }
+    }
+
+    fn record_result(&mut self, index: usize, result: PaymentResult) {
+        let row = &mut self.results[index];
+        match result {
+            Ok(receipt) => *row = RowResult { status: RowStatus::Paid, receipt: Some(receipt) },
+            Err(error) => {
+                row.status = match error {
+                    WalletError::Indeterminate(_) => RowStatus::Indeterminate,
+                    WalletError::Blocked(_) => RowStatus::Unfinished,
+                    _ if is_store_failure(&error) => RowStatus::Unfinished,
+                    _ => RowStatus::Unpaid,
+                };
+                self.errors.insert(index, error);
+            }
+        }
     }
 
     fn write_files(&self) -> anyhow::Result<()> {
@@ -365,6 +452,11 @@ impl<'a> Run<'a> {
             paid_opening_fees: Amount(fees_by_transfer.values().sum()),
         }
     }
+}
+
+fn is_store_failure(error: &WalletError) -> bool {
+    use WalletError::{Corrupt, Fenced, Io, Stopped};
+    matches!(error, Corrupt(_) | Fenced | Io(_) | Stopped)
 }
 
 impl fmt::Display for Summary<'_> {

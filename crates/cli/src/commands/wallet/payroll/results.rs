@@ -24,7 +24,7 @@ pub enum RowStatus {
     Paid,
     /// It was final before this command.
     AlreadyPaid,
-    /// Another copy of the wallet may have paid it.
+    /// Another copy of the wallet may have paid it, or the commit that queues it has failed.
     Indeterminate,
     /// `--only-new-rows` excluded it: the run has paid other rows to its address.
     Skipped,
