@@ -24,7 +24,6 @@ from .encoding import (
 from .protocol import (
     CERTIFICATE_FILE_HEADER,
     PARTIAL_READ_NONCE_PREFIX,
-    WITHHELD_ACCOUNT,
     Account,
     Certificate,
     Output,
@@ -353,7 +352,7 @@ class Client:
         _signer = decoder.read_integer(1)
         values = decoder.read_list(lambda: decode_account(decoder))
         accounts = dict(zip(addresses, values, strict=False))
-        withheld = frozenset(key for key, value in accounts.items() if value == WITHHELD_ACCOUNT)
+        withheld = frozenset(key for key, value in accounts.items() if value.is_withheld())
         if not withheld <= self.equivocator_accounts.keys():
             return None
         accounts |= {address: self.equivocator_accounts[address] for address in withheld}

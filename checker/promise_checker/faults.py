@@ -289,10 +289,11 @@ class FaultInjector:
                 background.append(await self.inject_fault(behavior, f"validator-{index}"))
         for fault in faults:
             self.repair_fault(fault)
+        file_repairs = asyncio.create_task(self.pruning.wait_for_repairs())
         await self.interrupt_startups(faults)
         is_recovered = await self.wait_for_votes(conflicting)
         await self.read_account(targets, sender)
-        await self.pruning.wait_for_repairs()
+        await file_repairs
         if marker and is_recovered:
             is_recovered = await self.pruning.wait_for_state_sync(targets, marker)
         for fault in background:

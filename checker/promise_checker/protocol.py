@@ -57,6 +57,10 @@ class Account(NamedTuple):
     next_sequence: int = 0
     credit_count: int = 0
 
+    def is_withheld(self) -> bool:
+        """Recognizes the marker of a partial read, whose `next_sequence` is a lower bound."""
+        return self._replace(next_sequence=0) == WITHHELD_ACCOUNT
+
 
 WITHHELD_ACCOUNT = Account(credit_count=2**64 - 1)
 PARTIAL_READ_NONCE_PREFIX = b"PART\xff"

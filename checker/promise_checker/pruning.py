@@ -84,14 +84,26 @@ class PruningObserver:
         waits = (wait_until(functools.partial(has_state, index)) for index in validators)
         return all(await asyncio.gather(*waits))
 
+    async def wait_for_marker_state(self, validator: int, marker: SignedTransfer) -> str | None:
+        """Repeats `get_marker_state` until it returns a state, or until the timeout."""
+        state = None
+
+        async def read_state() -> str | None:
+            nonlocal state
+            state = await self.get_marker_state(validator, marker)
+            return state
+
+        await wait_until(read_state)
+        return state
+
     async def wait_for_pruning(
         self, stopped: Sequence[int], unexported: Sequence[int]
     ) -> SignedTransfer:
         """Returns a new marker once all validators but `stopped` and `unexported` prune it."""
         marker, validators = await self.pay_marker(), self.record.network.validators
-        await self.wait_for_marker(unexported, marker, "retained", "pruned")
         # A validator that installs a checkpoint never has the record.
-        holders = [i for i in unexported if await self.get_marker_state(i, marker) == "retained"]
+        states = {index: await self.wait_for_marker_state(index, marker) for index in unexported}
+        holders = [index for index in unexported if states[index] == "retained"]
         others = [index for index in validators if index not in (*stopped, *unexported)]
         for index in others:
             is_pruned = await self.wait_for_marker([index], marker, "pruned")
@@ -99,7 +111,7 @@ class PruningObserver:
             if not is_pruned:
                 break
         for index in holders:
-            is_pruned = await self.get_marker_state(index, marker) == "pruned"
+            is_pruned = await self.wait_for_marker_state(index, marker) == "pruned"
             self.record.retentions.append(Retention(index, marker.transfer.slot, False, is_pruned))
         return marker
 
@@ -143,6 +155,9 @@ class PruningObserver:
                 self.flipped_bytes[path] = flip_bit(path, FLIPPED_BYTE_OFFSET)
 
     async def wait_for_repairs(self) -> None:
+        """Call it at the restart, because a validator soon deletes most of the repaired files."""
+        outcomes: dict[Path, str] = {}
+
         def get_outcome(path: Path) -> str:
             try:
                 byte = path.read_bytes()[FLIPPED_BYTE_OFFSET]
@@ -151,10 +166,13 @@ class PruningObserver:
             return {0: "repaired", 1: "damaged"}.get(byte ^ self.flipped_bytes[path], "deleted")
 
         async def is_intact() -> bool:
-            return "damaged" not in map(get_outcome, self.flipped_bytes)
+            for path in self.flipped_bytes:
+                if (outcome := get_outcome(path)) != "deleted" or outcomes.get(path) != "repaired":
+                    outcomes[path] = outcome
+            return "damaged" not in outcomes.values()
 
         await wait_until(is_intact)
-        self.record.bit_flips += (BitFlip(str(p), get_outcome(p)) for p in self.flipped_bytes)
+        self.record.bit_flips += (BitFlip(str(path), outcomes[path]) for path in outcomes)
         self.flipped_bytes.clear()
 
     async def certify_final_markers(self) -> None:

@@ -14,7 +14,7 @@ from time import monotonic
 from typing import NamedTuple
 
 from .client import Client
-from .cluster import TIMEOUT_S
+from .cluster import TIMEOUT_S, wait_until
 from .encoding import format_amount
 from .protocol import Output, decode_receipts, format_address
 from .record import WalletCall
@@ -133,8 +133,13 @@ class CommandWallet(Wallet):
         copy.rename(self.directory)
         refused = outputs[0]._replace(memo=f"{key} from a copy".encode())
         await self.call_pay(f"{key}-copy", [refused], "needs_restore")
-        await self.client.cluster.run_command("wallet", "restore", "--yes", *self.list_options())
+        await wait_until(self.restore_store)
         return outcome
+
+    async def restore_store(self) -> bool:
+        """Returns whether no transfer is missing. A restore during an outage can need a repeat."""
+        arguments = "wallet", "restore", "--yes", *self.list_options()
+        return not (await self.client.cluster.run_command(*arguments))["missing_transfer_count"]
 
     def list_options(self) -> list[str]:
         network_file = self.client.cluster.network_file

@@ -6,6 +6,7 @@ from pathlib import Path
 from random import Random
 
 from promise_checker.protocol import (
+    Account,
     Network,
     Vote,
     are_compatible,
@@ -47,3 +48,10 @@ def test_certificate_vectors_of_both_kinds_verify(tmp_path: Path) -> None:
             receipt, *_ = decode_receipts(network, bytes.fromhex(file))
             assert receipt.transfer_id.hex() == case["transfer_id"]
             assert find_proof_error(network, receipt.transfer_id, receipt.proof) is None
+
+
+def test_withheld_account_is_recognized_at_any_sequence() -> None:
+    assert Account(0, 0, 2**64 - 1).is_withheld()
+    assert Account(0, 174, 2**64 - 1).is_withheld()
+    assert not Account(1, 174, 2**64 - 1).is_withheld()
+    assert not Account(0, 174, 174).is_withheld()

@@ -1,6 +1,7 @@
 //! Senders that obtain a certificate directly, and then deliver it to few validators or to none.
 //!
-//! Like a wallet that restarts, such a sender delivers the certificate when it pays again.
+//! Like a wallet that restarts, such a sender delivers the certificate when it pays again. It also
+//! does before a read, whose `min_sequence` would otherwise wait until a relay completes the transfer.
 
 use std::{
     sync::Arc,

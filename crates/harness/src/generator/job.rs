@@ -51,6 +51,15 @@ impl Task {
         }
     }
 
+    /// Returns the account whose previous transfer a quorum must have applied for the task to complete.
+    pub fn get_sender(&self) -> Option<&Address> {
+        match self {
+            Self::Payment(payment) => Some(&payment.signed.transfer.get_slot().sender),
+            Self::Read { address, .. } => Some(address),
+            Self::Spendable => None,
+        }
+    }
+
     /// Returns whether the time until the payment is spendable is measured.
     pub fn is_spendable_sample(&self) -> bool {
         match self {

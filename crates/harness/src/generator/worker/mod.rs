@@ -223,10 +223,10 @@ impl<'a> Worker<'a> {
         let Some(job) = self.jobs.get_mut(&tag) else { return };
         job.attempt_count += 1;
         let arrival = job.arrival;
-        if let (Some(abandoned_generator), Some(signed)) =
-            (&mut self.abandoned_generator, job.task.get_transfer())
+        if let (Some(abandoned_generator), Some(sender)) =
+            (&mut self.abandoned_generator, job.task.get_sender())
         {
-            abandoned_generator.deliver_withheld_certificate(&signed.transfer.get_slot().sender);
+            abandoned_generator.deliver_withheld_certificate(sender);
         }
         if let TrafficKind::Abandoned { .. } = self.plan.workload.traffic[arrival.source].kind
             && let (Some(abandoned_generator), Task::Payment(payment)) =
