@@ -7,7 +7,10 @@ one after the other, and the liar first reports two other transfers of that slot
 
 **Cause.** That certificate has only hashes of the other outputs, so a validator needs the transfer. An abstention keeps the first two that it sees.
 
-**No fix was built.** Without a limit on the kept transfers, liars can fill a recovering validator's disk, because the payer signs as many as they want. With a limit, the certified one can be dropped:
+**A fix was tried, and undone.** An abstention kept its first and its latest transfer. That passed the original case, in which the liar reports first. It failed in 6 of 9 cases, as before, once an
+honest validator had voted for a decoy, so that the certified transfer arrived between two others. The expected failure now has those cases.
+
+Without a limit on the kept transfers, liars can fill a recovering validator's disk, because the payer signs as many as they want. With a limit, the certified one can be dropped:
 
 | rule | flaw |
 | --- | --- |
@@ -24,3 +27,4 @@ modelled nor built. Validators of 0.3.0 could not decode such reports, so the up
 The payee is safe once `wallet receive` has succeeded, because q validators have then applied the transfer.
 
 **Expected failure.** `known_issue_recoveries_drop_the_transfer_of_a_payment_certificate`.
+Its module was missing from the test binary, so it had never run before this attempt.

@@ -18,3 +18,11 @@ recipients without an account would be nearly free, but an invalid account that 
 - A transfer with unpaid openings, of whose f + 1 honest voters one has recovered since, waits for that validator's allowance or for its certificate.
 - The reason is still called `small_order_recipient`. A client of 0.3.0 does not believe it for bytes that are no point.
 - The load generator and one test used random bytes as new addresses, and now draw valid keys.
+
+## Still open: several allowances
+
+A sender that selects its validators gets n / (f + 1) allowances, or n − f with f liars: `known_issue_sender_that_selects_validators_gets_several_allowances`.
+
+**Failed attempt.** Without endorsements, a transfer needs q allowances, and that assertion holds. But `opening_that_more_than_f_admit_completes` then fails.
+Such a transfer may be final by the votes of f liars, so anyone who drains the allowances could keep relays from completing a final payment.
+Every threshold above f + 1 has that case. A lower one admits more openings, and validators share no counter.

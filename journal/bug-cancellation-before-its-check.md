@@ -44,4 +44,6 @@ Two tests asserted the deleted state: that a key is free during its cancellation
 - A reopened wallet behind its own pruned transfer gets `indeterminate` while no indexer answers:
   `known_issue_reopened_wallet_cannot_cancel_behind_its_own_pruned_transfer`. If its transfer was never sent, and a copy used the slot for a longer prefix of the
   queue, validators sign the same sequence, and a credit can equalize the balance. Only the certificate tells these apart. A payment that was queued after the signature
-  is safe, but the store does not record that order, and we did not add it.
+  cannot be in that slot, but the store does not record that order, and we did not add it.
+  That order is not enough either, because a newer copy may have locked the payment in the following slot, which the wallet does not query. An attempt that trusted
+  its own used slot reported such a payment as `cancelled`: `backup_behind_its_own_pruned_transfer_cancels_no_payment_that_is_locked_in_the_next_slot`.

@@ -18,4 +18,10 @@ could not cancel during an outage, or get `cancelled` afterwards. We undid both 
 **Not fixed.** So an offline backup again reports a paid row as `cancelled`: `known_issue_offline_backup_cancels_a_paid_row`. Its store and inputs equal
 those of an only copy, so no rule can answer both correctly. An interrupted `wallet cancel` commits nothing, so run it again.
 
-**Open.** A model that reviewed this found that a numbered backup also reports `cancelled` if its gateway fails only `/v1/proposals`, because that counts as offline. No fix was tried.
+**A regression.** A model that reviewed this found that a numbered backup also reported `cancelled` if its gateway failed only `/v1/proposals`, because that counted as offline.
+A device whose check reads a quorum's state now has the status `ProposalsUnread`, and its payments from before the opening end as `indeterminate`:
+`numbered_backup_that_cannot_read_proposals_reports_indeterminate`. The cost is that an only copy behind such a gateway gets that result too.
+
+**Refuted.** A resumed cancellation is absent from `list_failed` only if it ends as `cancelled`, like any other: `cancellation_that_a_crash_interrupts_can_be_repeated`.
+
+**Tests.** `known_issue_offline_backup_cancels_a_payment_of_an_earlier_opening` keeps the assertion that the first row's test replaced.

@@ -14,4 +14,5 @@
 
 Queuing the superseded payments again was rejected: the user may have paid them under a new key by then.
 
-Keys that 0.3.0 has stored as indeterminate stay so, because the store does not say which were never signed.
+Keys that 0.3.0 has stored as indeterminate stay so, because the store does not say which were never signed:
+`known_issue_unpaid_key_of_release_0_3_stays_indeterminate_after_a_restore`.

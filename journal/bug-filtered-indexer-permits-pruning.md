@@ -22,3 +22,6 @@ The simulator has no consumers either. The second test covers the rule in virtua
 
 **Cost.** A validator whose only consumer is filtered fills its disk, like one without any. So the finder's script no longer finishes its load. A new request, and a probe every 2 s for each source. An inactive validator of release 0.3.0 disconnects a filtered indexer at each
 acknowledgment. A filtered indexer of release 0.3.0 cannot be told from a whole one, and permits pruning until it is upgraded.
+
+**Open.** `known_issue_filtered_indexer_of_release_0_3_permits_pruning`. Whole consumers could send a third kind of acknowledgment, so that the old one counts as filtered. That was not built.
+It would stop pruning beside every exporter and indexer of 0.3.0, until their upgrade or a full disk.

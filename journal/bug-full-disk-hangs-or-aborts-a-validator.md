@@ -24,6 +24,7 @@ The store now repeats the write every 100 ms. Plain waiting would hang every cli
 Tests: `commit_that_meets_a_full_disk_can_be_repeated`, `commit_whose_watermark_meets_a_full_disk_is_repeated_at_the_same_offset` and
 `commit_waits_for_space_while_archives_are_served_and_other_requests_are_rejected`.
 
-If another program takes the last 4 MiB during an installation, replies also wait until there is space.
+If another program takes the last 4 MiB during an installation, its snapshot pauses, and all replies used to wait with it. That now counts as a blocked commit:
+`requests_are_rejected_while_an_installation_waits_for_space`.
 
 **Cost.** An installation needs 32 free bytes per account, plus 40 for each that the genesis lacks. With a tiny explicit limit, a commit syncs the archive after every 32 segments.

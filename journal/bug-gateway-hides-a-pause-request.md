@@ -11,6 +11,7 @@ No change of the wallet alone can work: the altered report equalled that of an a
 
 **Test.** `gateway_of_a_busy_device_cannot_hide_a_request` replaces the expected failure, with the same workload, limit and assertion. That one
 removed the requests at every validator, for both devices, which now equals a network without valid answers.
+The slow device still does not pay then, so it remains as `known_issue_only_gateway_of_both_devices_removes_each_request`.
 
 **Cost.** 1 or 10 bytes per state on the wire. The stored format is the same.
 

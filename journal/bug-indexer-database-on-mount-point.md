@@ -11,4 +11,4 @@ which fails for a mount point and discards a symbolic link. Every upgrade from 0
 
 **Test.** `databases_are_created_and_rebuilt_on_their_own_volumes`, with symbolic links. No real mount was tested.
 
-**Cost.** A log in an existing directory is not created atomically. After a crash during that creation, the directory may have to be emptied. It has no payment then.
+**Cost.** A log in an existing directory was not created atomically, which [was fixed later](bug-interrupted-first-indexer-start.md).

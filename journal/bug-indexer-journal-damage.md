@@ -29,4 +29,12 @@ The contents do tell one thing: a commit of records is synced before the next co
 which such a commit begins at or after the damaged one, and an intact commit follows it. Damage with no such pair after it looks like a torn write, and is
 still left to fjall, which can drop the last commit of records: `known_issue_damaged_last_commit_is_dropped_without_a_synced_end`.
 
+No rule can separate the two. A power loss before the sync can leave any bytes in that commit, including those that later damage leaves, and earlier releases
+record the sync nowhere else. Refusing both would refuse an intact store after a power loss, whose cursors must stay valid.
+
 Test: `damage_is_told_from_a_torn_write_without_a_synced_end`.
+
+**Cost: a copy of a running indexer is refused.** A model that tested the operator's tools showed that `tar` reads `synced_end`
+after the journal, so the copy names a commit that it lacks. Release 0.3.0 opened such a copy. Its files equal those of a log that
+has lost synced commits, so no check can accept one and refuse the other. The error names the remedy, deleting `synced_end`,
+after which each of the tester's copies served a complete feed.

@@ -18,4 +18,12 @@ segments, since a journal's last record may have none while an earlier payroll d
 **Tests.** `gap_survives_the_loss_of_the_oldest_journal`, its equivalents for an uncompared omission and the filter, and
 `lost_journal_with_the_only_copy_of_an_earlier_payroll_is_refused`.
 
-**Cost.** Up to four small tables for each of those flushes, during which commits wait. One more key for each commit, and one more sync for each step of the expiry. Nothing was timed.
+**Cost.** Up to four small tables for each of those flushes, during which commits wait. One more key for each commit, and one more sync for each step of the expiry.
+
+## Slower gap fills
+
+A model that reviewed the fix filled a gap from an export of about 260 small segments, on a shared machine. Four runs took 0.5 to 2.4 s before the fix and
+5.9 to 26.9 s after it, about 11 times as long. The writes grew from 3.8 MB to 57 MB. That is 20 to 95 ms for each segment that changes a gap.
+
+This cost stays. One flush for each pass would remove it, but after a kill in that pass a journal would be the only copy of the reduced counts. With its loss,
+the indexer would report payments as missing that it has, which is this bug. Committing several segments together would be safe, and was not tried.

@@ -11,8 +11,11 @@ two transfers of one slot with equal fingerprints. The validator would lock the 
 
 The fingerprint has all 32 bytes, so nothing depends on the secrecy of the key. Recent locks, proofs and records already compare whole ids.
 
-Locks that release 0.3.0 has stored keep their 16 bytes, followed by zeros. They need no migration: the search costs 2^64 only while both
-transfers can be chosen, and 2^128 once one is locked. Only a pair that was found, and locked, before the upgrade still works.
+Release 0.3.0 has stored 16 bytes, so a pair that was found, and locked, before the upgrade still worked at first. A start now completes each such fingerprint
+from the id in the lock archive's index, if that matches the stored half: `start_completes_the_fingerprint_of_a_lock_of_release_0_3`.
+
+A lock whose index entry is damaged or stale keeps its 16 bytes: `known_issue_lock_of_an_earlier_release_matches_a_collision_of_16_bytes`.
+A new search for it costs 2^128, because only one transfer can still be chosen.
 
 | rejected | reason |
 | --- | --- |
@@ -25,4 +28,4 @@ type. The committed directories of 0.3.0 cover the earlier snapshot item.
 ## Cost
 
 An old lock takes 48 bytes instead of 32, in memory and in each snapshot. Snapshots have a new item, which earlier releases never meet,
-because they refuse an upgraded directory.
+because they refuse an upgraded directory. Each start visits the old locks in memory, and reads one index entry for each half fingerprint. That was not timed.

@@ -60,7 +60,7 @@ a rollback that only a newer backup shows. An earlier marker is copied to `disca
 **Tests.** `rolled_back_log_does_not_return_after_any_step_of_a_restore`, `restored_archives_show_the_rollback_of_a_log_whose_own_are_lost` and
 `rolled_back_log_does_not_return_after_the_second_of_two_restores_is_undone` failed before. `intact_log_returns_beside_restored_archives` passes as it did.
 
-**Cost.** A restore reads the watermark, and writes a small file beside it. If it is killed before it writes `log.restored`, and the backup is another log's longer one, the intact log needs a recovery.
+**Cost.** A restore reads the watermark, and writes a small file beside it. The backup's count is [now added last](bug-interrupted-restore-refuses-intact-log.md).
 
 **Limit.** Old archives that an operator copies back by hand complete [a rollback of the whole machine](bug-limits-of-the-fault-model.md). The files then equal those
 after a start on another validator's longer archives and a corrected path, where the log must return.

@@ -65,4 +65,9 @@ On real processes, a network of four resumed in 30 of 30 runs with a wrong path 
 **Cost.** Two more round trips to q validators, or one without a watermark. A recovery adds 2 to the incarnation instead of 1. No message or stored format changes.
 
 **Not fixed.** A second `validator init` is a rollback to genesis, [which has no fix](bug-limits-of-the-fault-model.md). A log that has resumed under 0.3.0, after two or more attempts that no honest
-validator saw, is beyond E + 1 until its next recovery.
+validator saw, is beyond E + 1 until its next recovery: `known_issue_old_watermark_does_not_fence_a_log_that_release_0_3_has_resumed`.
+An old watermark of 0.3.0 beside empty disks then gives the inputs of an upgrade with a wrong path. Only a new multiple of 1,000 exceeds any number of attempts,
+and choosing it there is the fix that was undone.
+
+**Failed attempt.** Only a watermark in the format of 0.3.0 counted as owning no range. The expected failure's assertion then held. But after an upgrade on a wrong path, the intact log
+could no longer resume once one peer had the announcement. Beside one lost disk, that ends a network of four without any liar: `log_of_release_0_3_resumes_beside_a_lost_disk`.

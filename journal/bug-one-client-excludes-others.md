@@ -47,3 +47,15 @@ Sender addresses are free, so they identify nobody either. It needs a header fro
 
 **One client can disable its gateway's address prefixes:** `known_issue_unknown_senders_disable_the_prefixes_of_other_batches`.
 That costs [bytes](address-prefixes.md) and fails no payment, so we tried no fix.
+
+**A listed gateway's single records and certificates are verified before their admission:** `known_issue_record_of_a_listed_gateway_is_verified_before_its_admission`.
+A flood slows the gateways that share its thread, also within its window. One listed key sent invalid records of 4,096 outputs to a validator process with one gateway thread, and another
+measured the median round trip of `GetStatus`. Each figure is from one run of 4 s, in the development profile, on three cores of a shared machine.
+
+| variant | no flood | 1 connection, 8 requests | 8 connections, 8 each | 8 connections, 40 each |
+| --- | --: | --: | --: | --: |
+| The present code | 0.4 ms | 3.6 ms | 56 ms | 524 ms |
+| Records are verified in a job, after their admission | 0.3 ms | 1.9 ms | 2.2 ms | 5.7 ms |
+| The connection's task yields before each record | 0.3 ms | 1.9 ms | 9.6 ms | 12 ms |
+
+Neither variant was kept. Both change the path of honest records, and their cost at the peak rate was not measured. Neither covers `Certify`. The first is the one to complete.

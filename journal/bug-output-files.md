@@ -34,7 +34,7 @@ had learned to accept those, and the guard had not. The guard now finds `-----BE
 It also showed that `--results /dev/stdout` unlinked the log file behind that descriptor, and that a replaced file changed its
 owner. Links are now followed only up to a descriptor, which gets a copy; standard output and standard error are written at their
 own offset. The temporary file takes the previous user and group. If the process cannot assign them, the destination gets a synced
-copy, which is not atomic. Without a temporary directory, the contents stay in memory. A rename still drops ACLs and hard links.
+copy, which is not atomic. Without a temporary directory, the contents stay in memory. A replaced file also [keeps its ACL](bug-output-file-loses-its-acl.md).
 
 Tests: `key_after_a_byte_order_mark_or_a_space_is_not_overwritten`, `output_to_a_descriptor_keeps_its_file` and
 `replaced_file_keeps_its_owner`. The last can fail only for a user who may call `chown`.

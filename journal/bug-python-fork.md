@@ -33,10 +33,20 @@ One `getpid` for each call.
 
 A model that reviewed the fix forked while wallets were paying, and 4 of 149 children hung in `sqlite3.connect`. By their stacks,
 another thread had held a global mutex of SQLite. Each thread now holds its own lock during a store's calls, and a `fork` takes them all.
-So a `fork` waits for commits in progress. A fork from C without Python's hooks, or the application's own use of SQLite, is not covered.
+So a `fork` waits for commits in progress. A fork from C without Python's hooks, or the application's own use of SQLite, is not covered:
+`test_known_issue_fork_from_c_interrupts_a_call_into_sqlite`. Such a child can hang, and still cannot use its parent's wallet.
 
 A child could also never reopen a store that was open at the fork, because its inherited connection kept SQLite's record of the lock.
 It now closes that connection once it holds both file locks. Closing deletes the journal, so a second connection first rolls back any
 interrupted commit.
 
 Tests: `test_fork_waits_for_calls_into_sqlite` and `test_child_reopens_a_store_after_its_parent_has_ended`.
+
+## Failed attempts for a fork from C
+
+**Hooks in `pthread_atfork`,** so that every fork would wait. They need the interpreter: a fork in a C `atexit` handler then
+ended in a segmentation fault, and one on a C thread deadlocked while its caller held the GIL.
+
+**Trying SQLite's global mutexes through `ctypes`** before a child opens a store, to raise `in_use`. A model that reviewed it deadlocked ordinary
+`multiprocessing` workers in 3 of 3 runs: one thread held a mutex and awaited the GIL, and another the reverse. We reverted it.
+`ctypes.PyDLL` passed one run, but the interpreter can still switch threads between the two calls.

@@ -9,6 +9,16 @@
 
 A limit on the submitters of one attempt was rejected: anyone who has seen a pending transfer could have used it up.
 
+## The queue of reads
+
+A model that ran all tests on a loaded machine saw `frames_full_of_reads_do_not_exhaust_a_gateway` fail once, with 808 MB against its cap of 805 MB. Every
+class had a queue of 16 MiB of encoded operations, and a read has 41 bytes. So over 200,000 reads waited, although their budget admits 75,000 in the 300 ms before they
+are shed. Their queue now has 6 MiB, and a larger burst is shed at once. In six runs each, the test's peak fell from 602–711 MB to 496–554 MB. Its cap is unchanged, and the failure
+itself did not recur before or after. The test is `read_queue_holds_only_what_its_budget_admits_before_the_timeout`.
+
+Reads of restricted connections still wait in a queue of 16 MiB, which they share with those connections' payments. With 40, 70 or all 80 connections of that test
+restricted first, the peak was 593–723 MB in twelve runs, against 493–525 MB in four runs with none. That is within the cap, so the queue is unchanged.
+
 ## Elsewhere
 
 `Links` already bounded its events by bytes. An HTTP body stays charged until its handler returns. The certificate of a replay is no longer than its request,

@@ -6,6 +6,9 @@
 
 **Cause.** The restore verified only the backup's manifest.
 
-**Fix.** It first compares the network id in the backup's snapshot or log, as `validator check` does. So it reads those files once more. Requiring the network file broke the runbook's move to another host, so without it only the start notices.
+**Fix.** It first compares the network id in the backup's snapshot or log, as `validator check` does. So it reads those files once more.
+
+**A gap.** At first an absent network file skipped the comparison, so a mistyped `network` path did too. The exemption existed for the test of a move to
+another host, which omitted the runbook's first step. The file is now required, and `validator_moves_to_another_host_and_the_network_id_stays` checks that.
 
 **Test.** `backup_of_another_network_is_refused_without_any_modification`.

@@ -5,5 +5,10 @@ before the second checkpoint, and all volumes filled. After the relays' return, 
 
 **Cause.** The reserve counts one checkpoint, because a new file normally replaces an old one.
 
-**Open.** No fix was tried. The reviewer suggests counting a second one while fewer than two are stored.
-`known_issue_all_disks_fill_before_the_first_checkpoint` shows it.
+**Fix.** While the state has fewer than two checkpoints, both thresholds count a second one, less the bytes that the next checkpoint lets pruning free.
+Without that deduction, storing the first checkpoint would stop the catch-up that the second one needs.
+
+**Test.** `network_that_fills_all_disks_before_its_second_checkpoint_resumes_with_its_relays`. Its records fill 420,000 free bytes. The expected failure had
+started with 250,000, which is less than two checkpoints need under any threshold.
+
+**Cost.** Before its second checkpoint, a validator stops voting up to one checkpoint's size earlier.

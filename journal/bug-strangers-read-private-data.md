@@ -23,3 +23,13 @@ The other public requests that read locks need the sender's signature, or give o
   and 2^32 for kind 1 with one output. Validators sign a tree over plain ids, and senders sign the id, so any fix changes a signed format.
   `known_issue_certificate_confirms_a_guess_of_another_transfer` shows it.
 - A recovered validator withholds the accounts whose locks it has inherited, which shows that they have one.
+  `known_issue_withholding_reveals_a_pending_transfer` shows it.
+
+Two changes made that last assertion hold, and both were undone:
+
+| attempt | result |
+| --- | --- |
+| Withhold nothing | A signed sequence goes back: `equivocators_sequence_does_not_decrease_with_the_only_disk_that_has_its_certificate` |
+| Withhold every account while any lock is inherited | Everybody's reads fail: `withheld_account_neither_fails_nor_delays_the_reads_of_others` |
+
+Anyone may request a signed read. The first test requires a refusal for an inherited lock, and the second an answer without one, so no rule hides the difference.

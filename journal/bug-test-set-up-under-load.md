@@ -14,3 +14,7 @@ Requiring every slot of a stalled run to be certified failed, because only 23 of
 **Unchanged.** The honest client has 20 s and a scenario 120 s. The first limit is a requirement on the product, and beside 10 busy loops on one core the validator's payroll has exceeded it.
 
 **Undone.** A reviewer found that the first and the third fix repeat a failed attempt with other timing, so a server that stalls could pass. Only the second stays, and those tests can still fail at such a load.
+
+**The validator's test.** `unfinished_frames_do_not_exhaust_a_validator` sends up to 6 GB through TLS while its later clients connect. On one core
+beside 0, 3 and 7 busy loops, its slowest handshake took 0.7, 1.3 and 3.7 s. Beside 12, two of three runs failed, and each error was the handshake
+timeout of 5 s. A thread of its own for each client's handshake did not help: again two of three failed. The test is unchanged.

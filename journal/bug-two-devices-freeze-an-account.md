@@ -75,3 +75,6 @@ A large proposal on the direct route takes up to 60 s longer to fail.
 In that seed, three of four validators lose their disks one after another while a chosen transfer is still unsigned, so the devices sign two. That is the known limit beyond f,
 which the checks of signatures and of convergence already allow. The check of gateway replies did not, and took the true `equivocation` for a false accusation.
 It now accepts that reply for a slot that has two signed transfers, and only after such a disagreement.
+
+A model that reviewed that exemption found it wider than needed: the accused slot could be another account's, and the evidence the submitted transfer itself or a forgery.
+The reply must now have a different, validly signed transfer for the slot that this operation submitted.

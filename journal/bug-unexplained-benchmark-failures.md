@@ -19,6 +19,7 @@ Release 0.3.0 showed none of them either, so no later fix can take the credit.
 ## What the runs did show
 
 `unfinished` counts what is open 5 s after the last arrival, and not what never finishes. That would explain the single operations on saturated machines.
+Single reads also had [a cause in the load generator](bug-read-waits-for-a-withheld-certificate.md).
 
 Slow recoveries did recur: up to 102 s with saturated cores, where catch-up has a lower priority than votes. All ended.
 

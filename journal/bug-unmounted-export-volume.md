@@ -36,6 +36,4 @@ Tests: `unmount_is_noticed_after_an_earlier_start_on_the_mount_point` and `unmou
 
 Cost: a writer that has stored data on the mount point needs a restart after the mount, and reports an error until then.
 
-The start without the volume stays open: `known_issue_exporter_without_its_volume_acknowledges_records`. Its inputs, an empty directory and a validator that has been
-acknowledged to before, are exactly those after the replacement of a lost volume, where the export must begin again. Likewise, the unmount of a volume without data from a
-mount point with data has the inputs of a late mount.
+The unmount of a volume without data from a mount point with data has the inputs of a late mount. The start without the volume [was fixed later](bug-start-without-a-history-volume.md).

@@ -7,7 +7,7 @@
 **Cause.** An empty directory counted as a new log. The indexes reveal another log only after their first flush.
 
 **Fix.** A start creates `data/log_created`, and refuses an absent or empty log beside that file or beside indexes. The indexes alone would not do, since they can be unmounted too.
-If all of `data` is unmounted, the start has the inputs of a new indexer, [as an exporter's does](bug-unmounted-export-volume.md).
+An unmount of all of `data` needs [another check](bug-start-without-a-history-volume.md).
 
 **Test.** `start_without_the_volume_of_the_log_is_refused`.
 

@@ -21,11 +21,14 @@ Nor is trusting a file whose rows are complete: a typed file with one comma and 
 
 ## Fix
 
-The two earlier searches stay. A word of four letters counts as a currency before thousands, and a day may precede its month, unless a year follows in that cell.
+The two earlier searches stay. A word of four letters counts as a currency before thousands, and a date is a month and a day after the cell's last year.
+Exempting every cell that contains a year paid 2,027 for `Dec 15 2026 - Jan 14,2027,4200.50`, and refused `Marketing 2 East,2000,Inv 1047`, as a third reviewer found.
+Looking only at the last word paid 2,027 for `May 31 (Mon),2027,4200.50`, as a fourth one found. Requiring an English name did so for `Mayo 31`, as a fifth one found.
 Accepting `May 31,2000,Inv 1047` also paid 2,027 for `May 31,2027,Rs 4200`, as a second reviewer found, so both are refused. Only whole cells match, so `4200;0;4200,00` is accepted. The tests are `comma_in_a_value_before_the_amount_is_ambiguous` and `date_or_identifier_is_no_part_of_an_amount`.
 
 ## Not fixed
 
 No rule can both accept every written file and refuse every mistyped one, because they can have the same bytes. `Week 22,850.50,1047` has the form of
 `Euro 5,200,4200.50`, and is refused. `Invoice 1046, 1047,4200.50` and `Smith, John,5000.00,4200.50` have the form of ordinary rows, and are paid as they stand.
+So are `31 de mayo`, `Juni 30 Lohn` and `31-May` before `,2027,4200.50`: rules that refused the first two also refused `Team 3 Marketing` or `Marketing 2 East`.
 Each direction has an expected failure.

@@ -22,4 +22,4 @@ take it for a sequence of 0. So a request opts in with values of its existing fi
 `snapshot_taken_during_changes_equals_the_log_up_to_its_start`. The simulator's seed 107 failed until the wallet's read was partial.
 
 **Cost.** Snapshots have a new item. Each batch of reads has one more address. Gateways and wallets of 0.3.0 still get a rejection. A snapshot of 0.3.0
-has no flags, so a lock that was inherited before it is not withheld after the upgrade.
+has no flags, which [was fixed later](bug-upgrade-ends-the-withholding.md).
