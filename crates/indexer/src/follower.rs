@@ -427,17 +427,11 @@ async fn send_acknowledgment(
     end: ArchivePosition,
     is_filtered: bool,
 ) -> Result<(), ConnectionError> {
-    let request = match is_filtered {
-        false => Request::AcknowledgeRecords(end),
-        true => match connection.send_request(Request::PROPOSAL_PROBE).await? {
-            // Release 0.3.0 prunes without any consumer, so there an acknowledgment only keeps records.
-            Response::Slots(_) => Request::AcknowledgeRecords(end),
-            Response::Rejected(Rejection::Overloaded) => return Ok(()),
-            // A validator with a full disk rejects the probe, and needs the acknowledgment.
-            _ => Request::AcknowledgeFilteredRecords(end),
-        },
-    };
-    connection.send_request(request).await.map(drop)
+    if !is_filtered {
+        // It takes effect before admission, and so also if the response is a rejection.
+        connection.send_request(Request::DECLARE_UNFILTERED).await?;
+    }
+    connection.send_request(Request::AcknowledgeRecords(end)).await.map(drop)
 }
 
 #[cfg(test)]

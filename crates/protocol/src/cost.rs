@@ -69,7 +69,6 @@ impl Request {
             | Self::Sync(_)
             | Self::FetchChunk { .. }
             | Self::AcknowledgeRecords(_)
-            | Self::AcknowledgeFilteredRecords(_)
             | Self::Repair(_)
             | Self::Propose(_)
             | Self::DoubleSigning(_) => RequestClass::Query,
@@ -126,7 +125,6 @@ fn estimate_reply_cost(request: &Request) -> usize {
         | Request::GetDelegation { .. }
         | Request::ListCheckpoints
         | Request::AcknowledgeRecords(_)
-        | Request::AcknowledgeFilteredRecords(_)
         | Request::GetCheckpointProgress
         | Request::AdvanceCheckpoint(_)
         | Request::Sync(_)

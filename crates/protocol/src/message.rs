@@ -146,16 +146,16 @@ pub enum Request {
     /// A device's proposal. Answered by [`Response::Acceptor`]. Release 0.3.0 closes the connection on it, so
     /// [`Self::PROPOSAL_PROBE`] comes first.
     Propose(Box<SignedProposal>),
-    /// [`Self::AcknowledgeRecords`] from a client that stores only some transfers. It keeps later records
-    /// from being pruned, but alone permits no pruning. [`Self::PROPOSAL_PROBE`] comes first.
-    AcknowledgeFilteredRecords(ArchivePosition),
 }
 
 impl Request {
-    /// Answered by [`Response::Done`] if the validator decodes [`Self::Propose`] and the later requests.
+    /// Answered by [`Response::Done`] if the validator decodes [`Self::Propose`].
     pub const PROPOSAL_PROBE: Self = Self::QuerySlots(Vec::new());
     /// Has a listed gateway's deferred requests answered with `overloaded`. It has no effect in release 0.3.0.
     pub const CANCEL_DEFERRED: Self = Self::SubmitProofs(Vec::new());
+    /// States that an indexer stores the transfers of all accounts. Without it, an acknowledgment that
+    /// follows [`Self::Authorize`] alone permits no pruning. It has no effect in release 0.3.0.
+    pub const DECLARE_UNFILTERED: Self = Self::FetchCompactRecords(Vec::new());
 
     /// Returns the transfers of a vote request. Those of a `PrefixedVote` may have truncated addresses.
     pub fn get_batch(&self) -> Option<&Arc<Batch>> {

@@ -56,10 +56,17 @@ pub enum PruningWait {
 
 pub(crate) const HISTORY_ADVICE: &str = "records are deleted only after an exporter or indexer in \
     `history_keys` has stored them, or if `archive_limit_bytes` is set";
+const UNFILTERED_CONSUMER: &str =
+    "an exporter, or an indexer of 0.4.0 or later without `accounts`, in `history_keys`";
 
-/// The end of the prefix of the record archive that an export or an indexer has stored.
+/// The end of the prefix of the record archive that an export or an indexer has stored. Each connection
+/// of that consumer has its own clone.
 #[derive(Clone, Debug, Default)]
-pub struct ConsumerPosition(Arc<Mutex<Acknowledgment>>);
+pub struct ConsumerPosition {
+    last_acknowledgment: Arc<Mutex<Acknowledgment>>,
+    /// Whether the client of this clone's connection may store only the transfers of some accounts.
+    is_filtered: bool,
+}
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Acknowledgment {
@@ -68,22 +75,19 @@ struct Acknowledgment {
 }
 
 impl ConsumerPosition {
-    /// Moves the position if `request`, which is from its consumer, is an acknowledgment.
-    pub fn handle_request(&self, request: &Request) {
+    /// Takes each request of one connection of its consumer.
+    pub fn handle_request(&mut self, request: &Request) {
         match request {
+            // In every release, an indexer presents a delegation, and an exporter does not.
+            Request::Authorize(_) => self.is_filtered = true,
             Request::AcknowledgeRecords(end) => self.set(*end),
-            Request::AcknowledgeFilteredRecords(end) => self.set_filtered(*end),
+            _ if *request == Request::DECLARE_UNFILTERED => self.is_filtered = false,
             _ => {}
         }
     }
 
-    pub fn set(&self, position: ArchivePosition) {
-        *self.0.lock() = Acknowledgment { end: position, is_filtered: false };
-    }
-
-    /// Like [`Self::set`], for a consumer that stores only the transfers of some accounts.
-    fn set_filtered(&self, position: ArchivePosition) {
-        *self.0.lock() = Acknowledgment { end: position, is_filtered: true };
+    pub fn set(&self, end: ArchivePosition) {
+        *self.last_acknowledgment.lock() = Acknowledgment { end, is_filtered: self.is_filtered };
     }
 }
 
@@ -104,12 +108,14 @@ impl Bounds {
     /// Returns the end of the prefix that the consumers permit to prune, and the name of the slowest.
     fn find_slowest_consumer(&self, has_explicit_limit: bool) -> Option<(u64, &str)> {
         let consumers = Vec::from_iter(
-            self.consumers.iter().map(|(name, position)| (*position.0.lock(), &**name)),
+            self.consumers
+                .iter()
+                .map(|(name, position)| (*position.last_acknowledgment.lock(), &**name)),
         );
         let positions = consumers.iter().map(|(last, name)| (last.end.0, *name));
         let are_all_filtered = consumers.iter().all(|(last, _)| last.is_filtered);
-        let absent_consumer = (!has_explicit_limit && are_all_filtered)
-            .then_some((0, "an exporter or an indexer without `accounts` in `history_keys`"));
+        let absent_consumer =
+            (!has_explicit_limit && are_all_filtered).then_some((0, UNFILTERED_CONSUMER));
         positions.chain(absent_consumer).min()
     }
 }

@@ -128,7 +128,6 @@ impl Generator<'_> {
             | Request::Sync(_)
             | Request::FetchChunk { .. }
             | Request::AcknowledgeRecords(_)
-            | Request::AcknowledgeFilteredRecords(_)
             | Request::Repair(_)
             | Request::Authorize(_)
             | Request::GetDelegation { .. } => self.generate_rejection(),

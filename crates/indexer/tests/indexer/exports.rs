@@ -98,6 +98,15 @@ async fn exporter_repeats_the_records_of_a_damaged_last_segment() {
     fixture.wait_for_credits(10, 0).await;
 }
 
+/// After a delegation, a validator takes an acknowledgment for that of an indexer with `accounts`.
+#[tokio::test(flavor = "multi_thread")]
+async fn exporter_presents_no_delegation_although_its_key_has_one() {
+    let fixture = export_payments().await;
+    fixture.archives[0].lock().delegation_expiry = 0;
+    fixture.export_archive().await;
+    assert_eq!(fixture.archives[0].lock().delegation_expiry, 0);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn refused_checkpoint_stops_no_record_and_is_completed_after_its_validator_drops_it() {
     let fixture = export_payments().await;

@@ -3,10 +3,7 @@
 use std::{fs, time::Duration};
 
 use quorumpay_indexer::ClientError;
-use quorumpay_protocol::{
-    CertificateFile,
-    message::{Rejection, Response},
-};
+use quorumpay_protocol::CertificateFile;
 use serde_json::json;
 
 use crate::support::{Fixture, MERCHANT, wait_for_value};
@@ -144,20 +141,16 @@ async fn known_issue_expired_id_is_not_told_from_an_unknown_one() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn filtered_indexer_claims_to_store_whole_records_only_to_release_0_3() {
-    let mut fixture = Fixture::start();
-    fixture.stop_indexer().await;
-    fixture.config.accounts = Some(vec![fixture.format_address(7)]);
-    fixture.archives[1].lock().probe_response = Some(Response::Rejected(Rejection::DiskFull));
-    fixture.archives[2].lock().probe_response = Some(Response::Slots(Vec::new()));
-    fixture.append_payments(0..3);
-    fixture.restart_indexer();
-    for (archive, expected) in fixture.archives.iter().zip([0, 0, 3]) {
-        wait_for_value(3, async || {
-            let archive = archive.lock();
-            archive.acknowledged_count.max(archive.filtered_count)
-        })
-        .await;
-        assert_eq!(archive.lock().acknowledged_count, expected);
+async fn only_an_indexer_without_accounts_declares_itself_unfiltered() {
+    for is_filtered in [false, true] {
+        let mut fixture = Fixture::start();
+        fixture.stop_indexer().await;
+        fixture.config.accounts = is_filtered.then(|| vec![fixture.format_address(7)]);
+        fixture.append_payments(0..3);
+        fixture.restart_indexer();
+        for archive in &fixture.archives {
+            wait_for_value(3, async || archive.lock().acknowledged_count).await;
+            assert_eq!(archive.lock().count_at_declaration, (!is_filtered).then_some(0));
+        }
     }
 }

@@ -50,8 +50,8 @@ pub struct Archive {
     pub is_rejecting: bool,
     pub unreadable_position: Option<u64>,
     pub acknowledged_count: u64,
-    pub filtered_count: u64,
-    pub probe_response: Option<Response>,
+    /// The value of `acknowledged_count` at the first `DECLARE_UNFILTERED`.
+    pub count_at_declaration: Option<u64>,
     pub delegation_expiry: u64,
     /// The records of all `Apply` requests.
     pub submitted: Vec<EncodedRecord>,
@@ -102,12 +102,9 @@ impl Archive {
                 self.acknowledged_count = end.0;
                 response
             }
-            Request::AcknowledgeFilteredRecords(end) => {
-                self.filtered_count = end.0;
-                response
-            }
-            _ if *request == Request::PROPOSAL_PROBE => {
-                self.probe_response.clone().unwrap_or(response)
+            _ if *request == Request::DECLARE_UNFILTERED => {
+                self.count_at_declaration.get_or_insert(self.acknowledged_count);
+                Response::Rejected(Rejection::Overloaded)
             }
             Request::Apply(ref records) => {
                 self.submitted.extend_from_slice(records);

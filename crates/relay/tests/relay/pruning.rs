@@ -3,8 +3,9 @@
 use std::{ops::Range, time::Duration};
 
 use quorumpay_protocol::{
-    AccountState, ArchivePosition, EquivocationProof, Record, Sequence, SignedTransfer,
-    access::SlotQuery,
+    AccountState, ArchivePosition, EquivocationProof, Record, Sequence, Signed, SignedTransfer,
+    ValidatorIndex,
+    access::{DelegationBody, SlotQuery},
     checkpoint::{CHUNK_ROWS, Row, SyncInput},
     message::{ApplyResult, Envelope, Rejection, Request, Response, SlotStatus},
     recovery::{Phase, RecoveryInput},
@@ -17,8 +18,8 @@ use quorumpay_testkit::{
     run_until_idle,
 };
 use quorumpay_validator::{
-    Action, Effect, Event, IncomingRequest, LedgerStore, LossPolicy, OpenError, RequestSource,
-    ValidatorComponents,
+    Action, ConsumerPosition, Effect, Event, IncomingRequest, LedgerStore, LossPolicy, OpenError,
+    RequestSource, ValidatorComponents,
 };
 
 use crate::cluster::{ACCOUNT_COUNT, Cluster};
@@ -217,35 +218,55 @@ fn by_default_a_full_disk_keeps_all_records_until_a_consumer_acknowledges_them()
     assert!(get_archive_start(&mut cluster, 0) <= 20);
 }
 
+fn add_consumer(cluster: &mut Cluster, name: &str) -> ConsumerPosition {
+    cluster.nodes[0].get_components().maintenance.get_retention().add_consumer(name)
+}
+
+/// Returns the clone of `consumer` for a new connection of an indexer.
+fn connect_indexer(test: &TestNetwork, consumer: &ConsumerPosition) -> ConsumerPosition {
+    let (committee, key) = (test.network.get_committee(), &test.validator_keys[0]);
+    let body = DelegationBody { public_key: [7; 32], expires_at: u64::MAX };
+    let delegation = Signed::sign(committee, ValidatorIndex(0), key, &(), body);
+    let mut connection = consumer.clone();
+    connection.handle_request(&Request::Authorize(delegation));
+    connection
+}
+
 #[test]
 fn filtered_consumer_keeps_its_unread_records_and_alone_permits_no_pruning() {
     let mut cluster = fill_disk_with_history(1, None);
-    let add_consumer = |cluster: &mut Cluster, name| {
-        cluster.nodes[0].get_components().maintenance.get_retention().add_consumer(name)
-    };
-    let indexer = add_consumer(&mut cluster, "indexer");
-    indexer.handle_request(&Request::AcknowledgeFilteredRecords(ArchivePosition(20)));
+    let consumer = add_consumer(&mut cluster, "indexer");
+    let mut indexer = connect_indexer(&cluster.test, &consumer);
+    indexer.handle_request(&Request::AcknowledgeRecords(ArchivePosition(20)));
     assert_eq!(prune_and_check_disk(&mut cluster), (false, true));
 
-    indexer.handle_request(&Request::AcknowledgeFilteredRecords(ArchivePosition(0)));
-    add_consumer(&mut cluster, "export").set(ArchivePosition(1000));
+    indexer.handle_request(&Request::AcknowledgeRecords(ArchivePosition(0)));
+    let mut exporter = add_consumer(&mut cluster, "export");
+    exporter.handle_request(&Request::AcknowledgeRecords(ArchivePosition(1000)));
     assert_eq!(prune_and_check_disk(&mut cluster), (false, true));
 
-    indexer.handle_request(&Request::AcknowledgeFilteredRecords(ArchivePosition(20)));
+    indexer.handle_request(&Request::AcknowledgeRecords(ArchivePosition(20)));
     assert_eq!(prune_and_check_disk(&mut cluster), (true, false));
     assert!(get_archive_start(&mut cluster, 0) <= 20);
 }
 
 #[test]
-#[should_panic(expected = "known issue: a filtered indexer of release 0.3.0 permits pruning")]
-fn known_issue_filtered_indexer_of_release_0_3_permits_pruning() {
+fn indexer_permits_pruning_only_on_a_connection_that_it_has_declared_unfiltered() {
     let mut cluster = fill_disk_with_history(1, None);
-    let retention = cluster.nodes[0].get_components().maintenance.get_retention();
-    // That release also sends this request with `accounts`.
-    let request = Request::AcknowledgeRecords(ArchivePosition(20));
-    retention.add_consumer("indexer").handle_request(&request);
-    let (has_pruned, _) = prune_and_check_disk(&mut cluster);
-    assert!(!has_pruned, "known issue: a filtered indexer of release 0.3.0 permits pruning");
+    let consumer = add_consumer(&mut cluster, "indexer");
+    let acknowledgment = Request::AcknowledgeRecords(ArchivePosition(20));
+    let [mut declared, mut undeclared] =
+        [(); 2].map(|()| connect_indexer(&cluster.test, &consumer));
+    declared.handle_request(&Request::DECLARE_UNFILTERED);
+
+    // An indexer of release 0.3.0 sends these requests with and without `accounts`.
+    undeclared.handle_request(&Request::FetchRecords(vec![ArchivePosition(19)]));
+    undeclared.handle_request(&acknowledgment);
+    assert_eq!(prune_and_check_disk(&mut cluster), (false, true));
+
+    declared.handle_request(&acknowledgment);
+    assert_eq!(prune_and_check_disk(&mut cluster), (true, false));
+    assert!(get_archive_start(&mut cluster, 0) <= 20);
 }
 
 #[test]

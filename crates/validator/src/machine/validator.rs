@@ -332,7 +332,6 @@ impl Validator {
             IncomingBody::Other(
                 request @ (Request::Authorize(_)
                 | Request::AcknowledgeRecords(_)
-                | Request::AcknowledgeFilteredRecords(_)
                 | Request::ListRecords { .. }
                 | Request::FetchRecords(_)
                 | Request::FetchCompactRecords(_)),
@@ -505,9 +504,7 @@ impl Validator {
             }
             Request::Recover(input) => recovery.handle_input(context, permit, input),
             // The connection's session has handled these.
-            Request::Authorize(_)
-            | Request::AcknowledgeRecords(_)
-            | Request::AcknowledgeFilteredRecords(_) => {
+            Request::Authorize(_) | Request::AcknowledgeRecords(_) => {
                 context.outbox.send_reply_immediately(permit, ImmediateResponse::Done)
             }
             Request::GetDelegation { public_key } => {

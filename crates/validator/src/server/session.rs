@@ -63,7 +63,7 @@ impl Session {
         now: Duration,
         request: &Request,
     ) -> Result<RequestSource, Rejection> {
-        self.positions.iter().for_each(|position| position.handle_request(request));
+        self.positions.iter_mut().for_each(|position| position.handle_request(request));
         if let Request::Authorize(delegation) = request
             && self.delegation.as_ref() != Some(delegation)
         {
