@@ -7,11 +7,14 @@ A start with a wrong `data_directory` begins a recovery, and stops before it has
 
 **Cause.** That start gives the archives their names back. The undo removes `archive.*` whenever `log.restored` exists.
 
-**Open.** The archive directory has the same files just before and just after `log.restored` appears, so a start on another data directory cannot tell the two states apart.
+The archive directory has the same files just before and just after `log.restored` appears, so a start on another data directory cannot tell the two states apart.
+
+**Fix.** Such a start first links the archives as `retained.*`, through a view that shows them under their original names, and only then reverts the renames.
+The undo removes no `retained.*`, so the log returns beside those.
 
 **Failed attempt.** Without the revert, this undo works, but `intact_log_returns_after_any_step_of_a_restore_and_a_start_on_a_wrong_data_directory` fails.
-That case needs only one kill, so the revert stays.
 
-**Not tried.** Linking the `discarded.N.*` archives as `retained.*` before they are renamed.
+**Tests.** `undo_returns_the_log_after_a_killed_restore_and_a_killed_start_on_a_wrong_data_directory`, and the search in `restore_sequences.rs`. Without the fix, that search
+also showed the mirror case: a killed restore with a wrong `data_directory`, and a killed start on the right one.
 
-**Test.** `known_issue_undo_after_a_killed_restore_and_a_killed_start_on_a_wrong_data_directory`.
+**Cost.** A few more directory listings when a recovery starts. No format changes.

@@ -59,6 +59,6 @@ pub use log::{
     LossReason, RESTORED_MARKER_NAME, Replay, SegmentAllocator, Uncommitted, WATERMARK_NAME,
     get_frame_size, repair_log,
 };
-pub use restore_state::RestoreState;
+pub use restore_state::{RestoreState, open_reverted_view};
 pub use retained::RetainedFiles;
 pub use snapshot::{SnapshotReader, SnapshotWriter, list_snapshot_files, repair_snapshot};

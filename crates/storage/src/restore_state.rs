@@ -5,11 +5,15 @@
 //! | `discarded.N.restore.pending`, in each directory | some may still have their names | the next start or restore, or the operator |
 //! | `log.restored`, which contains `discarded.N.` | all are renamed | the operator |
 
+use std::collections::BTreeSet;
 use std::io;
+use std::sync::Arc;
 
 use crate::disk::{SUPERSEDED_PREFIX, ignore_absence, open_if_present};
 use crate::log::HEADER_NAME;
-use crate::{Disk, OpenMode, RESTORED_MARKER_NAME, read_file, remove_if_present, replace_file};
+use crate::{
+    Disk, File, OpenMode, RESTORED_MARKER_NAME, read_file, remove_if_present, replace_file,
+};
 
 /// It follows the discard prefix, so an operator's undo renames it too, which cancels it.
 const PENDING_NAME: &str = "restore.pending";
@@ -49,13 +53,42 @@ impl<'a> RestoreState<'a> {
     pub fn undo_pending_restore(&self) -> io::Result<bool> {
         self.resolve_archive_markers(false)?;
         let Some(discard_prefix) = find_pending_prefix(self.data)? else { return Ok(false) };
-        // The header loses its name first, and gets it back last. A second one belongs to a newer log.
-        if has_file(self.data, HEADER_NAME)?
-            && has_file(self.data, &format!("{discard_prefix}{HEADER_NAME}"))?
-        {
+        if self.has_newer_log(&discard_prefix)? {
             return self.remove_pending_markers().map(|()| false);
         }
         self.revert_renames(&discard_prefix).map(|()| true)
+    }
+
+    /// The header loses its name first, and gets it back last. A second one belongs to a newer log.
+    fn has_newer_log(&self, discard_prefix: &str) -> io::Result<bool> {
+        Ok(has_file(self.data, HEADER_NAME)?
+            && has_file(self.data, &format!("{discard_prefix}{HEADER_NAME}"))?)
+    }
+
+    /// Returns `discarded.N.` of the renames that [`Self::undo_pending_restore`] would revert.
+    pub fn find_revertible_prefix(&self) -> io::Result<Option<String>> {
+        if let Some(prefix) = find_pending_prefix(self.data)? {
+            return Ok((!self.has_newer_log(&prefix)?).then_some(prefix));
+        }
+        let Some(prefix) = self.find_archive_prefix()? else { return Ok(None) };
+        Ok(has_file(self.data, &get_superseded_name(&prefix, REVERTED_NAME))?.then_some(prefix))
+    }
+
+    /// Returns `discarded.N.` of a pending marker that only an archive directory has.
+    fn find_archive_prefix(&self) -> io::Result<Option<String>> {
+        if find_pending_prefix(self.data)?.is_some() {
+            return Ok(None);
+        }
+        self.disks.iter().find_map(|disk| find_pending_prefix(*disk).transpose()).transpose()
+    }
+
+    /// Returns `discarded.N.` of a restore that is pending in an archive directory, and has no marker in
+    /// `data`. Another data directory may have its `log.restored`.
+    pub fn find_foreign_prefix(&self) -> io::Result<Option<String>> {
+        let own_prefixes = [self.find_discard_prefix()?, self.find_revertible_prefix()?];
+        Ok(self
+            .find_archive_prefix()?
+            .filter(|prefix| !own_prefixes.iter().flatten().any(|own| own == prefix)))
     }
 
     /// Resolves each pending marker that only an archive directory has. The renames are reverted if
@@ -93,9 +126,7 @@ impl<'a> RestoreState<'a> {
                 continue;
             }
             for name in disk.list_files()? {
-                if let Some(original_name) = name.strip_prefix(discard_prefix)
-                    && original_name != PENDING_NAME
-                    && !original_name.starts_with(SUPERSEDED_PREFIX)
+                if let Some(original_name) = parse_original_name(&name, discard_prefix)
                     && (original_name == HEADER_NAME) == is_header_step
                 {
                     match has_file(disk, original_name)? {
@@ -143,6 +174,74 @@ impl<'a> RestoreState<'a> {
             String::from_utf8(contents).ok().filter(|text| text.starts_with("discarded."));
         Ok(find_pending_prefix(self.data)?.or(restored))
     }
+}
+
+/// Returns a view of `disk` with the names that a revert of the restore with `discard_prefix` would give.
+pub fn open_reverted_view(disk: &Arc<dyn Disk>, discard_prefix: &str) -> io::Result<Arc<dyn Disk>> {
+    Ok(match has_file(&**disk, &format!("{discard_prefix}{PENDING_NAME}"))? {
+        true => {
+            Arc::new(RevertedView { disk: disk.clone(), discard_prefix: discard_prefix.into() })
+        }
+        false => disk.clone(),
+    })
+}
+
+/// An original name also opens and links the discarded file. No operation modifies such a file or its name.
+#[derive(Debug)]
+struct RevertedView {
+    disk: Arc<dyn Disk>,
+    discard_prefix: String,
+}
+
+impl RevertedView {
+    fn resolve_name(&self, name: &str) -> io::Result<String> {
+        let discarded_name = format!("{}{name}", self.discard_prefix);
+        let is_discarded = !has_file(&*self.disk, name)? && has_file(&*self.disk, &discarded_name)?;
+        Ok(if is_discarded { discarded_name } else { name.into() })
+    }
+}
+
+impl Disk for RevertedView {
+    fn open_file(&self, name: &str, mode: OpenMode) -> io::Result<Box<dyn File>> {
+        match mode {
+            OpenMode::Read => self.disk.open_file(&self.resolve_name(name)?, mode),
+            _ => self.disk.open_file(name, mode),
+        }
+    }
+
+    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        self.disk.rename_file(old_name, new_name)
+    }
+
+    fn link_file(&self, name: &str, link_name: &str) -> io::Result<()> {
+        self.disk.link_file(&self.resolve_name(name)?, link_name)
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.disk.remove_file(name)
+    }
+
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        let names = self.disk.list_files()?;
+        let reverted_names = names
+            .iter()
+            .map(|name| parse_original_name(name, &self.discard_prefix).unwrap_or(name));
+        Ok(BTreeSet::from_iter(reverted_names).into_iter().map(str::to_owned).collect())
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.disk.sync_directory()
+    }
+
+    fn get_free_bytes(&self) -> io::Result<u64> {
+        self.disk.get_free_bytes()
+    }
+}
+
+/// Returns the name that a revert of the restore with `discard_prefix` gives the file `name`, if it renames that.
+fn parse_original_name<'a>(name: &'a str, discard_prefix: &str) -> Option<&'a str> {
+    name.strip_prefix(discard_prefix)
+        .filter(|name| *name != PENDING_NAME && !name.starts_with(SUPERSEDED_PREFIX))
 }
 
 fn find_pending_prefix(disk: &dyn Disk) -> io::Result<Option<String>> {

@@ -7,7 +7,8 @@ use quorumpay_protocol::{ChainHash, NetworkId};
 use quorumpay_storage::{
     Archive, BackupSource, BackupSummary, CommitPosition, Disk, Inspection, Integrity, Log,
     LogConfig, LogDisks, OverlayDisk, RESTORED_MARKER_NAME, RestoreState, RestoreStep,
-    RetainedFiles, SnapshotReader, StorageError, read_file, repair_log, repair_snapshot,
+    RetainedFiles, SnapshotReader, StorageError, open_reverted_view, read_file, repair_log,
+    repair_snapshot,
 };
 
 use crate::record_count_marker::RecordCountMarker;
@@ -120,13 +121,43 @@ impl Disks {
         self.mark_archives_truncated(0)
     }
 
-    pub(crate) fn get_restore_state(&self) -> RestoreState<'_> {
+    /// [`RestoreState::resolve_archive_markers`], which first retains the archives if the revert is unknown to
+    /// the restore's data directory. Beside `log.restored`, the undo removes the reverted names.
+    pub(crate) fn resolve_archive_markers(
+        &self,
+        is_recovery_allowed: bool,
+    ) -> Result<(), StorageError> {
+        let state = self.get_restore_state();
+        if is_recovery_allowed
+            && let Some(prefix) = state.find_foreign_prefix()?
+            && self.read_watermark()?.is_some()
+        {
+            let archive = open_reverted_view(&self.archive, &prefix)?;
+            Self { archive, ..self.clone() }.retain_files(Directory::Data)?;
+        }
+        Ok(state.resolve_archive_markers(is_recovery_allowed)?)
+    }
+
+    fn get_restore_state(&self) -> RestoreState<'_> {
         RestoreState::new(&*self.data, [&*self.archive])
     }
 
     /// Fails wherever a start in the network `network_id` would, and for any damaged archive entry. It
     /// modifies nothing, and the validator may be running.
     pub fn verify_files(&self, network_id: &NetworkId) -> Result<(), OpenError> {
+        let result = self.verify_named_files(network_id);
+        if let Err(OpenError::Incomplete { .. }) = result
+            && let Some(prefix) = self.get_restore_state().find_revertible_prefix()?
+        {
+            let data = open_reverted_view(&self.data, &prefix)?;
+            let archive = open_reverted_view(&self.archive, &prefix)?;
+            return Self { data, archive, ..self.clone() }.verify_named_files(network_id);
+        }
+        result
+    }
+
+    /// [`Self::verify_files`] without the revert of an interrupted restore.
+    fn verify_named_files(&self, network_id: &NetworkId) -> Result<(), OpenError> {
         let read_position = || Some(SnapshotReader::open_newest(&self.data).ok()??.get_position());
         let mut repetitions = 0..MAX_CHECK_REPETITIONS;
         let (view, _) = loop {
@@ -305,17 +336,25 @@ impl Disks {
         }
         // After an earlier attempt, the present archives are that attempt's, unless a restore was undone.
         if !self.has_retained_archives()? || self.count_records_after_undo()?.is_some() {
-            let maximum = RecordCountMarker::for_watermark(&*self.watermark);
-            // A higher count comes from a restore into another archive directory.
-            if read_file(&*self.data, RESTORED_MARKER_NAME)?.is_some()
-                && maximum.read_count(watermark)?.unwrap_or(0) <= self.count_original_records()?
-            {
-                // A restore by release 0.3.0 has written no marker.
+            if self.has_unmarked_restore()? {
                 self.mark_archives_rebuilt(0)?;
             }
             archives.link_files(watermark)?;
         }
         self.mark_archives_rebuilt(0)
+    }
+
+    /// Returns whether the present archives may be those of a restore that has written no `archive.rebuilt`.
+    fn has_unmarked_restore(&self) -> Result<bool, StorageError> {
+        let prefix = read_file(&*self.data, RESTORED_MARKER_NAME)?;
+        // Release 0.3.0 writes neither a prefix nor that marker.
+        if prefix.as_ref().is_some_and(Vec::is_empty) {
+            return Ok(true);
+        }
+        // This release writes it before any archive file, and may have used another data directory.
+        let names = self.archive.list_files()?;
+        let has_file = |start: &str| names.iter().any(|name| name.starts_with(start));
+        Ok((prefix.is_some() || has_file("discarded.")) && !has_file("archive.records."))
     }
 
     /// Stores the records that a log needs to return beside the present archives, at least `min_count`.

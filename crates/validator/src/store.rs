@@ -141,7 +141,7 @@ impl LedgerStore {
         let load_genesis = || -> Result<Ledger, OpenError> {
             Ok(Ledger::from_genesis(network.clone(), open_genesis().map_err(OpenError::Genesis)?)?)
         };
-        disks.get_restore_state().resolve_archive_markers(loss_policy == LossPolicy::Recover)?;
+        disks.resolve_archive_markers(loss_policy == LossPolicy::Recover)?;
         let (genesis, intact_files) = thread::scope(|scope| {
             if get_loader_count(network.get_file().genesis.account_count as usize) == 1 {
                 return (load_genesis(), disks.find_intact_files());

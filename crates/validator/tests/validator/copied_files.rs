@@ -118,7 +118,7 @@ fn rolled_back_log_does_not_return_after_the_retained_archives_are_lost() {
     assert_eq!(phases, [[Phase::Recovering; 3]; 3]);
 }
 
-fn create_backup(cluster: &Cluster) -> MemoryDisk {
+pub fn create_backup(cluster: &Cluster) -> MemoryDisk {
     let backup = cluster.nodes[1].machine.create_disk();
     cluster.nodes[0].get_disks().create_backup(Arc::new(backup.clone())).unwrap();
     backup
@@ -157,7 +157,7 @@ fn backup_of_another_network_is_refused_without_any_modification() {
 
 /// Stops validator 0, and rolls its log and watermark back by one record. Returns the backups from
 /// before and after that record.
-fn roll_back_log(cluster: &mut Cluster) -> [MemoryDisk; 2] {
+pub fn roll_back_log(cluster: &mut Cluster) -> [MemoryDisk; 2] {
     let ([data, _, watermark], old_backup) = (cluster.save_images(0), create_backup(cluster));
     let transfer = cluster.sign_transfer(4, 1);
     cluster.collect_votes(&[1, 2], &transfer);
@@ -364,11 +364,14 @@ fn stop_with_longer_backup() -> (Cluster, MemoryDisk) {
     (cluster, backup)
 }
 
-/// Applies the steps of docs/runbook.md to the restore that has renamed files with `discard_prefix`.
 fn undo_restore(cluster: &Cluster, discard_prefix: &str) {
-    let node = &cluster.nodes[0];
-    let has_marker = node.data.save_image().contains_key("log.restored");
-    for disk in [&node.data, &node.archive] {
+    undo_restore_on([&cluster.nodes[0].data, &cluster.nodes[0].archive], discard_prefix);
+}
+
+/// Applies the steps of docs/runbook.md to the restore that has renamed files with `discard_prefix`.
+pub fn undo_restore_on([data, archive]: [&MemoryDisk; 2], discard_prefix: &str) {
+    let has_marker = data.save_image().contains_key("log.restored");
+    for disk in [data, archive] {
         let names = disk.list_files().unwrap();
         for name in &names {
             let prefixes = ["archive.", "snapshot.", "log."];
@@ -419,9 +422,10 @@ fn start_recovery(cluster: &Cluster) {
     cluster.nodes[0].machine.cancel_power_loss();
 }
 
-/// Removes the files of validator 0 that release 0.3.0 does not write.
+/// Removes the files of validator 0 that release 0.3.0 does not write, and the prefix in `log.restored`.
 fn remove_count_markers(cluster: &Cluster) {
     let node = &cluster.nodes[0];
+    replace_file(&node.data, "log.restored", &[]).unwrap();
     remove_if_present(&node.watermark, "original-record-count").unwrap();
     for name in ["archive.rebuilt", "retained.archive.rebuilt"] {
         remove_if_present(&node.archive, name).unwrap();
@@ -949,8 +953,7 @@ fn restart_rewrites_the_unsynced_frame_of_a_recovery_beside_a_damaged_watermark_
 }
 
 #[test]
-#[should_panic(expected = "known issue: the backup's record count applies to the originals")]
-fn known_issue_undo_of_two_restores_into_a_wrong_archive_directory() {
+fn intact_log_returns_after_the_undo_of_two_restores_into_a_wrong_archive_directory() {
     let (cluster, longer_backup) = stop_with_longer_backup();
     let node = &cluster.nodes[0];
     let restore_into_wrong_directory = |backup: &MemoryDisk| {
@@ -967,10 +970,7 @@ fn known_issue_undo_of_two_restores_into_a_wrong_archive_directory() {
     restore_into_wrong_directory(&longer_backup);
     node.data.load_image(&data);
 
-    let has_returned = open_store(&cluster).is_ok();
-    remove_if_present(&node.archive, "retained.archive.rebuilt").unwrap();
     assert_eq!(open_store(&cluster).unwrap().validator.get_status().phase, Phase::Checking);
-    assert!(has_returned, "known issue: the backup's record count applies to the originals");
 }
 
 /// Kills a restore as soon as a file named `file_name` exists, and then kills a start
@@ -1011,11 +1011,44 @@ fn intact_log_returns_after_a_killed_restore_and_a_killed_start_on_a_wrong_archi
 }
 
 #[test]
-#[should_panic(expected = "known issue: the undo has deleted the original archives")]
-fn known_issue_undo_after_a_killed_restore_and_a_killed_start_on_a_wrong_data_directory() {
-    kill_restore_and_starts_on_wrong_directory("log.restored", 0, |cluster| {
+fn intact_log_returns_if_starts_on_a_wrong_data_directory_surround_the_undo_of_a_killed_restore() {
+    let mut cluster = start_with_every_file();
+    let backup = create_backup(&cluster);
+    cluster.nodes[0].stop();
+    interrupt_restores(&mut cluster, &backup, |cluster| {
+        let start_on_wrong_directory = || {
+            let data = cluster.nodes[0].data.save_image();
+            cluster.nodes[0].data.wipe();
+            start_recovery(cluster);
+            cluster.nodes[0].data.load_image(&data);
+        };
+        start_on_wrong_directory();
         undo_restore(cluster, "discarded.1.");
-        let has_returned = open_store(cluster).is_ok();
-        assert!(has_returned, "known issue: the undo has deleted the original archives");
+        start_on_wrong_directory();
+        assert_eq!(open_store(cluster).unwrap().validator.get_status().phase, Phase::Checking);
     });
+}
+
+#[test]
+fn check_passes_without_any_modification_while_a_start_would_revert_a_restore() {
+    for directory_index in [0, 1] {
+        kill_restore_and_starts_on_wrong_directory(
+            "discarded.1.archive.records.index",
+            directory_index,
+            |cluster| {
+                let expected = cluster.save_images(0);
+                cluster.nodes[0].get_disks().verify_files(cluster.test.network.get_id()).unwrap();
+                assert!(cluster.save_images(0) == expected);
+                assert_eq!(
+                    open_store(cluster).unwrap().validator.get_status().phase,
+                    Phase::Checking
+                );
+            },
+        );
+    }
+}
+
+#[test]
+fn undo_returns_the_log_after_a_killed_restore_and_a_killed_start_on_a_wrong_data_directory() {
+    kill_restore_and_starts_on_wrong_directory("log.restored", 0, assert_undo_returns_log);
 }

@@ -20,6 +20,7 @@ mod prefixed_votes;
 mod proofs;
 mod queries;
 mod restart;
+mod restore_sequences;
 mod returning_log;
 mod scrub;
 mod shares;
