@@ -6,6 +6,7 @@
 
 mod admin;
 mod config;
+mod consumer_position;
 mod directories;
 mod disks;
 mod lost_files;
@@ -23,6 +24,7 @@ pub use admin::{
     restore_backup,
 };
 pub use config::{Config, PublicKey, choose_worker_count};
+pub use consumer_position::ConsumerPosition;
 pub use disks::{Directory, Disks, OpenError};
 pub use lost_files::FileLoss;
 pub use machine::{
@@ -32,7 +34,7 @@ pub use machine::{
 pub use maintenance::{Maintenance, SnapshotRequest};
 pub use quorumpay_ledger::MAX_RECENT_LOCK_AGE;
 pub use quorumpay_ledger::OpeningAllowance;
-pub use retention::{ConsumerPosition, PruningWait, Retention};
+pub use retention::{PruningWait, Retention};
 pub use scrub::{ScrubHost, Scrubber, Stopped};
 pub use server::run;
 pub use standby::Standby;

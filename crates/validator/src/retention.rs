@@ -18,10 +18,9 @@ use std::sync::{
 
 use parking_lot::Mutex;
 use quorumpay_ledger::{CheckpointTable, CoveredPrefix};
-use quorumpay_protocol::{ArchivePosition, message::Request};
 use quorumpay_storage::{Archive, ArchiveReader, Disk, StorageError};
 
-use crate::Settings;
+use crate::{ConsumerPosition, Settings};
 
 /// Pruning leaves the archives within this fraction of their limit.
 const SEGMENTS_PER_LIMIT: u64 = 32;
@@ -59,38 +58,6 @@ pub(crate) const HISTORY_ADVICE: &str = "records are deleted only after an expor
 const UNFILTERED_CONSUMER: &str =
     "an exporter, or an indexer of 0.4.0 or later without `accounts`, in `history_keys`";
 
-/// The end of the prefix of the record archive that an export or an indexer has stored. Each connection
-/// of that consumer has its own clone.
-#[derive(Clone, Debug, Default)]
-pub struct ConsumerPosition {
-    last_acknowledgment: Arc<Mutex<Acknowledgment>>,
-    /// Whether the client of this clone's connection may store only the transfers of some accounts.
-    is_filtered: bool,
-}
-
-#[derive(Clone, Copy, Debug, Default)]
-struct Acknowledgment {
-    end: ArchivePosition,
-    is_filtered: bool,
-}
-
-impl ConsumerPosition {
-    /// Takes each request of one connection of its consumer.
-    pub fn handle_request(&mut self, request: &Request) {
-        match request {
-            // In every release, an indexer presents a delegation, and an exporter does not.
-            Request::Authorize(_) => self.is_filtered = true,
-            Request::AcknowledgeRecords(end) => self.set(*end),
-            _ if *request == Request::DECLARE_UNFILTERED => self.is_filtered = false,
-            _ => {}
-        }
-    }
-
-    pub fn set(&self, end: ArchivePosition) {
-        *self.last_acknowledgment.lock() = Acknowledgment { end, is_filtered: self.is_filtered };
-    }
-}
-
 #[derive(Default)]
 struct Bounds {
     covered: CoveredPrefix,
@@ -108,9 +75,7 @@ impl Bounds {
     /// Returns the end of the prefix that the consumers permit to prune, and the name of the slowest.
     fn find_slowest_consumer(&self, has_explicit_limit: bool) -> Option<(u64, &str)> {
         let consumers = Vec::from_iter(
-            self.consumers
-                .iter()
-                .map(|(name, position)| (*position.last_acknowledgment.lock(), &**name)),
+            self.consumers.iter().map(|(name, position)| (position.get_acknowledgment(), &**name)),
         );
         let positions = consumers.iter().map(|(last, name)| (last.end.0, *name));
         let are_all_filtered = consumers.iter().all(|(last, _)| last.is_filtered);

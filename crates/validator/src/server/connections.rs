@@ -118,7 +118,8 @@ impl Connections {
             self.senders.insert_sender(connection, sender, slot_requests.clone());
             let mut session = Session::new(client, peer_key, pools.clone());
             let consumers = self.consumers.iter().filter(|(listed, _)| Some(*listed) == key);
-            session.positions = consumers.map(|(_, position)| position.clone()).collect();
+            session.positions =
+                consumers.map(|(_, position)| position.clone_for_connection(connection)).collect();
             let thread = if let ClientId::Gateway(index) = client.client {
                 find_thread(index)
             } else {
