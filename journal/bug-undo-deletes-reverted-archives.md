@@ -17,4 +17,7 @@ The undo removes no `retained.*`, so the log returns beside those.
 **Tests.** `undo_returns_the_log_after_a_killed_restore_and_a_killed_start_on_a_wrong_data_directory`, and the search in `restore_sequences.rs`. Without the fix, that search
 also showed the mirror case: a killed restore with a wrong `data_directory`, and a killed start on the right one.
 
+**Regression.** The first view hid the restore's prefix. Archives that an earlier start had retained were then discarded under that prefix, over the originals. A deeper run of the search showed it.
+The view now reserves the prefix, as the revert does. Test: `intact_log_returns_after_every_short_sequence_beside_the_retained_archives_of_an_undone_restore`.
+
 **Cost.** A few more directory listings when a recovery starts. No format changes.

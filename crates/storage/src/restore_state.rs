@@ -226,7 +226,10 @@ impl Disk for RevertedView {
         let reverted_names = names
             .iter()
             .map(|name| parse_original_name(name, &self.discard_prefix).unwrap_or(name));
-        Ok(BTreeSet::from_iter(reverted_names).into_iter().map(str::to_owned).collect())
+        // As after the revert, this name keeps other discarded files from getting `discard_prefix`.
+        let marker_name = get_superseded_name(&self.discard_prefix, REVERTED_NAME);
+        let sorted_names = BTreeSet::from_iter(reverted_names.chain([&*marker_name]));
+        Ok(sorted_names.into_iter().map(str::to_owned).collect())
     }
 
     fn sync_directory(&self) -> io::Result<()> {

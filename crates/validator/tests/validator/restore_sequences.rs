@@ -250,8 +250,8 @@ impl Search {
     }
 }
 
-#[test]
-fn intact_log_returns_after_every_short_sequence() {
+/// Its second backup has more records than the log.
+fn create_search_with_intact_log() -> Search {
     let mut cluster = start_with_every_file();
     let own_backup = create_backup(&cluster);
     for transfer in cluster.sign_transfers(3..6) {
@@ -260,9 +260,26 @@ fn intact_log_returns_after_every_short_sequence() {
     }
     let longer_backup = cluster.nodes[1].machine.create_disk();
     cluster.nodes[1].get_disks().create_backup(Arc::new(longer_backup.clone())).unwrap();
-    let search = Search::new(cluster, vec![own_backup, longer_backup]);
+    Search::new(cluster, vec![own_backup, longer_backup])
+}
+
+#[test]
+fn intact_log_returns_after_every_short_sequence() {
+    let search = create_search_with_intact_log();
     search.check_sequences(5, 0, true);
     search.check_sequences(2, 2, true);
+}
+
+#[test]
+fn intact_log_returns_after_every_short_sequence_beside_the_retained_archives_of_an_undone_restore()
+{
+    let search = create_search_with_intact_log();
+    let mut state = State { images: search.save_images(), restore: None, kill_count: 0 };
+    let restore = Operation::Restore { backup_index: 1, paths: RIGHT_PATHS };
+    for operation in [restore, Operation::Start(RIGHT_PATHS), Operation::Undo] {
+        (state, _) = search.apply_operation(&state, operation, MAX_OPERATION_COUNT);
+    }
+    search.check_sequences(2, 1, true);
 }
 
 #[test]
