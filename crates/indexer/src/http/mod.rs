@@ -72,6 +72,7 @@ impl From<QueryError> for Problem {
             }
             QueryError::Cursor(CursorError::Expired)
             | QueryError::FilteredAccount
+            | QueryError::ExpiredTransfer
             | QueryError::SlotInGap => Self::new(ProblemCode::NotRetained, error),
             QueryError::Store(error) => error.into(),
         }

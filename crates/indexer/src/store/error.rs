@@ -103,6 +103,8 @@ pub enum QueryError {
     FilteredAccount,
     #[error("the slot is final, and this indexer's history lacks its transfer")]
     SlotInGap,
+    #[error("the transfer is final, and has passed the indexer's retention")]
+    ExpiredTransfer,
     #[error(transparent)]
     Store(#[from] StoreError),
 }

@@ -1,7 +1,8 @@
 //! Finding one transfer. That reads a bounded number of bytes, and tells what reading it whole costs.
 
 use itertools::Itertools;
-use quorumpay_protocol::{Address, Certificate, Slot, TransferId};
+use parking_lot::RwLockReadGuard;
+use quorumpay_protocol::{Address, Certificate, Slot, TransferId, recovery::ArchiveCursor};
 
 use super::{
     HistoryStore, Payment, Position, QueryError, Result,
@@ -71,13 +72,25 @@ impl HistoryStore {
     }
 
     /// Returns the certificate of the whole transfer, with the outputs that `view` hides.
-    pub fn read_certificate(&self, view: &TransferView) -> Result<Certificate> {
-        self.log.read_certificate(view.last_output)
+    pub fn read_certificate(&self, view: &TransferView) -> Result<Certificate, QueryError> {
+        let _start = self.lock_record(view)?;
+        Ok(self.log.read_certificate(view.last_output)?)
     }
 
     /// Returns the payments of a view that is not whole.
-    pub fn read_received_payments(&self, view: &TransferView) -> Result<Vec<Payment>> {
-        self.log.read_payments(view.received.as_deref().unwrap_or_default())
+    pub fn read_received_payments(&self, view: &TransferView) -> Result<Vec<Payment>, QueryError> {
+        let _start = self.lock_record(view)?;
+        Ok(self.log.read_payments(view.received.as_deref().unwrap_or_default())?)
+    }
+
+    /// Keeps the record of `view` from expiring, unless it has expired since its lookup.
+    fn lock_record(
+        &self,
+        view: &TransferView,
+    ) -> Result<RwLockReadGuard<'_, ArchiveCursor>, QueryError> {
+        let start = self.log.lock_start();
+        let is_retained = view.last_output.get_record_number() >= start.get_record_count();
+        is_retained.then_some(start).ok_or(QueryError::ExpiredTransfer)
     }
 
     fn find_transfer(&self, table: &Table, key: Key) -> Result<Option<TransferView>> {
@@ -118,6 +131,27 @@ mod tests {
 
     use super::*;
     use crate::store::{RecordOrigin, tests::open_network_store};
+
+    #[test]
+    fn transfer_that_expires_after_its_lookup_is_no_corruption() {
+        let (directory, keys) = (tempfile::tempdir().unwrap(), TestNetwork::new(4, &[1]));
+        let store = open_network_store(directory.path(), *keys.network.get_id());
+        let [expired, retained] = [0, 1].map(|sequence| {
+            let record = keys.certify_batch(&[keys.sign_transfer(0, sequence, &[(1, 1), (2, 1)])]);
+            let id = record.transfers[0].compute_id(keys.network.get_id());
+            let records = vec![record.verify(&keys.network).unwrap()];
+            store.commit_records(records, RecordOrigin::Source).unwrap();
+            store.find_transfer_by_id(&id, Some(TestNetwork::derive_address(1))).unwrap().unwrap()
+        });
+        assert!(store.log.expire_records(1).unwrap());
+        for error in
+            [store.read_certificate(&expired).err(), store.read_received_payments(&expired).err()]
+        {
+            assert!(matches!(error, Some(QueryError::ExpiredTransfer)), "{error:?}");
+        }
+        assert_eq!(store.read_certificate(&retained).unwrap().transfer.get_outputs().len(), 2);
+        assert_eq!(store.read_received_payments(&retained).unwrap().len(), 1);
+    }
 
     /// On a slow disk, each additional read delays the refusal.
     #[test]
