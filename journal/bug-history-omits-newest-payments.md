@@ -49,3 +49,20 @@ the first read, and B before a second one. In another they have applied B first,
 and both payers' sequences are too once the page has named B's. Dates do not help, since B's payer can hold its certificate back. Repeating the exchange gives the same
 pair of runs whenever a credit arrives during it. So a wallet that refuses the first run refuses every busy account's honest history. Only a checkpoint has all sequences and the count
 of one moment, and a wallet may not read it.
+
+### A second attempt
+
+A prototype accepted a history only if a count that it read afterwards did not exceed the listed credits, and otherwise repeated both for 5 s. It ran against real processes on a loaded machine.
+It refused an omitted credit beside one new one. It accepted 10 of 10 honest histories at 0.5 and at 10 credits per second, and 0 of 10 at 47. So anyone who pays an account often enough
+would disable its history. Accepting after the last repetition instead gives the omission back to an indexer that pays the account once in each. Neither form was kept.
+
+No other rule over today's reads does better, even one that reads the account and all known payers in one snapshot of each validator. Take credits A, B1, B2, … of equal amounts,
+each from another payer, and all certified before the command starts. Their holders decide when each is applied. Page i lists B1 to Bi in both of these runs:
+
+| run | applied at read i, which precedes page i | indexer |
+| --- | --- | --- |
+| 1 | A, and B1 to B(i − 1) | Hides A |
+| 2 | B1 to Bi | Honest |
+
+Read i shows i credits and the same balance in both. It can name only the payers of B1 to B(i − 1), whose sequences are equal too. The runs differ in the payers of A and Bi, which the wallet cannot
+know yet: validators list accounts only to delegates. So the wallet ends both runs alike, and either accepts the first or refuses the second. A fix needs a signed read that commits to the set of credits.

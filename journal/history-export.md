@@ -69,3 +69,17 @@ poll now carries that flag.
 A test damaged a record that no checkpoint covered yet, and wiped another of four validators. The recovery stalled, because the
 damaged validator could not compute the next checkpoint. That led to the rebuilding of index records. Damage that is beyond every
 repair still has this effect, and counts as one of the f faults.
+
+## An export that was incomplete 10 s after its load
+
+A tester once saw 1,673 of 1,880 transfers, and the conditions of that run are unknown. These runs had 20 s of payments and `segment_interval_s = 1`, once each. All ended with every transfer and no discontinuity.
+
+| fault | complete after | `/ready` at 10 s |
+| --- | --: | --- |
+| None | 0.5 s | |
+| 13 kills of the exporter, or a pause of its validator for 15 s | 1.6 s | |
+| Its validator is down for 17 s, until 1 s before the end | 14.5 s | 503 |
+| Its validator is killed five times | 14.9 s | 503 |
+| None, with the default `segment_interval_s` of 60 | 40.7 s | 200 |
+
+So the backoff between connections, at most 15 s, and the segment interval each give that symptom. Neither loses a record, because only stored segments are acknowledged. Nothing was changed.

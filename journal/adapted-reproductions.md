@@ -1,0 +1,11 @@
+# Four reproductions that no longer fitted the product
+
+Each of these testers' scripts failed in its control too, for a reason in its set-up. An adapted copy keeps the trigger and the limits. Each copy shows its bug in 0.3.0 and not in 0.4.0,
+and its control passes in both, in one run each.
+
+| bug | why the original failed | adaptation |
+| --- | --- | --- |
+| [No pruning without a free block](bug-full-disk-hangs-or-aborts-a-validator.md) | It has no consumer and no limit, so [nothing may be pruned](bug-default-pruning-deletes-the-only-history.md) | An exporter in `history_keys`. An explicit limit passes in 0.4.0 too |
+| [No reply during an installation](bug-full-disk-hangs-or-aborts-a-validator.md) | It pays random bytes, which validators [now refuse](bug-admission-bypasses.md) | Valid keys. The validator may postpone the installation, and must catch up once it has space |
+| [A partial `checkpoint export`](bug-output-files.md) | The same, and it waits for the first bytes of a file that now appears whole | Valid keys. The signal follows the first bytes of the temporary file |
+| [A missing snapshot costs the archives](bug-damage-costs-intact-archives.md) | The recovery uses the peers' records, and installs no checkpoint | It waits until the peers have pruned them |
