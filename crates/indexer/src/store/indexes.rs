@@ -112,11 +112,24 @@ impl Indexes {
         Ok(read_value(&self.metadata, CHECKPOINT_KEY)?.unwrap_or_default())
     }
 
+    /// Returns the number of records that each table has on disk. In a file-by-file copy of a running
+    /// indexer, it can be below or above the checkpoint.
+    pub fn read_flushed_counts(&self) -> Result<[u64; 4]> {
+        Ok([
+            self.ids.read_flushed_count()?,
+            self.debits.read_flushed_count()?,
+            self.credits.read_flushed_count()?,
+            self.dated_credits.read_flushed_count()?,
+        ])
+    }
+
     /// Flushes the sealed buffers, which reach up to `end`. After a crash in between, the replay
     /// from the previous checkpoint writes some entries again, with the same values.
     pub fn flush_buffers(&self, end: ArchiveCursor) -> Result<()> {
-        [&self.ids, &self.debits, &self.credits].into_iter().try_for_each(Table::flush_buffer)?;
-        self.dated_credits.flush_buffer()?;
+        for table in [&self.ids, &self.debits, &self.credits] {
+            table.flush_buffer(end.get_record_count())?;
+        }
+        self.dated_credits.flush_buffer(end.get_record_count())?;
         self.metadata.insert(CHECKPOINT_KEY, codec::encode(&end))?;
         Ok(self.database.persist(PersistMode::SyncData)?)
     }
@@ -166,6 +179,64 @@ impl Indexes {
             dated_credits: credits.iter().zip(times_ms).map(add_time).collect(),
             credits,
             ids,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{fs, process::Command};
+
+    use quorumpay_http::HttpConfig;
+    use quorumpay_protocol::testing::TestNetwork;
+
+    use super::*;
+    use crate::{
+        Config,
+        store::{HistoryStore, RecordOrigin},
+    };
+
+    fn copy_directory(source: &Path, destination: &Path) {
+        fs::remove_dir_all(destination).ok();
+        assert!(
+            Command::new("cp").arg("-a").args([source, destination]).status().unwrap().success()
+        );
+    }
+
+    #[test]
+    fn copy_with_a_table_from_another_flush_is_completed_or_refused() {
+        let (directory, keys) = (tempfile::tempdir().unwrap(), TestNetwork::new(4, &[1]));
+        let [old, new, data] = ["old", "new", "data"].map(|name| directory.path().join(name));
+        let http = HttpConfig::new(([127, 0, 0, 1], 0).into());
+        let mut config = Config::new("".into(), "".into(), data.clone(), http);
+        config.buffered_payments = 1.try_into().ok();
+        let open_store = || HistoryStore::open(&config, *keys.network.get_id(), Default::default());
+        let transfers = [0, 1].map(|sequence| keys.sign_transfer(0, sequence, &[(1, 1)]));
+        for (transfer, copy) in transfers.iter().zip([&old, &new]) {
+            let record = keys.certify_batch(std::slice::from_ref(transfer));
+            let records = vec![record.verify(&keys.network).unwrap()];
+            open_store().unwrap().commit_records(records, RecordOrigin::Source).unwrap();
+            copy_directory(&data, copy);
+        }
+        let payee = TestNetwork::derive_address(1);
+        // The tables follow the database's own keyspace and `metadata`.
+        for table in (2..=KEYSPACE_COUNT).map(|number| format!("indexes/keyspaces/{number}")) {
+            copy_directory(&new, &data);
+            copy_directory(&old.join(&table), &data.join(&table));
+            let store = open_store().unwrap();
+            assert_eq!(store.read_feed(&payee, None, 9).unwrap().credit_count, 2, "{table}");
+            let history = store.read_history(&payee, None, 9, None::<fn(usize) -> bool>, 9);
+            assert_eq!(history.unwrap().unwrap().entries.len(), 2, "{table}");
+            let id = transfers[1].transfer.compute_id(keys.network.get_id());
+            assert!(store.find_transfer_by_id(&id, None).unwrap().is_some(), "{table}");
+            let slot = transfers[1].transfer.get_slot();
+            assert!(store.find_transfer_by_slot(slot).unwrap().is_some(), "{table}");
+            drop(store);
+
+            copy_directory(&old, &data);
+            copy_directory(&new.join(&table), &data.join(&table));
+            let error = open_store().err();
+            assert!(matches!(error, Some(StoreError::ForeignIndexes(2))), "{table}: {error:?}");
         }
     }
 }

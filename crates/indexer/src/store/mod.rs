@@ -45,7 +45,7 @@ use foldhash::{HashMap, HashSet};
 use metrics::{counter, histogram};
 use parking_lot::{Mutex, RwLock};
 use quorumpay_protocol::{
-    Address, HashedRecord, NetworkId, RecordId, Transfer, recovery::ArchiveCursor,
+    Address, ArchivePosition, HashedRecord, NetworkId, RecordId, Transfer, recovery::ArchiveCursor,
 };
 use quorumpay_storage::{Disk, FileLock, OsDisk};
 use rayon::prelude::*;
@@ -176,7 +176,14 @@ impl HistoryStore {
             // A new source may bring missing payments that `find_gap_fill` cannot recognize.
             store.log.save_comparison(Comparison { is_outdated: true, ..comparison })?;
         }
-        let end = find_replay_start(&store.log, store.indexes.load_checkpoint()?)?;
+        let mut end = find_replay_start(&store.log, store.indexes.load_checkpoint()?)?;
+        for flushed_count in store.indexes.read_flushed_counts()? {
+            let count = flushed_count.max(store.log.lock_start().get_record_count());
+            let chain = store.log.read_chain(count)?.ok_or(StoreError::ForeignIndexes(count))?;
+            if count < end.get_record_count() {
+                end = ArchiveCursor { position: ArchivePosition(count), chain };
+            }
+        }
         store.log.delete_expired_records()?;
         let mut writer = Writer { end, flush_thread: None, subset_id_budget: 0 };
         while let Some(entry) = store.log.read_entry(writer.end.get_record_count())? {

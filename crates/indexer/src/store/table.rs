@@ -13,12 +13,16 @@ use super::{Position, Result, StoreError, read_value};
 
 /// The part of a key that orders the entries of one hash.
 pub trait Number: Copy + Ord {
+    const MAX: Self;
+
     /// Byte order equals key order.
     fn encode_key(self, hash: [u64; 2]) -> UserKey;
     fn decode_key(key: &[u8]) -> Option<Self>;
 }
 
 impl Number for u64 {
+    const MAX: Self = u64::MAX;
+
     fn encode_key(self, [high, low]: [u64; 2]) -> UserKey {
         [high, low, self].map(u64::to_be_bytes).as_flattened().into()
     }
@@ -29,6 +33,8 @@ impl Number for u64 {
 }
 
 impl Number for (u64, Position) {
+    const MAX: Self = (u64::MAX, Position(u64::MAX));
+
     fn encode_key(self, [high, low]: [u64; 2]) -> UserKey {
         [high, low, self.0, self.1.0].map(u64::to_be_bytes).as_flattened().into()
     }
@@ -56,6 +62,9 @@ impl Key {
 }
 
 impl<N: Number> Key<N> {
+    /// Follows all other keys, and has a position in the last record that the keyspace covers.
+    const SENTINEL: Self = Self { hash: [u64::MAX; 2], number: N::MAX };
+
     fn encode(self) -> UserKey {
         self.number.encode_key(self.hash)
     }
@@ -104,16 +113,24 @@ impl<N: Number> Table<N> {
         buffers.sealed = Arc::new(mem::take(&mut buffers.active));
     }
 
-    /// Moves the sealed buffer to the keyspace, durably and atomically.
-    pub fn flush_buffer(&self) -> Result<()> {
+    /// Moves the sealed buffer, which completes the first `record_count` records, to the keyspace,
+    /// durably and atomically.
+    pub fn flush_buffer(&self, record_count: u64) -> Result<()> {
         let sealed = self.buffers.read().sealed.clone();
+        let last_record = record_count.checked_sub(1).map(|number| Position::new(number, 0, 0));
         let mut ingestion = self.keyspace.start_ingestion()?;
-        for (key, position) in sealed.iter() {
+        let entries = sealed.iter().map(|(key, position)| (*key, *position));
+        for (key, position) in entries.chain(last_record.map(|at| (Key::SENTINEL, at))) {
             ingestion.write(key.encode(), position.0.to_le_bytes())?;
         }
         ingestion.finish()?;
         self.buffers.write().sealed = Arc::default();
         Ok(())
+    }
+
+    /// Returns the `record_count` of the last flush. It may be 0 once all those records have expired.
+    pub fn read_flushed_count(&self) -> Result<u64> {
+        Ok(self.find_position(Key::SENTINEL)?.map_or(0, |last| last.get_record_number() + 1))
     }
 
     pub fn find_position(&self, key: Key<N>) -> Result<Option<Position>> {
