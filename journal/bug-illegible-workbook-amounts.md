@@ -52,9 +52,32 @@ A model that tested the wallet had four more hidden amounts paid. Each check had
 A run of rich text in an unknown color had counted as having the cell's color, which would now have refused yellow on black. It counts as unknown.
 We took the table fills from the preset definitions in Apache POI, and rendered no file.
 
-**Not fixed.** `TableStyleMedium8` to `14` and `22` to `28` tint every row, so white text is faint there, but does not have the background's color:
-`known_issue_white_amount_in_a_tinted_table`. The automatic color on black depends on the program: `known_issue_amount_in_the_automatic_color_on_black`.
+**Not fixed.** The automatic color on black depends on the program: `known_issue_amount_in_the_automatic_color_on_black`.
 Wrapped text leaves the height of a row to the program, so a `oneCellAnchor` in such a workbook covers nothing.
 
 **Regression,** found by a model that reviewed the rule for default text on black: it refused the format `[Color 6]0.00`, whose color `ssfmt` ignores.
 That color now counts as unknown. Test: `indexed_color_of_a_number_format_replaces_the_font_color`.
+
+## Pictures, tinted tables, first runs and default widths
+
+The first two were documented limits. A model that tested the clients found the others.
+
+| form | fix | test |
+| --- | --- | --- |
+| A picture over the whole cell | It hides the amount if its file is a JPEG, or a PNG without an alpha channel or `tRNS`, and it has no margin or transparency effect. | `amount_under_an_opaque_picture_is_an_error` |
+| White in `TableStyleMedium9` to `14` and `23` to `28` | They count as light. 9 to 14 do not with an emphasized column or a total row, which are dark. | `white_amount_in_a_light_table_is_an_error` |
+| A first run without properties | It has the cell's color. | `first_run_without_properties_has_the_color_of_its_cell` |
+| `defaultColWidth` | Below 8 it counts as the column's width. Programs write their own defaults above that, and may widen such a column. | `narrow_default_width_applies_to_a_column_without_its_own` |
+
+We wrote six workbooks with XlsxWriter, and saved each again with LibreOffice. The four with an opaque picture over the amounts are refused, and were
+accepted before. The eight with a translucent picture, or one beside the amounts, are accepted.
+
+**Not fixed.**
+
+- A picture with an alpha channel can be a screenshot or a stamp. Only its pixels over the digits tell which, and where the digits are depends on the
+  reader's fonts. We built no decoder for the case that every pixel is opaque: `known_issue_amount_under_a_picture_with_an_alpha_channel`.
+- The bands of `TableStyleMedium8` and `22` alternate between a light gray and one on which white is legible: `known_issue_white_amount_in_a_gray_table`.
+- A narrow column clips a text only if it does not wrap, and the neighbor on the side of its overflow is not empty. We did not attempt that:
+  `known_issue_text_amount_that_the_next_cell_clips`.
+
+**Cost.** Up to eight image headers of 1 MiB are read.

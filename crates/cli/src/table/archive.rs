@@ -111,9 +111,24 @@ impl<'a> Archive<'a> {
         id: &str,
         visit: impl FnMut(&Event),
     ) -> Result<(), XlsxError> {
-        let sheet_path = self.find_sheet_path(sheet_name)?;
-        let path = self.resolve_relationship(&sheet_path, "Id", |other| other == id)?;
-        visit_events(self.open_part(&path.replace("worksheets/../", ""))?, visit)
+        visit_events(self.open_related_part(sheet_name, &[id])?, visit)
+    }
+
+    /// Follows the relationships `ids` from the sheet, each from the target of the previous one.
+    pub fn open_related_part(
+        &mut self,
+        sheet_name: &str,
+        ids: &[&str],
+    ) -> Result<impl Read, XlsxError> {
+        let mut path = self.find_sheet_path(sheet_name)?;
+        for id in ids {
+            path = self.resolve_relationship(&path, "Id", |other| other == *id)?;
+            if let Some((directory, name)) = path.split_once("/../") {
+                let parent = &directory[..directory.rfind('/').map_or(0, |end| end + 1)];
+                path = format!("{parent}{name}");
+            }
+        }
+        self.open_part(&path)
     }
 
     /// Also passes each event of the sheet to `visit`.
@@ -256,7 +271,7 @@ impl<'a> Archive<'a> {
     }
 
     /// Like `calamine`, it ignores letter case and accepts backslashes.
-    fn open_part(&mut self, path: &str) -> Result<impl Read, XlsxError> {
+    fn open_part<'b>(&'b mut self, path: &str) -> Result<impl Read + use<'a, 'b>, XlsxError> {
         for index in 0..self.0.len() {
             let name =
                 String::from_utf8_lossy(self.0.by_index(index)?.name_raw()).replace('\\', "/");

@@ -9,7 +9,7 @@ use ssfmt::{
 };
 
 use super::{
-    amount::{CellAmountError, DecimalSeparator, parse_amount},
+    amount::{CellAmountError, DecimalSeparator, GROUP_SEPARATORS, parse_amount},
     error::RowError,
     styles::{Color, WHITE},
 };
@@ -187,7 +187,7 @@ fn extract_number(text: &str, is_below_one: bool) -> Option<f64> {
     let (prefix, digits) = text.split_at(text.find(|c: char| c.is_ascii_digit())?);
     let is_fraction = is_below_one && prefix.ends_with('.') && !digits.contains('.');
     let point = if is_fraction { "." } else { "" };
-    let number = format!("{point}{}", digits.replace([',', ' ', '\''], ""));
+    let number = format!("{point}{}", digits.replace(',', "").replace(GROUP_SEPARATORS, ""));
     number.parse().ok().map(round_to_significant_digits)
 }
 

@@ -39,7 +39,7 @@ pub enum RowError {
     CoveredCell(&'static str),
     #[error("the {0} has the color of its background; change its color, or delete the row")]
     InvisibleCell(&'static str),
-    #[error("a shape or text box covers the {0}; move it, or delete the row")]
+    #[error("a shape, picture or text box covers the {0}; move it, or delete the row")]
     CellUnderShape(&'static str),
     #[error("the {0} has more digits than its column can display; widen the column")]
     WideCell(&'static str),

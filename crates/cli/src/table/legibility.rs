@@ -1,5 +1,5 @@
 //! Finds the amounts that a sheet cannot display, because of their color, a shape or their column's width.
-//! An amount counts as legible wherever that depends on a condition, a dark table style or a picture.
+//! An amount counts as legible wherever that depends on a condition, a dark table style or transparency.
 
 use std::{collections::HashMap, mem::take, ops::RangeInclusive};
 
@@ -11,6 +11,7 @@ use super::{
     cell_size::MaxCellSize,
     conditional::{merge_ranges, select_rows},
     display::display_number,
+    picture::is_opaque_image,
     row::{CellKind, MAX_CELL_BYTES, Row},
     shapes::{ColumnShapes, DrawingContext},
     styles::{Color, Styles, WHITE},
@@ -18,6 +19,8 @@ use super::{
 
 /// In digits. A comma or a point takes about half a digit in proportional fonts.
 const MIN_SEPARATOR_WIDTH: f64 = 0.4;
+/// In digits. Every program's own default width is greater, and it may widen such a column.
+const MAX_NARROW_WIDTH: f64 = 8.0;
 /// Bounds the memory for texts whose runs have colors of their own.
 const MAX_COLORED_TEXTS: usize = 1 << 16;
 /// The style of a further table counts as dark.
@@ -40,16 +43,26 @@ pub struct ColumnLegibility {
     conditional_rows: Option<RangeInclusive<u64>>,
     /// The hull of the rows in which the cell is merged with the next column.
     merged_rows: Option<RangeInclusive<u64>>,
-    /// By rich text, the colors of its runs that have digits. An unknown color is `None`.
-    run_colors: HashMap<Vec<u8>, Vec<Option<Color>>>,
+    /// By rich text.
+    run_colors: HashMap<Vec<u8>, DigitColors>,
     rich_text: RichText,
+}
+
+/// The colors of the runs of a rich text that have digits.
+#[derive(Default)]
+struct DigitColors {
+    /// An unknown color is `None`.
+    explicit: Vec<Option<Color>>,
+    /// Whether digits precede the first run with properties, and so have the cell's font.
+    has_cell_color: bool,
 }
 
 /// The rich text that is being read.
 #[derive(Default)]
 struct RichText {
     text: Vec<u8>,
-    digit_colors: Vec<Option<Color>>,
+    digit_colors: DigitColors,
+    has_run_properties: bool,
     run_color: Option<Option<Color>>,
 }
 
@@ -83,12 +96,15 @@ impl ColumnLegibility {
             Event::Text(text) if self.rich_text.text.len() + text.len() <= MAX_CELL_BYTES => {
                 self.rich_text.text.extend(text.bytes());
                 if text.contains(|c: char| c.is_ascii_digit()) {
-                    self.rich_text.digit_colors.extend(self.rich_text.run_color);
+                    let RichText { digit_colors, run_color, has_run_properties, .. } =
+                        &mut self.rich_text;
+                    digit_colors.explicit.extend(*run_color);
+                    digit_colors.has_cell_color |= !*has_run_properties;
                 }
             }
             Event::End(element) if matches!(element.local_name().into_inner(), "si" | "is") => {
                 let RichText { text, digit_colors, .. } = take(&mut self.rich_text);
-                if !digit_colors.is_empty() && self.run_colors.len() < MAX_COLORED_TEXTS {
+                if !digit_colors.explicit.is_empty() && self.run_colors.len() < MAX_COLORED_TEXTS {
                     self.run_colors.insert(text, digit_colors);
                 }
             }
@@ -100,6 +116,12 @@ impl ColumnLegibility {
         match element.local_name().into_inner() {
             "si" | "is" => self.rich_text = RichText::default(),
             "r" => self.rich_text.run_color = None,
+            "rPr" => self.rich_text.has_run_properties = true,
+            "sheetFormatPr" => {
+                let width = parse_attribute(element, "defaultColWidth");
+                self.width =
+                    self.width.or(width.filter(|width| (1.0..MAX_NARROW_WIDTH).contains(width)));
+            }
             "color" => self.rich_text.run_color = Some(self.styles.parse_color(element)),
             "col" => {
                 let bounds = parse_attribute(element, "min").zip(parse_attribute(element, "max"));
@@ -126,14 +148,17 @@ impl ColumnLegibility {
     /// Reads the sheet's tables and drawing, after its last event. An unreadable part hides no amount.
     pub fn read_related_parts(&mut self, archive: &mut Archive, sheet_name: &str) {
         for id in &self.table_ids {
+            let mut has_total_row = false;
             let result = archive.visit_related_part(sheet_name, id, |event| {
-                if let Event::Start(element) | Event::Empty(element) = event
-                    && element.local_name().into_inner() == "tableStyleInfo"
+                let (Event::Start(element) | Event::Empty(element)) = event else { return };
+                has_total_row |= is_attribute_set(element, "totalsRowCount");
+                if element.local_name().into_inner() == "tableStyleInfo"
                     && let Some(name) = get_attribute(element, "name")
                 {
                     let has_emphasized_column = is_attribute_set(element, "showFirstColumn")
                         || is_attribute_set(element, "showLastColumn");
-                    self.has_background |= !is_light_table_style(&name, has_emphasized_column);
+                    self.has_background |=
+                        !is_light_table_style(&name, has_emphasized_column, has_total_row);
                 }
             });
             self.has_background |= result.is_err();
@@ -148,6 +173,9 @@ impl ColumnLegibility {
             };
             let visit = |event: &Event| self.shapes.handle_event(event, &context);
             let _ = archive.visit_related_part(sheet_name, id, visit);
+            self.shapes.add_opaque_pictures(|image_id| {
+                archive.open_related_part(sheet_name, &[id, image_id]).is_ok_and(is_opaque_image)
+            });
         }
     }
 
@@ -190,18 +218,25 @@ impl ColumnLegibility {
             color.is_invisible_on(background)
                 && (!color.is_system_text || self.table_ids.is_empty())
         };
+        let is_cell_invisible =
+            format_color.unwrap_or(style.font_color).as_ref().is_some_and(matches_background);
         let is_invisible = match self.run_colors.get(text).filter(|_| cell.kind == CellKind::Text) {
-            Some(colors) => colors.iter().flatten().any(matches_background),
-            None => matches_background(&format_color.unwrap_or(style.font_color)?),
+            Some(colors) => {
+                colors.explicit.iter().flatten().any(matches_background)
+                    || (colors.has_cell_color && is_cell_invisible)
+            }
+            None => is_cell_invisible,
         };
         (is_invisible && !has_row(&self.conditional_rows)).then_some(CellKind::Invisible)
     }
 }
 
 /// Returns whether the rows of the built-in style `name` are unfilled or pale, below its header.
-fn is_light_table_style(name: &str, has_emphasized_column: bool) -> bool {
+/// The bands of Medium 8 and 22 are not: white is legible on their gray.
+fn is_light_table_style(name: &str, has_emphasized_column: bool, has_total_row: bool) -> bool {
     let medium_number = name.strip_prefix("TableStyleMedium").and_then(|text| text.parse().ok());
     name.starts_with("TableStyleLight")
-        || matches!(medium_number, Some(1..=7_u8))
+        || matches!(medium_number, Some(1..=7_u8 | 23..=28))
+        || (matches!(medium_number, Some(9..=14)) && !has_emphasized_column && !has_total_row)
         || (matches!(medium_number, Some(15..=21)) && !has_emphasized_column)
 }

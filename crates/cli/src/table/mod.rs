@@ -13,6 +13,7 @@ mod error;
 mod header;
 mod legibility;
 mod parser;
+mod picture;
 mod quoting;
 mod row;
 mod shapes;

@@ -1,4 +1,4 @@
-//! Finds the cells that an opaque rectangle or text box of a sheet's drawing covers completely.
+//! Finds the cells that an opaque rectangle, picture or text box of a sheet's drawing covers completely.
 
 use std::ops::Range;
 
@@ -8,6 +8,8 @@ use super::archive::{get_attribute, is_attribute_set, parse_attribute};
 
 /// Bounds the time for each row.
 const MAX_COVERED_RANGES: usize = 256;
+/// Bounds the time for reading image files.
+const MAX_PICTURES: usize = 8;
 /// In thousandths of a percent.
 const OPAQUE_ALPHA: &str = "100000";
 
@@ -15,6 +17,8 @@ const OPAQUE_ALPHA: &str = "100000";
 pub struct ColumnShapes {
     /// Row indexes, starting at 0.
     covered_rows: Vec<Range<u64>>,
+    /// The relationship id of each picture's image file, and the rows that it covers if that is opaque.
+    pictures: Vec<(String, Range<u64>)>,
     anchor: Anchor,
 }
 
@@ -38,6 +42,10 @@ struct Anchor {
     /// Whether the shape has no fill of its own, and inherits an opaque one from the theme.
     has_style_fill: bool,
     may_be_transparent: bool,
+    is_picture: bool,
+    /// The image file of a picture, unless a margin or an effect can uncover a part of its frame.
+    image_id: Option<String>,
+    is_stretched: bool,
 }
 
 impl ColumnShapes {
@@ -64,10 +72,21 @@ impl ColumnShapes {
                     "oneCellAnchor" | "twoCellAnchor"
                 ) && self.covered_rows.len() < MAX_COVERED_RANGES =>
             {
-                self.covered_rows.extend(anchor.select_covered_rows(context.column));
+                let rows = anchor.select_covered_rows(context.column);
+                if anchor.is_filled {
+                    self.covered_rows.extend(rows);
+                } else if anchor.is_stretched && self.pictures.len() < MAX_PICTURES {
+                    self.pictures.extend(anchor.image_id.take().zip(rows));
+                }
             }
             _ => {}
         }
+    }
+
+    /// Covers the rows of the pictures whose relationship id `is_opaque` accepts, after the last event.
+    pub fn add_opaque_pictures(&mut self, mut is_opaque: impl FnMut(&str) -> bool) {
+        let opaque = self.pictures.drain(..).filter(|(id, _)| is_opaque(id));
+        self.covered_rows.extend(opaque.map(|(_, rows)| rows));
     }
 }
 
@@ -110,7 +129,25 @@ impl Anchor {
             }
             _ => self.may_be_transparent |= is_set("hidden") || is_set("rot"),
         }
+        self.handle_picture_element(element);
         name.clone_into(&mut self.previous_element);
+    }
+
+    fn handle_picture_element(&mut self, element: &BytesStart) {
+        let has_margin = |is_margin: fn(&str) -> bool| {
+            let mut offsets = ["l", "t", "r", "b"].into_iter();
+            offsets.any(|name| get_attribute(element, name).is_some_and(|text| is_margin(&text)))
+        };
+        match element.local_name().into_inner() {
+            "pic" => self.is_picture = true,
+            "blip" if self.is_picture => self.image_id = get_attribute(element, "embed"),
+            "stretch" => self.is_stretched = true,
+            "srcRect" if has_margin(|offset| offset.starts_with('-')) => self.image_id = None,
+            "fillRect" if has_margin(|offset| offset != "0") => self.image_id = None,
+            "clrChange" | "softEdge" | "scene3d" | "svgBlip" => self.image_id = None,
+            name if name.starts_with("alpha") => self.image_id = None,
+            _ => {}
+        }
     }
 
     fn select_covered_rows(&self, column: u64) -> Option<Range<u64>> {
@@ -121,7 +158,7 @@ impl Anchor {
                     ..get_coordinate(index + 4)?,
             )
         };
-        let is_opaque = self.is_filled && !self.may_be_transparent;
-        (is_opaque && select_range(0)?.contains(&column)).then_some(select_range(2)?)
+        let covers_column = !self.may_be_transparent && select_range(0)?.contains(&column);
+        covers_column.then_some(select_range(2)?)
     }
 }

@@ -322,6 +322,53 @@ fn amount_in_the_color_of_its_background_is_an_error() {
 }
 
 #[test]
+fn first_run_without_properties_has_the_color_of_its_cell() {
+    let black = "<r><rPr><color rgb='FF000000'/></rPr><t>4200</t></r>";
+    for (first_run, is_valid) in [("<t>1</t>", false), ("<rPr/><t>1</t>", true), ("<t>$</t>", true)]
+    {
+        let cell = format!("<c s='6' t='inlineStr'><is><r>{first_run}</r>{black}</is></c>");
+        let result = parse_sheet(&format!("$A|{cell}"));
+        let is_invisible = result.is_err_and(|message| message.contains("color of its background"));
+        assert_eq!(is_invisible, !is_valid, "{first_run}");
+    }
+}
+
+#[test]
+fn narrow_default_width_applies_to_a_column_without_its_own() {
+    let wide_column = "<cols><col min='2' max='2' width='20'/></cols>";
+    for (width, elements, is_valid) in
+        [(3.0, "", false), (3.0, wide_column, true), (8.83, "", true)]
+    {
+        let result = parse_sheet(&format!(
+            "$A|<c><v>14200000.55</v></c>~<sheetFormatPr defaultColWidth='{width}'/>{elements}"
+        ));
+        assert_eq!(result.is_ok(), is_valid, "{width} {elements}: {result:?}");
+        assert!(result.err().is_none_or(|message| message.contains("widen the column")));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: an illegible amount is paid")]
+fn known_issue_text_amount_that_the_next_cell_clips() {
+    let result = parse_sheet("$A|14200.50|May~<cols><col min='2' max='2' width='3'/></cols>");
+    assert!(result.is_err(), "known issue: an illegible amount is paid");
+}
+
+#[test]
+fn number_format_can_group_digits_with_any_separator() {
+    use crate::table::{
+        amount::GROUP_SEPARATORS,
+        display::{CellFormat, display_amount},
+    };
+    for separator in GROUP_SEPARATORS {
+        let code = format!("#\\{separator}##0.00");
+        let format = CellFormat::parse(&code, None, ssfmt::DateSystem::Date1900);
+        let (amount, _) = display_amount(4200.5, format.as_ref()).unwrap();
+        assert_eq!(amount.to_string(), "4200.500000", "{code}");
+    }
+}
+
+#[test]
 fn amount_in_a_color_similar_to_its_background_is_an_error() {
     for (style_index, color, is_valid) in [
         (0, "rgb='FFFEFEFE'", false),
@@ -347,15 +394,30 @@ fn parse_with_related_part(style_index: u32, element: &str, xml: &str) -> Result
 
 /// `elements` follow the rows, and can refer to the part `xml` by the relationship id 1.
 fn parse_with_elements(style_index: u32, elements: &str, xml: &str) -> Result<usize, String> {
+    parse_with_image(style_index, elements, xml, b"")
+}
+
+/// The part `xml` can refer to the file `image` by the relationship id 2.
+fn parse_with_image(
+    style_index: u32,
+    elements: &str,
+    xml: &str,
+    image: &[u8],
+) -> Result<usize, String> {
     let sheet = format!("address|amount\n$A|<c s='{style_index}'><v>4200</v></c>~{elements}");
     let file = build_workbook(&[("May", "visible", &sheet)]);
     let mut archive = ZipWriter::new_append(Cursor::new(file)).unwrap();
-    for (name, text) in [
-        ("xl/worksheets/_rels/May.xml.rels", "<Relationship Id='1' Target='../parts/1.xml'/>"),
-        ("xl/parts/1.xml", xml),
+    for (name, mut bytes) in [
+        (
+            "xl/worksheets/_rels/May.xml.rels",
+            &b"<Relationship Id='1' Target='../parts/1.xml'/>"[..],
+        ),
+        ("xl/parts/1.xml", xml.as_bytes()),
+        ("xl/parts/_rels/1.xml.rels", b"<Relationship Id='2' Target='../media/image'/>"),
+        ("xl/media/image", image),
     ] {
         archive.start_file(name, SimpleFileOptions::default()).unwrap();
-        io::copy(&mut text.as_bytes(), &mut archive).unwrap();
+        io::copy(&mut bytes, &mut archive).unwrap();
     }
     parse_bytes(&archive.finish().unwrap().into_inner()).map(|rows| rows.len())
 }
@@ -365,12 +427,15 @@ fn white_amount_in_a_light_table_is_an_error() {
     for (name, attributes, is_valid) in [
         ("TableStyleLight1", "", false),
         ("TableStyleMedium2", "", false),
-        ("TableStyleMedium9", "", true),
+        ("TableStyleMedium8", "", true),
+        ("TableStyleMedium9", "", false),
+        ("TableStyleMedium9", "showLastColumn='1'", true),
         ("TableStyleMedium16", "", false),
         ("TableStyleMedium16", "showLastColumn='0'", false),
         ("TableStyleMedium16", "showLastColumn='1'", true),
         ("TableStyleMedium16", "showFirstColumn='1'", true),
         ("TableStyleMedium22", "", true),
+        ("TableStyleMedium23", "", false),
         ("TableStyleDark1", "", true),
         ("Custom", "", true),
     ] {
@@ -380,6 +445,69 @@ fn white_amount_in_a_light_table_is_an_error() {
         assert!(result.err().is_none_or(|message| message.contains("color of its background")));
         assert_eq!(parse_with_related_part(0, "tablePart", &xml), Ok(1));
     }
+}
+
+#[test]
+fn white_amount_is_valid_in_a_table_with_a_dark_total_row() {
+    for (name, is_valid) in [("TableStyleMedium9", true), ("TableStyleMedium23", false)] {
+        let xml = format!("<table totalsRowCount='1'><tableStyleInfo name='{name}'/></table>");
+        assert_eq!(parse_with_related_part(6, "tablePart", &xml).is_ok(), is_valid, "{name}");
+    }
+}
+
+const PICTURE_DRAWING: &str = "<twoCellAnchor><from><col>1</col><colOff>0</colOff><row>1</row><rowOff>0</rowOff></from>\
+    <to><col>2</col><colOff>9</colOff><row>2</row><rowOff>9</rowOff></to><pic><cNvPr/><blipFill><blip r:embed='2'></blip>\
+    <srcRect l='5'/><stretch><fillRect/></stretch></blipFill><spPr><prstGeom prst='rect'/></spPr></pic></twoCellAnchor>";
+
+/// Returns the start of a PNG file with `color_type`, whose empty `chunk_names` follow its `IHDR`.
+fn build_png(color_type: u8, chunk_names: &[&str]) -> Vec<u8> {
+    let mut file = b"\x89PNG\r\n\x1a\n\0\0\0\x0dIHDR\0\0\0\x01\0\0\0\x01\x08".to_vec();
+    file.extend([color_type, 0, 0, 0, 0, 0, 0, 0]);
+    file.extend(chunk_names.iter().flat_map(|name| [&[0; 4], name.as_bytes(), &[0; 4]].concat()));
+    file
+}
+
+#[test]
+fn amount_under_an_opaque_picture_is_an_error() {
+    let parse =
+        |drawing: &str, image: &[u8]| parse_with_image(0, "<drawing r:id='1'/>", drawing, image);
+    for (image, is_valid) in [
+        (b"\xff\xd8\xff\xe0".to_vec(), false),
+        (build_png(2, &["pHYs", "IDAT"]), false),
+        (build_png(3, &["PLTE", "IDAT"]), false),
+        (build_png(3, &["PLTE", "tRNS", "IDAT"]), true),
+        (build_png(6, &["IDAT"]), true),
+        (build_png(2, &[]), true),
+        (b"GIF89a".to_vec(), true),
+    ] {
+        let result = parse(PICTURE_DRAWING, &image);
+        assert_eq!(result.is_ok(), is_valid, "{image:?}: {result:?}");
+        assert!(result.err().is_none_or(|message| message.contains("picture")));
+    }
+    for (pattern, replacement) in [
+        ("<colOff>0", "<colOff>9"),
+        ("<row>2", "<row>1"),
+        ("<cNvPr/>", "<cNvPr hidden='1'/>"),
+        ("</blip>", "<alphaModFix amt='30000'/></blip>"),
+        ("</blip>", "<clrChange/></blip>"),
+        ("l='5'", "l='-5'"),
+        ("<fillRect/>", "<fillRect r='50000'/>"),
+        ("<stretch><fillRect/></stretch>", ""),
+        ("</spPr>", "<effectLst><softEdge/></effectLst></spPr>"),
+        ("'rect'", "'ellipse'"),
+        ("embed='2'", "embed='3'"),
+    ] {
+        let drawing = PICTURE_DRAWING.replace(pattern, replacement);
+        assert_eq!(parse(&drawing, &build_png(2, &["IDAT"])), Ok(1), "{replacement}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: an illegible amount is paid")]
+fn known_issue_amount_under_a_picture_with_an_alpha_channel() {
+    let image = build_png(6, &["IDAT"]);
+    let result = parse_with_image(0, "<drawing r:id='1'/>", PICTURE_DRAWING, &image);
+    assert!(result.is_err(), "known issue: an illegible amount is paid");
 }
 
 #[test]
@@ -507,8 +635,8 @@ fn known_issue_amount_in_the_automatic_color_on_black() {
 
 #[test]
 #[should_panic(expected = "known issue: an illegible amount is paid")]
-fn known_issue_white_amount_in_a_tinted_table() {
-    let table = "<table><tableStyleInfo name='TableStyleMedium23'/></table>";
+fn known_issue_white_amount_in_a_gray_table() {
+    let table = "<table><tableStyleInfo name='TableStyleMedium22'/></table>";
     let result = parse_with_related_part(6, "tablePart", table);
     assert!(result.is_err(), "known issue: an illegible amount is paid");
 }
