@@ -1,7 +1,14 @@
 //! The wallet and certificate commands against a devnet.
 
 use std::{
-    cell::Cell, fs, net::TcpListener, process::Stdio, sync::Arc, thread::sleep, time::Instant,
+    cell::Cell,
+    fs,
+    io::{BufRead, BufReader, Write},
+    net::TcpListener,
+    process::{Command, Stdio},
+    sync::Arc,
+    thread::sleep,
+    time::Instant,
 };
 
 use quorumpay_client::{Client, ClientConfig, Route};
@@ -466,6 +473,82 @@ fn dry_run_reserves_the_funds_of_unfinished_payments() {
     shell.run_command(dry_run);
     enqueue_payments(&shell, "alice", &shell.create_wallet("bob"), &["a"]);
     shell.expect_error(5, dry_run);
+}
+
+#[test]
+fn dry_run_of_an_outdated_copy_with_an_unfinished_payment_needs_a_restore() {
+    let shell = Shell::start_devnet();
+    let alice = shell.create_funded_wallet("alice", 10);
+    copy_wallet(&shell, "alice", "backup");
+    enqueue_payments(&shell, "backup", &alice, &["a"]);
+    shell.write_file("may.csv", format!("address,amount\n{},1\n", shell.create_wallet("bob")));
+    shell.run_command("wallet payroll may.csv --run-id may --yes --wallet alice");
+    shell.wait_for_balance("bob", 1);
+    shell.expect_error(9, "wallet payroll may.csv --run-id may --dry-run --wallet backup");
+}
+
+/// Writes a payroll of 40 and 41 for the device `phone`, whose balance is about 98. Returns its payee, and
+/// the command with which another device spends 50.
+fn prepare_device_payroll(shell: &Shell) -> (String, String) {
+    let shop = leave_device_behind(shell, |url| vec![url.into()]);
+    shell.write_file("may.csv", format!("address,amount\n{shop},40\n{shop},41\n"));
+    let pay = format!("wallet pay --wallet laptop --to {shop} --amount 50");
+    (shop, pay)
+}
+
+#[test]
+fn payroll_reports_the_rows_that_it_has_paid_before_its_funds_ran_out() {
+    let shell = Shell::start_devnet();
+    let (shop, pay) = prepare_device_payroll(&shell);
+    let keys = [0, 1].map(|index| format!("payroll-ee4d988c65de860fabbfbcd27f73d50b-{index}"));
+    let amounts = [(&*keys[0], Amount(40_000_000)), (&*keys[1], Amount(41_000_000))];
+    enqueue_amounts(&shell, "phone", &shop, amounts);
+    shell.run_command(&pay);
+    shell.wait_for_balance("shop", 52);
+    let payroll = "wallet payroll may.csv --run-id may --wallet phone";
+    shell.expect_error(5, &format!("{payroll} --dry-run"));
+    let message = shell.expect_error(1, &format!("{payroll} --yes"));
+    assert!(message.contains("paid 40.000000 in 1 other row(s)"), "{message}");
+    assert!(!message.contains("nothing was signed"), "{message}");
+}
+
+#[test]
+fn payroll_checks_its_funds_again_after_the_prompt() {
+    const RUN_IN_TERMINAL: &str =
+        "import os, pty, sys; sys.exit(os.waitstatus_to_exitcode(pty.spawn(sys.argv[1:])))";
+    let shell = Shell::start_devnet();
+    let (_, pay) = prepare_device_payroll(&shell);
+    let payroll = shell.build_command("wallet payroll may.csv --run-id may --wallet phone");
+    let mut terminal = Command::new("python3")
+        .args(["-c", RUN_IN_TERMINAL])
+        .arg(payroll.get_program())
+        .args(payroll.get_args())
+        .envs(payroll.get_envs().filter_map(|(name, value)| Some((name, value?))))
+        .current_dir(shell.get_path(""))
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut output = BufReader::new(terminal.stdout.take().unwrap());
+    output.skip_until(b'?').unwrap();
+    shell.run_command(&pay);
+    shell.wait_for_balance("shop", 52);
+    terminal.stdin.as_mut().unwrap().write_all(b"y\n").unwrap();
+    let text = std::io::read_to_string(output).unwrap();
+    assert_eq!(terminal.wait().unwrap().code(), Some(5), "{text}");
+    assert!(text.contains("81.000000 is needed") && !text.contains("other row"), "{text}");
+}
+
+#[test]
+fn payroll_from_a_pipe_writes_its_results() {
+    let shell = Shell::start_devnet();
+    let alice = shell.create_funded_wallet("alice", 1);
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    write!(writer, "address,amount\n{alice},1\n").unwrap();
+    drop(writer);
+    let payroll = "wallet payroll /dev/stdin --run-id may --yes --wallet alice --results out.csv";
+    expect_exit_code(shell.build_command(payroll).stdin(reader), 0);
+    assert!(shell.read_file("out.csv").contains("paid"));
 }
 
 #[test]

@@ -12,7 +12,7 @@ mod results;
 mod rows;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     fmt, fs,
     path::PathBuf,
     time::Duration,
@@ -141,7 +141,7 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
         run_with_earlier_payments(&session, machine, console, async |wallet| {
             let outcome = run.pay_rows(wallet, console).await;
             run.record_available_results();
-            outcome
+            outcome.map_err(|error| run.explain_partial_payment(error))
         })
     };
     // A run that queued nothing leaves an earlier results file in place.
@@ -162,7 +162,10 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
 impl Arguments {
     fn check_output_paths(&self) -> CommandResult {
         if let Some(path) = &self.results {
-            if fs::canonicalize(path).ok() == Some(fs::canonicalize(&self.file)?) {
+            // A pipe has no canonical path.
+            if let (Ok(results), Ok(file)) = (fs::canonicalize(path), fs::canonicalize(&self.file))
+                && results == file
+            {
                 return Err(CommandError::new(
                     ErrorKind::Usage,
                     "--results would overwrite the payroll file",
@@ -255,19 +258,26 @@ impl<'a> Run<'a> {
         if progress.restore != RestoreState::NotNeeded || is_outdated {
             return Err(WalletError::NeedsRestore.into());
         }
-        // The unfinished payments leave first. After their slot, the balance reflects the signed ones.
-        let is_slot_open = account.next_sequence <= progress.next_sequence;
-        let unfinished =
-            machine.list_unfinished().into_iter().filter(|each| is_slot_open || !each.is_signed);
-        if machine.is_following_devices() && !is_slot_open {
+        if account.next_sequence > progress.next_sequence {
             self.check_later_transfers(machine)?;
         }
-        self.check_funds(unfinished.fold(account.balance, |balance, each| {
-            balance.checked_sub(each.payment.output.amount).unwrap_or(balance)
-        }))
+        // The unfinished payments leave first. After their slot, the balance reflects the signed ones.
+        let is_slot_open = account.next_sequence <= machine.get_progress().next_sequence;
+        let unfinished =
+            machine.list_unfinished().into_iter().filter(|each| is_slot_open || !each.is_signed);
+        let row_keys = BTreeSet::from_iter(self.payments.values().map(|payment| &payment.key));
+        let mut balance = account.balance;
+        for Payment { key, output } in unfinished.map(|each| each.payment) {
+            if output.amount > balance && row_keys.contains(&key) {
+                let (amount, opening_fee) = (output.amount, Amount::ZERO);
+                return Err(WalletError::InsufficientFunds { amount, opening_fee, balance }.into());
+            }
+            balance = balance.checked_sub(output.amount).unwrap_or(balance);
+        }
+        self.check_funds(balance)
     }
 
-    /// Only a transfer's device number tells another device from a newer copy of this one.
+    /// Only the transfers tell a newer copy from this wallet's own pending transfer, or from another device.
     fn check_later_transfers(&self, machine: &mut WalletMachine<FileStore>) -> CommandResult {
         let summary = self.summarize();
         let has_unconfirmed_rows = summary.unfinished.row_count > 0
@@ -301,31 +311,14 @@ impl<'a> Run<'a> {
 
     async fn pay_rows(&mut self, wallet: &Wallet, console: Console) -> CommandResult {
         self.enqueue_rows(wallet, &[RowStatus::Unfinished, RowStatus::Indeterminate]).await?;
-        let unpaid_count = self.summarize().unpaid.row_count;
-        if unpaid_count > 0 {
+        if self.summarize().unpaid.row_count > 0 {
             let unfinished_count = wallet.get_progress()?.unfinished_count;
             if unfinished_count > 0 {
                 console.print_notice(format_args!(
                     "resuming {unfinished_count} payment(s) that an earlier command left unfinished"
                 ));
             }
-            let balance = match self.session.wait_for(wallet, wallet.synchronize()).await {
-                // Exit code 6 would say that the wallet holds the unpaid rows too.
-                Err(error) if error.get_kind() == ErrorKind::Unfinished => {
-                    let message = format!(
-                        "{} row(s) were not queued and will not be paid, because earlier payments \
-                         are unfinished: {}. Run this command again",
-                        unpaid_count,
-                        describe_delay(&wallet.get_progress()?.obstacle),
-                    );
-                    return Err(match wallet.get_progress()?.has_unfetched_transfers {
-                        true => CommandError::new(ErrorKind::NeedsRestore, message)
-                            .with_note("Another copy of this wallet may have paid them"),
-                        false => CommandError::new(ErrorKind::NotSent, message),
-                    });
-                }
-                result => result??.proven_balance,
-            };
+            let balance = self.synchronize_balance(wallet).await?;
             // No payment is unfinished now, so each handle has its result.
             self.record_available_results();
             self.check_funds(balance)?;
@@ -334,6 +327,8 @@ impl<'a> Run<'a> {
                 console.print_notice(format_args!("{summary}\nbalance: {balance}"));
                 let Subtotal { row_count, amount } = summary.unpaid;
                 require_confirmation(&format!("Pay {amount} in {row_count} row(s)?"))?;
+                // Another device may have paid during the prompt.
+                self.check_funds(self.synchronize_balance(wallet).await?)?;
             }
         }
 
@@ -355,6 +350,53 @@ impl<'a> Run<'a> {
         }
         self.session.deliver_certificates(wallet, console).await;
         Ok(())
+    }
+
+    /// Completes the unfinished payments, and returns the proven balance.
+    async fn synchronize_balance(&self, wallet: &Wallet) -> CommandResult<Amount> {
+        match self.session.wait_for(wallet, wallet.synchronize()).await {
+            // Exit code 6 would say that the wallet holds the unpaid rows too.
+            Err(error) if error.get_kind() == ErrorKind::Unfinished => {
+                let message = format!(
+                    "{} row(s) were not queued and will not be paid, because earlier payments \
+                         are unfinished: {}. Run this command again",
+                    self.summarize().unpaid.row_count,
+                    describe_delay(&wallet.get_progress()?.obstacle),
+                );
+                Err(match wallet.get_progress()?.has_unfetched_transfers {
+                    true => CommandError::new(ErrorKind::NeedsRestore, message)
+                        .with_note("Another copy of this wallet may have paid them"),
+                    false => CommandError::new(ErrorKind::NotSent, message),
+                })
+            }
+            result => Ok(result??.proven_balance),
+        }
+    }
+
+    /// Adds the rows that this command has paid to `error`, which is about the other rows.
+    fn explain_partial_payment(&self, error: CommandError) -> CommandError {
+        let Summary { paid, unpaid, .. } = self.summarize();
+        if paid.row_count == 0 {
+            return error;
+        }
+        // Exit code 5 would say that nothing was signed.
+        let is_refused =
+            error.get_kind() == ErrorKind::InsufficientFunds && !self.errors.is_empty();
+        let error = match is_refused {
+            true => CommandError::new(
+                ErrorKind::Other,
+                format_args!(
+                    "the balance has fallen since the rows were queued, so {} row(s) of {} in total are \
+                     unpaid. Add funds, and repeat the command with --only-new-rows",
+                    unpaid.row_count, unpaid.amount
+                ),
+            ),
+            false => error,
+        };
+        error.with_note(format_args!(
+            "This command has paid {} in {} other row(s), which --results lists",
+            paid.amount, paid.row_count
+        ))
     }
 
     /// Passes the rows with one of `statuses` to `wallet` in one commit, and keeps their handles.
