@@ -16,3 +16,10 @@ Queuing the superseded payments again was rejected: the user may have paid them 
 
 Keys that 0.3.0 has stored as indeterminate stay so, because the store does not say which were never signed:
 `known_issue_unpaid_key_of_release_0_3_stays_indeterminate_after_a_restore`.
+
+**Failed attempt.** We freed such a key once the wallet was restored, no transfer was missing, and no other copy had paid its output. That passed the expected
+failure, and paid an order twice: `indeterminate_key_of_release_0_3_is_not_paid_after_its_replacement`.
+
+The error of 0.3.0 said "this copy will not make it", and advised a new key. An application that has followed it may still repeat the old key, as each rerun
+of a payroll does. The replacement can have another memo, be part of a larger amount, or come from another account. The last case leaves the same store and
+history as an order that is still owed, so no rule frees the key in only one of them. The status costs a new key; freeing it can cost the amount.

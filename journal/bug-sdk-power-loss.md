@@ -31,6 +31,15 @@ A table that is damaged while its store is open can abort Node.js, at an asserti
 read would miss compactions. A child process or another database would work, and we built neither: the permission model forbids the first, and the second
 migrates every store. The abort is a crash like any other, and the next opening verifies the tables.
 
+We then tried two more designs as prototypes on `classic-level` 3.0.0, its newest release.
+
+| design | result |
+| --- | --- |
+| Compare each table's change time before every read and commit | It reported a write before a read in 5 of 5 runs. Node.js still aborted in 5 of 5 if the time was unchanged, as after a disk's error, and in 5 of 5 if the write fell between a commit and its compaction. |
+| Read every entry at the opening, and raise the write buffer so that nothing is compacted | A million entries of 200 bytes took 5.4 s and 682 MiB on a loaded machine, and both grow with the history. An opening can still start a compaction. |
+
+The first covers only a program that overwrites the store's files, at a system call per table and read. The second would stop large intact stores. We kept neither.
+
 ## Tests
 
 In `store.test.ts`, the two tests with "power loss" in their names and "example syncs its seed before it prints the address".

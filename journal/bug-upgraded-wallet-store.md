@@ -31,5 +31,6 @@ that was ever restored needs one more restore.
   The original reproduction sets the fee first, and so still fails: it expects 8,192 unpaid openings at once, where validators promise to admit 4,096.
   A grace period after the upgrade would be `--opening-fee 0` with a fixed end, which an offline wallet outlasts. In that reproduction, the transfer
   finished once another wallet had opened its 4,096 recipients.
+  On 0.4.0, the first `resume` of that reproduction exits with 0, the second with 6, and the later `pay` with 14. With `--opening-fee 0` at the upgrade, all exit with 0.
 - An earlier release keeps a payment after its timeout, and the upgraded wallet makes it. The store does not say whether the caller
   gave up, and dropping it would lose accepted payments, which every release promises to make. `wallet pending` and `wallet cancel` send no transfer.

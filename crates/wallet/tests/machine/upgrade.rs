@@ -142,6 +142,28 @@ fn known_issue_unpaid_key_of_release_0_3_stays_indeterminate_after_a_restore() {
     );
 }
 
+/// The error of 0.3.0 promised that the wallet would not make the payment, and advised a new key.
+#[test]
+fn indeterminate_key_of_release_0_3_is_not_paid_after_its_replacement() {
+    let (mut model, payment) = (Model::new(100), build_payment("a", 1));
+    let replacement = [build_payment("a, second attempt", 1)];
+    model.submit_transfer(sign_first_transfer(&model, &replacement));
+    let certificate = model.certified[&0].clone();
+    let transfer_id = certificate.verify(&model.cluster.test.network).unwrap();
+    let mut machine = open_old_store(&model, |contents| {
+        let status = StoredStatus::Final { sequence: Sequence::ZERO, output_index: 0 };
+        contents.finished =
+            vec![(payment.clone(), StoredStatus::Indeterminate), (replacement[0].clone(), status)];
+        contents.certificates = vec![(transfer_id, certificate)];
+        contents.next_sequence = Sequence(1);
+    });
+    machine.request_restore(RestorePolicy::AllValidators);
+    model.run_machine(&mut machine);
+    machine.enqueue(&[payment]).unwrap();
+    model.run_machine(&mut machine);
+    assert_eq!(model.get_paid_memos(), ["a, second attempt"]);
+}
+
 #[test]
 fn unsigned_payment_to_an_invalid_recipient_fails_alone() {
     let mut model = Model::new(100);
