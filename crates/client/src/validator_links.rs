@@ -26,6 +26,11 @@ const LINK_OPTIONS: ConnectionOptions = ConnectionOptions {
     ..VALIDATOR_OPTIONS
 };
 
+/// A full socket accepts further bytes only after 64 KiB or more have left, which takes at least 8 s at a
+/// quarter of 256 kbit/s. The receive timeout still detects a silent validator.
+const SLOW_LINK_OPTIONS: ConnectionOptions =
+    ConnectionOptions { send_timeout: LINK_OPTIONS.frame_timeout, ..LINK_OPTIONS };
+
 /// In one task, the owner waits for input, handles the queued events, polls the driver and sends its frames.
 pub struct ValidatorLinks {
     links: Links,
@@ -36,9 +41,22 @@ pub struct ValidatorLinks {
 impl ValidatorLinks {
     /// Starts connecting to every validator. Must be called within a Tokio runtime.
     pub fn start(network: &Network, identity: Option<&SigningKey>) -> Self {
+        Self::start_with_options(network, identity, LINK_OPTIONS)
+    }
+
+    /// Like [`Self::start`], for connections that may share a slow link.
+    pub(crate) fn start_on_slow_link(network: &Network, identity: Option<&SigningKey>) -> Self {
+        Self::start_with_options(network, identity, SLOW_LINK_OPTIONS)
+    }
+
+    fn start_with_options(
+        network: &Network,
+        identity: Option<&SigningKey>,
+        options: ConnectionOptions,
+    ) -> Self {
         let validators = network.get_file().validators.iter();
         let peers = validators.map(|v| Peer { endpoint: v.endpoint.clone(), key: v.public_key });
-        let (links, events) = Links::start(peers, identity, LINK_OPTIONS);
+        let (links, events) = Links::start(peers, identity, options);
         Self { links, events, clock: Clock::new() }
     }
 
@@ -72,6 +90,15 @@ impl ValidatorLinks {
             self.handle_event(driver, now, event);
         }
         now
+    }
+
+    /// Tells `driver` from which validators part of a response has arrived since the last call.
+    pub(crate) fn report_frame_progress<T: Clone>(&self, driver: &mut Driver<T>, now: Duration) {
+        for validator in driver.get_connected_validators().iter() {
+            if self.links.take_frame_progress(validator.into()) {
+                driver.handle_frame_progress(now, validator);
+            }
+        }
     }
 
     pub fn send_frames(&self, frames: impl IntoIterator<Item = RequestFrame>) {
@@ -120,5 +147,36 @@ pub(crate) async fn sleep_until(clock: Clock, time: Option<Duration>) {
     match time {
         Some(time) => tokio::time::sleep_until(clock.to_instant(time)).await,
         None => pending().await,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorumpay_transport::{Listener, ListenerOptions, TransportError, connect};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn upload_on_a_slow_link_outlasts_the_default_send_timeout() {
+        // A loaded machine must not cause another timeout.
+        let set_long_timeouts = |options| ConnectionOptions {
+            handshake_timeout: Duration::from_mins(10),
+            receive_timeout: Duration::from_mins(10),
+            ..options
+        };
+        let key = SigningKey::from_seed(&[1; 32]);
+        let options = ListenerOptions::new(set_long_timeouts(VALIDATOR_OPTIONS));
+        let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), &key, options).unwrap();
+        let (endpoint, options) =
+            (listener.local_address().to_string(), set_long_timeouts(SLOW_LINK_OPTIONS));
+        let (connection, _unread_connection) = tokio::join!(
+            connect(&endpoint, key.get_public_key(), None, options),
+            listener.accept()
+        );
+        let (mut receiver, sender) = connection.unwrap();
+        while sender.try_send(vec![1; MAX_FRAME_BYTES].into()).is_ok() {}
+        let duration = VALIDATOR_OPTIONS.send_timeout + Duration::from_secs(2);
+        let result = tokio::time::timeout(duration, receiver.receive()).await;
+        assert!(!matches!(result, Ok(Err(TransportError::SendTimeout(_)))), "{result:?}");
     }
 }

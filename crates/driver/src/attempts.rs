@@ -31,6 +31,9 @@ pub type Submitters<T> = SmallVec<[Submitter<T>; 1]>;
 /// What all submissions of one transfer id share.
 pub struct Attempt<T> {
     submitters: Submitters<T>,
+    /// Until this time, the transfer or its certificate may be on a slow link, and no submitter
+    /// expires while a quorum is connected.
+    pub transit_deadline: Duration,
     /// Whether more than f validators have refused it. It then ends with its last submitter, unless
     /// `is_retrying`.
     is_refused: bool,
@@ -60,6 +63,7 @@ impl<T> Attempt<T> {
 }
 
 pub struct Attempts<T> {
+    timeout: Duration,
     attempts: HashMap<TransferId, Attempt<T>>,
     /// No deadline is more than [`MIN_SCAN_INTERVAL`] earlier.
     scan_time: Option<Duration>,
@@ -69,8 +73,9 @@ pub struct Attempts<T> {
 }
 
 impl<T: Clone> Attempts<T> {
-    pub fn new() -> Self {
+    pub fn new(timeout: Duration) -> Self {
         Self {
+            timeout,
             attempts: HashMap::default(),
             scan_time: None,
             overdue: HashSet::default(),
@@ -89,6 +94,7 @@ impl<T: Clone> Attempts<T> {
         context: &mut Context<T>,
         id: TransferId,
         submitter: Submitter<T>,
+        upload_time: Duration,
     ) -> bool {
         self.scan_time.get_or_insert(submitter.deadline);
         match self.attempts.entry(id) {
@@ -100,6 +106,7 @@ impl<T: Clone> Attempts<T> {
             Entry::Vacant(entry) => {
                 context.output.new_transfer_count += 1;
                 entry.insert(Attempt {
+                    transit_deadline: submitter.deadline + upload_time,
                     submitters: SmallVec::from_buf([submitter]),
                     is_refused: false,
                     is_unproductive: false,
@@ -122,6 +129,7 @@ impl<T: Clone> Attempts<T> {
     pub fn record_refusal(&mut self, context: &mut Context<T>, id: &TransferId) {
         let Some(attempt) = self.attempts.get_mut(id) else { return };
         (attempt.is_refused, attempt.is_retrying) = (true, false);
+        attempt.transit_deadline = attempt.transit_deadline.min(context.get_time() + self.timeout);
         self.record_unproductive(context, id);
     }
 
@@ -170,7 +178,11 @@ impl<T: Clone> Attempts<T> {
             return Vec::new();
         }
         let (now, mut expired, mut ended) = (context.get_time(), Vec::new(), Vec::new());
+        let is_quorum_connected = context.peers.get_connected().len() >= context.get_quorum();
         self.attempts.retain(|id, attempt| {
+            if is_quorum_connected && now < attempt.transit_deadline {
+                return true;
+            }
             let count = attempt.submitters.partition_point(|submitter| submitter.deadline <= now);
             if count > 0 && !attempt.is_refused && self.overdue.len() < MAX_OVERDUE_TRANSFERS {
                 self.overdue.insert(*id);

@@ -159,6 +159,12 @@ impl<T: Clone> Driver<T> {
         }
     }
 
+    /// Records that part of a response from `validator` has arrived. It has an effect only with a
+    /// [`DriverConfig::output_upload_time`].
+    pub fn handle_frame_progress(&mut self, now: Duration, validator: ValidatorIndex) {
+        self.transfers.handle_frame_progress(now, validator);
+    }
+
     pub fn handle_connected(&mut self, now: Duration, validator: ValidatorIndex) {
         self.context.peers.handle_connected(now, validator);
     }

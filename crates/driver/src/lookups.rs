@@ -16,7 +16,7 @@ use std::{
 };
 
 use quorumpay_protocol::{
-    Network, SignedTransfer, Slot, SlotEvidence, ValidatorIndex,
+    Network, SignedTransfer, Slot, SlotEvidence, TransferId, ValidatorIndex,
     access::SlotQuery,
     codec::get_encoded_length,
     cost::RequestClass,
@@ -25,9 +25,9 @@ use quorumpay_protocol::{
 use quorumpay_sansio::{Budget, PendingRequest, RequestTable};
 
 use crate::{
-    CertifiedTransfer, TransferClass, ValidatorSet, Verifier, candidate::Candidate,
-    certificate_search::CertificateSearch, context::Context, peers::REQUEST_LIFETIME,
-    request::Component,
+    CertifiedTransfer, DriverConfig, TransferClass, ValidatorSet, Verifier, candidate::Candidate,
+    certificate_search::CertificateSearch, config::estimate_upload_time, context::Context,
+    peers::REQUEST_LIFETIME, request::Component,
 };
 
 /// The first certificate of a batch costs q signature checks, so this rate takes at most about a third
@@ -48,6 +48,10 @@ const MAX_SLOTS_PER_REQUEST: usize = 256;
 const TARGET_RESPONSE_BYTES: usize = 384 << 10;
 /// A validator gets twice its latency plus this, because it may read its disk.
 const TIMEOUT_MARGIN: Duration = Duration::from_millis(100);
+/// On a slow link, a long certificate is overdue after this time without a byte.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(2);
+/// The lookups of an unconfirmed and of a confirmed hint can share a slow link.
+const MAX_CONCURRENT_DOWNLOADS: u32 = 2;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum LookupKind {
@@ -70,6 +74,8 @@ pub struct Lookup {
     /// The validators that answered without evidence.
     pub misses: ValidatorSet,
     pub deadline: Duration,
+    /// The latest timeout of its current request, however slowly the response arrives.
+    download_deadline: Duration,
 }
 
 impl Lookup {
@@ -118,6 +124,8 @@ pub struct Lookups {
     exhausted: Vec<Lookup>,
     results: Vec<(Lookup, LookupResult)>,
     timeout: Duration,
+    /// The time that one output of a certificate can take to arrive.
+    output_download_time: Duration,
     /// Indexed by [`LookupKind`].
     budgets: [Budget; 2],
     verifier: Verifier,
@@ -126,8 +134,11 @@ pub struct Lookups {
 }
 
 impl Lookups {
-    pub fn new(network: Arc<Network>, timeout: Duration) -> Self {
+    pub fn new(network: Arc<Network>, config: &DriverConfig) -> Self {
+        let validator_count = network.get_committee().get_size() as u32;
         Self {
+            output_download_time: config.output_upload_time * MAX_CONCURRENT_DOWNLOADS
+                / validator_count,
             verifier: Verifier::new(network.clone()),
             slot_limits: vec![MAX_SLOTS_PER_REQUEST; network.get_committee().get_size()],
             network,
@@ -138,7 +149,7 @@ impl Lookups {
             searches: BTreeMap::new(),
             exhausted: Vec::new(),
             results: Vec::new(),
-            timeout,
+            timeout: config.timeout,
             budgets: [CERTIFICATE_BUDGET, CONFLICT_BUDGET],
             rotation: 0,
         }
@@ -163,6 +174,7 @@ impl Lookups {
             last_source: None,
             misses: ValidatorSet::default(),
             deadline,
+            download_deadline: Duration::ZERO,
         };
         match &mut self.queues[kind as usize] {
             queue if queue.len() < lookup.get_queue_limit() => queue.push_back(lookup),
@@ -196,6 +208,26 @@ impl Lookups {
         self.overdue.match_response(id, validator)?;
         let Response::Certificate(Some(certificate)) = response else { return None };
         self.verifier.verify_certificate(&certificate)
+    }
+
+    /// Postpones the timeouts of the certificate requests to `validator`, from which part of a response
+    /// has arrived. Returns the transfer id and the timeout of each.
+    pub fn postpone_downloads(
+        &mut self,
+        now: Duration,
+        validator: ValidatorIndex,
+    ) -> Vec<(TransferId, Duration)> {
+        let mut postponed = Vec::new();
+        self.requests.update_deadlines(validator, |PendingRequest { deadline, state, .. }| {
+            // The request of a closed connection has the deadline 0.
+            if state[0].kind != LookupKind::Certificate || deadline.is_zero() {
+                return *deadline;
+            }
+            let deadline = (now + PROGRESS_TIMEOUT).min(state[0].download_deadline).max(*deadline);
+            postponed.push((state[0].candidate.id, deadline));
+            deadline
+        });
+        postponed
     }
 
     fn release_source(&mut self, validator: ValidatorIndex, lookups: &[Lookup]) {
@@ -332,11 +364,18 @@ impl Lookups {
         let estimate_latency = |class| context.peers.estimate_latency(now, class, validator);
         let latency =
             estimate_latency(RequestClass::Query).max(estimate_latency(RequestClass::Vote));
-        let timeout = now + 2 * latency + TIMEOUT_MARGIN;
+        let mut timeout = now + 2 * latency + TIMEOUT_MARGIN;
         let can_share = |lookup: &mut Lookup| lookup.sources.contains(validator);
         let mut lookups = Vec::from_iter(queue.pop_front());
         let request = match kind {
-            LookupKind::Certificate => Request::GetCertificate(lookups[0].build_query()),
+            LookupKind::Certificate => {
+                let output_count = lookups[0].candidate.transfer.transfer.get_outputs().len();
+                let download_time = estimate_upload_time(self.output_download_time, output_count);
+                lookups[0].download_deadline = timeout + download_time;
+                // On a slow link, the request queues behind the uploads to other validators.
+                timeout += download_time.min(PROGRESS_TIMEOUT);
+                Request::GetCertificate(lookups[0].build_query())
+            }
             LookupKind::Conflict => {
                 let slot_limit = self.slot_limits[usize::from(validator)];
                 for _ in 0..queue.len().min(slot_limit - 1) {

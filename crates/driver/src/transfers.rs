@@ -15,6 +15,7 @@ use crate::{
     attempts::{Attempt, Attempts, Submitter},
     cache::FinalCache,
     candidate::Candidate,
+    config::estimate_upload_time,
     context::Context,
     delivery::{Deliveries, DeliverySubscribers},
     lookups::{Lookup, LookupKind, LookupResult, Lookups},
@@ -38,6 +39,7 @@ pub struct Transfers<T> {
     /// The attempts that enter another batch at each time.
     retries: BTreeMap<Duration, Vec<TransferId>>,
     retry_budget: Budget,
+    output_upload_time: Duration,
     pub voting: Voting,
     pub lookups: Lookups,
     pub deliveries: Deliveries<T>,
@@ -46,13 +48,14 @@ pub struct Transfers<T> {
 impl<T: Clone> Transfers<T> {
     pub fn new(network: &Arc<Network>, config: &DriverConfig) -> Self {
         Self {
-            attempts: Attempts::new(),
+            attempts: Attempts::new(config.timeout),
             cache: FinalCache::new(config.cached_outputs),
             shed_lookups: LruCache::sparse(MAX_SHED_LOOKUPS),
             retries: BTreeMap::new(),
             retry_budget: RETRY_BUDGET,
+            output_upload_time: config.output_upload_time,
             voting: Voting::new(network.clone(), config),
-            lookups: Lookups::new(network.clone(), config.timeout),
+            lookups: Lookups::new(network.clone(), config),
             deliveries: Deliveries::new(config.timeout),
         }
     }
@@ -63,11 +66,12 @@ impl<T: Clone> Transfers<T> {
         submitter: Submitter<T>,
         candidate: Candidate,
     ) {
-        let id = candidate.id;
+        let (id, output_count) = (candidate.id, candidate.transfer.transfer.get_outputs().len());
+        let upload_time = estimate_upload_time(self.output_upload_time, output_count);
         if let Some(certified) = self.cache.find_transfer(&id) {
             context.output.unproductive.push(submitter.tag.clone());
             self.send_earlier_certificate(context, &[submitter], &certified);
-        } else if self.attempts.add_submitter(context, id, submitter) {
+        } else if self.attempts.add_submitter(context, id, submitter, upload_time) {
             let Some(sources) = self.shed_lookups.pop(&id) else {
                 return self.voting.push_transfer(candidate);
             };
@@ -94,6 +98,14 @@ impl<T: Clone> Transfers<T> {
             self.voting.remove_transfer(&late.get_id());
             let submitters = self.attempts.take_submitters(&late.get_id());
             self.send_earlier_certificate(context, &submitters, &late);
+        }
+    }
+
+    pub fn handle_frame_progress(&mut self, now: Duration, validator: ValidatorIndex) {
+        for (id, deadline) in self.lookups.postpone_downloads(now, validator) {
+            if let Some(attempt) = self.attempts.get_attempt_mut(&id) {
+                attempt.transit_deadline = attempt.transit_deadline.max(deadline);
+            }
         }
     }
 

@@ -51,7 +51,7 @@ impl<P: PartialEq, T> RequestTable<P, T> {
     pub fn update_deadlines(
         &mut self,
         peer: P,
-        get_deadline: impl Fn(&PendingRequest<P, T>) -> Duration,
+        mut get_deadline: impl FnMut(&PendingRequest<P, T>) -> Duration,
     ) {
         for request in self.requests.values_mut().filter(|request| request.peer == peer) {
             request.deadline = get_deadline(request);

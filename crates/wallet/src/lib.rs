@@ -37,6 +37,7 @@ mod network_time;
 mod other_copies;
 mod query_client;
 mod routes;
+mod shared_download;
 mod signer;
 mod wallet;
 mod worker;

@@ -34,7 +34,8 @@ pub async fn complete_copy_check<S: Store>(
     let (mut routes, start) = (RouteRotation::new(client, &address), Instant::now());
     while let Some(action) = machine.poll_copy_check(start.elapsed())? {
         let failure_count = machine.get_route_failure_count();
-        let result = perform_action(network.clone(), &signer, routes.select_client(), action).await;
+        let (client, signed_count) = (routes.select_client(), machine.count_signed_payments());
+        let result = perform_action(network.clone(), &signer, client, action, signed_count).await;
         machine.handle_result(start.elapsed(), result);
         if machine.get_route_failure_count() > failure_count {
             routes.advance_route();

@@ -18,7 +18,10 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{ActionResult, RequestError, StateQuery, StateReply, signer::AccountSigner};
+use crate::{
+    ActionResult, RequestError, StateQuery, StateReply, shared_download::SharedDownload,
+    signer::AccountSigner,
+};
 
 /// Covers two requests to the farthest validator, with retransmissions. Connecting has its own timeouts.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
@@ -52,11 +55,13 @@ impl SlotProofs<'_> {
 }
 
 /// Returns the validators' replies. A validator whose public port is full still serves listed gateways.
+/// `signed_count` is the number of payments in the wallet's open transfer.
 pub(crate) async fn collect_replies(
     network: &Network,
     signer: &AccountSigner,
     client: &Client,
     state_query: &StateQuery,
+    signed_count: usize,
 ) -> ActionResult {
     let (StateQuery { read, slot, .. }, proofs) =
         (state_query, SlotProofs { signer, signed: Mutex::default() });
@@ -66,7 +71,8 @@ pub(crate) async fn collect_replies(
     };
     let is_direct = client.get_config().route == Route::Direct;
     let query_timeout = if is_direct { DIRECT_QUERY_TIMEOUT } else { QUERY_TIMEOUT };
-    let replies = query_validators(network, &proofs, state_query, query_timeout).await;
+    let download = SharedDownload::new(network, if is_direct { signed_count } else { 0 });
+    let replies = query_validators(network, &proofs, &download, state_query, query_timeout).await;
     let forwarded =
         try_join(client.read_signed_accounts(slot.sender, slot.sequence, read.nonce), async {
             let mut report = client.query_signed_slot(*slot, proof, read.nonce).await;
@@ -103,7 +109,8 @@ pub(crate) async fn fetch_last_certificate(
     let read = ReadRequest { nonce: rand::random(), addresses: vec![slot.sender] };
     let state_query = StateQuery { read, slot, grace_period: Duration::MAX };
     let proofs = SlotProofs { signer, signed: Mutex::default() };
-    let replies = query_validators(network, &proofs, &state_query, QUERY_TIMEOUT).await;
+    let download = SharedDownload::new(network, 0);
+    let replies = query_validators(network, &proofs, &download, &state_query, QUERY_TIMEOUT).await;
     (replies.into_values().filter_map(|reply| Some(*reply.certificate?)))
         .find(|found| *found.transfer.get_slot() == slot && found.verify(network).is_ok())
 }
@@ -114,6 +121,7 @@ pub(crate) async fn fetch_last_certificate(
 async fn query_validators(
     network: &Network,
     proofs: &SlotProofs<'_>,
+    download: &SharedDownload<'_>,
     state_query: &StateQuery,
     query_timeout: Duration,
 ) -> BTreeMap<ValidatorIndex, StateReply> {
@@ -121,7 +129,8 @@ async fn query_validators(
     let mut queries =
         FuturesUnordered::from_iter(committee.iter_indexes().map(|validator| async move {
             let connection = ValidatorConnection::connect(network, validator, None).await.ok()?;
-            let reply = timeout(query_timeout, query_validator(connection, proofs, state_query));
+            let reply =
+                timeout(query_timeout, query_validator(connection, proofs, download, state_query));
             Some((validator, reply.await.ok()??))
         }));
     let (mut replies, quorum) = (BTreeMap::new(), committee.get_quorum());
@@ -139,6 +148,7 @@ async fn query_validators(
 async fn query_validator(
     connection: ValidatorConnection,
     proofs: &SlotProofs<'_>,
+    download: &SharedDownload<'_>,
     state_query: &StateQuery,
 ) -> Option<StateReply> {
     let query_slot = async |sequence, build_request: fn(SlotQuery) -> Request| {
@@ -165,7 +175,9 @@ async fn query_validator(
     };
     let mut certificate = None;
     if let Some(slot) = state_query.get_certificate_slot(&read.body) {
-        let response = query_slot(slot.sequence, Request::GetCertificate).await?;
+        let request = query_slot(slot.sequence, Request::GetCertificate);
+        let take_progress = || connection.take_response_progress();
+        let response = download.fetch_certificate(slot, request, take_progress).await?;
         let Response::Certificate(last) = response else { return None };
         certificate = last;
     }

@@ -38,7 +38,8 @@ pub(crate) async fn run_worker(
         }
         if let Some(action) = action {
             let network = machine.get_network().clone();
-            in_flight.set(perform_action(network, &signer, routes.select_client(), action).fuse());
+            let (client, signed_count) = (routes.select_client(), machine.count_signed_payments());
+            in_flight.set(perform_action(network, &signer, client, action, signed_count).fuse());
         }
     }
 }
@@ -48,6 +49,7 @@ pub(crate) async fn perform_action(
     signer: &AccountSigner,
     client: Client,
     action: Action,
+    signed_count: usize,
 ) -> ActionResult {
     match action {
         Action::Sign(id) => ActionResult::Sign(signer.sign_digest(id.0).await),
@@ -67,7 +69,7 @@ pub(crate) async fn perform_action(
             }
         }
         Action::QueryState(state_query) => {
-            collect_replies(&network, signer, &client, &state_query).await
+            collect_replies(&network, signer, &client, &state_query, signed_count).await
         }
         Action::ReadRecipients(request) => {
             ActionResult::ReadRecipients(client.read_signed_batch(request).await)

@@ -12,8 +12,8 @@ use crate::{
     verify_operations,
 };
 
-/// The largest output, of 107 bytes, at 256 kbit/s.
-const OUTPUT_UPLOAD_TIME: Duration = Duration::from_micros(3350);
+/// The largest output, of 107 bytes, at 256 kbit/s, and a fifth more for packet headers and idle time.
+const OUTPUT_UPLOAD_TIME: Duration = Duration::from_millis(4);
 
 /// Returns the time that a direct client allows for `output_count` outputs to reach all validators.
 pub fn estimate_direct_upload_time(network: &Network, output_count: usize) -> Duration {
@@ -46,7 +46,7 @@ impl DirectBackend {
             ..DriverConfig::default()
         };
         let driver = Driver::new(network.clone(), driver_config, rand::random());
-        let links = ValidatorLinks::start(&network, config.identity.as_ref());
+        let links = ValidatorLinks::start_on_slow_link(&network, config.identity.as_ref());
         Self { network, driver, links, unverified: Vec::new(), open_count: 0 }
     }
 }
@@ -76,6 +76,7 @@ impl Backend for DirectBackend {
                 self.driver.submit_operation(now, tag, operation);
             }
         }
+        self.links.report_frame_progress(&mut self.driver, now);
         let mut output = self.driver.poll(now);
         self.links.send_frames(output.frames);
         completions.append(&mut output.completions);

@@ -2,10 +2,10 @@
 
 use quorumpay_driver::{DriverConfig, Operation, Outcome, PendingReason, Reply};
 use quorumpay_protocol::{
-    Sequence, ValidatorIndex,
+    Sequence, SignedTransfer, ValidatorIndex,
     access::SlotProof,
     codec,
-    message::{RefusalReason, Rejection, Request, Response},
+    message::{ReadRequest, RefusalReason, Rejection, Request, Response},
     testing::TestNetwork,
 };
 use quorumpay_testkit::byzantine::VoteMutation;
@@ -183,21 +183,112 @@ fn slow_upload_is_not_repeated_for_resubmissions() {
     assert_eq!(simulation.get_certificate(resubmission).transfer, transfer.transfer);
 }
 
-/// Relays have certified the transfer during its upload, and its certificate takes 15 s to download.
-#[test]
-#[should_panic(expected = "known issue: the certificate was requested again")]
-fn known_issue_direct_payroll_repeats_its_slow_certificate_download() {
+/// A transfer of 100 outputs has 20 s to reach all four validators, and 10 s for its certificate.
+fn create_slow_link() -> (Simulation, SignedTransfer) {
     let config = DriverConfig { output_upload_time: to_duration(200), ..DriverConfig::default() };
-    let mut simulation = Simulation::with_config(4, config);
+    let simulation = Simulation::with_config(4, config);
     let transfer = simulation.sign_transfer(0, 0, &[(1, 1); 100]);
+    (simulation, transfer)
+}
+
+#[test]
+fn submitter_waits_for_a_slow_upload_only_while_a_quorum_is_connected() {
+    for is_connected in [true, false] {
+        let (mut simulation, transfer) = create_slow_link();
+        simulation.set_queueing_delay(0..4, 19_000);
+        let tag = simulation.submit_transfer(&transfer);
+        simulation.run_for(5000);
+        if is_connected {
+            simulation.run_for(15_000);
+            assert_eq!(simulation.get_certificate(tag).transfer, transfer.transfer);
+        } else {
+            simulation.disconnect_validators(2..4);
+            simulation.run_for(100);
+            let expected = Reply::Outcome(Outcome::Pending(PendingReason::NoQuorum));
+            assert_eq!(simulation.get_reply(tag), expected);
+        }
+    }
+}
+
+#[test]
+fn upload_time_does_not_delay_the_report_of_a_sequence_gap() {
+    let (mut simulation, _) = create_slow_link();
+    let tag = simulation.submit_transfer(&simulation.sign_transfer(0, 1, &[(1, 1); 100]));
+    simulation.run_for(2500);
+    let expected = Reply::Outcome(Outcome::Pending(PendingReason::SequenceGap));
+    assert_eq!(simulation.get_reply(tag), expected);
+}
+
+#[test]
+fn signed_read_has_time_for_the_upload_of_its_addresses() {
+    let (mut simulation, _) = create_slow_link();
+    simulation.set_queueing_delay(0..4, 8000);
+    let addresses = (0..100).map(TestNetwork::derive_address).collect();
+    let request = ReadRequest::new_partial([7; 16], addresses);
+    let tag = simulation.submit_operation(Operation::ReadSignedBatch(request));
+    simulation.run_for(9000);
+    assert!(matches!(simulation.get_reply(tag), Reply::SignedAccounts(_)));
+}
+
+/// Relays have certified the transfer during its upload. Its certificate takes `download_ms`, and its
+/// bytes arrive for `progress_ms`. Returns the tag of the submission.
+fn download_certificate(download_ms: u64, progress_ms: u64) -> (Simulation, usize) {
+    let (mut simulation, transfer) = create_slow_link();
     simulation.apply_transfer(0..4, &transfer);
-    simulation.submit_transfer(&transfer);
+    let tag = simulation.submit_transfer(&transfer);
     simulation.run_for(1);
-    simulation.set_queueing_delay(0..4, 15_000);
-    simulation.run_for(3000);
-    let request_count =
-        simulation.count_requests(|each| matches!(each, Request::GetCertificate(_)));
-    assert!(request_count <= 1, "known issue: the certificate was requested again");
+    simulation.set_queueing_delay(0..4, download_ms);
+    for _ in 0..progress_ms / 50 {
+        simulation.run_for(50);
+        for validator in (0..4).map(ValidatorIndex) {
+            simulation.driver.handle_frame_progress(simulation.now, validator);
+        }
+    }
+    (simulation, tag)
+}
+
+fn count_certificate_requests(simulation: &Simulation) -> usize {
+    simulation.count_requests(|each| matches!(each, Request::GetCertificate(_)))
+}
+
+#[test]
+fn first_byte_of_a_long_certificate_can_be_late() {
+    let (mut simulation, tag) = download_certificate(1500, 0);
+    simulation.run_for(1900);
+    simulation.get_certificate(tag);
+    assert_eq!(count_certificate_requests(&simulation), 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue: an upload of over a minute fails")]
+fn known_issue_upload_of_over_a_minute_fails() {
+    let (mut simulation, _) = create_slow_link();
+    simulation.set_queueing_delay(0..4, 75_000);
+    let tag = simulation.submit_transfer(&simulation.sign_transfer(0, 0, &[(1, 1); 400]));
+    simulation.run_for(80_000);
+    assert!(
+        matches!(simulation.get_reply(tag), Reply::Outcome(Outcome::Final(_))),
+        "known issue: an upload of over a minute fails"
+    );
+}
+
+#[test]
+fn certificate_that_keeps_arriving_is_requested_once() {
+    let (simulation, tag) = download_certificate(9000, 9500);
+    simulation.get_certificate(tag);
+    assert_eq!(count_certificate_requests(&simulation), 1);
+}
+
+#[test]
+fn silent_or_endless_certificate_download_times_out() {
+    for (progress_ms, silence_ms) in [(0, 2200), (1000, 2100), (10_500, 0)] {
+        let (mut simulation, tag) = download_certificate(60_000, progress_ms);
+        simulation.run_for(silence_ms);
+        assert!(matches!(
+            simulation.get_reply(tag),
+            Reply::Outcome(Outcome::Overloaded | Outcome::Pending(_))
+        ));
+    }
 }
 
 #[test]

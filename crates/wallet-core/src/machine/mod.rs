@@ -409,7 +409,7 @@ impl<S: Store> WalletMachine<S> {
     }
 
     /// Returns how many payments of the queue are proposed, pending or being signed.
-    fn count_signed_payments(&self) -> usize {
+    pub fn count_signed_payments(&self) -> usize {
         match (&self.in_flight, self.state.get_open_transfer()) {
             (_, Some(transfer)) | (Some(InFlight::Sign { transfer, .. }), _) => {
                 self.count_payments(transfer)
