@@ -1,15 +1,20 @@
-# A start on a copy of the data directory excludes the original (open)
+# A start on a copy of the data directory excluded the original
 
 **Found by** the simulator's seed 1863, after another fix had changed its schedule. A model that reviewed it reproduced it on real processes, also with 0.3.0.
 
 **Symptom.** A wrong path named a copy of the data directory that had every commit, and an older snapshot. A start on it failed in a sync. With the path corrected,
-the validator entered standby: "archive locks has 0 entries, expected at least 2". Nothing is lost, because the copy is intact and starts without a recovery.
+the validator entered standby: "archive locks has 0 entries, expected at least 2". Nothing was lost, because the copy is intact and starts without a recovery.
 
-**Cause.** The copy matches the watermark, so it is a valid log. A start truncates the archives to its snapshot, and the original's newer snapshot needs more entries.
+**Cause.** The copy matches the watermark, so it is a valid log. A start truncated the archives to its snapshot, and the original's newer snapshot needs more entries.
 
-**No fix was tried.** The start cannot know of the other directory, so it would have to retain the truncated entries at every start.
+**Fix.** `Archive::open_for_replay` verifies the entries after the snapshot, and truncates only from the first damaged one. The replay overwrites the others with the same bytes,
+so neither a kill nor a power loss changes them. Entries that the log lacks are removed after the replay.
 
-**The simulator** already kept a directory on which a start had completed without a recovery. It now also keeps an intact copy on which a start has failed, and requires that
-the next start needs no recovery. A reviewer found that exemption wider than the bug, so it applies only if an archive is now too short for the original.
+**Unchanged.** Beside the archives of an incomplete recovery, a start still truncates a copy, because `retained.*` may link the files.
 
-**Expected failure.** `known_issue_interrupted_start_on_a_copy_with_an_older_snapshot_excludes_the_original`.
+**Rejected.** Retaining the archives at every start copies their last segments. Skipping the kept entries would leave the pages of a failed `fdatasync` unwritten.
+
+**Tests.** `original_returns_after_any_step_of_a_start_on_a_copy_with_an_older_snapshot`, `replay_keeps_every_entry_through_a_power_loss_at_any_step` and
+`replay_replaces_a_longer_different_or_damaged_tail`. The simulator's exemption for this case is removed.
+
+**Cost.** A start reads the archive entries after the snapshot once. That time was not measured.

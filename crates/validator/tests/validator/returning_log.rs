@@ -485,8 +485,7 @@ fn log_of_release_0_3_resumes_beside_a_lost_disk() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a start truncates the archives to a copy's snapshot")]
-fn known_issue_interrupted_start_on_a_copy_with_an_older_snapshot_excludes_the_original() {
+fn original_returns_after_any_step_of_a_start_on_a_copy_with_an_older_snapshot() {
     let mut cluster = Cluster::start(4, 1);
     let old_data = cluster.nodes[0].data.save_image();
     apply_transfer_with_snapshot(&mut cluster);
@@ -505,5 +504,5 @@ fn known_issue_interrupted_start_on_a_copy_with_an_older_snapshot_excludes_the_o
         cluster.nodes[0].data.load_image(&images[0]);
         verify_files().is_ok()
     });
-    assert!(can_return, "known issue: a start truncates the archives to a copy's snapshot");
+    assert!(can_return);
 }
