@@ -117,6 +117,8 @@ pub fn create_backup(
 
 /// The step that [`restore_backup`] takes next.
 pub enum RestoreStep<'a> {
+    /// It reverts an earlier, interrupted restore, and removes that one's pending markers.
+    Revert,
     /// It renames the original files, with this prefix `discarded.N.`.
     Discard(&'a str),
     /// It copies the backup. The undo of the restore removes each `archive.*` from here on.
@@ -142,6 +144,7 @@ pub fn restore_backup(
         Ok(disk.sync_directory()?)
     };
     let state = RestoreState::new(&*disks.data, archives.iter().map(|(disk, _)| *disk));
+    prepare_restore(RestoreStep::Revert)?;
     state.undo_pending_restore()?;
     state.remove_pending_markers()?;
     let new_prefix = choose_discard_prefix(state.get_disks(), &[""])?;

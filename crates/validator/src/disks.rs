@@ -106,13 +106,20 @@ impl Disks {
 
     fn prepare_restore(&self, step: RestoreStep) -> Result<(), StorageError> {
         let truncated = RecordCountMarker::for_truncated_archives(&*self.archive);
-        let RestoreStep::Discard(discard_prefix) = step else {
-            // The backup's archives may fit a rolled-back log that the original ones refute.
-            self.mark_archives_rebuilt(0)?;
-            return Ok(truncated.remove_file()?);
+        let discard_prefix = match step {
+            RestoreStep::Revert => {
+                // An earlier release would complete the recovery without removing the markers.
+                Log::upgrade_format(&self.get_log_disks())?;
+                // The interrupted restore may have used another data directory.
+                return self.resolve_archive_markers(true);
+            }
+            RestoreStep::Discard(discard_prefix) => discard_prefix,
+            RestoreStep::Copy => {
+                // The backup's archives may fit a rolled-back log that the original ones refute.
+                self.mark_archives_rebuilt(0)?;
+                return Ok(truncated.remove_file()?);
+            }
         };
-        // An earlier release would complete the recovery without removing the markers.
-        Log::upgrade_format(&self.get_log_disks())?;
         RecordCountMarker::for_archives(&*self.archive).copy_file(discard_prefix)?;
         RecordCountMarker::for_recovered_archives(&*self.archive).copy_file(discard_prefix)?;
         truncated.copy_file(discard_prefix)?;

@@ -1030,6 +1030,23 @@ fn intact_log_returns_if_starts_on_a_wrong_data_directory_surround_the_undo_of_a
 }
 
 #[test]
+fn intact_log_returns_if_a_restore_into_a_wrong_data_directory_follows_a_killed_one_and_is_undone()
+{
+    let (mut cluster, backup) = stop_with_longer_backup();
+    interrupt_restores(&mut cluster, &backup, |cluster| {
+        let (node, [data, ..]) = (&cluster.nodes[0], cluster.save_images(0));
+        node.data.wipe();
+        restore_backup(cluster, &backup).unwrap();
+        undo_restore(cluster, str::from_utf8(&node.data.save_image()["log.restored"]).unwrap());
+        node.data.load_image(&data);
+        if data.contains_key("log.restored") {
+            undo_restore(cluster, "discarded.1.");
+        }
+        assert_eq!(open_store(cluster).unwrap().validator.get_status().phase, Phase::Checking);
+    });
+}
+
+#[test]
 fn check_passes_without_any_modification_while_a_start_would_revert_a_restore() {
     for directory_index in [0, 1] {
         kill_restore_and_starts_on_wrong_directory(

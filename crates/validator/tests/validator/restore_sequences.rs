@@ -121,10 +121,12 @@ impl Search {
         self.get_disks(RIGHT_PATHS).verify_files(self.cluster.test.network.get_id()).is_ok()
     }
 
-    /// If the check passes, docs/runbook.md asks for no undo, and the operator starts the validator.
+    /// If the check passes, docs/runbook.md asks for no undo. The operator then starts the validator, unless
+    /// the restore has copied nothing.
     fn undo_restore(&self, state: &State) {
         let Some((paths, prefix)) = &state.restore else { return };
         match self.passes_check() {
+            true if !self.disks[paths[0]].save_image().contains_key("log.restored") => {}
             true => drop(self.start_validator(RIGHT_PATHS).unwrap()),
             false => undo_restore_on(paths.map(|index| &self.disks[index]), prefix),
         }
@@ -136,8 +138,8 @@ impl Search {
             let (number, _) = name.strip_prefix("discarded.")?.split_once('.')?;
             Some(format!("discarded.{number}."))
         };
-        // A restore removes the stale pending markers of an archive directory, and may reuse their prefix.
-        let names = names.filter(|name| !name.ends_with("restore.pending"));
+        // A restore first resolves the pending markers of an earlier one, and may reuse their prefix.
+        let names = names.filter(|name| !name.contains("restore"));
         let [data, archive] = paths.map(|index| &self.disks[index] as &dyn Disk);
         let marked_prefix = RestoreState::new(data, [archive]).find_discard_prefix().unwrap();
         names.filter_map(parse_prefix).chain(marked_prefix).collect()
@@ -160,7 +162,7 @@ impl Search {
                 let old_prefixes = self.list_discard_prefixes(paths);
                 let result = disks.restore_backup(Arc::new(backup), None).map(drop);
                 self.machine.cancel_power_loss();
-                let new_prefix = (&self.list_discard_prefixes(paths) - &old_prefixes).pop_first();
+                let new_prefix = (&self.list_discard_prefixes(paths) - &old_prefixes).pop_last();
                 restore = new_prefix.map(|prefix| (paths, prefix));
                 result
             }
