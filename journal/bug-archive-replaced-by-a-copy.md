@@ -26,6 +26,16 @@ snapshot itself still ends the process, with the name: the installed state is th
 
 **Cost.** Up to 128 `open` and 256 `stat` calls a second, off the commit path. While a file is replaced, the log grows, and a validator that needs a checkpoint stays behind.
 
-**Open.** A copy that lacks entries of the last snapshot costs a recovery: `known_issue_copy_of_an_archive_file_from_before_the_snapshot_needs_a_recovery`.
-The validator reports the replacement and gives no wrong answer, and it counts as one lost disk. Writing the open original back was not built. It would cover only the newest
-32 segments of a process that still runs, and it would rename over a file that the operator may still be copying, or that is the only copy of another log's archive.
+## An old copy cost a recovery
+
+A copy that lacked entries of the last snapshot made the restart a recovery.
+
+**Fix.** The validator appends the missing bytes from its open file, if the copy is a prefix of that and has no other name. It renames and overwrites nothing, because the operator
+may still be copying, or the file may be the only copy of another log's archive. The copy still counts as replaced, so the advice to restart stays.
+
+**Tests.** `copies_of_archive_files_from_before_the_snapshot_are_completed_and_need_no_recovery` and `replacement_with_other_contents_or_a_second_name_is_not_modified`.
+
+**Cost.** The maintenance thread reads each such copy once, and writes the rest.
+
+**Open.** This covers the newest 32 segments of a process that still runs a second later. It covers neither a file that is overwritten in place, whose bytes are gone, nor a deleted one:
+`known_issue_deleted_archive_file_needs_a_recovery`. Recreating that would take the name from an original that the operator has only moved.
