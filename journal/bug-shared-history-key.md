@@ -12,7 +12,8 @@ The position then advances only when that many have acknowledged, to their minim
 **Tests.** `stopped_process_keeps_its_records_while_another_with_its_key_advances`, and the others in `crates/validator/src/consumer_position.rs`.
 
 **Open.** The validator needs up to three acknowledgments of each process, and forgets the count when it restarts: `known_issue_restart_forgets_a_stopped_process_that_shares_a_key`.
-Until then, it receives the same requests as from one consumer. A stored count would not cover that time either, and an operator could not retire a process by a restart.
+The finder's script stops an exporter 4 s after the start, and a model that reviewed the fix still saw it fail in 1 of 2 runs. With a stop after 12 s, it passed.
+Before those acknowledgments, the validator receives the same requests as from one consumer. A stored count would not cover that time either, and an operator could not retire a process by a restart.
 
 **Rejected.** A lock on the key file misses a copied key, and refuses two exporters that read different validators. A position for each connection would stop pruning for ever after a reconnection.
 
