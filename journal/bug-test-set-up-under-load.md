@@ -18,3 +18,7 @@ Requiring every slot of a stalled run to be certified failed, because only 23 of
 **The validator's test.** `unfinished_frames_do_not_exhaust_a_validator` sends up to 6 GB through TLS while its later clients connect. On one core
 beside 0, 3 and 7 busy loops, its slowest handshake took 0.7, 1.3 and 3.7 s. Beside 12, two of three runs failed, and each error was the handshake
 timeout of 5 s. A thread of its own for each client's handshake did not help: again two of three failed. The test is unchanged.
+
+**Three workload tests.** A CI run at a lowered priority and a load average of 130 to 180 failed that test and three in `workloads.rs`. Every audit passed.
+In one, 75 of 1,856 payments became final after the drain of 5 s, with a maximum latency of 5.5 s. In one, no attacked slot's certificate had been pruned yet, which
+the test requires as coverage. In one, an attacked slot was certified once, which is safe; probably a relay had completed a transfer whose conflict was late. These tests are unchanged too.

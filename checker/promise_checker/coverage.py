@@ -60,6 +60,7 @@ def count_coverage(record: Record) -> dict[str, int]:
         **{f"{name} replies to an owner": attempts[name, True, True] for name in INTERFACES},
         "wallet refusals": outcomes["insufficient_funds"] + outcomes["key_conflict"],
         "outdated wallet copies": outcomes["needs_restore"],
+        "restores without a repeat": record.complete_first_restore_count,
         "opening fees": sum(
             transfer.outputs[-1].memo == OPENING_FEE_MEMO
             for transfer, _ in filter(None, record.indexed_certificates.values())

@@ -221,6 +221,8 @@ class Record:
     gateway_reads: list[SignedRead] = field(default_factory=list)
     quorum_reads: list[QuorumRead] = field(default_factory=list)
     wallet_calls: list[WalletCall] = field(default_factory=list)
+    complete_first_restore_count: int = 0
+    """Outdated wallet copies whose first restore left no transfer missing."""
     feed_pages: list[FeedPage] = field(default_factory=list)
     access_attempts: list[AccessAttempt] = field(default_factory=list)
     rounds: list[Round] = field(default_factory=list)

@@ -133,7 +133,11 @@ class CommandWallet(Wallet):
         copy.rename(self.directory)
         refused = outputs[0]._replace(memo=f"{key} from a copy".encode())
         await self.call_pay(f"{key}-copy", [refused], "needs_restore")
-        await wait_until(self.restore_store)
+        if await self.restore_store():
+            self.client.record.complete_first_restore_count += 1
+        else:
+            # After a timeout, the next order is refused, which violates its expected outcome.
+            await wait_until(self.restore_store)
         return outcome
 
     async def restore_store(self) -> bool:
