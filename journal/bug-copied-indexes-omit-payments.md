@@ -17,3 +17,10 @@ Rebuilding the indexes whenever `synced_end` is absent was rejected, because suc
 **Where else.** The log's commits go through its journals, and a start checks the record before each journal. A copy during a journal's rotation was not run.
 
 **Cost.** One entry in each table for each flush, and four reads at a start. Indexes of earlier releases are rebuilt anyway.
+
+## With `retention_s`
+
+A model that reviewed the fix found the same mistake in the log, also in 0.3.0. An expiry writes the new start into a table, and then deletes the records through the journal.
+A copy with the old table and the new journal was ready, and counted 436 to 451 of 466 credits in 5 of 10 runs. Four others answered 500.
+
+The counts of the deleted records are lost in such a copy, so a start refuses a log whose deletions pass its start: `log_with_deletions_beyond_its_start_is_refused`.

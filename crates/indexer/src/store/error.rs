@@ -39,6 +39,12 @@ pub enum StoreError {
          delete its `log/synced_end`"
     )]
     LostRecord(u64),
+    #[error(
+        "the store is corrupt: the log starts at record {start}, but {deleted_count} records are \
+         deleted, as in a copy of a running indexer with `retention_s`; restore a copy of a stopped \
+         one, or start with an empty `data_directory`"
+    )]
+    LostExpiry { deleted_count: u64, start: u64 },
     #[error("{0} is absent or empty; mount its volume, or start with an empty `data_directory`")]
     AbsentLog(PathBuf),
     #[error(

@@ -122,6 +122,9 @@ impl RecordLog {
     pub(in crate::store) fn delete_expired_records(&self) -> Result<()> {
         let numbers =
             [self.load_metadata(DELETED_COUNT_KEY)?, self.start.read().get_record_count()];
+        if numbers[0] > numbers[1] {
+            return Err(StoreError::LostExpiry { deleted_count: numbers[0], start: numbers[1] });
+        }
         let positions = numbers.map(|number| Position::new(number, 0, 0).0);
         // Without the sync, a flush of the metadata could make the count durable before the deletions.
         let mut batch = self.database.batch().durability(Some(PersistMode::SyncData));
@@ -146,9 +149,37 @@ fn build_mark_key(time_ms: u64) -> String {
 #[cfg(test)]
 mod tests {
     use fjall::AbstractTree;
+    use quorumpay_http::HttpConfig;
     use quorumpay_protocol::testing::TestNetwork;
 
-    use crate::store::{RecordOrigin, tests::open_store};
+    use super::START_KEY;
+    use crate::{
+        Config,
+        store::{HistoryStore, RecordOrigin, StoreError, tests::open_store},
+    };
+
+    /// A copy of a running indexer can have the tables from before an expiry, and the journal from after it.
+    #[test]
+    fn log_with_deletions_beyond_its_start_is_refused() {
+        let (directory, keys) = (tempfile::tempdir().unwrap(), TestNetwork::new(4, &[1]));
+        let http = HttpConfig::new(([127, 0, 0, 1], 0).into());
+        let mut config = Config::new("".into(), "".into(), directory.path().into(), http);
+        config.buffered_payments = 1.try_into().ok();
+        let open_store = || HistoryStore::open(&config, *keys.network.get_id(), Default::default());
+        for sequence in 0..3 {
+            let record = keys.certify_batch(&[keys.sign_transfer(0, sequence, &[(1, 1)])]);
+            let records = vec![record.verify(&keys.network).unwrap()];
+            open_store().unwrap().commit_records(records, RecordOrigin::Source).unwrap();
+        }
+        assert!(open_store().unwrap().get_log().expire_records(1).unwrap());
+        open_store().unwrap().get_log().gaps.remove(START_KEY).unwrap();
+        for _ in 0..2 {
+            let error = open_store().err();
+            let is_refused =
+                matches!(error, Some(StoreError::LostExpiry { deleted_count: 1, start: 0 }));
+            assert!(is_refused, "{error:?}");
+        }
+    }
 
     /// Otherwise the database would delete neither the journal with the deletion nor any later one.
     #[test]
