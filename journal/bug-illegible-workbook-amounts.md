@@ -77,7 +77,10 @@ accepted before. The eight with a translucent picture, or one beside the amounts
 - A picture with an alpha channel can be a screenshot or a stamp. Only its pixels over the digits tell which, and where the digits are depends on the
   reader's fonts. We built no decoder for the case that every pixel is opaque: `known_issue_amount_under_a_picture_with_an_alpha_channel`.
 - The bands of `TableStyleMedium8` and `22` alternate between a light gray and one on which white is legible: `known_issue_white_amount_in_a_gray_table`.
-- A narrow column clips a text only if it does not wrap, and the neighbor on the side of its overflow is not empty. We did not attempt that:
-  `known_issue_text_amount_that_the_next_cell_clips`.
 
 **Cost.** Up to eight image headers of 1 MiB are read.
+
+## Clipped texts
+
+A model that tested the clients had the text `14200.50` paid from a column that displayed `142`. The width check now covers a text that does not wrap,
+if a cell on the side of its overflow is not empty: `text_amount_that_a_neighbor_clips_is_an_error` replaces the expected failure.

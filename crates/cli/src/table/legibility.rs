@@ -196,11 +196,19 @@ impl ColumnLegibility {
             rows.as_ref().is_some_and(|rows| rows.contains(&row.number))
         };
 
-        if let (CellKind::Number(value), Some(width)) = (cell.kind, self.width) {
-            // `General` drops decimal places to fit, which is harmless down to cents.
-            let displayed = match cell.format.as_deref() {
-                None => format!("{value:.2}").trim_end_matches('0').trim_end_matches('.').into(),
-                format => display_number(value, format).ok()?,
+        if let Some(width) = self.width {
+            let has_neighbor = (style.overflow_offsets.iter())
+                .filter_map(|&offset| row.cells.get(self.column.checked_add_signed(offset)?))
+                .any(|text| !text.is_empty());
+            let displayed = match (cell.kind, cell.format.as_deref()) {
+                // `General` drops decimal places to fit, which is harmless down to cents.
+                (CellKind::Number(value), None) => {
+                    format!("{value:.2}").trim_end_matches('0').trim_end_matches('.').into()
+                }
+                (CellKind::Number(value), format) => display_number(value, format).ok()?,
+                // A text extends over an empty neighbor.
+                (CellKind::Text, _) if has_neighbor => String::from_utf8_lossy(text).into_owned(),
+                _ => String::new(),
             };
             let widths = displayed.chars().map(|character| match character {
                 '0'..='9' => 1.0,

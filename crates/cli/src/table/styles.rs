@@ -47,6 +47,8 @@ pub struct CellStyle {
     pub fill: Option<Option<Color>>,
     /// In digits of the default font. It is 0 for text that is rotated, or shrinks to fit.
     pub min_digit_width: f64,
+    /// The offsets of the columns over which a long text extends. It is empty for a text that wraps.
+    pub overflow_offsets: &'static [isize],
 }
 
 #[derive(Clone, Default)]
@@ -151,11 +153,20 @@ impl Styles {
             }
             (Section::CellStyles, "alignment", ..) => {
                 let is_set = |name| is_attribute_set(element, name);
-                if let Some(style) = self.cell_styles.last_mut()
-                    && (is_set("shrinkToFit") || is_set("textRotation"))
-                {
+                let Some(style) = self.cell_styles.last_mut() else { return };
+                if is_set("shrinkToFit") || is_set("textRotation") {
                     style.min_digit_width = 0.0;
                 }
+                let vertical = get_attribute(element, "vertical");
+                let wraps = is_set("wrapText")
+                    || matches!(vertical.as_deref(), Some("justify" | "distributed"));
+                style.overflow_offsets = match get_attribute(element, "horizontal").as_deref() {
+                    _ if wraps => &[],
+                    None | Some("general" | "left") => &[1],
+                    Some("right") => &[-1],
+                    Some("center") => &[-1, 1],
+                    Some(_) => &[],
+                };
             }
             _ => {}
         }
@@ -172,6 +183,7 @@ impl Styles {
             font_color: font.and_then(|font| font.color),
             fill: self.fills.get(parse_index("fillId")).copied().flatten(),
             min_digit_width: digit_width.unwrap_or(MIN_TYPEFACE_RATIO),
+            overflow_offsets: &[1],
         }
     }
 

@@ -61,7 +61,8 @@ fn build_workbook(sheets: &[(&str, &str, &str)]) -> Vec<u8> {
          <xf numFmtId='164'/><xf numFmtId='59'/><xf numFmtId='165'/><xf fontId='1'/>\
          <xf fontId='1' fillId='1'/><xf fontId='1' fillId='2'/><xf fontId='1' numFmtId='168'/>\
          <xf numFmtId='169'/><xf><alignment shrinkToFit='1'/></xf><xf fontId='2'/>\
-         <xf fontId='3' fillId='3'/><xf fillId='3'/></cellXfs>\
+         <xf fontId='3' fillId='3'/><xf fillId='3'/>\
+         <xf><alignment horizontal='right'/></xf></cellXfs>\
          <dxfs><dxf><font/></dxf><dxf><numFmt numFmtId='166' formatCode='0.0,'/></dxf>\
          <dxf><numFmt numFmtId='167' formatCode='#,##0.00'/></dxf>\
          <dxf><font><color theme='0'/></font></dxf></dxfs></styleSheet>";
@@ -348,10 +349,22 @@ fn narrow_default_width_applies_to_a_column_without_its_own() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an illegible amount is paid")]
-fn known_issue_text_amount_that_the_next_cell_clips() {
-    let result = parse_sheet("$A|14200.50|May~<cols><col min='2' max='2' width='3'/></cols>");
-    assert!(result.is_err(), "known issue: an illegible amount is paid");
+fn text_amount_that_a_neighbor_clips_is_an_error() {
+    let (shrinking, right_aligned) = (11, 15);
+    for (style_index, memo, width, is_valid) in [
+        (0, "|May", 3, false),
+        (0, "|May", 8, true),
+        (0, "", 3, true),
+        (shrinking, "|May", 3, true),
+        (right_aligned, "", 3, false),
+    ] {
+        let cells =
+            format!("<c s='{style_index}' t='inlineStr'><is><t>14200.50</t></is></c>{memo}");
+        let result =
+            parse_sheet(&format!("$A|{cells}~<cols><col min='2' max='2' width='{width}'/></cols>"));
+        assert_eq!(result.is_ok(), is_valid, "{cells} {width}: {result:?}");
+        assert!(result.err().is_none_or(|message| message.contains("widen the column")));
+    }
 }
 
 #[test]
