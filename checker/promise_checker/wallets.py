@@ -135,9 +135,8 @@ class CommandWallet(Wallet):
         await self.call_pay(f"{key}-copy", [refused], "needs_restore")
         if await self.restore_store():
             self.client.record.complete_first_restore_count += 1
-        else:
-            # After a timeout, the next order is refused, which violates its expected outcome.
-            await wait_until(self.restore_store)
+        elif not await wait_until(self.restore_store):
+            raise RuntimeError(f"the restores of wallet {self.name} leave a transfer missing")
         return outcome
 
     async def restore_store(self) -> bool:
