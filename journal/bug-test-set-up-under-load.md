@@ -22,3 +22,5 @@ timeout of 5 s. A thread of its own for each client's handshake did not help: ag
 **Three workload tests.** A CI run at a lowered priority and a load average of 130 to 180 failed that test and three in `workloads.rs`. Every audit passed.
 In one, 75 of 1,856 payments became final after the drain of 5 s, with a maximum latency of 5.5 s. In one, no attacked slot's certificate had been pruned yet, which
 the test requires as coverage. In one, an attacked slot was certified once, which is safe; probably a relay had completed a transfer whose conflict was late. These tests are unchanged too.
+A second run at a load average of 190 failed two workload tests. Each such test runs a whole network under load, so `.config/nextest.toml` now counts it as four threads, which runs fewer other
+tests beside it. That does not protect it from other programs' load.
