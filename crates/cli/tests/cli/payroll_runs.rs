@@ -349,6 +349,6 @@ fn resumed_row_is_reported_as_paid_although_the_new_rows_lack_funds() {
         shell.run_command("wallet pending --wallet firm")["unfinished"][0].is_object()
     }));
     let options = "may --only-new-rows --results results.csv";
-    shell.expect_error(5, &prepare_payroll(&shell, &rows, options));
+    shell.expect_error(1, &prepare_payroll(&shell, &rows, options));
     assert_eq!(read_row_statuses(&shell), ["paid", "unpaid"]);
 }

@@ -472,7 +472,9 @@ fn dry_run_reserves_the_funds_of_unfinished_payments() {
     let dry_run = "wallet payroll may.csv --run-id may --dry-run --wallet alice";
     shell.run_command(dry_run);
     enqueue_payments(&shell, "alice", &shell.create_wallet("bob"), &["a"]);
-    shell.expect_error(5, dry_run);
+    let message = shell.expect_error(5, dry_run);
+    assert!(message.contains("the balance is 1.000000"), "{message}");
+    assert!(message.contains("includes 0.000005 of unfinished payments"), "{message}");
 }
 
 #[test]
@@ -496,13 +498,19 @@ fn prepare_device_payroll(shell: &Shell) -> (String, String) {
     (shop, pay)
 }
 
+/// Queues the first rows of the run `may` in `wallet`, as a killed payroll does.
+fn enqueue_rows(shell: &Shell, wallet: &str, recipient: &str, coin_amounts: &[u64]) {
+    let format_key = |index| format!("payroll-ee4d988c65de860fabbfbcd27f73d50b-{index}");
+    let keys = Vec::from_iter((0..coin_amounts.len()).map(format_key));
+    let amounts = coin_amounts.iter().map(|coins| Amount(coins * 1_000_000));
+    enqueue_amounts(shell, wallet, recipient, keys.iter().map(String::as_str).zip(amounts));
+}
+
 #[test]
 fn payroll_reports_the_rows_that_it_has_paid_before_its_funds_ran_out() {
     let shell = Shell::start_devnet();
     let (shop, pay) = prepare_device_payroll(&shell);
-    let keys = [0, 1].map(|index| format!("payroll-ee4d988c65de860fabbfbcd27f73d50b-{index}"));
-    let amounts = [(&*keys[0], Amount(40_000_000)), (&*keys[1], Amount(41_000_000))];
-    enqueue_amounts(&shell, "phone", &shop, amounts);
+    enqueue_rows(&shell, "phone", &shop, &[40, 41]);
     shell.run_command(&pay);
     shell.wait_for_balance("shop", 52);
     let payroll = "wallet payroll may.csv --run-id may --wallet phone";
@@ -510,6 +518,52 @@ fn payroll_reports_the_rows_that_it_has_paid_before_its_funds_ran_out() {
     let message = shell.expect_error(1, &format!("{payroll} --yes"));
     assert!(message.contains("paid 40.000000 in 1 other row(s)"), "{message}");
     assert!(!message.contains("nothing was signed"), "{message}");
+    // `--only-new-rows` would skip the unpaid row, and the command has no `--results`.
+    assert!(!message.contains("--"), "{message}");
+}
+
+#[test]
+fn payroll_that_pays_its_queued_rows_but_no_new_row_exits_with_1() {
+    let shell = Shell::start_devnet();
+    let (alice, bob) = (shell.create_funded_wallet("alice", 10), shell.create_wallet("bob"));
+    enqueue_rows(&shell, "alice", &bob, &[9]);
+    shell.write_file("may.csv", format!("address,amount\n{bob},9\n{alice},2\n"));
+    let payroll = "wallet payroll may.csv --run-id may --wallet alice --yes --only-new-rows";
+    let message = shell.expect_error(1, payroll);
+    assert!(message.contains("1 row(s) of 2.000000 in total are unpaid"), "{message}");
+    assert!(message.contains("paid 9.000000 in 1 other row(s)"), "{message}");
+    assert!(!message.contains("nothing was signed"), "{message}");
+    shell.wait_for_balance("bob", 9);
+}
+
+#[test]
+fn dry_run_states_the_total_of_all_rows_and_the_account_balance() {
+    let shell = Shell::start_devnet();
+    let alice = shell.create_funded_wallet("alice", 5);
+    let bob = shell.create_funded_wallet("bob", 1);
+    enqueue_rows(&shell, "alice", &bob, &[4, 2]);
+    shell.write_file("may.csv", format!("address,amount\n{bob},4\n{bob},2\n{alice},3\n"));
+    let dry_run = "wallet payroll may.csv --run-id may --wallet alice --dry-run --only-new-rows";
+    let message = shell.expect_error(5, dry_run);
+    assert!(message.contains("9.000000 is needed and the balance is 5.000000"), "{message}");
+}
+
+#[test]
+fn dry_run_counts_one_opening_fee_for_each_recipient_of_queued_rows() {
+    let shell = Shell::start_devnet();
+    let (alice, bob) = (shell.create_funded_wallet("alice", 6), shell.create_wallet("bob"));
+    enqueue_rows(&shell, "alice", &bob, &[4, 2]);
+    shell.write_file("may.csv", format!("address,amount\n{bob},4\n{bob},2\n"));
+    let payroll = "wallet payroll may.csv --run-id may --wallet alice";
+    let message = shell.expect_error(5, &format!("{payroll} --dry-run"));
+    assert!(message.contains("6.000000 and opening fees of 0.010000 are needed"), "{message}");
+
+    shell.run_command(&format!(
+        "wallet pay --wallet devnet/wallets/treasury --to {alice} --amount 2"
+    ));
+    shell.wait_for_balance("alice", 8);
+    shell.write_file("may.csv", format!("address,amount\n{bob},4\n{bob},2\n{alice},1.99\n"));
+    shell.run_command(&format!("{payroll} --dry-run --only-new-rows"));
 }
 
 #[test]

@@ -261,20 +261,48 @@ impl<'a> Run<'a> {
         if account.next_sequence > progress.next_sequence {
             self.check_later_transfers(machine)?;
         }
-        // The unfinished payments leave first. After their slot, the balance reflects the signed ones.
+        // After their slot, the balance reflects the signed payments.
         let is_slot_open = account.next_sequence <= machine.get_progress().next_sequence;
         let unfinished =
             machine.list_unfinished().into_iter().filter(|each| is_slot_open || !each.is_signed);
+        self.check_total_funds(machine, unfinished.map(|each| each.payment), account.balance)
+    }
+
+    /// Fails unless `balance` covers the `unfinished` payments, the unpaid rows, and the fees of both.
+    fn check_total_funds(
+        &self,
+        machine: &mut WalletMachine<FileStore>,
+        unfinished: impl Iterator<Item = Payment>,
+        balance: Amount,
+    ) -> CommandResult {
+        let add_amounts = |left: Amount, right: Amount| Amount(left.0.saturating_add(right.0));
         let row_keys = BTreeSet::from_iter(self.payments.values().map(|payment| &payment.key));
-        let mut balance = account.balance;
-        for Payment { key, output } in unfinished.map(|each| each.payment) {
-            if output.amount > balance && row_keys.contains(&key) {
-                let (amount, opening_fee) = (output.amount, Amount::ZERO);
-                return Err(WalletError::InsufficientFunds { amount, opening_fee, balance }.into());
+        let (mut queued_amount, mut other_amount) = (Amount::ZERO, Amount::ZERO);
+        let mut recipients = BTreeSet::new();
+        for Payment { key, output } in unfinished {
+            if !row_keys.contains(&key) {
+                // The wallet will refuse an unfunded payment, which then reserves nothing.
+                if add_amounts(queued_amount, output.amount) > balance {
+                    continue;
+                }
+                other_amount = add_amounts(other_amount, output.amount);
             }
-            balance = balance.checked_sub(output.amount).unwrap_or(balance);
+            queued_amount = add_amounts(queued_amount, output.amount);
+            recipients.insert(output.recipient);
         }
-        self.check_funds(balance)
+        let amount = add_amounts(queued_amount, self.summarize().unpaid.amount);
+        if amount == other_amount {
+            return Ok(());
+        }
+        let queued_fees = quote_opening_fees(self.session, machine, recipients)?;
+        let result =
+            check_balance(amount, add_amounts(queued_fees, self.unpaid_opening_fees), balance);
+        result.map_err(|error| match other_amount {
+            Amount::ZERO => error,
+            _ => error.with_note(format_args!(
+                "The needed amount includes {other_amount} of unfinished payments that are not in the file"
+            )),
+        })
     }
 
     /// Only the transfers tell a newer copy from this wallet's own pending transfer, or from another device.
@@ -302,11 +330,7 @@ impl<'a> Run<'a> {
     }
 
     fn check_funds(&self, balance: Amount) -> CommandResult {
-        let (amount, opening_fee) = (self.summarize().unpaid.amount, self.unpaid_opening_fees);
-        if Some(amount) > balance.checked_sub(opening_fee) {
-            return Err(WalletError::InsufficientFunds { amount, opening_fee, balance }.into());
-        }
-        Ok(())
+        check_balance(self.summarize().unpaid.amount, self.unpaid_opening_fees, balance)
     }
 
     async fn pay_rows(&mut self, wallet: &Wallet, console: Console) -> CommandResult {
@@ -380,21 +404,18 @@ impl<'a> Run<'a> {
             return error;
         }
         // Exit code 5 would say that nothing was signed.
-        let is_refused =
-            error.get_kind() == ErrorKind::InsufficientFunds && !self.errors.is_empty();
-        let error = match is_refused {
-            true => CommandError::new(
+        let error = match error.get_kind() {
+            ErrorKind::InsufficientFunds => CommandError::new(
                 ErrorKind::Other,
                 format_args!(
-                    "the balance has fallen since the rows were queued, so {} row(s) of {} in total are \
-                     unpaid. Add funds, and repeat the command with --only-new-rows",
+                    "insufficient funds: {} row(s) of {} in total are unpaid",
                     unpaid.row_count, unpaid.amount
                 ),
             ),
-            false => error,
+            _ => error,
         };
         error.with_note(format_args!(
-            "This command has paid {} in {} other row(s), which --results lists",
+            "This command has paid {} in {} other row(s)",
             paid.amount, paid.row_count
         ))
     }
@@ -494,6 +515,13 @@ impl<'a> Run<'a> {
             paid_opening_fees: Amount(fees_by_transfer.values().sum()),
         }
     }
+}
+
+fn check_balance(amount: Amount, opening_fee: Amount, balance: Amount) -> CommandResult {
+    if Some(amount) > balance.checked_sub(opening_fee) {
+        return Err(WalletError::InsufficientFunds { amount, opening_fee, balance }.into());
+    }
+    Ok(())
 }
 
 fn is_store_failure(error: &WalletError) -> bool {
