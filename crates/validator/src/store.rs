@@ -1,6 +1,7 @@
 //! Connects the ledger to the disks: rebuilds it at start-up, and makes each commit durable.
 
 use std::{
+    collections::BTreeSet,
     io,
     sync::{
         Arc,
@@ -264,17 +265,13 @@ impl LedgerStore {
         let segment_bounds = Archive::read_segment_bounds(&*disks.archive, RECORD_ARCHIVE)?;
         // Without a marker, the length of the indexes remains the evidence, and the replay overwrites them.
         let indexed_count = segment_bounds.last().copied().filter(|_| !is_marked && !is_rebuilt);
-        // Retained files must not be overwritten.
-        let open_archive =
-            if is_rebuilt { Archive::open_with_indexes } else { Archive::open_for_replay };
-        let mut records = open_archive(
+        let mut records = Archive::open_with_indexes(
             disks.archive.clone(),
             RECORD_ARCHIVE,
             snapshot_record_count,
             indexed_count.unwrap_or(0),
         )?;
-        let mut locks = open_archive(disks.archive.clone(), LOCK_ARCHIVE, snapshot_lock_count, 0)?;
-        locks.set_segment_bounds(Archive::read_segment_bounds(&*disks.archive, LOCK_ARCHIVE)?);
+        let mut locks = Archive::open(disks.archive.clone(), LOCK_ARCHIVE, snapshot_lock_count)?;
         let retention = Retention::new([&records, &locks], disks.archive.clone(), settings)?;
         records.set_data_file_size(retention.get_segment_bytes());
         records.set_segment_bounds(segment_bounds);
@@ -289,8 +286,7 @@ impl LedgerStore {
         let (log, integrity) = replay.finish()?;
         // The last frame is durable only now. Archived records that the log lacks would indicate a rollback.
         append_entries(&mut records, &mut locks, &changes)?;
-        let (records, locks) = (records.finish_replay()?, locks.finish_replay()?);
-        let retention = Retention::new([&records, &locks], disks.archive.clone(), settings)?;
+        records.set_segment_bounds(BTreeSet::new());
         ledger.complete_fingerprints(|position| {
             let (id, _) = locks.get_reader().read_index(position.0, 1).ok()?.pop()?;
             Some(TransferId(id))

@@ -115,6 +115,13 @@ impl SimulatedDisks {
         (self.data, self.archive) = (misplaced.data, misplaced.archive);
     }
 
+    /// Returns copies of the disks that a corrected path would name.
+    pub fn copy_original_disks(&self, misplaced: &MisplacedDisks) -> Disks {
+        let [data, archive, watermark] = [&misplaced.data, &misplaced.archive, &self.watermark]
+            .map(|disk| Arc::new(copy_disk(disk)) as Arc<dyn Disk>);
+        Disks { data, archive, watermark }
+    }
+
     pub fn read_watermark(&self) -> Option<CommitPosition> {
         Log::read_watermark(&copy_disk(&self.watermark)).ok()
     }

@@ -14,7 +14,6 @@ const BODY_SIZE: usize = RECORD_SIZE - size_of::<u64>();
 
 /// The file names of one archive.
 pub(crate) struct ArchiveNames {
-    pub(super) name: String,
     /// The prefix of every file of the archive, and of no other.
     pub(crate) prefix: String,
     /// The index of the first segment or, once that is pruned, the archive's start. It always exists.
@@ -28,7 +27,6 @@ impl ArchiveNames {
         assert!(!name.contains(['.', '/']), "archive name {name:?} contains '.' or '/'");
         let prefix = format!("archive.{name}.");
         Self {
-            name: name.into(),
             head: format!("{prefix}index"),
             index_prefix: format!("{prefix}index."),
             data_prefix: format!("{prefix}data."),

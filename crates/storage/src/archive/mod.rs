@@ -2,7 +2,7 @@
 //!
 //! The archive is never synced on the commit path, because its tail can be recomputed: a snapshot
 //! records how many entries were durable, [`Archive::open`] truncates to that count, and the
-//! caller's log replay appends the rest again. [`Archive::open_for_replay`] lets it overwrite them instead.
+//! caller's log replay appends the rest again.
 
 mod copy;
 mod index;
@@ -37,8 +37,6 @@ use crate::{Disk, OpenMode, Result};
 const DEFAULT_DATA_FILE_SIZE: u64 = 4 << 30;
 /// Each keeps two descriptors. With segments of 1 MiB or more, write-back syncs them long before.
 const MAX_UNSYNCED_SEGMENTS: usize = 32;
-/// The entries that [`Archive::open_for_replay`] verifies with one read of the index.
-const TAIL_PAGE_LENGTH: usize = 1024;
 /// The file that [`Archive::detach`] is writing.
 const COPY_NAME: &str = "archive-copy.tmp";
 
@@ -82,55 +80,7 @@ impl Archive {
         durable_count: u64,
         indexed_count: u64,
     ) -> Result<Self> {
-        Self::open_with_tail(disk, name, durable_count, indexed_count, durable_count)
-    }
-
-    /// [`Self::open_with_indexes`], which also keeps the intact entries after `durable_count`, because a
-    /// snapshot in another data directory may count them. The caller's appends overwrite them, after
-    /// [`Self::set_segment_bounds`], and it then calls [`Self::finish_replay`].
-    pub fn open_for_replay(
-        disk: Arc<dyn Disk>,
-        name: &str,
-        durable_count: u64,
-        indexed_count: u64,
-    ) -> Result<Self> {
-        let intact_count = count_intact_entries(&disk, name, durable_count)?;
-        let archive = Self::open_with_indexes(disk.clone(), name, intact_count, indexed_count)?;
-        match intact_count > durable_count {
-            true => Self::open_with_tail(
-                disk,
-                name,
-                durable_count,
-                indexed_count.max(intact_count),
-                intact_count,
-            ),
-            false => Ok(archive),
-        }
-    }
-
-    /// Returns the archive without the kept entries that no append has overwritten.
-    pub fn finish_replay(mut self) -> Result<Self> {
-        self.segment_bounds.clear();
-        let ArchiveState { disk, names, kept_count, .. } = &*self.reader.0;
-        if self.length >= kept_count.load(SeqCst) {
-            return Ok(self);
-        }
-        let (disk, name) = (disk.clone(), names.name.clone());
-        self.flush()?;
-        self.reader.sync()?;
-        Self::open(disk, &name, self.length)
-    }
-
-    /// If `kept_count` exceeds `durable_count`, the data files end with that entry, and no file is modified.
-    fn open_with_tail(
-        disk: Arc<dyn Disk>,
-        name: &str,
-        durable_count: u64,
-        indexed_count: u64,
-        kept_count: u64,
-    ) -> Result<Self> {
-        let (keeps_indexes, keeps_data) =
-            (indexed_count > durable_count, kept_count > durable_count);
+        let keeps_indexes = indexed_count > durable_count;
         let (reader, end) = match durable_count {
             0 => (create_empty(disk, name, keeps_indexes)?, DataLocation::default()),
             _ => open_verified(disk, name, durable_count)
@@ -138,23 +88,18 @@ impl Archive {
         };
         let ArchiveState { disk, names, layout, written_files, .. } = &*reader.0;
         reader.0.indexed_count.store(indexed_count, SeqCst);
-        reader.0.kept_count.store(kept_count, SeqCst);
         let mut files = None;
         if let Some(Segment { entries, byte_count, .. }) = layout.lock().segments.back_mut() {
             let last =
                 SegmentFiles::open(&reader.0, entries.start, end.file_number, OpenMode::Write)?;
             *byte_count -= last.data.get_length()? - end.offset;
-            if !keeps_data {
-                last.data.set_length(end.offset)?;
-            }
+            last.data.set_length(end.offset)?;
             if !keeps_indexes {
                 last.index.set_length(get_record_offset(entries.end - entries.start))?;
             }
             written_files.lock().push(files.insert(Arc::new(last)).clone());
         }
-        if !keeps_data {
-            layout.lock().remove_other_files(&**disk, names, durable_count..indexed_count)?;
-        }
+        layout.lock().remove_other_files(&**disk, names, durable_count..indexed_count)?;
         for segment in reader.list_segments().iter().rev().take(MAX_OPEN_SEGMENTS).rev() {
             if let Some(number) = segment.data_files.clone().next_back() {
                 let files =
@@ -343,28 +288,6 @@ impl Archive {
         shared.length.store(self.length, SeqCst);
         Ok(())
     }
-}
-
-/// Returns the end of the intact entries of the archive `name` that follow the first `durable_count`.
-fn count_intact_entries(disk: &Arc<dyn Disk>, name: &str, durable_count: u64) -> Result<u64> {
-    let bounds = Archive::read_segment_bounds(&**disk, name)?;
-    let mut ends = bounds.range(durable_count + 1..).rev();
-    let open_reader = |end: &u64| Archive::open_unverified(disk.clone(), name, *end).ok();
-    let Some(reader) = ends.find_map(open_reader) else { return Ok(durable_count) };
-    let mut intact_count = durable_count;
-    // Single reads find the end within the page that has failed.
-    for page_length in [TAIL_PAGE_LENGTH, 1] {
-        while intact_count < reader.get_length()
-            && (reader.visit_payloads(intact_count, page_length, usize::MAX, |_| {
-                intact_count += 1;
-                Ok::<_, crate::StorageError>(())
-            }))
-            .is_ok()
-        {}
-    }
-    let is_usable =
-        intact_count > durable_count && open_verified(disk.clone(), name, intact_count).is_ok();
-    Ok(if is_usable { intact_count } else { durable_count })
 }
 
 /// Calls `read` until it succeeds, or fails without any pruning of the archive `name` meanwhile.

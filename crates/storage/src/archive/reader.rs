@@ -38,15 +38,12 @@ pub(super) struct SegmentFiles {
 
 impl SegmentFiles {
     pub(super) fn open(
-        ArchiveState { disk, names, indexed_count, kept_count, .. }: &ArchiveState,
+        ArchiveState { disk, names, indexed_count, .. }: &ArchiveState,
         first_entry: u64,
         file_number: u32,
         mode: OpenMode,
     ) -> Result<Self> {
-        let data_name = names.get_data_name(file_number);
-        let is_kept = mode == OpenMode::Create && first_entry < kept_count.load(SeqCst);
-        let kept_data = is_kept.then(|| disk.open_file(&data_name, OpenMode::Write).ok()).flatten();
-        let data = kept_data.map_or_else(|| disk.open_file(&data_name, mode), Ok)?.into();
+        let data = disk.open_file(&names.get_data_name(file_number), mode)?.into();
         let index_name = names.get_index_name(first_entry);
         let index = match mode {
             OpenMode::Create => {
@@ -118,8 +115,6 @@ pub(super) struct ArchiveState {
     pub(super) length: AtomicU64,
     /// The argument of [`Archive::open_with_indexes`](super::Archive::open_with_indexes).
     pub(super) indexed_count: AtomicU64,
-    /// The end of the entries that [`Archive::open_for_replay`](super::Archive::open_for_replay) has kept.
-    pub(super) kept_count: AtomicU64,
     /// The segments that may have unsynced writes, in order. Linux guarantees to report a write-back
     /// error only on descriptors that were open when it occurred.
     pub(super) written_files: Mutex<Vec<Arc<SegmentFiles>>>,
@@ -211,7 +206,6 @@ impl ArchiveReader {
             layout: layout.into(),
             length: length.into(),
             indexed_count: 0.into(),
-            kept_count: 0.into(),
             written_files: Mutex::default(),
             open_segments: Mutex::default(),
             replaced_segment: Mutex::default(),

@@ -76,59 +76,6 @@ fn kept_indexes_count_every_entry_after_a_power_loss_at_any_step_of_a_replay() {
     }
 }
 
-fn replay_payloads(
-    fixture: &Fixture,
-    durable_count: u64,
-    payloads: &[Vec<u8>],
-) -> quorumpay_storage::Result<Archive> {
-    let mut archive = Archive::open_for_replay(fixture.disks.data.clone(), "a", durable_count, 0)?;
-    archive.set_segment_bounds(Archive::read_segment_bounds(&fixture.data, "a")?);
-    append_payloads(&mut archive, &payloads[durable_count as usize..])?;
-    archive.finish_replay()
-}
-
-#[test]
-fn replay_keeps_every_entry_through_a_power_loss_at_any_step() {
-    let (fixture, payloads) = (Fixture::new(1), make_payloads(0..12));
-    append_payloads(&mut open_archive(&fixture, 0).unwrap(), &payloads).unwrap();
-    let image = fixture.data.save_image();
-    for durable_count in 0..=12 {
-        assert!((0..1000).any(|operation_count| {
-            fixture.data.load_image(&image);
-            fixture.machine.lose_power_after(operation_count);
-            let is_complete = replay_payloads(&fixture, durable_count, &payloads).is_ok();
-            fixture.machine.power_cycle();
-            assert!(fixture.data.save_image() == image, "{durable_count}, {operation_count}");
-            is_complete
-        }));
-    }
-}
-
-#[test]
-fn replay_replaces_a_longer_different_or_damaged_tail() {
-    let fixture = Fixture::new(1);
-    append_payloads(&mut open_archive(&fixture, 0).unwrap(), &make_payloads(0..12)).unwrap();
-    let image = fixture.data.save_image();
-    let damaged_names = image.keys().map(Some).chain([None]);
-    for (damaged_name, replayed_count) in
-        damaged_names.flat_map(|name| (0..=14).map(move |count| (name, count)))
-    {
-        for expected in [make_payloads(0..20), make_payloads(20..40)] {
-            fixture.data.load_image(&image);
-            damaged_name
-                .inspect(|name| fixture.data.corrupt_byte(name, image[*name].len() as u64 / 2));
-            let mut archive = replay_payloads(&fixture, 0, &expected[..replayed_count]).unwrap();
-            let bounds = Archive::read_segment_bounds(&fixture.data, "a").unwrap();
-            assert_eq!(bounds.last(), Some(&(replayed_count as u64)));
-            append_payloads(&mut archive, &expected[replayed_count..]).unwrap();
-            assert_eq!(
-                read_archive(&open_archive(&fixture, 20).unwrap().get_reader()).unwrap(),
-                expected
-            );
-        }
-    }
-}
-
 #[test]
 fn open_reports_a_short_or_damaged_archive_and_changes_nothing() {
     let fixture = Fixture::new(1);

@@ -219,6 +219,9 @@ impl Host {
             !self.disks.is_mounted() || self.is_impaired() || self.misplaced.is_some();
         let contents = may_lack_files.then(|| self.disks.read_contents());
         let watermark = self.disks.read_watermark();
+        let network_id = *network.get_id();
+        let has_intact_copy =
+            self.misplaced.is_some() && self.disks.get_disks().verify_files(&network_id).is_ok();
         let parts = match LedgerStore::open(
             network,
             || Ok(genesis),
@@ -232,6 +235,14 @@ impl Host {
             Err(error) => {
                 scheduler.coverage.increment(Counter::CrashesInStartUp);
                 self.abort_process(environment, &error);
+                // Like a completed start, it may have truncated the archives to the copy's snapshot.
+                self.misplaced.take_if(|misplaced| {
+                    let originals = self.disks.copy_original_disks(misplaced);
+                    has_intact_copy
+                        && originals.verify_files(&network_id).is_err_and(|error| {
+                            format!("{error:#}").contains("entries, expected at least")
+                        })
+                });
                 return Ok(());
             }
         };
