@@ -26,16 +26,13 @@ snapshot itself still ends the process, with the name: the installed state is th
 
 **Cost.** Up to 128 `open` and 256 `stat` calls a second, off the commit path. While a file is replaced, the log grows, and a validator that needs a checkpoint stays behind.
 
-## An old copy cost a recovery
+**Open.** A copy that lacks entries of the last snapshot costs a recovery: `known_issue_copy_of_an_archive_file_from_before_the_snapshot_needs_a_recovery`.
+The validator reports the replacement and gives no wrong answer, and it counts as one lost disk.
 
-A copy that lacked entries of the last snapshot made the restart a recovery.
+**A fix was tried, and reverted.** The running validator appended the missing bytes from its open file to a copy that was a prefix of it and had one link. That covered only the newest 32 segments.
+A model that reviewed it found two regressions on real processes:
 
-**Fix.** The validator appends the missing bytes from its open file, if the copy is a prefix of that and has no other name. It renames and overwrites nothing, because the operator
-may still be copying, or the file may be the only copy of another log's archive. The copy still counts as replaced, so the advice to restart stays.
+- A current copy that was still being written in append mode got the same bytes twice, so the restart needed a recovery. Waiting for a constant length would only narrow that window.
+- If the name was a symbolic link to a backup's file, the validator appended to the backup.
 
-**Tests.** `copies_of_archive_files_from_before_the_snapshot_are_completed_and_need_no_recovery` and `replacement_with_other_contents_or_a_second_name_is_not_modified`.
-
-**Cost.** The maintenance thread reads each such copy once, and writes the rest.
-
-**Open.** This covers the newest 32 segments of a process that still runs a second later. It covers neither a file that is overwritten in place, whose bytes are gone, nor a deleted one:
-`known_issue_deleted_archive_file_needs_a_recovery`. Recreating that would take the name from an original that the operator has only moved.
+Renaming the original back was not built: the operator may still be copying that file, or it may be the only copy of another log's archive.

@@ -209,15 +209,6 @@ impl Maintenance {
         self.marker_name.clone()
     }
 
-    /// Lets a restart use old copies that have replaced archive files. A failure only costs a recovery then.
-    pub fn complete_replaced_files(&self) {
-        for archive in &self.archives {
-            if let Err(error) = archive.complete_replaced_files() {
-                tracing::warn!(%error, "cannot complete the copy that has replaced an archive file");
-            }
-        }
-    }
-
     fn find_replaced_archive_file(&self) -> Option<String> {
         self.archives.iter().find_map(ArchiveReader::find_replaced_file)
     }

@@ -9,7 +9,6 @@ mod index;
 mod layout;
 mod reader;
 mod repair;
-mod write_back;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;

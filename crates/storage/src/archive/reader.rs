@@ -8,7 +8,6 @@ use parking_lot::Mutex;
 
 use super::index::{ArchiveNames, IndexRecord, MAGIC, RECORD_SIZE, get_record_offset};
 use super::layout::{ArchiveStart, Layout, Segment};
-use super::write_back::ComparedCopies;
 use crate::disk::{SYNC_STEP_SIZE, UnlinkedFile, ignore_absence, open_required, try_read_at};
 use crate::error::ignore_data_loss;
 use crate::format::{compute_checksum, encode_envelope};
@@ -123,7 +122,6 @@ pub(super) struct ArchiveState {
     open_segments: Mutex<VecDeque<Arc<SegmentFiles>>>,
     /// The last find of [`ArchiveReader::find_replaced_file`], which may have left `open_segments`.
     replaced_segment: Mutex<Option<Arc<SegmentFiles>>>,
-    pub(super) compared_copies: Mutex<ComparedCopies>,
     /// One segment in memory takes the entries that follow the deletion of the directory.
     has_unlinked_segment: AtomicBool,
     pub(super) is_segment_requested: AtomicBool,
@@ -143,13 +141,6 @@ impl ArchiveState {
         let mut segments = self.open_segments.lock();
         segments.push_front(files);
         segments.truncate(MAX_OPEN_SEGMENTS);
-    }
-
-    /// Returns the segments from entry `start` on whose files are open.
-    pub(super) fn list_replaceable_segments(&self, start: u64) -> Vec<Arc<SegmentFiles>> {
-        let (replaced, open) =
-            (self.replaced_segment.lock().clone(), self.open_segments.lock().clone());
-        replaced.into_iter().chain(open).filter(|segment| segment.first_entry >= start).collect()
     }
 
     fn find_open_segment(
@@ -209,7 +200,6 @@ impl ArchiveReader {
             written_files: Mutex::default(),
             open_segments: Mutex::default(),
             replaced_segment: Mutex::default(),
-            compared_copies: Mutex::default(),
             has_unlinked_segment: false.into(),
             is_segment_requested: false.into(),
             unsynced_bytes: 0.into(),
@@ -247,13 +237,14 @@ impl ArchiveReader {
     /// Returns a name that refers to another file than the one that this archive has open. Such a file
     /// lacks all writes since it was copied. A file that cannot be opened does not count.
     pub fn find_replaced_file(&self) -> Option<String> {
-        let ArchiveState { disk, names, replaced_segment, .. } = &*self.0;
+        let ArchiveState { disk, names, open_segments, replaced_segment, .. } = &*self.0;
         // Pruning replaces the index of the first segment.
         let _header_guard = self.0.header_lock.lock();
-        let segments = self.0.list_replaceable_segments(self.get_start().number);
+        let start = self.get_start().number;
+        let segments = open_segments.lock().clone();
         let mut replaced_segment = replaced_segment.lock();
-        *replaced_segment = None;
-        for segment in segments {
+        let segments = replaced_segment.take().into_iter().chain(segments);
+        for segment in segments.filter(|segment| segment.first_entry >= start) {
             for (file, name) in [
                 (&segment.index, names.get_index_name(segment.first_entry)),
                 (&segment.data, names.get_data_name(segment.file_number)),

@@ -47,9 +47,6 @@ impl DiskHealth {
     pub fn check_files(&self, maintenance: &mut Maintenance) -> Vec<Event> {
         let loss = self.locks.find_replaced_directory().or_else(|| maintenance.find_lost_file());
         let is_log_lost = loss.as_ref().is_some_and(|loss| loss.is_log_lost);
-        if loss.is_some() && !is_log_lost {
-            maintenance.complete_replaced_files();
-        }
         let marker_name = maintenance.record_log_loss(is_log_lost);
         *self.loss_description.lock() = loss.map(|loss| describe_loss(loss, marker_name));
         let mut events = vec![Event::LogLost(is_log_lost)];

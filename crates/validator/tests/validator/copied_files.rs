@@ -41,54 +41,20 @@ fn archive_file_that_a_copy_replaces_is_reported_and_a_restart_restores_its_entr
     }
 }
 
-/// Replaces the archive files of the running validator 0 by copies from before its last snapshot.
-fn start_with_replaced_archives() -> Cluster {
-    let mut cluster = start_with_every_file();
-    let copies = cluster.nodes[0].archive.save_image();
+#[test]
+#[should_panic(expected = "known issue: the open original is not written back")]
+fn known_issue_copy_of_an_archive_file_from_before_the_snapshot_needs_a_recovery() {
+    let (mut cluster, name) = (start_with_every_file(), "archive.records.data.000000000000");
+    let copy = &cluster.nodes[0].archive.save_image()[name];
     for transfer in cluster.sign_transfers(3..6) {
         cluster.collect_votes(&[0, 1], &transfer);
         cluster.apply_certificate(0, &transfer);
     }
-    for (name, copy) in &copies {
-        replace_file(&cluster.nodes[0].archive, name, copy).unwrap();
-    }
+    replace_file(&cluster.nodes[0].archive, name, copy).unwrap();
     assert!(cluster.nodes[0].get_components().maintenance.find_lost_file().is_some());
-    cluster
-}
-
-#[test]
-fn copies_of_archive_files_from_before_the_snapshot_are_completed_and_need_no_recovery() {
-    let mut cluster = start_with_replaced_archives();
-    let maintenance = &cluster.nodes[0].get_components().maintenance;
-    maintenance.complete_replaced_files();
-    assert!(maintenance.find_lost_file().is_some());
-    cluster.nodes[0].machine.power_cycle_deterministically();
-    cluster.restart_node(0);
-    let status = cluster.get_status(0);
-    assert_eq!((status.phase, status.record_count), (Phase::Checking, 4));
-}
-
-#[test]
-fn replacement_with_other_contents_or_a_second_name_is_not_modified() {
-    let mut cluster = start_with_replaced_archives();
-    let names = ["archive.records.index", "archive.records.data.000000000000"];
-    let archive = cluster.nodes[0].archive.clone();
-    archive.corrupt_byte(names[0], 100);
-    archive.link_file(names[1], "backup").unwrap();
-    let expected = archive.save_image();
-    cluster.nodes[0].get_components().maintenance.complete_replaced_files();
-    assert!(names.iter().all(|name| archive.save_image()[*name] == expected[*name]));
-}
-
-#[test]
-#[should_panic(expected = "known issue: a deleted archive file is not written back")]
-fn known_issue_deleted_archive_file_needs_a_recovery() {
-    let mut cluster = start_with_every_file();
-    cluster.nodes[0].archive.remove_file("archive.records.data.000000000000").unwrap();
-    cluster.nodes[0].get_components().maintenance.complete_replaced_files();
     cluster.restart_node(0);
     let phase = cluster.get_phase(0);
-    assert_eq!(phase, Phase::Checking, "known issue: a deleted archive file is not written back");
+    assert_eq!(phase, Phase::Checking, "known issue: the open original is not written back");
 }
 
 #[test]
