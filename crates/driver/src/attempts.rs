@@ -129,8 +129,14 @@ impl<T: Clone> Attempts<T> {
     pub fn record_refusal(&mut self, context: &mut Context<T>, id: &TransferId) {
         let Some(attempt) = self.attempts.get_mut(id) else { return };
         (attempt.is_refused, attempt.is_retrying) = (true, false);
-        attempt.transit_deadline = attempt.transit_deadline.min(context.get_time() + self.timeout);
+        self.limit_transit(id, context.get_time());
         self.record_unproductive(context, id);
+    }
+
+    /// Lowers `transit_deadline` to one timeout after `upload_end_time`.
+    pub fn limit_transit(&mut self, id: &TransferId, upload_end_time: Duration) {
+        let Some(attempt) = self.attempts.get_mut(id) else { return };
+        attempt.transit_deadline = attempt.transit_deadline.min(upload_end_time + self.timeout);
     }
 
     /// Reports the submitters as unproductive, once for each attempt.

@@ -131,6 +131,7 @@ impl<T: Clone> Transfers<T> {
             Decision::Certified(record, holders) => self.complete_record(context, record, holders),
             Decision::Suspended(id) => self.attempts.record_refusal(context, &id),
             Decision::Unproductive(id) => self.attempts.record_unproductive(context, &id),
+            Decision::UploadEstimate(id, end_time) => self.attempts.limit_transit(&id, end_time),
             Decision::Expired(id) => {
                 self.attempts.send_outcome(context, &id, Outcome::Pending(PendingReason::NoQuorum));
             }

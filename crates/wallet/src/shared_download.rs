@@ -135,4 +135,23 @@ mod tests {
             assert_eq!(start.elapsed().as_millis(), expected_ms);
         }
     }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue: one slow validator delays the download")]
+    async fn known_issue_one_slow_validator_delays_the_download() {
+        let test = TestNetwork::new(4, &[100, 100]);
+        let certificate = build_certificate(&test, 0);
+        let slot = *certificate.transfer.get_slot();
+        let (download, start) = (SharedDownload::new(&test.network, 4000), Instant::now());
+        let fast_request = async { Some(Response::Certificate(Some(certificate))) };
+        tokio::select! {
+            biased;
+            _ = download.fetch_certificate(slot, pending(), || true) => unreachable!(),
+            _ = download.fetch_certificate(slot, fast_request, || true) => {}
+        }
+        assert!(
+            start.elapsed() < Duration::from_secs(10),
+            "known issue: one slow validator delays the download"
+        );
+    }
 }

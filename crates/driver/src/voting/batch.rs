@@ -58,6 +58,8 @@ pub enum Decision {
     Suspended(TransferId),
     /// It stays in its batch, although healthy validators that it needs say that its slot is taken.
     Unproductive(TransferId),
+    /// It stays in its batch, whose copies have all left the client's link by this time.
+    UploadEstimate(TransferId, Duration),
 }
 
 /// What batches write to.
@@ -89,6 +91,7 @@ pub struct OpenBatch {
     retry_timer: RetryTimer,
     request_count: usize,
     is_settled: bool,
+    needs_upload_estimate: bool,
 }
 
 impl OpenBatch {
@@ -119,6 +122,7 @@ impl OpenBatch {
             retry_timer: RetryTimer::new(RETRY_BACKOFF),
             request_count: 0,
             is_settled: false,
+            needs_upload_estimate: !upload_time.is_zero(),
         };
         batch.request_votes(context);
         batch
@@ -210,6 +214,19 @@ impl OpenBatch {
             self.needs_evaluation = true;
         } else {
             context.peers.record_forgery(validator);
+        }
+    }
+
+    /// Estimates the end of the upload, once. Of f + 1 voters one is honest, so the client's link has
+    /// carried a copy since `start_time`, and carries n copies in n times as long.
+    pub fn report_upload_estimate<T>(&mut self, context: &Context<T>, results: &mut Results) {
+        if self.needs_upload_estimate && self.tally.get_voters().len() > context.get_max_faulty() {
+            self.needs_upload_estimate = false;
+            let validator_count = context.network.get_committee().get_size() as u32;
+            let copy_time = context.get_time().saturating_sub(self.start_time);
+            let end_time = self.start_time + copy_time * validator_count;
+            let ids = self.leaves.iter_open().map(|index| self.leaves.get_id(index));
+            results.decisions.extend(ids.map(|id| Decision::UploadEstimate(id, end_time)));
         }
     }
 

@@ -149,6 +149,7 @@ impl Voting {
     pub fn poll_decisions<T>(&mut self, context: &mut Context<T>) -> Vec<Decision> {
         let mut batches = std::mem::take(&mut self.batches);
         batches.retain(|_, batch| {
+            batch.report_upload_estimate(context, &mut self.results);
             batch.evaluate_votes(context, &self.announcements, &mut self.results);
             if batch.leaves.get_open_count() > 0 && context.timer.poll_deadline(batch.expiry_time) {
                 batch.expire_transfers(&mut self.results);

@@ -211,6 +211,28 @@ fn submitter_waits_for_a_slow_upload_only_while_a_quorum_is_connected() {
 }
 
 #[test]
+fn prompt_votes_end_the_wait_for_a_slow_upload() {
+    let (mut simulation, transfer) = create_slow_link();
+    simulation.set_behavior(0..1, Behavior::Silent);
+    simulation.set_queueing_delay(3..4, 19_000);
+    let tag = simulation.submit_transfer(&transfer);
+    simulation.run_for(2100);
+    let expected = Reply::Outcome(Outcome::Pending(PendingReason::NoQuorum));
+    assert_eq!(simulation.get_reply(tag), expected);
+}
+
+#[test]
+fn submitter_waits_for_uploads_that_share_a_link_unequally() {
+    // A faulty validator can vote at once, and an honest one can get the whole link first.
+    let (mut simulation, transfer) = create_slow_link();
+    simulation.set_queueing_delay(1..2, 5000);
+    simulation.set_queueing_delay(2..4, 19_000);
+    let tag = simulation.submit_transfer(&transfer);
+    simulation.run_for(20_000);
+    assert_eq!(simulation.get_certificate(tag).transfer, transfer.transfer);
+}
+
+#[test]
 fn upload_time_does_not_delay_the_report_of_a_sequence_gap() {
     let (mut simulation, _) = create_slow_link();
     let tag = simulation.submit_transfer(&simulation.sign_transfer(0, 1, &[(1, 1); 100]));
@@ -228,6 +250,21 @@ fn signed_read_has_time_for_the_upload_of_its_addresses() {
     let tag = simulation.submit_operation(Operation::ReadSignedBatch(request));
     simulation.run_for(9000);
     assert!(matches!(simulation.get_reply(tag), Reply::SignedAccounts(_)));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a large read reports an outage late")]
+fn known_issue_large_read_reports_an_outage_late() {
+    let (mut simulation, _) = create_slow_link();
+    simulation.set_behavior(0..2, Behavior::Silent);
+    let addresses = (0..100).map(TestNetwork::derive_address).collect();
+    let request = ReadRequest::new_partial([7; 16], addresses);
+    let tag = simulation.submit_operation(Operation::ReadSignedBatch(request));
+    simulation.run_for(15_000);
+    assert!(
+        simulation.get_latency(tag) < to_duration(3000),
+        "known issue: a large read reports an outage late"
+    );
 }
 
 /// Relays have certified the transfer during its upload. Its certificate takes `download_ms`, and its
