@@ -84,3 +84,8 @@ accepted before. The eight with a translucent picture, or one beside the amounts
 
 A model that tested the clients had the text `14200.50` paid from a column that displayed `142`. The width check now covers a text that does not wrap,
 if a cell on the side of its overflow is not empty: `text_amount_that_a_neighbor_clips_is_an_error` replaces the expected failure.
+
+**Regression,** found by a model that reviewed it: `4200.500000` was refused where only zeros were clipped. Test: `text_amount_may_lose_only_the_zeros_that_end_its_fraction`.
+
+**Not fixed.** That model still had a text paid that the sheet's edge, a low row or a cell behind a narrow empty column clipped, and one on a right-to-left sheet or with the alignment
+`fill` or `centerContinuous`: `known_issue_text_amount_that_is_clipped_behind_a_narrow_empty_column`.

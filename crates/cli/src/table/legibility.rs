@@ -207,7 +207,13 @@ impl ColumnLegibility {
                 }
                 (CellKind::Number(value), format) => display_number(value, format).ok()?,
                 // A text extends over an empty neighbor.
-                (CellKind::Text, _) if has_neighbor => String::from_utf8_lossy(text).into_owned(),
+                (CellKind::Text, _) if has_neighbor => {
+                    let text = String::from_utf8_lossy(text);
+                    // Zeros that end a fraction may be clipped. Three digits can be a group instead.
+                    let has_fraction =
+                        text.rsplit_once([',', '.']).is_some_and(|(_, digits)| digits.len() != 3);
+                    if has_fraction { text.trim_end_matches('0') } else { &text }.to_owned()
+                }
                 _ => String::new(),
             };
             let widths = displayed.chars().map(|character| match character {

@@ -368,6 +368,25 @@ fn text_amount_that_a_neighbor_clips_is_an_error() {
 }
 
 #[test]
+fn text_amount_may_lose_only_the_zeros_that_end_its_fraction() {
+    for (text, is_valid) in [("4200.500000", true), ("4200.500001", false), ("4,200,000", false)] {
+        let result =
+            parse_sheet(&format!("$A|{text}|May~<cols><col min='2' max='2' width='6'/></cols>"));
+        let is_clipped = result.as_ref().is_err_and(|message| message.contains("widen the column"));
+        assert_eq!((result.is_ok(), is_clipped), (is_valid, !is_valid), "{text}: {result:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: an illegible amount is paid")]
+fn known_issue_text_amount_that_is_clipped_behind_a_narrow_empty_column() {
+    let columns = "<cols><col min='2' max='2' width='3'/><col min='3' max='3' width='1'/></cols>";
+    let rows = format!("address|amount||memo\n$A|14200.50||May~{columns}");
+    let result = parse_bytes(&build_workbook(&[("May", "visible", &rows)]));
+    assert!(result.is_err(), "known issue: an illegible amount is paid");
+}
+
+#[test]
 fn number_format_can_group_digits_with_any_separator() {
     use crate::table::{
         amount::GROUP_SEPARATORS,
