@@ -12,7 +12,7 @@ three points for a payment instead of two. With the AVX2 backend, `perf` attribu
 share the cores and keep their rate, so the honest traffic bears most of the loss.
 
 Each row is two builds that ran at the same time on the same 8 cores, so that other load affected both alike. The workload had 7 validators, of which 2 lied,
-`--rate-scale 0.7` and `QUORUMPAY_CPU=avx2`. All runs were overloaded, and every audit passed. Only figures of one row are comparable.
+`--rate-scale 0.7` and `QUORUMPAY_CPU=avx2`. `d369c81` names a development build of 0.4. All runs were overloaded, and every audit passed. Only figures of one row are comparable.
 
 | first build | transfers/s | second build | transfers/s | ratio |
 | --- | --: | --- | --: | --: |
