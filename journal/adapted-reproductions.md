@@ -1,6 +1,6 @@
-# Four reproductions that no longer fitted the product
+# Reproductions that no longer fitted the product
 
-Each of these testers' scripts failed in its control too, for a reason in its set-up. An adapted copy keeps the trigger and the limits. Each copy shows its bug in 0.3.0 and not in 0.4.0,
+Each of these four testers' scripts failed in its control too, for a reason in its set-up. An adapted copy keeps the trigger and the limits. Each copy shows its bug in 0.3.0 and not in 0.4.0,
 and its control passes in both, in one run each.
 
 | bug | why the original failed | adaptation |
@@ -9,3 +9,8 @@ and its control passes in both, in one run each.
 | [No reply during an installation](bug-full-disk-hangs-or-aborts-a-validator.md) | It pays random bytes, which validators [now refuse](bug-admission-bypasses.md) | Valid keys. The validator may postpone the installation, and must catch up once it has space |
 | [A partial `checkpoint export`](bug-output-files.md) | The same, and it waits for the first bytes of a file that now appears whole | Valid keys. The signal follows the first bytes of the temporary file |
 | [A missing snapshot costs the archives](bug-damage-costs-intact-archives.md) | The recovery uses the peers' records, and installs no checkpoint | It waits until the peers have pruned them |
+
+A fifth script has [two devices sign 10 s apart](bug-second-transfer-for-a-slot.md). Its set-up expected the second device to time out, and that device now gets `not_sent`, so no second
+transfer is signed. A copy that accepts either, and requires that each order is paid once, passes. It was not run on 0.3.0.
+
+A model that had written none of the copies compared each with its original, and found the same faults and limits.

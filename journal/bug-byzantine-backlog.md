@@ -1,6 +1,6 @@
 # The `byzantine` workload left honest payments unfinished
 
-**Still open without AVX-512 IFMA.** See [the result](#result).
+**Still open.** See [the result](#result).
 
 **Found by** a model that ran the fault workloads on an idle machine of 32 cores. `5e36783` reached 19,500 to 23,500 transfers/s of the offered 30,000, and left
 119,098 and 77,090 honest arrivals unfinished. Release 0.3.0 reached 28,500/s, and left one read. At half the rate nothing was unfinished.
@@ -34,6 +34,8 @@ Four full-rate runs followed on an idle machine. With the cache and IFMA nothing
 its processes got 26 cores, against 28 without the cache and 30 for 0.3.0. We did not record the host's steal time.
 
 Even with IFMA the attack phase used 24 cores, 9 of them for the 13 liars and their proxies. So 32 cores without IFMA lack the capacity for this workload, with either release.
+On another machine, two of three runs with IFMA also left a backlog ([figures](../docs/performance.md#the-byzantine-workload-on-one-machine)). The host withheld 2 to 5% of the
+CPU time in the runs that left none, and we did not record it for the other two.
 There is no expected failure in CI, because the result depends on the CPU's speed.
 
 ## Wrong guesses and rejected fixes

@@ -16,8 +16,8 @@ In two of two trials after that fix, only the second run completed the payroll.
 **Cause.** The four uploads end at different times, so a relay can certify the transfer first. One had in all seven failed runs whose metrics we read.
 Validators then answer `applied`, and the wallet must download a certificate as large as the transfer.
 
-A lookup allows twice the latency plus 100 ms for that download. It therefore asks every validator in turn and reports `overloaded`,
-which ends the extension.
+A lookup allowed twice the latency plus 100 ms for that download. It therefore asked every validator in turn and reported `overloaded`,
+which ended the extension.
 
 **Failed attempt.** We gave a direct client's lookup the transfer's upload time too. It did not end the failures. A model that reviewed it showed in the driver's
 simulation that a validator that votes `applied` and then is silent delayed a lookup by 53.7 s instead of 0.124 s. That needs no slow link, so it is undone.

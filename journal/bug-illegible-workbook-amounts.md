@@ -36,7 +36,7 @@ their tints: `amount_in_a_color_similar_to_its_background_is_an_error`. A contra
 A white amount is now an error in a table with a light built-in style, and any amount under a filled rectangle or text box that covers its whole cell:
 `white_amount_in_a_light_table_is_an_error` and `amount_under_an_opaque_rectangle_is_an_error`. We checked generated files, but rendered none of them.
 
-Whether a shape over part of a cell hides its digits depends on the reader's fonts. Pictures, charts, other shapes and custom table styles were not attempted.
+Whether a shape over part of a cell hides its digits depends on the reader's fonts. Charts, other shapes and custom table styles were not attempted. Pictures follow below.
 
 ## Inherited fills, anchors and the default text color
 

@@ -34,7 +34,7 @@ The command ignored locks. A device ignored proposals. And the call that waited 
 
 **Fix.** The machine has the only check, in `copy_check.rs`: a dropped payment is stored as indeterminate until validators show no certificate, lock or proposal of
 another copy. A device reads proposals with a first phase of round 0, which preempts no ballot. Tests: `cancellation_is_indeterminate_once_a_newer_copy_has_sent_the_payment`
-cancels in a backup after each action of the newer copy; also `cancellation_that_a_crash_interrupts_stays_indeterminate` and `test_key_is_reused_during_its_cancellation`.
+cancels in a backup after each action of the newer copy; also `cancellation_that_a_crash_interrupts_can_be_repeated` and `test_key_is_reused_during_its_cancellation`.
 
 **Cost.** Payments wait during the check. Offline, it takes up to four attempts. A device's first cancellation needs a signature and a request to every
 validator, and is `indeterminate` if its signer is down or validators run 0.3.0.

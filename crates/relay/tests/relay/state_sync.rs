@@ -175,6 +175,22 @@ fn known_issue_validator_stays_behind_if_archive_limits_hold_less_than_a_downloa
 }
 
 #[test]
+#[should_panic(expected = "known issue: a restart discards the downloaded chunks")]
+fn known_issue_restart_discards_a_download() {
+    let mut cluster = start_slow_download(6);
+    let count_missing_chunks =
+        |cluster: &mut Cluster| cluster.get_statistics(3).missing_chunk_count;
+    cluster.wait_until(30 * SECOND, |cluster| (1..4).contains(&count_missing_chunks(cluster)));
+    let cursors = cluster.stop_relay(3);
+    cluster.start_relay(3, &cursors);
+    cluster.wait_until(30 * SECOND, |cluster| count_missing_chunks(cluster) > 0);
+    assert!(
+        count_missing_chunks(&mut cluster) < 4,
+        "known issue: a restart discards the downloaded chunks"
+    );
+}
+
+#[test]
 fn download_moves_to_a_newer_checkpoint_once_its_sources_answer_that_they_lack_it() {
     let mut cluster = start_cluster(4, ACCOUNT_COUNT);
     cluster.stop_validator(3);
