@@ -45,7 +45,7 @@ impl Request {
             Self::Vote(_) | Self::HintedVote(_) | Self::PartialVote(_) | Self::PrefixedVote(_) => {
                 RequestClass::Vote
             }
-            Self::Read(_) | Self::ReadUnsigned(_) => RequestClass::Read,
+            Self::Read(_) | Self::ReadUnsigned(_) | Self::ReadRecipients(_) => RequestClass::Read,
             Self::QuerySlots(_)
             | Self::GetCertificate(_)
             | Self::QuerySignedSlot { .. }
@@ -115,6 +115,7 @@ fn estimate_reply_cost(request: &Request) -> usize {
         | Request::ApplyCompact(_)
         | Request::Read(_)
         | Request::ReadUnsigned(_)
+        | Request::ReadRecipients(_)
         | Request::GetCertificate(_)
         | Request::SubmitProofs(_)
         | Request::Announce(_)

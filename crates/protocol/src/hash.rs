@@ -39,6 +39,7 @@ pub enum Domain {
     Checkpoint = 28,
     Proposal = 29,
     AcceptorState = 30,
+    RecipientsReply = 31,
 }
 
 impl Domain {

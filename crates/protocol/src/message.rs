@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     AccountState, Address, Amount, Announcement, ArchivePosition, Batch, BatchCertificate,
     Certificate, CheckpointRank, Domain, EncodedRecord, EquivocationProof, Hash, HintedBatch,
-    Incarnation, IndexSet, LockPosition, PartialBatch, PaymentCertificate, PrefixedBatch, RecordId,
-    Signed, SignedTransfer, Slot, StateRoot, Statement, Vote,
+    Incarnation, IndexSet, LockPosition, OpeningFee, PartialBatch, PaymentCertificate,
+    PrefixedBatch, RecordId, Signed, SignedTransfer, Slot, StateRoot, Statement, Vote,
     access::{AccessError, Delegation, SlotQuery},
     checkpoint::{
         CheckpointCertificate, CheckpointInput, CheckpointProgress, CheckpointTask, Chunk,
@@ -146,6 +146,8 @@ pub enum Request {
     /// A device's proposal. Answered by [`Response::Acceptor`]. Release 0.3.0 closes the connection on it, so
     /// [`Self::PROPOSAL_PROBE`] comes first.
     Propose(Box<SignedProposal>),
+    /// Asks what a payment to these addresses costs. Answered by [`Response::Recipients`].
+    ReadRecipients(ReadRequest),
 }
 
 impl Request {
@@ -233,6 +235,7 @@ pub enum Response {
     /// The validator's state after a proposal. It has none if the slot is not the sender's next, the balance
     /// does not cover the proposal, or the validator has no room for it.
     Acceptor(AcceptorReport),
+    Recipients(Signed<RecipientsReply>),
 }
 
 impl CutQuery {
@@ -392,6 +395,21 @@ pub struct ReadReply {
 
 impl Statement for ReadReply {
     const DOMAIN: Domain = Domain::ReadReply;
+    type Context = Hash;
+}
+
+/// The answer to [`Request::ReadRecipients`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RecipientsReply {
+    /// Whether each address of the request has an account, in order.
+    #[borsh(deserialize_with = "read_list")]
+    pub exists: Vec<bool>,
+    /// What the validator charges for each of the others.
+    pub opening_fee: OpeningFee,
+}
+
+impl Statement for RecipientsReply {
+    const DOMAIN: Domain = Domain::RecipientsReply;
     type Context = Hash;
 }
 

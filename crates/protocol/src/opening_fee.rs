@@ -3,10 +3,12 @@
 //! The fee is an ordinary last output. It affects which transfers a validator locks, and never how a
 //! certificate is verified or applied.
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 use crate::{Address, Amount, Memo, Output, Transfer};
 
 /// What a network charges for each recipient that has no account.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct OpeningFee {
     pub amount: Amount,
     /// Receives the fees, and owes none. Without it, no fee can be paid.

@@ -69,7 +69,9 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
         | Request::HintedVote(_)
         | Request::PartialVote(_)
         | Request::PrefixedVote(_) => (Anyone, Payment, Active, Writes),
-        Request::Read(_) | Request::ReadUnsigned(_) => (Anyone, Payment, Active, Reads),
+        Request::Read(_) | Request::ReadUnsigned(_) | Request::ReadRecipients(_) => {
+            (Anyone, Payment, Active, Reads)
+        }
         Request::Certify(_) | Request::Apply(_) => (Anyone, Certificate, AnyPhase, Writes),
         Request::ApplyCompact(_) => (OwnRelay, Certificate, AnyPhase, Writes),
         Request::GetStatus => (Anyone, Status, AnyPhase, Reads),

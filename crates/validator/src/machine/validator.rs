@@ -5,7 +5,9 @@ use std::{sync::Arc, time::Duration};
 use quorumpay_ledger::{InstallationPlan, Ledger, ResolvedAccounts};
 use quorumpay_protocol::{
     AccountState, Address, HintedBatch, Incarnation, ValidatorIndex,
-    message::{PARTIAL_READ_ADDRESS, ReadReply, Rejection, Request, Response, Status},
+    message::{
+        PARTIAL_READ_ADDRESS, ReadReply, RecipientsReply, Rejection, Request, Response, Status,
+    },
     recovery::Phase,
 };
 use rand::Rng;
@@ -447,6 +449,15 @@ impl Validator {
                     context.signer.sign_statement(&request.compute_hash(), ReadReply { accounts })
                 });
                 send_result(context, permit, reply.map(Response::Read));
+            }
+            Request::ReadRecipients(request) => {
+                let accounts = context.ledger.get_locks().read_public_accounts(&request.addresses);
+                let body = RecipientsReply {
+                    exists: accounts.iter().map(|each| *each != AccountState::default()).collect(),
+                    opening_fee: *context.ledger.get_network().get_opening_fee(),
+                };
+                let reply = context.signer.sign_statement(&request.compute_hash(), body);
+                context.outbox.queue_reply_after_commit(permit, Response::Recipients(reply));
             }
             Request::ReadUnsigned(addresses) => {
                 let is_partial = addresses.last() == Some(&PARTIAL_READ_ADDRESS);
