@@ -192,7 +192,9 @@ impl Answers {
             Self::SignedRead { replies, .. } => {
                 replies.into_quorum(network).map(Reply::SignedAccounts)
             }
-            Self::Slot { evidence, states, .. } => {
+            Self::Slot { mut evidence, states, .. } => {
+                // A wallet submits the first.
+                evidence.transfers.sort_by_key(|known| std::cmp::Reverse(known.lock_count));
                 let transfers = evidence.transfers.into_iter().map(|known| known.signed).collect();
                 states
                     .into_quorum(network)
