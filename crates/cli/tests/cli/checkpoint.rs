@@ -77,7 +77,9 @@ async fn exactly_a_quorum_certifies_balances_that_export_and_verify_offline() {
     }
     run_tool(&test, "checkpoint list", 7).await;
     run_tool(&test, &format!("checkpoint export {table}"), 7).await;
-    assert!(fs::read_to_string(&table).unwrap().is_empty());
+    assert!(fs::read_to_string(&table).unwrap() == expected);
+    run_tool(&test, &format!("checkpoint export {proof} --account {unknown}"), 7).await;
+    run_tool(&test, &format!("checkpoint verify {proof}"), 0).await;
     fs::copy(
         test.get_validator(0)
             .get_log_path()
@@ -103,7 +105,7 @@ async fn exactly_a_quorum_certifies_balances_that_export_and_verify_offline() {
         run_tool(&test, &format!("checkpoint verify {path}.altered"), 4).await;
     }
     run_tool(&test, &format!("checkpoint export {table} --from {copy}.altered"), 4).await;
-    assert_eq!(fs::read_to_string(&table).unwrap(), "");
+    assert!(fs::read_to_string(&table).unwrap() == expected);
 }
 
 #[tokio::test]

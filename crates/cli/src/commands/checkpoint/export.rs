@@ -1,10 +1,6 @@
 //! `quorumpay checkpoint export`.
 
-use std::{
-    fs::File,
-    io::{Read, Write},
-    path::{Path, PathBuf},
-};
+use std::{io::Write, path::PathBuf};
 
 use futures::{StreamExt, stream};
 use quorumpay_checkpoint::CheckpointFile;
@@ -17,7 +13,7 @@ use serde_json::json;
 use tokio::runtime::Runtime;
 
 use super::{
-    files::{PROOF_HEADER, encode_proof, open_checkpoint, report_invalid},
+    files::{encode_proof, open_checkpoint, report_invalid},
     list::NO_CHECKPOINT_MESSAGE,
     view::{CheckpointView, RowView},
 };
@@ -48,7 +44,6 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     check_output_path(&arguments.output)?;
-    truncate_previous_export(&arguments.output)?;
     let (network, runtime) = (Network::load(&arguments.auditor.network)?, Runtime::new()?);
     let address = arguments.account.as_ref().map(|text| network.parse_address(text)).transpose()?;
     let (certificate, source) = runtime.block_on(Source::open(&network, &arguments))?;
@@ -73,18 +68,6 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     }
     let text = format!("wrote {} from the checkpoint of {checkpoint}", arguments.output.display());
     Ok(console.print_result(&json!({"checkpoint": checkpoint, "account": account}), text)?)
-}
-
-/// After a failure, the previous export would look current. Any other file may be a mistyped input.
-fn truncate_previous_export(path: &Path) -> anyhow::Result<()> {
-    let mut prefix = Vec::new();
-    if path.is_file() {
-        File::open(path)?.take(PROOF_HEADER.len() as u64).read_to_end(&mut prefix)?;
-    }
-    if prefix == PROOF_HEADER || prefix.starts_with(b"address,balance,next_sequence") {
-        write_output_file(path, "")?;
-    }
-    Ok(())
 }
 
 enum Source {

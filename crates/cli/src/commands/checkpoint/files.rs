@@ -14,7 +14,7 @@ use quorumpay_storage::OsDisk;
 use crate::error::{CommandError, CommandResult, ErrorKind};
 
 /// Longer than the address at the start of a checkpoint file, which a sender can choose.
-pub const PROOF_HEADER: &[u8] = b"QuorumPay account proof, format version 1\n";
+const PROOF_HEADER: &[u8] = b"QuorumPay account proof, format version 1\n";
 
 pub fn encode_proof(certificate: &CheckpointCertificate, proof: &RowProof) -> Vec<u8> {
     [PROOF_HEADER, &codec::encode(&(certificate, proof))].concat()
