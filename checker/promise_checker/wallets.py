@@ -192,7 +192,8 @@ class PayrollWallet(CommandWallet):
             for payee, amount, memo in outputs
         ]
         file = path / "payroll.csv"
-        file.write_text("\n".join(["address,amount,memo", *rows]))
+        total = format_amount(sum(amount for _, amount, _ in outputs))
+        file.write_text("\n".join(["address,amount,memo", *rows, f"Total,{total}"]))
         return ["payroll", str(file), "--yes", f"--run-id={key}", f"--certificates={path}"]
 
 

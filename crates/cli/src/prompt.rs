@@ -19,10 +19,15 @@ fn is_interactive() -> bool {
 
 /// Succeeds if the user answers yes to `question`.
 pub fn require_confirmation(question: &str) -> CommandResult {
+    require_confirmation_with_advice(question, "pass --yes to confirm")
+}
+
+/// Like [`require_confirmation`]. Without a terminal, the error ends with `advice`.
+pub fn require_confirmation_with_advice(question: &str, advice: &str) -> CommandResult {
     let reason = match is_interactive() {
         true if Confirm::new().with_prompt(question).default(false).interact()? => return Ok(()),
-        true => "not confirmed",
-        false => "confirmation is required and there is no terminal; pass --yes to confirm",
+        true => "not confirmed".into(),
+        false => format!("confirmation is required and there is no terminal; {advice}"),
     };
     Err(CommandError::new(ErrorKind::NotConfirmed, reason))
 }

@@ -15,7 +15,7 @@ use quick_xml::{
 };
 use zip::ZipArchive;
 
-use super::{error::TableError, styles::Styles};
+use super::error::TableError;
 
 /// Bounds the file, its decompressed parts, and a sheet's text. A row takes about 250 bytes of XML.
 pub const MAX_WORKBOOK_BYTES: usize = 256 << 20;
@@ -25,10 +25,6 @@ const MAX_STYLES_BYTES: usize = 4 << 20;
 const MAX_SHARED_STRINGS: usize = 4 << 20;
 /// Each amount is displayed under each of them. Excel allows about 200 number formats in all.
 const MAX_CONDITIONAL_CODES: usize = 256;
-/// In digits, with a padding of 0.71. A narrower column displays no digit, so it counts as hidden.
-const MIN_COLUMN_WIDTH: f64 = 1.7;
-/// In points. A lower row has at most 3 pixels, so it counts as hidden.
-const MIN_ROW_HEIGHT: f64 = 3.0;
 
 pub struct Archive<'a>(ZipArchive<Cursor<&'a [u8]>>);
 
@@ -84,16 +80,8 @@ impl<'a> Archive<'a> {
         Ok(index?.unwrap_or(0))
     }
 
-    pub fn read_styles(&mut self) -> Result<Styles, XlsxError> {
-        let mut styles = Styles::default();
-        for name in ["theme/theme1.xml", "styles.xml"] {
-            self.visit_optional_part(name, |event| styles.handle_event(event))?;
-        }
-        Ok(styles)
-    }
-
     /// Visits the part `name` beside the workbook, where `calamine` looks for it, if it exists.
-    pub fn visit_optional_part(
+    fn visit_optional_part(
         &mut self,
         name: &str,
         visit: impl FnMut(&Event),
@@ -104,49 +92,17 @@ impl<'a> Archive<'a> {
             .map_or(Ok(()), |part| visit_events(part, visit))
     }
 
-    /// Visits the part that the relationship `id` of the sheet refers to.
-    pub fn visit_related_part(
-        &mut self,
-        sheet_name: &str,
-        id: &str,
-        visit: impl FnMut(&Event),
-    ) -> Result<(), XlsxError> {
-        visit_events(self.open_related_part(sheet_name, &[id])?, visit)
-    }
-
-    /// Follows the relationships `ids` from the sheet, each from the target of the previous one.
-    pub fn open_related_part(
-        &mut self,
-        sheet_name: &str,
-        ids: &[&str],
-    ) -> Result<impl Read, XlsxError> {
-        let mut path = self.find_sheet_path(sheet_name)?;
-        for id in ids {
-            path = self.resolve_relationship(&path, "Id", |other| other == *id)?;
-            if let Some((directory, name)) = path.split_once("/../") {
-                let parent = &directory[..directory.rfind('/').map_or(0, |end| end + 1)];
-                path = format!("{parent}{name}");
-            }
-        }
-        self.open_part(&path)
-    }
-
-    /// Also passes each event of the sheet to `visit`.
-    pub fn read_layout(
-        &mut self,
-        sheet_name: &str,
-        mut visit: impl FnMut(&Event),
-    ) -> Result<SheetLayout, TableError> {
-        let is_hidden = |element: &BytesStart, size_name, min_size: f64| {
+    pub fn read_layout(&mut self, sheet_name: &str) -> Result<SheetLayout, TableError> {
+        // Spreadsheets hide a row or a column whose size is set to 0.
+        let is_hidden = |element: &BytesStart, size_name| {
             matches!(get_attribute(element, "hidden").as_deref(), Some("1" | "true"))
-                || parse_attribute(element, size_name).is_some_and(|size: f64| size < min_size)
+                || parse_attribute(element, size_name) == Some(0.0)
         };
         let (mut layout, mut is_row_hidden) = (SheetLayout::default(), false);
         let (mut follows_cell_start, mut follows_range_start) = (false, false);
         let code_indexes = self.read_differential_formats(&mut layout.conditional_codes)?;
         let path = self.find_sheet_path(sheet_name)?;
         visit_events(self.open_part(&path)?, |event| {
-            visit(event);
             // A rule that refers to another sheet has its ranges and its format in elements.
             if take(&mut follows_range_start)
                 && let (Event::Text(text), Some((ranges, _))) =
@@ -157,12 +113,12 @@ impl<'a> Archive<'a> {
             let (Event::Start(element) | Event::Empty(element)) = event else { return };
             let name = element.local_name().into_inner();
             match (name, layout.cells.last_mut()) {
-                ("col", _) if is_hidden(element, "width", MIN_COLUMN_WIDTH) => {
+                ("col", _) if is_hidden(element, "width") => {
                     let bounds =
                         parse_attribute(element, "min").zip(parse_attribute(element, "max"));
                     layout.hidden_columns.extend(bounds.map(|(first, last)| first..=last));
                 }
-                ("row", _) => is_row_hidden = is_hidden(element, "ht", MIN_ROW_HEIGHT),
+                ("row", _) => is_row_hidden = is_hidden(element, "ht"),
                 ("c", _) => layout.cells.push(CellFlags { has_formula: false, is_row_hidden }),
                 // Validation rules after the last cell have `f` elements too.
                 ("f", Some(cell)) if follows_cell_start => cell.has_formula = true,
@@ -313,17 +269,13 @@ fn visit_events(part: impl Read, mut visit: impl FnMut(&Event)) -> Result<(), Xl
     }
 }
 
-pub fn get_attribute(element: &BytesStart, name: &str) -> Option<String> {
+fn get_attribute(element: &BytesStart, name: &str) -> Option<String> {
     let mut attributes = element.attributes();
     let mut attributes = attributes.with_checks(false).flatten();
     let attribute = attributes.find(|attribute| attribute.key.local_name().as_ref() == name)?;
     Some(attribute.normalized_value(XmlVersion::default()).ok()?.into())
 }
 
-pub fn is_attribute_set(element: &BytesStart, name: &str) -> bool {
-    !matches!(get_attribute(element, name).as_deref(), None | Some("0" | "false"))
-}
-
-pub fn parse_attribute<T: std::str::FromStr>(element: &BytesStart, name: &str) -> Option<T> {
+fn parse_attribute<T: std::str::FromStr>(element: &BytesStart, name: &str) -> Option<T> {
     get_attribute(element, name)?.parse().ok()
 }

@@ -68,12 +68,12 @@ impl ConditionalFormats {
 }
 
 /// Returns the hull of two ranges.
-pub fn merge_ranges(a: RangeInclusive<u64>, b: RangeInclusive<u64>) -> RangeInclusive<u64> {
+fn merge_ranges(a: RangeInclusive<u64>, b: RangeInclusive<u64>) -> RangeInclusive<u64> {
     *a.start().min(b.start())..=*a.end().max(b.end())
 }
 
 /// Returns the row numbers of a `range` such as `A2:C9` or `B2`, if it includes `column`.
-pub fn select_rows(range: &str, column: usize) -> Option<RangeInclusive<u64>> {
+fn select_rows(range: &str, column: usize) -> Option<RangeInclusive<u64>> {
     let (first, last) = range.split_once(':').unwrap_or((range, range));
     let [first, last] = [first, last].map(|reference| {
         let letters = reference.trim_matches(|c: char| !c.is_ascii_alphabetic());

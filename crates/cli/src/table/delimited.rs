@@ -1,9 +1,6 @@
 //! The rows of a CSV file, which is read as a stream. The header determines the delimiter.
 
-use std::{
-    collections::VecDeque,
-    io::{self, Read},
-};
+use std::io::{self, Read};
 
 use encoding_rs_io::DecodeReaderBytesBuilder;
 
@@ -51,7 +48,8 @@ fn find_header(start: &[u8], names: &ColumnNames) -> Result<(u8, Header), TableE
 
 /// Reads rows that end with a line feed, and numbers them as a spreadsheet does.
 struct RowReader<R> {
-    reader: csv::Reader<RecordingReader<io::Take<R>>>,
+    /// An additional line feed follows the text. Only an open quotation mark makes it part of a row.
+    reader: csv::Reader<io::Take<io::Chain<R, &'static [u8]>>>,
     row: Row,
     /// Line feeds inside quoted cells, which start a line but not a row.
     quoted_line_count: u64,
@@ -59,45 +57,32 @@ struct RowReader<R> {
 
 impl<R: Read> RowReader<R> {
     fn new(text: R, delimiter: u8) -> Self {
-        let text = RecordingReader { inner: text.take(0), bytes: VecDeque::new() };
+        let text = text.chain(&b"\n"[..]).take(0);
         let mut builder = csv::ReaderBuilder::new();
         let reader =
             builder.delimiter(delimiter).has_headers(false).flexible(true).from_reader(text);
-        Self { reader, row: Row::default(), quoted_line_count: 0 }
+        let row = Row { delimiter: Some(delimiter), ..Default::default() };
+        Self { reader, row, quoted_line_count: 0 }
     }
 
     /// Reads the next non-empty line.
     fn read_row(&mut self) -> Result<Option<&Row>, TableError> {
         let Self { reader, row, quoted_line_count } = self;
         let start = reader.position().byte();
-        reader.get_mut().inner.set_limit(MAX_ROW_BYTES + 1);
+        reader.get_mut().set_limit(MAX_ROW_BYTES + 1);
         let has_row = reader.read_byte_record(&mut row.cells).map_err(io::Error::from)?;
         let length = reader.position().byte() - start;
         if length > MAX_ROW_BYTES {
             return Err(TableError::LongRow { previous_number: row.number, limit: MAX_ROW_BYTES });
         }
-        row.source.clear();
-        row.source.extend(reader.get_mut().bytes.drain(..length as usize));
+        let (_, unread_suffix) = reader.get_ref().get_ref().get_ref();
+        row.has_open_quote = unread_suffix.is_empty();
         let line_feeds = row.cells.as_slice().iter().filter(|byte| **byte == b'\n');
         *quoted_line_count += line_feeds.count() as u64;
         // The reader is on the line after the row, unless the file ended inside a quoted cell.
         let next_row_number = reader.position().line() - *quoted_line_count;
         row.number = (next_row_number - 1).max(row.number + 1);
         Ok(has_row.then_some(row))
-    }
-}
-
-/// Keeps a copy of what is read, because the `csv` crate does not report which cells were quoted.
-struct RecordingReader<R> {
-    inner: R,
-    bytes: VecDeque<u8>,
-}
-
-impl<R: Read> Read for RecordingReader<R> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let length = self.inner.read(buffer)?;
-        self.bytes.extend(&buffer[..length]);
-        Ok(length)
     }
 }
 

@@ -3,15 +3,11 @@
 use std::panic::{UnwindSafe, catch_unwind};
 
 use quorumpay_protocol::Amount;
-use ssfmt::{
-    DateSystem, FormatOptions, NumberFormat,
-    ast::{self, FormatPart, NamedColor},
-};
+use ssfmt::{DateSystem, FormatOptions, NumberFormat, ast::FormatPart};
 
 use super::{
     amount::{CellAmountError, DecimalSeparator, GROUP_SEPARATORS, parse_amount},
     error::RowError,
-    styles::{Color, WHITE},
 };
 
 /// The decimal digits that a binary floating-point number always preserves, and spreadsheets show.
@@ -58,18 +54,6 @@ impl CellFormat {
         let is_supported = is_complete && !has_foreign_date_names(code);
         let parsed = is_supported.then(|| call_formatter(|| NumberFormat::parse(code))).flatten();
         Some(Self { code: code.into(), parsed, date_system })
-    }
-
-    /// Returns the color that replaces the font's for a positive number. It is `Some(None)` unless
-    /// it is white without a condition.
-    pub fn get_color(&self) -> Option<Option<Color>> {
-        let section = self.parsed.as_ref()?.sections().first()?;
-        match (&section.condition, &section.color) {
-            // `ssfmt` ignores an indexed color with a space, such as `[Color 6]`.
-            (None, None) if !self.code.to_ascii_lowercase().contains("[color ") => None,
-            (None, Some(ast::Color::Named(NamedColor::White))) => Some(Some(WHITE)),
-            _ => Some(None),
-        }
     }
 
     pub fn format_text(&self, text: &str) -> String {

@@ -21,12 +21,6 @@ pub enum RowError {
         "it has {actual} cells and the header has {expected}; quote a cell that contains the delimiter"
     )]
     ExtraCells { expected: usize, actual: usize },
-    #[error(
-        "{0:?} is ambiguous: it can be one value or several cells; put quotation marks around the \
-         value or around each cell, with no space before them, save the sheet as .xlsx, or confirm \
-         the separate cells with --expected-total"
-    )]
-    SplitNumber(String),
     #[error("the {name} has {actual} bytes, and the limit of a cell is {limit}")]
     LongCell { name: &'static str, actual: usize, limit: usize },
     #[error("the {0} is the spreadsheet error {1:?}")]
@@ -37,13 +31,7 @@ pub enum RowError {
     UncalculatedCell(&'static str),
     #[error("the {0} is covered by a merged cell; unmerge it")]
     CoveredCell(&'static str),
-    #[error("the {0} has the color of its background; change its color, or delete the row")]
-    InvisibleCell(&'static str),
-    #[error("a shape, picture or text box covers the {0}; move it, or delete the row")]
-    CellUnderShape(&'static str),
-    #[error("the {0} has more digits than its column can display; widen the column")]
-    WideCell(&'static str),
-    #[error("it is hidden or filtered out, or too low to read; show it, or delete it")]
+    #[error("it is hidden or filtered out; show it, or delete it")]
     HiddenRow,
     #[error(
         "the amount is {stored}, but is displayed as {displayed:?}; change its number format, or use ROUND"
@@ -111,9 +99,7 @@ pub enum TableError {
          one with --sheet; {COLUMN_ADVICE}"
     )]
     InactiveSheet { active: String, other: String, columns: String },
-    #[error(
-        "column {column} of sheet {sheet:?} would be used, but is hidden or too narrow to read; show it"
-    )]
+    #[error("column {column} of sheet {sheet:?} would be used, but is hidden; show it")]
     HiddenColumn { sheet: String, column: String },
     #[error(
         "sheets {0:?} and {1:?} both have an address and an amount column; choose one with --sheet"

@@ -5,19 +5,14 @@
 
 mod amount;
 mod archive;
-mod cell_size;
 mod conditional;
 mod delimited;
 mod display;
 mod error;
 mod header;
-mod legibility;
 mod parser;
-mod picture;
 mod quoting;
 mod row;
-mod shapes;
-mod styles;
 #[cfg(test)]
 mod tests;
 mod workbook;
@@ -52,7 +47,7 @@ pub struct TableOptions {
     /// The decimal separator of the amounts. Needed only if one is ambiguous, such as 1,234.
     #[arg(long, value_name = "SEPARATOR")]
     decimal_separator: Option<DecimalSeparator>,
-    /// Refuse the file unless its amounts add up to this, such as 8100.50.
+    /// The control total, such as 8100.50: refuse the file unless its amounts add up to it.
     #[arg(long, value_name = "AMOUNT")]
     expected_total: Option<Amount>,
     /// The sheet of an .xlsx file. Needed only if several have the columns address and amount.
@@ -71,9 +66,27 @@ pub struct TableSummary {
     rounded_row_count: usize,
     /// The number of the row `Total`.
     total_row: Option<u64>,
+    /// The sum of the amounts. It saturates: each caller refuses a sum that overflows.
+    #[serde(skip)]
+    pub sum: Amount,
+    /// Whether `sum` equals `--expected-total`, or an unambiguous row `Total`.
+    #[serde(skip)]
+    pub has_control_total: bool,
 }
 
 impl TableSummary {
+    /// Tells the user how to supply the control total that the file lacks.
+    pub fn describe_missing_total(&self) -> String {
+        let option = "pass --expected-total AMOUNT with the sum from the file's source";
+        match self.total_row {
+            None => format!("{option}, or end the file with a row `Total`"),
+            Some(row_number) => format!(
+                "{option}, because adjacent cells of the total in row {row_number} also read as \
+                 one number with a comma"
+            ),
+        }
+    }
+
     pub fn has_ignored_column(&self, name: &str) -> bool {
         self.ignored_columns.iter().any(|ignored| ignored == name)
     }

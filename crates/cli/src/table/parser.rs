@@ -10,7 +10,7 @@ use super::{
     display::display_amount,
     error::{RowError, RowErrors, TableError},
     header::{Header, normalize_label},
-    quoting::{check_cell_boundaries, check_quotes, find_split_date, find_split_number},
+    quoting::{check_cell_boundaries, check_quotes, may_have_split_number},
     row::{CellKind, Row, is_address, is_blank, trim_cell},
 };
 
@@ -21,12 +21,10 @@ pub struct RowParser<'a, F> {
     prefix: AddressPrefix,
     consume: F,
     errors: RowErrors,
-    /// How many of `errors` are [`RowError::SplitNumber`] in a row that is otherwise valid.
-    ambiguous_row_count: usize,
     rounded_row_count: usize,
-    /// It saturates: each caller refuses a sum that overflows.
     sum: Amount,
     total_row: Option<u64>,
+    has_control_total: bool,
 }
 
 impl<'a, F: FnMut(u64, Output) -> Result<(), RowError>> RowParser<'a, F> {
@@ -36,10 +34,10 @@ impl<'a, F: FnMut(u64, Output) -> Result<(), RowError>> RowParser<'a, F> {
             prefix,
             consume,
             errors: RowErrors::default(),
-            ambiguous_row_count: 0,
             rounded_row_count: 0,
             sum: Amount::ZERO,
             total_row: None,
+            has_control_total: options.expected_total.is_some(),
         }
     }
 
@@ -48,7 +46,7 @@ impl<'a, F: FnMut(u64, Output) -> Result<(), RowError>> RowParser<'a, F> {
         if row.is_blank() {
             return Ok(());
         }
-        let is_csv = row.metadata.is_empty();
+        let is_csv = row.delimiter.is_some();
         if is_csv && let Err(error) = check_quotes(row, self.prefix) {
             self.errors.push(row.number, error);
             return Ok(());
@@ -65,20 +63,10 @@ impl<'a, F: FnMut(u64, Output) -> Result<(), RowError>> RowParser<'a, F> {
             self.errors.push(row.number, error);
             return Ok(());
         }
-        let separator = self.options.decimal_separator;
-        let split_number = is_csv
-            .then(|| {
-                find_split_number(header, row, separator).or_else(|| find_split_date(header, row))
-            })
-            .flatten();
-        match (self.parse_row(header, row), split_number) {
-            (Err(error @ RowError::TooManyRows(_)), _) => return Err(TableError::Limit(error)),
-            (result, Some(text)) => {
-                self.ambiguous_row_count += usize::from(result.is_ok());
-                self.errors.push(row.number, RowError::SplitNumber(text));
-            }
-            (Err(error), None) => self.errors.push(row.number, error),
-            (Ok(()), None) => {}
+        match self.parse_row(header, row) {
+            Err(error @ RowError::TooManyRows(_)) => return Err(TableError::Limit(error)),
+            Err(error) => self.errors.push(row.number, error),
+            Ok(()) => {}
         }
         Ok(())
     }
@@ -89,18 +77,23 @@ impl<'a, F: FnMut(u64, Output) -> Result<(), RowError>> RowParser<'a, F> {
         header: Header,
         sheet: Option<String>,
     ) -> Result<TableSummary, TableError> {
-        let Self { options, errors, rounded_row_count, sum, total_row, .. } = self;
-        // A sum from outside the file confirms that no amount was split.
-        let is_confirmed =
-            options.expected_total == Some(sum) && errors.count == self.ambiguous_row_count;
-        if errors.count > 0 && !is_confirmed {
+        let Self { options, errors, rounded_row_count, sum, total_row, has_control_total, .. } =
+            self;
+        if errors.count > 0 {
             return Err(TableError::InvalidRows(errors));
         }
         if let Some(expected) = options.expected_total.filter(|expected| *expected != sum) {
             return Err(TableError::WrongTotal { expected, actual: sum });
         }
         let ignored_columns = header.ignored_columns;
-        Ok(TableSummary { sheet, ignored_columns, rounded_row_count, total_row })
+        Ok(TableSummary {
+            sheet,
+            ignored_columns,
+            rounded_row_count,
+            total_row,
+            sum,
+            has_control_total,
+        })
     }
 
     fn parse_row(&mut self, header: &Header, row: &Row) -> Result<(), RowError> {
@@ -112,9 +105,10 @@ impl<'a, F: FnMut(u64, Output) -> Result<(), RowError>> RowParser<'a, F> {
         }
         if is_total_row(header, row) {
             self.total_row = Some(row.number);
+            self.has_control_total |= !may_have_split_number(header, row);
             let (stated, _) = self.parse_amount_cell(row, header.amount)?;
             // The sum lacks the invalid rows, which have their own errors.
-            let is_wrong = stated != self.sum && self.errors.count == self.ambiguous_row_count;
+            let is_wrong = stated != self.sum && self.errors.count == 0;
             return if is_wrong {
                 Err(RowError::WrongTotal { stated, sum: self.sum })
             } else {

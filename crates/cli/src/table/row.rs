@@ -19,7 +19,6 @@ pub const MAX_CELL_BYTES: usize = 256;
 pub struct CellMetadata {
     pub kind: CellKind,
     pub format: Option<Rc<CellFormat>>,
-    pub style_index: usize,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -37,12 +36,6 @@ pub enum CellKind {
     Covered,
     /// A conditional number format displays another value if its condition holds.
     Conditional,
-    /// It has the color of its background.
-    Invisible,
-    /// An opaque shape covers it.
-    UnderShape,
-    /// Its column displays `#` or fewer digits.
-    TooWide,
 }
 
 #[derive(Default)]
@@ -54,8 +47,10 @@ pub struct Row {
     /// One for each cell of a worksheet. It is empty for a CSV file.
     pub metadata: Vec<CellMetadata>,
     pub is_hidden: bool,
-    /// The row of a CSV file with its delimiters and quotation marks. It is empty for a worksheet.
-    pub source: Vec<u8>,
+    /// `None` for a worksheet.
+    pub delimiter: Option<u8>,
+    /// Whether the CSV file ends inside a quoted cell of this row.
+    pub has_open_quote: bool,
 }
 
 impl Row {
@@ -84,9 +79,6 @@ impl Row {
             (CellKind::Uncalculated, _) => return Err(RowError::UncalculatedCell(name)),
             (CellKind::Covered, _) => return Err(RowError::CoveredCell(name)),
             (CellKind::Conditional, _) => return Err(RowError::ConditionalCell(name)),
-            (CellKind::Invisible, _) => return Err(RowError::InvisibleCell(name)),
-            (CellKind::UnderShape, _) => return Err(RowError::CellUnderShape(name)),
-            (CellKind::TooWide, _) => return Err(RowError::WideCell(name)),
             (CellKind::Text | CellKind::Date(_), None) => return Ok(text.into()),
             (CellKind::Text, _) if text.is_empty() => return Ok(text.into()),
             (CellKind::Text, Some(format)) => format.format_text(text),

@@ -21,7 +21,6 @@ use super::{
     display::CellFormat,
     error::TableError,
     header::Header,
-    legibility::ColumnLegibility,
     row::{CellKind, CellMetadata, Row, format_column, is_address},
 };
 
@@ -54,11 +53,7 @@ pub fn read_rows(
     }
 
     let merged_ranges = workbook.merge_cells_by_sheet_name(&sheet)?;
-    let mut legibility =
-        ColumnLegibility::new(header.amount, archive.read_styles()?, &merged_ranges);
-    archive.visit_optional_part("sharedStrings.xml", |event| legibility.handle_event(event))?;
-    let layout = archive.read_layout(&sheet, |event| legibility.handle_event(event))?;
-    legibility.read_related_parts(&mut archive, &sheet);
+    let layout = archive.read_layout(&sheet)?;
     let is_hidden =
         |index: &usize| layout.hidden_columns.iter().any(|range| range.contains(&(index + 1)));
     if let Some(index) = header.iter_used_columns().find(is_hidden) {
@@ -75,7 +70,6 @@ pub fn read_rows(
     let mut rows = RowReader::new(&mut workbook, &sheet, &layout.cells, &formats)?;
     while let Some(row) = rows.read_row()? {
         if row.number > header.row_number {
-            legibility.mark_cell(row);
             covered_cells.iter_mut().for_each(|cells| cells.mark_cell(row));
             conditional_formats.mark_cells(&header, row);
         }
@@ -237,7 +231,7 @@ impl<'a, 'file> RowReader<'a, 'file> {
             row.cells.extend(std::iter::repeat_n("", omitted_count).chain([text.as_str()]));
             row.metadata.resize(column, CellMetadata::default());
             let format = self.formats.get(style_index).cloned().flatten();
-            row.metadata.push(CellMetadata { kind, format, style_index });
+            row.metadata.push(CellMetadata { kind, format });
             row.is_hidden = flags.is_row_hidden;
             self.next_cell = self.cells.next_cell_with_style_id()?;
         }

@@ -41,7 +41,10 @@ fn ceremony_creates_a_network_that_settles_payments() {
         keys.push(describe_operator(&shell, index, &socket.local_addr().unwrap().to_string()));
     }
     let (treasury, shop) = (create_address(&shell, "treasury"), create_address(&shell, "shop"));
-    shell.write_file("balances.csv", format!("address,amount\n{treasury},1000\n{shop},5\n"));
+    shell.write_file(
+        "balances.csv",
+        format!("address,amount\n{treasury},1000\n{shop},5\nTotal,1005"),
+    );
     let network = shell.run_command(&format!(
         "{BUILD} --fee-account {treasury} --output-directory devnet 0.toml 1.toml 2.toml 3.toml"
     ));
@@ -80,14 +83,17 @@ fn network_id_depends_on_keys_and_balances_alone() {
     (0..4)
         .for_each(|index| drop(describe_operator(&shell, index, &format!("{index}.example:7000"))));
     let (first, second) = (create_address(&shell, "first"), create_address(&shell, "second"));
-    shell.write_file("balances.csv", format!("address,amount\n{first},1000\n{second},5\n"));
+    shell.write_file(
+        "balances.csv",
+        format!("address,amount\n{first},1000\n{second},5\nTotal,1005"),
+    );
     let build = format!("{BUILD} --output-directory a 0.toml 1.toml 2.toml 3.toml");
     assert!(shell.expect_error(3, &build).contains("--fee-account"));
     let build = format!("{build} --fee-account {first}");
     let id = shell.run_command(&build)["network_id"].clone();
     shell.write_file(
         "balances.csv",
-        format!("Amount;Address\r\n5,00;{second}\r\n1.000,00;{first}\r\n"),
+        format!("Amount;Address\r\n5,00;{second}\r\n1.000,00;{first}\r\n1005;Total"),
     );
     shell.run_command(&format!(
         "{BUILD} --fee-account {first} --output-directory b 2.toml 0.toml 3.toml 1.toml"
@@ -103,7 +109,10 @@ fn network_id_depends_on_keys_and_balances_alone() {
     shell.run_command("genesis update --network a/network.toml 0.toml");
     shell.run_command(&verify);
 
-    shell.write_file("balances.csv", format!("address,amount\n{first},1000\n{second},6\n"));
+    shell.write_file(
+        "balances.csv",
+        format!("address,amount\n{first},1000\n{second},6\nTotal,1006"),
+    );
     assert!(shell.expect_error(3, &build).contains("another network"));
     shell.run_command(&build.replace("directory a", "directory c"));
     shell.expect_error(4, &verify.replace("a/network", "c/network"));
@@ -118,7 +127,7 @@ fn invalid_descriptors_and_balances_are_refused() {
         .map(|index| describe_operator(&shell, index, &format!("{index}.example:7000")))
         .collect();
     let address = create_address(&shell, "treasury");
-    shell.write_file("balances.csv", format!("address,amount\n{address},1\n"));
+    shell.write_file("balances.csv", format!("address,amount\n{address},1\nTotal,1"));
     let build = format!("{BUILD} --output-directory out 0.toml 1.toml 2.toml");
 
     assert!(shell.expect_error(3, &build).contains("3 validators"));
@@ -163,7 +172,8 @@ fn balances_must_be_unambiguous_and_have_the_expected_total() {
     let address = create_address(&shell, "treasury");
     let build = format!("{BUILD} --output-directory public 0.toml 1.toml 2.toml 3.toml");
     shell.write_file("balances.csv", format!("address,amount,owner\n{address},4,200.50\n"));
-    assert!(shell.expect_error(3, &build).contains("row 2: \"4,200.50\" is ambiguous"));
+    assert!(shell.expect_error(11, &build).contains("pass --expected-total"));
+    shell.expect_error(3, &format!("{build} --expected-total 4200.50"));
     shell.write_file("balances.csv", format!("address,amount,owner\n{address},\"4,200.50\"\n"));
     assert!(shell.expect_error(3, &format!("{build} --expected-total 4")).contains("4200.500000"));
     assert!(!shell.get_path("public").exists());
@@ -181,7 +191,7 @@ fn old_descriptor_stays_readable_and_does_not_revert_an_endpoint() {
         .for_each(|index| drop(describe_operator(&shell, index, &format!("{index}.example:7000"))));
     shell.write_file(
         "balances.csv",
-        format!("address,amount\n{},1\n", create_address(&shell, "treasury")),
+        format!("address,amount\n{},1\nTotal,1", create_address(&shell, "treasury")),
     );
     shell.run_command(&format!("{BUILD} --output-directory a v1.toml 1.toml 2.toml 3.toml"));
 
@@ -223,7 +233,7 @@ fn describe_gateway(shell: &Shell, index: usize, port: u16) -> String {
 fn build_with_gateways(shell: &Shell) -> [String; 4] {
     let keys = [0, 1, 2, 3].map(|index| describe_gateway(shell, index, 2));
     let address = create_address(shell, "treasury");
-    shell.write_file("balances.csv", format!("address,amount\n{address},1\n"));
+    shell.write_file("balances.csv", format!("address,amount\n{address},1\nTotal,1"));
     shell.run_command(&format!("{BUILD} --output-directory a {DESCRIPTORS}"));
     keys
 }

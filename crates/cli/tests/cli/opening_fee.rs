@@ -179,7 +179,7 @@ fn pay_and_payroll_add_the_fee_and_show_it_apart() {
     let format_row =
         |index| format!("{},0.001\n", prefix.format_address(&TestNetwork::derive_address(index)));
     let rows = String::from_iter((0..9000).map(format_row));
-    let payroll = "wallet payroll rows.csv --wallet alice --run-id a";
+    let payroll = "wallet payroll rows.csv --wallet alice --run-id a --expected-total 11";
     shell.write_file("rows.csv", format!("address,amount\n{rows}{bob},2\n"));
     let message = shell.expect_error(5, &format!("{payroll} --yes"));
     assert!(message.contains("11.000000 and opening fees of 90.000000"), "{message}");

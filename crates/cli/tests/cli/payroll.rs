@@ -25,7 +25,7 @@ fn payroll_killed_at_random_points_pays_each_row_exactly_once() {
     let address = shell.create_wallet("staff");
     let rows: String =
         (0..ROW_COUNT).map(|index| format!("{address},1,employee {index}\n")).collect();
-    shell.write_file("payroll.csv", format!("address,amount,memo\n{rows}"));
+    shell.write_file("payroll.csv", format!("address,amount,memo\n{rows}Total,{ROW_COUNT}\n"));
     let payroll = "wallet payroll payroll.csv --wallet firm --yes --allow-repeat --results results.csv --run-id";
     let start = Instant::now();
     shell.run_command(&format!("{payroll} 0"));
@@ -58,16 +58,18 @@ fn saving_a_file_again_pays_nobody_twice() {
     let (ana, ben) = (shell.create_wallet("ana"), shell.create_wallet("ben"));
     shell.write_file(
         "first.csv",
-        format!("address,amount,memo\n{ana},1200.50,May\n{ben},7,=1+1\n{ana},1200.50,May\n"),
+        format!(
+            "address,amount,memo\n{ana},1200.50,May\n{ben},7,=1+1\n{ana},1200.50,May\nTotal,2408"
+        ),
     );
     let resaved = format!(
         "\u{feff}Salaries\r\nName;Memo;Amount;Address\r\nBen;=1+1;7,00;{ben}\r\n;;;\r\n\
          Ana;May;1.200,50;{ana}\r\nAna; May ;1200,5;{}\r\n",
         ana.to_uppercase()
     );
-    shell.write_file("resaved.csv", &resaved);
+    shell.write_file("resaved.csv", format!("{resaved}Total;;2408;"));
     let cleo = shell.create_wallet("cleo");
-    shell.write_file("extended.csv", format!("{resaved}Cleo;Bonus;3;{cleo}\r\n"));
+    shell.write_file("extended.csv", format!("{resaved}Cleo;Bonus;3;{cleo}\r\nTotal;;2411;"));
     let payroll = "wallet payroll --wallet firm --yes --run-id May";
 
     let first =
@@ -83,7 +85,7 @@ fn saving_a_file_again_pays_nobody_twice() {
         3
     );
     assert!(shell.expect_error(10, &format!("{payroll} extended.csv")).contains("1 of the 4 rows"));
-    shell.write_file("rewritten.csv", format!("address,amount,memo\n{ben},7.00,2\n"));
+    shell.write_file("rewritten.csv", format!("address,amount,memo\n{ben},7.00,2\nTotal,7"));
     assert!(
         shell
             .expect_error(10, &format!("{payroll} rewritten.csv"))
@@ -118,7 +120,7 @@ fn nothing_is_signed_before_validation_and_confirmation() {
         assert!(shell.expect_error(3, &format!("{payroll} --yes")).contains(cause));
     }
     write_amounts("5");
-    shell.expect_error(5, &format!("{payroll} --yes"));
+    shell.expect_error(5, &format!("{payroll} --yes --expected-total 11"));
     shell.expect_error(5, &format!("{payroll} --dry-run"));
     write_amounts("4");
     shell.expect_error(11, payroll);
@@ -128,15 +130,23 @@ fn nothing_is_signed_before_validation_and_confirmation() {
         "{message}"
     );
     shell.run_command(&format!("{payroll} --dry-run --expected-total 10"));
-    shell.write_file("split.csv", format!("address,amount,memo\n{address},4,200.50\n"));
-    let message =
-        shell.expect_error(3, "wallet payroll split.csv --wallet firm --run-id May --yes");
-    assert!(message.contains("row 2: \"4,200.50\" is ambiguous"), "{message}");
+    for options in ["--yes", "--yes --dry-run"] {
+        let message = shell.expect_error(2, &format!("{payroll} {options}"));
+        assert!(message.contains("--yes needs a control total"), "{message}");
+    }
+    shell.write_file(
+        "split.csv",
+        format!("address,amount,memo\n{address},4,200.50\nTotal,4,200.50"),
+    );
+    let split = "wallet payroll split.csv --wallet firm --run-id May --yes";
+    assert!(shell.expect_error(2, split).contains("the total in row 3 also read as one number"));
+    shell.expect_error(3, &format!("{split} --expected-total 4200.50"));
     shell.write_file("invalid.csv", format_invalid_recipients("qpt"));
     let message =
         shell.expect_error(3, "wallet payroll invalid.csv --wallet firm --run-id May --yes");
     assert_eq!(message.matches("not a valid public key").count(), 2, "{message}");
-    shell.expect_error(2, &format!("{payroll} --yes --results ./p.csv"));
+    let overwriting = format!("{payroll} --yes --expected-total 10 --results ./p.csv");
+    assert!(shell.expect_error(2, &overwriting).contains("would overwrite"));
     assert_eq!(shell.run_command(&format!("{payroll} --dry-run"))["unpaid"]["amount"], "10.000000");
     assert_eq!(shell.run_command("wallet resume --wallet firm")["next_sequence"], 0);
 }

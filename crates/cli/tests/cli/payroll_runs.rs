@@ -10,9 +10,13 @@ use crate::{network::TestCluster, shell::Shell};
 
 /// Writes `rows` to a file, and returns the command that pays it with `--run-id` and `options`.
 fn prepare_payroll(shell: &Shell, rows: &[(&str, &str)], options: &str) -> String {
+    let parse_amount = |cells: &str| cells.split(',').next().unwrap().parse::<Amount>().unwrap().0;
+    let total = Amount(rows.iter().map(|(_, cells)| parse_amount(cells)).sum());
     let rows: String = rows.iter().map(|(address, cells)| format!("{address},{cells}\n")).collect();
     shell.write_file("payroll.csv", format!("address,amount,memo\n{rows}"));
-    format!("wallet payroll payroll.csv --wallet firm --yes --run-id {options}")
+    format!(
+        "wallet payroll payroll.csv --wallet firm --yes --expected-total {total} --run-id {options}"
+    )
 }
 
 #[track_caller]
@@ -296,7 +300,7 @@ fn device_does_not_repeat_the_payroll_of_an_unnumbered_wallet() {
     shell.run_command("wallet restore --wallet device --device 1 --yes");
     shell.run_command("wallet export --wallet device --key-file key.pem");
     shell.run_command("wallet restore --wallet unnumbered --key-file key.pem --yes");
-    let command = "wallet payroll rows.csv --run-id 2027-01 --yes --wallet";
+    let command = "wallet payroll rows.csv --run-id 2027-01 --expected-total 30 --yes --wallet";
     shell.run_command(&format!("{command} unnumbered"));
     // In one of 256 runs, the seed starts with the device's number, which outdates the device.
     let output = shell.build_command(&format!("{command} device")).output().unwrap();

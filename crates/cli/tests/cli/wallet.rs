@@ -239,7 +239,7 @@ fn restored_backup_repeats_no_payroll_without_confirmation() {
     copy_wallet(&shell, "alice", "backup");
     copy_wallet(&shell, "alice", "other");
     shell.write_file("may.csv", format!("address,amount,memo\n{bob},10,May\n"));
-    let payroll = "wallet payroll may.csv --run-id may --yes --wallet";
+    let payroll = "wallet payroll may.csv --run-id may --expected-total 10 --yes --wallet";
     let pay = format!("wallet pay --to {bob} --amount 1 --wallet");
     shell.run_command(&format!("{payroll} alice"));
     // Validators serve only the last certificate, so the payroll's must come from the indexer.
@@ -424,7 +424,7 @@ fn confirmed_payroll_of_a_device_does_not_need_an_indexer() {
     let shop = leave_device_behind(&shell, |url| vec![url.replace("http:", "https:")]);
     shell.write_file("may.csv", format!("address,amount\n{shop},1\n"));
     let summary = shell.run_command(
-        "wallet payroll may.csv --wallet phone --network outage.toml --run-id may --yes --allow-repeat",
+        "wallet payroll may.csv --wallet phone --network outage.toml --run-id may --expected-total 1 --yes --allow-repeat",
     );
     assert_eq!(summary["paid"]["row_count"], 1);
 }
@@ -484,7 +484,8 @@ fn dry_run_of_an_outdated_copy_with_an_unfinished_payment_needs_a_restore() {
     copy_wallet(&shell, "alice", "backup");
     enqueue_payments(&shell, "backup", &alice, &["a"]);
     shell.write_file("may.csv", format!("address,amount\n{},1\n", shell.create_wallet("bob")));
-    shell.run_command("wallet payroll may.csv --run-id may --yes --wallet alice");
+    shell
+        .run_command("wallet payroll may.csv --run-id may --expected-total 1 --yes --wallet alice");
     shell.wait_for_balance("bob", 1);
     shell.expect_error(9, "wallet payroll may.csv --run-id may --dry-run --wallet backup");
 }
@@ -515,7 +516,7 @@ fn payroll_reports_the_rows_that_it_has_paid_before_its_funds_ran_out() {
     shell.wait_for_balance("shop", 52);
     let payroll = "wallet payroll may.csv --run-id may --wallet phone";
     shell.expect_error(5, &format!("{payroll} --dry-run"));
-    let message = shell.expect_error(1, &format!("{payroll} --yes"));
+    let message = shell.expect_error(1, &format!("{payroll} --expected-total 81 --yes"));
     assert!(message.contains("paid 40.000000 in 1 other row(s)"), "{message}");
     assert!(!message.contains("nothing was signed"), "{message}");
     // `--only-new-rows` would skip the unpaid row, and the command has no `--results`.
@@ -528,7 +529,7 @@ fn payroll_that_pays_its_queued_rows_but_no_new_row_exits_with_1() {
     let (alice, bob) = (shell.create_funded_wallet("alice", 10), shell.create_wallet("bob"));
     enqueue_rows(&shell, "alice", &bob, &[9]);
     shell.write_file("may.csv", format!("address,amount\n{bob},9\n{alice},2\n"));
-    let payroll = "wallet payroll may.csv --run-id may --wallet alice --yes --only-new-rows";
+    let payroll = "wallet payroll may.csv --run-id may --wallet alice --expected-total 11 --yes --only-new-rows";
     let message = shell.expect_error(1, payroll);
     assert!(message.contains("1 row(s) of 2.000000 in total are unpaid"), "{message}");
     assert!(message.contains("paid 9.000000 in 1 other row(s)"), "{message}");
@@ -574,7 +575,7 @@ fn known_issue_payroll_counts_an_opening_fee_twice() {
     let bob = shell.create_wallet("bob");
     enqueue_amounts(&shell, "alice", &bob, [("a", Amount(4_000_000))]);
     shell.write_file("may.csv", format!("address,amount\n{bob},5.99\n"));
-    let payroll = "wallet payroll may.csv --run-id may --wallet alice --yes";
+    let payroll = "wallet payroll may.csv --run-id may --wallet alice --expected-total 5.99 --yes";
     let exit_code = shell.build_command(payroll).output().unwrap().status.code();
     assert_ne!(exit_code, Some(5), "known issue: a payroll counts an opening fee twice");
 }
@@ -613,7 +614,7 @@ fn payroll_from_a_pipe_writes_its_results() {
     let (reader, mut writer) = std::io::pipe().unwrap();
     write!(writer, "address,amount\n{alice},1\n").unwrap();
     drop(writer);
-    let payroll = "wallet payroll /dev/stdin --run-id may --yes --wallet alice --results out.csv";
+    let payroll = "wallet payroll /dev/stdin --run-id may --expected-total 1 --yes --wallet alice --results out.csv";
     expect_exit_code(shell.build_command(payroll).stdin(reader), 0);
     assert!(shell.read_file("out.csv").contains("paid"));
 }
@@ -627,7 +628,8 @@ fn command_fails_once_if_the_wallet_refuses_an_earlier_payment() {
     ));
     enqueue_payments(&shell, "bob", &bob, &["a"]);
     shell.write_file("may.csv", format!("address,amount\n{bob},0.000001\n"));
-    let payroll = "wallet payroll may.csv --run-id may --yes --wallet bob";
+    let payroll =
+        "wallet payroll may.csv --run-id may --expected-total 0.000001 --yes --wallet bob";
     assert!(shell.expect_error(1, payroll).contains("refused 1 payment(s)"));
     assert_eq!(shell.run_command(payroll)["already_paid"]["row_count"], 1);
 }

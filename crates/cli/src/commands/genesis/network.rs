@@ -28,6 +28,7 @@ use crate::{
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},
     output_file::copy_acl,
+    prompt::require_confirmation_with_advice,
     table::TableOptions,
 };
 
@@ -45,7 +46,8 @@ pub struct BuildArguments {
     /// The lowercase letters that begin every address.
     #[arg(long, value_name = "PREFIX", value_parser = AddressPrefix::new)]
     address_prefix: AddressPrefix,
-    /// A CSV or .xlsx file with the columns address and amount.
+    /// A CSV or .xlsx file with the columns address and amount. Without --expected-total or a last
+    /// row `Total`, the command asks to confirm the supply.
     #[arg(long, value_name = "FILE")]
     balances: PathBuf,
     /// Receives opening fees, and pays none. The default is the only account of the balances.
@@ -143,6 +145,10 @@ pub fn build_network(arguments: BuildArguments, console: Console) -> CommandResu
         file.fee_account = Some(file.address_prefix.format_address(&address));
     }
     let accounts = first_account.into_iter().chain(accounts);
+    if !table.has_control_total {
+        let question = format!("Build the network with a supply of {}?", table.sum);
+        require_confirmation_with_advice(&question, &table.describe_missing_total())?;
+    }
 
     let directory = &arguments.output_directory;
     fs::create_dir_all(directory)

@@ -108,156 +108,56 @@ fn legacy_encoding_is_refused_only_in_a_used_column() {
     assert!(message.contains("row 2: the memo is not UTF-8"), "{message}");
 }
 
+fn parse_with_total(template: &str, total: &str) -> Result<Vec<(u64, Output)>, String> {
+    let options = parse_options(&["--expected-total", total]);
+    parse_with_options(expand_addresses(template).as_bytes(), &options)
+}
+
+fn summarize_template(template: &str) -> TableSummary {
+    let (text, prefix) = (expand_addresses(template), AddressPrefix::new("qpt").unwrap());
+    TableOptions::default().parse_rows(text.as_bytes(), prefix, |_, _| Ok(())).unwrap()
+}
+
 #[test]
-fn unquoted_number_with_commas_is_ambiguous() {
-    for (header, row) in [
-        ("address,amount,memo", "$A,4,200.50"),
-        ("address,amount,memo", "$A,4,200"),
-        ("address,amount,memo", "$A, 4200,5 "),
-        ("address,amount,memo", "$A,4.200,50 €"),
-        ("address,amount,memo", "$A,4,200.50 USD"),
-        ("address,amount,memo", "$A,4, 200.50"),
-        ("address,amount,memo", "$A,4 ,200.50"),
-        ("address,amount,owner", "$A, 1, 000"),
-        ("address,amount,memo", "$A,4,200.50 usd"),
-        ("address,amount,memo", "$A,4,200.50 USDC"),
-        ("address,amount,memo", "$A,4,50 Fr."),
-        ("address,gross,amount,memo", "$A,$5,200.00,4100.00"),
-        ("address,gross,amount,memo", "$A,USD 5,200.00,USD 900"),
-        ("address,amount,memo", "$A,3333,33333333333"),
-        ("address,amount,name,memo", "$A,1,234,567.50"),
-        ("address,amount,,", "\"$A\",4,200.50,"),
-        ("address,gross,amount,memo", "$A,5,100.00,900"),
-        ("address,amount,memo", "$A,4,200.50 May salary"),
-        ("address,amount,memo", "$A,4,200.50$ May salary"),
-        ("address,amount,memo", "$A,4,200.50€ 2027-05"),
-        ("address,amount,memo", "$A,4,200.50: May salary"),
-        ("address,amount,memo", "$A,4,200.50;May"),
-        ("address,amount,memo", "$A,4,200.- May"),
-        ("address,amount,memo", "$A,4,200.50/2027"),
-        ("address,amount,memo", "$A,4,200 salary 2027-05"),
-        ("amount,memo,address", "4,200.50,$A"),
-        ("amount,memo,address", "4,200,$A"),
-        ("amount,memo,address", "\r4,200,$A"),
-        ("address,amount,memo", "$A,4200,50 May salary"),
-        ("address,date,amount,memo", "$A,May 31, 2027,4200.50"),
-        ("address,date,amount,memo", "$A,May 31,2027,4200.50"),
-        ("address,date,amount,memo", "$A,May, 2027,$4200.50"),
+fn unquoted_comma_that_changes_an_amount_fails_the_control_total() {
+    for (template, total) in [
+        ("address,amount,memo\n$A,4,200.50", "4200.50"),
+        ("address,amount,memo\n$A,4200,15 May salary", "4200.15"),
+        ("amount,memo,address\n4,200,$A", "4200"),
+        ("address,gross,amount,memo\n$A,5,100.00,900", "900"),
+        ("address,note,amount,memo\n$A,May 31, 2027,4200.50", "4200.50"),
+        ("address,note,amount,memo\n$A,Invoice 1046, 1047,4200.50", "4200.50"),
+        ("address,note,amount,memo\n$A,31 de mayo,2027,4200.50", "4200.50"),
+        ("address,name,gross,amount,memo\n$A,Smith, John,5000.00,4200.50", "4200.50"),
     ] {
-        let message = parse_template(&format!("{header}\n{row}\n")).unwrap_err();
-        assert!(message.contains("one value or several cells"), "{row}: {message}");
+        assert!(!summarize_template(template).has_control_total, "{template}");
+        let message = parse_with_total(template, total).unwrap_err();
+        assert!(message.contains("but --expected-total is"), "{message}");
     }
 }
 
 #[test]
-fn numeric_memo_is_accepted_where_it_cannot_continue_the_amount() {
-    for template in [
-        "address,amount,memo\n$A,\"4\",200.50",
-        "address,amount,memo\n$A,4,\"200.50\"",
-        "address,amount,memo\n$A,4.00,200",
-        "address,amount,memo\n$A,4,Q2",
-        "address,id,amount,memo\n$A,17,4,INV 1047",
-        "address,id,amount,memo\n$A,17,4,May 2027",
-        "address,amount,memo\n$A,4,2027-05",
-        "address,amount,memo\n$A,4,15 May",
-        "address, name, amount, memo\n$A, Ana, 4.00, 1047",
-        "address,name,amount,memo\n$A,Ana, 4.00 ,1047",
-        "address,name,amount,memo\n$A,Ana, 4.00,1047",
-        "address,amount,memo\n$A,4,001-2027",
-        "address,id,amount,memo\n$A,101A,4.00,1047",
-        "address;amount;memo\n$A;4;200",
-        "amount,memo,address\n4,1047,$A",
-        "amount,memo,address\n\"4\",200,$A",
-        "address,amount,memo\n$A,4,2027 Q2",
-        "address,id,amount,memo\n$A,17,4,May",
+fn adjacent_numbers_are_separate_cells() {
+    for (cells, amount, memo) in
+        [("Week 22,850.50,1047", "850.50", "1047"), ("May,900,180.50", "900", "180.50")]
+    {
+        let rows = parse_template(&format!("address,period,amount,memo\n$A,{cells}")).unwrap();
+        assert_eq!(rows[0].1.amount, amount.parse().unwrap());
+        assert_eq!(rows[0].1.memo.as_bytes(), memo.as_bytes());
+    }
+}
+
+#[test]
+fn total_row_is_no_control_total_if_an_unquoted_comma_may_have_split_it() {
+    for (template, expected) in [
+        ("address,amount,memo\n$A,4,200.50\n$B,3,100\nTotal,7,300.50", false),
+        ("address,gross,amount,memo\n$A,5,100,900\n$B,4,200,800\nTotal,9,300,1700", false),
+        ("address,amount,memo\n$A,\"4,200.50\",1047\nTotal,\"4,200.50\",", true),
+        ("address,gross,amount,tax\n$A,5.00,4.00,1.00\nTotal,5.00,4.00,1.00", true),
+        ("address;amount;tax\n$A;4;200\nTotal;4;200", true),
     ] {
-        assert_eq!(parse_template(template).unwrap()[0].1.amount, Amount(4_000_000), "{template}");
+        assert_eq!(summarize_template(template).has_control_total, expected, "{template}");
     }
-    let options =
-        TableOptions { decimal_separator: Some(DecimalSeparator::Point), ..Default::default() };
-    for (cells, is_valid) in [("3900,1047", true), ("4,200", false), ("12,34,567", false)] {
-        let text = expand_addresses(&format!("address,amount,memo,note\n$A,{cells}"));
-        assert_eq!(parse_with_options(text.as_bytes(), &options).is_ok(), is_valid, "{cells}");
-    }
-}
-
-#[test]
-fn amount_that_equals_a_year_is_accepted_after_a_name_or_a_whole_date() {
-    for cell in ["Mark", "May", "May 2027", "May-27", "Team 3", "\"May 31\""] {
-        let rows = parse_template(&format!("address,note,amount,gross\n$A,{cell},2000,2500.00"));
-        assert_eq!(rows.unwrap()[0].1.amount, Amount(2_000_000_000), "{cell}");
-    }
-}
-
-#[test]
-fn comma_in_a_value_before_the_amount_is_ambiguous() {
-    for rows in [
-        "$A,Euro 5,200,4200.50",
-        "$A, 31 May, 2027, 4200.50",
-        "$A,31 May,2027,4200.50",
-        "$A,May 1 - May 31,2027,4200.50",
-        "$A,May 1-31,2027,4200.50",
-        "$A,Mayo 31,2027,4200.50",
-        "$A,30 Juni,2027,4200.50",
-        "$A,May-Jun 15,2027,4200.50",
-        "$A,May 1–31,2027,4200.50",
-        "$A,May 31 (Mon),2027,4200.50",
-        "$A,Week ending May 31st,2027,4200.50",
-        "$A,15 Nov - 14 Dez,2027,4200.50",
-        "$A,May 1 - May 31st,2027,4200.50",
-        "$A,Dec 15 2026 - Jan 14,2027,4200.50",
-        "$A,Q2,2027,4200.50",
-        "$A,May 31,2027,Rs 4200",
-        "$A,2,500,2000€",
-        "$A,1,500,4200.50\n$B,0,3900.50,2027-05",
-    ] {
-        let message = parse_template(&format!("address,note,amount,memo\n{rows}")).unwrap_err();
-        assert!(message.contains("row 2: \"") && message.contains("several cells"), "{message}");
-    }
-}
-
-#[test]
-fn date_or_identifier_is_no_part_of_an_amount() {
-    for (columns, cells, expected) in [
-        ("period", "31 May 2027,2000,410.00", "2000"),
-        ("department", "Marketing 2 East,2000,Inv 1047", "2000"),
-        ("period", "31 May 2027 09:00,2000,410.00", "2000"),
-        ("department", "Team 3 Marketing,2000,410.00", "2000"),
-        ("period", "2027-05-31,850.50,1047", "850.50"),
-        ("period", "31-May-27,850.50,1047", "850.50"),
-        ("period", "May,3.90075E+03,1047", "3900.75"),
-        ("period", "May,1500,31st May 2027", "1500"),
-        ("year,month", "2027,5,4200.50,PAY-1047", "4200.50"),
-        ("hours,rate", "40,25,1000.00,Mai 2027", "1000"),
-        ("name,department", " Ana, Sales, 4200.50, 1047", "4200.50"),
-    ] {
-        let rows = parse_template(&format!("address,{columns},amount,memo\n$A,{cells}"));
-        assert_eq!(rows.unwrap()[0].1.amount, expected.parse().unwrap(), "{cells}");
-    }
-    assert!(parse_template("address;amount;tax;gross\n$A;4200;0;4200,00").is_ok());
-}
-
-#[test]
-#[should_panic(expected = "known issue: an ordinary row is refused")]
-fn known_issue_adjacent_numbers_that_also_read_as_one() {
-    let result = parse_template("address,period,amount,memo\n$A,Week 22,850.50,1047");
-    assert!(result.is_ok(), "known issue: an ordinary row is refused");
-}
-
-#[test]
-#[should_panic(expected = "known issue: an unquoted comma changes an amount")]
-fn known_issue_unquoted_comma_that_gives_an_ordinary_row() {
-    let templates = [
-        "address,amount,memo\n$A,4200,15 May salary",
-        "address,note,amount,memo\n$A,Invoice 1046, 1047,4200.50",
-        "address,note,amount,memo\n$A,31 de mayo,2027,4200.50",
-        "address,note,amount,memo\n$A,Juni 30 Lohn,2027,4200.50",
-        "address,note,amount,memo\n$A,31-May,2027,4200.50",
-        "address,name,gross,amount,memo\n$A,Smith, John,5000.00,4200.50",
-        "address,name,gross,amount,memo\n$A,Smith,John,5000.00,4200.50",
-    ];
-    let is_refused = templates.iter().any(|template| parse_template(template).is_err());
-    assert!(is_refused, "known issue: an unquoted comma changes an amount");
 }
 
 #[test]
@@ -271,17 +171,6 @@ fn long_cells_and_rows_get_short_errors() {
     }
     let template = format!("address,amount\n$A,1{}$B,2", "\n".repeat(2 << 20));
     assert!(parse_template(&template).unwrap_err().contains("exceeds the limit"));
-}
-
-#[test]
-fn expected_total_confirms_separate_cells_and_nothing_else() {
-    let parse_cells = |cells: &str, total| {
-        let text = expand_addresses(&format!("address,amount,memo\n$A,{cells}"));
-        parse_with_options(text.as_bytes(), &parse_options(&["--expected-total", total]))
-    };
-    assert_eq!(parse_cells("3900,1047", "3900").unwrap()[0].1.memo.as_bytes(), b"1047");
-    assert!(parse_cells("4,200.50", "4200.50").unwrap_err().contains("row 2: \"4,200.50\""));
-    assert!(parse_cells("3900,1047\n$Bx,1", "3900").unwrap_err().contains("typo"));
 }
 
 #[test]

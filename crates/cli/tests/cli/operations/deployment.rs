@@ -149,9 +149,13 @@ impl Deployment {
         let descriptors = Self::list_descriptors();
         let fee_account =
             AddressPrefix::new("qp").unwrap().format_address(&TestNetwork::derive_address(0));
+        let balances = self.shell.read_file("balances.csv");
+        let amounts = balances.lines().skip(1).map(|row| row.split_once(',').unwrap().1);
+        let supply: u64 = amounts.map(|amount| amount.parse::<u64>().unwrap()).sum();
         self.shell.run_command(&format!(
             "genesis build --network-name example --address-prefix qp --balances balances.csv \
-             --fee-account {fee_account} --output-directory {output_directory}{descriptors}"
+             --expected-total {supply} --fee-account {fee_account} \
+             --output-directory {output_directory}{descriptors}"
         ))
     }
 

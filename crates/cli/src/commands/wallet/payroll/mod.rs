@@ -44,7 +44,7 @@ use crate::{
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},
     output_file::check_output_path,
-    prompt::require_confirmation,
+    prompt::require_confirmation_with_advice,
     table::{TableOptions, TableSummary},
 };
 
@@ -55,7 +55,7 @@ pub struct Arguments {
     file: PathBuf,
     #[command(flatten)]
     session: SessionArguments,
-    /// Pay without asking for confirmation.
+    /// Pay without asking for confirmation. It needs --expected-total, or a last row `Total`.
     #[arg(long)]
     yes: bool,
     /// Validate the file and the balance and print the summary, but pay nothing.
@@ -131,6 +131,11 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let session = Session::open(&arguments.session)?;
     let prefix = session.network.get_file().address_prefix;
     let payroll = Payroll::read(&arguments.file, &arguments.table, prefix)?;
+    if arguments.yes && !payroll.table.has_control_total {
+        let advice = payroll.table.describe_missing_total();
+        let message = format!("--yes needs a control total: {advice}");
+        return Err(CommandError::new(ErrorKind::Usage, message));
+    }
     arguments.check_output_paths()?;
     let mut machine = session.open_machine()?;
     let mut run = Run::new(&arguments, &session, &mut machine, payroll, console)?;
@@ -350,7 +355,10 @@ impl<'a> Run<'a> {
                 let summary = self.summarize();
                 console.print_notice(format_args!("{summary}\nbalance: {balance}"));
                 let Subtotal { row_count, amount } = summary.unpaid;
-                require_confirmation(&format!("Pay {amount} in {row_count} row(s)?"))?;
+                require_confirmation_with_advice(
+                    &format!("Pay {amount} in {row_count} row(s)?"),
+                    "pass --yes and --expected-total AMOUNT to confirm",
+                )?;
                 // Another device may have paid during the prompt.
                 self.check_funds(self.synchronize_balance(wallet).await?)?;
             }
