@@ -101,8 +101,8 @@ pub enum Refusal {
     /// Holds the fee for one account.
     #[error(
         "the last output does not pay the network's fee_account the opening fee of {0} for each \
-         recipient without an account, and the allowance for unpaid openings is exhausted; resend \
-         the transfer later"
+         recipient without an account, or the balance is below that fee for every 4 outputs, and \
+         the allowance for such transfers is exhausted; resend the transfer later"
     )]
     OpeningFee(Amount),
     #[error("a recipient is no valid public key, so anyone or nobody could spend the payment")]

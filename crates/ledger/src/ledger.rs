@@ -14,7 +14,7 @@ use crate::{
     applying::{Leaf, RecordApplier, RecordSource},
     batch::HashedBatch,
     error::LoadError,
-    format::{ConflictKind, LogEntry},
+    format::LogEntry,
     local::locks::{ArchivedTransfer, build_padding_transfer},
     local::{
         LocalState,
@@ -137,11 +137,12 @@ impl Ledger {
         voting::adopt_locks(&mut self.accounts, &mut self.local, fee, reported, now)
     }
 
-    /// Stores an equivocation proof, if its slot is next and has none yet. `transfers` have verified
-    /// signatures, and omit the one that the slot is locked on.
+    /// Stores an equivocation proof, if its slot is next and has none yet, and the sender's balance covers
+    /// the outputs. `transfers` have verified signatures, and omit the one that the slot is locked on.
     pub fn store_proof(&mut self, transfers: Vec<SignedTransfer>) {
         let LocalState { locks, log, .. } = &mut self.local;
-        locks.store_conflict(&mut self.accounts, log, transfers, ConflictKind::Proof);
+        let fee = self.network.get_opening_fee();
+        voting::store_proof(&mut self.accounts, locks, log, fee, transfers);
     }
 
     /// Completes the fingerprints of the locks of release 0.3.0. `read_id` reads the lock archive's index.

@@ -6,7 +6,9 @@
 use std::{sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
-    Batch, IndexSet, OpeningFee, PrefixedBatch, SignedTransfer, message::RefusalReason,
+    Amount, Batch, IndexSet, OpeningFee, PrefixedBatch, SignedTransfer, Transfer,
+    limits::{OUTPUTS_PER_OPENING_FEE, count_covered_outputs},
+    message::RefusalReason,
 };
 
 use crate::{
@@ -14,6 +16,7 @@ use crate::{
     format::{ConflictKind, LogEntry, LoggedLocks},
     local::{
         LocalState,
+        change_log::ChangeLog,
         locks::{LockTable, RecentLock},
         openings::OpeningAllowance,
     },
@@ -76,7 +79,7 @@ fn precheck_resolved(
 
 pub fn lock_batch(
     accounts: &mut AccountStore,
-    LocalState { locks, log, opening_allowance, inherited_allowance, .. }: &mut LocalState,
+    LocalState { locks, log, opening_allowance, inherited_allowance, lock_allowance, .. }: &mut LocalState,
     fee: &OpeningFee,
     hashed: &Arc<HashedBatch>,
     precheck: &PrecheckResult,
@@ -99,16 +102,23 @@ pub fn lock_batch(
             locks.get_state(accounts, sender, &hashed.ids[index])
         });
         let decision = decide_vote(resolved.transfer, &state, &lock);
-        let find_refusal = |allowance: &mut OpeningAllowance| {
+        let mut find_refusal = |allowance: &mut OpeningAllowance| {
             if precheck.endorsed_indexes.contains(index) {
-                None
-            } else if precheck.small_order_indexes.contains(index) {
-                Some(RefusalReason::SmallOrderRecipient)
-            } else {
-                let is_admitted =
-                    allowance.admit_transfer(now, fee, accounts.get_table(), resolved);
-                (!is_admitted).then_some(RefusalReason::OpeningFee)
+                return None;
             }
+            if precheck.small_order_indexes.contains(index) {
+                return Some(RefusalReason::SmallOrderRecipient);
+            }
+            let (table, output_count) =
+                (accounts.get_table(), resolved.transfer.get_outputs().len());
+            let charged = sender.filter(|_| !is_covered(fee, resolved.transfer, state.balance));
+            let is_admitted = (charged.is_none()
+                || lock_allowance.has_capacity(table, output_count, now))
+                && allowance.admit_transfer(now, fee, table, resolved);
+            if is_admitted && let Some(account) = charged {
+                lock_allowance.charge_lock(table, account, output_count, now);
+            }
+            (!is_admitted).then_some(RefusalReason::OpeningFee)
         };
         match (precheck.refusals[index], decision) {
             (None, VoteDecision::LockAndAccept) => {
@@ -160,10 +170,35 @@ pub fn lock_batch(
     for (index, reason) in refused.iter().zip(&reasons) {
         if *reason == RefusalReason::Conflict {
             let signed = hashed.batch.transfers[index].clone();
-            locks.store_conflict(accounts, log, vec![signed], ConflictKind::Proof);
+            store_proof(accounts, locks, log, fee, vec![signed]);
         }
     }
     (refused, reasons)
+}
+
+/// No vote or report depends on a proof, so one with an uncovered transfer is dropped.
+pub fn store_proof(
+    accounts: &mut AccountStore,
+    locks: &mut LockTable,
+    log: &mut ChangeLog,
+    fee: &OpeningFee,
+    transfers: Vec<SignedTransfer>,
+) {
+    let table = accounts.get_table();
+    let is_storable = |SignedTransfer { transfer, .. }: &SignedTransfer| {
+        let sender = table.find(&transfer.get_slot().sender);
+        sender.is_some_and(|sender| is_covered(fee, transfer, table[sender].get_state().balance))
+    };
+    if transfers.iter().all(is_storable) {
+        locks.store_conflict(accounts, log, transfers, ConflictKind::Proof);
+    }
+}
+
+#[inline]
+fn is_covered(fee: &OpeningFee, transfer: &Transfer, balance: Amount) -> bool {
+    let output_count = transfer.get_outputs().len();
+    output_count <= OUTPUTS_PER_OPENING_FEE
+        || output_count <= count_covered_outputs(fee, &transfer.get_slot().sender, balance)
 }
 
 pub fn select_new_locks(

@@ -1,5 +1,7 @@
 //! The protocol's bounds. Decoders enforce them before they allocate.
 
+use crate::{Address, Amount, OpeningFee};
+
 /// The smallest committee that tolerates one faulty validator.
 pub const MIN_VALIDATORS: usize = 4;
 /// A validator index is one byte.
@@ -26,3 +28,15 @@ pub const MAX_FRAME_BYTES: usize = 6 << 20;
 pub const MAX_ARCHIVE_LENGTH: u64 = 1 << 40;
 /// A validator may defer a listed gateway's request about slots if its reply is longer than this.
 pub const LONG_REPLY_BYTES: usize = 4 << 10;
+/// The outputs that each opening fee of a sender's balance covers. They take at most 428 bytes.
+pub const OUTPUTS_PER_OPENING_FEE: usize = 4;
+
+/// Returns how many outputs a transfer may have that validators store for an open slot of `sender`.
+/// Such a slot may never settle, so `balance`, which cannot decrease before it does, is the deposit.
+pub fn count_covered_outputs(fee: &OpeningFee, sender: &Address, balance: Amount) -> usize {
+    if fee.is_exempt(sender) {
+        return MAX_OUTPUTS;
+    }
+    let max_fee_count = (MAX_OUTPUTS / OUTPUTS_PER_OPENING_FEE) as u64;
+    (balance.0 / fee.amount.0).clamp(1, max_fee_count) as usize * OUTPUTS_PER_OPENING_FEE
+}

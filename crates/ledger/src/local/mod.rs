@@ -6,6 +6,7 @@ pub mod checkpoints;
 pub mod decline;
 pub mod deferred;
 pub mod incarnations;
+pub mod lock_allowance;
 pub mod locks;
 pub mod openings;
 pub mod pause_requests;
@@ -15,8 +16,9 @@ use quorumpay_protocol::NetworkId;
 
 use self::{
     change_log::ChangeLog, checkpoints::CheckpointTable, decline::DeclinePolicy,
-    deferred::DeferredSet, incarnations::IncarnationTable, locks::LockTable,
-    openings::OpeningAllowance, pause_requests::PauseRequests, proposals::ProposalTable,
+    deferred::DeferredSet, incarnations::IncarnationTable, lock_allowance::LockAllowance,
+    locks::LockTable, openings::OpeningAllowance, pause_requests::PauseRequests,
+    proposals::ProposalTable,
 };
 
 pub struct LocalState {
@@ -26,6 +28,7 @@ pub struct LocalState {
     pub opening_allowance: OpeningAllowance,
     /// For the locks that a recovery has inherited, so that new transfers cannot delay a final one.
     pub inherited_allowance: OpeningAllowance,
+    pub lock_allowance: LockAllowance,
     pub incarnations: IncarnationTable,
     pub checkpoints: CheckpointTable,
     pub proposals: ProposalTable,
@@ -41,6 +44,7 @@ impl LocalState {
             decline_policy: DeclinePolicy::default(),
             opening_allowance: OpeningAllowance::default(),
             inherited_allowance: OpeningAllowance::default(),
+            lock_allowance: LockAllowance::default(),
             incarnations: IncarnationTable::default(),
             checkpoints: CheckpointTable::default(),
             proposals: ProposalTable::default(),

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use quorumpay_driver::{Failure, remove_forged_reads};
 use quorumpay_protocol::{
     AccountState, Address, Amount, Network, OpeningFee, Output, Outputs, Signed, Transfer,
-    limits::{MAX_OUTPUTS, MAX_SIGNED_READ_ADDRESSES},
+    limits::{MAX_OUTPUTS, MAX_SIGNED_READ_ADDRESSES, count_covered_outputs},
     message::{ReadReply, ReadRequest},
 };
 use rand::Rng;
@@ -163,13 +163,19 @@ impl<S: Store> WalletMachine<S> {
     /// Returns the longest prefix of the queue that the proven balance covers with its fee, and that fee.
     pub(super) fn select_funded_outputs(&self) -> Result<(Outputs, Option<Output>), WalletError> {
         let (mut outputs, mut fee, mut opened) = (Outputs::new(), None, BTreeSet::new());
-        let mut balance = Some(self.state.header.proven_balance);
+        let proven_balance = self.state.header.proven_balance;
+        let max_output_count = count_covered_outputs(
+            self.network.get_opening_fee(),
+            &self.get_address(),
+            proven_balance,
+        );
+        let mut balance = Some(proven_balance);
         for output in self.iter_next_outputs().take(self.agreement.get_max_payment_count()) {
             opened.extend(self.is_absent(&output.recipient).then_some(output.recipient));
             let next_fee = self.build_fee_output(opened.len());
             balance = balance.and_then(|balance| balance.checked_sub(output.amount));
             if balance < Some(next_fee.as_ref().map_or(Amount::ZERO, |fee| fee.amount))
-                || outputs.len() + usize::from(next_fee.is_some()) == MAX_OUTPUTS
+                || outputs.len() + usize::from(next_fee.is_some()) >= max_output_count
                 // Receipts and histories take a later output with this memo for the fee.
                 || (!outputs.is_empty() && output.memo.as_bytes() == OpeningFee::MEMO.as_bytes())
                 || self.is_refused_opening(output)

@@ -96,6 +96,15 @@ fn device_pays_no_fee_for_a_recipient_that_another_device_has_opened_since_its_r
 }
 
 #[test]
+fn payroll_of_the_whole_balance_is_split_into_transfers_that_need_no_allowance() {
+    let (mut model, _, mut machine) = open_wallet(20);
+    let payments = Vec::from_iter((0..20).map(|row| build_payment_to(1, &row.to_string(), 1)));
+    machine.enqueue(&payments).unwrap();
+    model.run_machine(&mut machine);
+    assert_eq!(list_transfers(&model), [(8, 0), (4, 0), (4, 0), (4, 0)]);
+}
+
+#[test]
 fn balance_must_cover_the_fee() {
     let (mut model, _, mut machine) = open_wallet(100);
     machine
