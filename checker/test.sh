@@ -1,11 +1,19 @@
 #!/usr/bin/env bash
-# Checks a run without pruning and one with it, which also install the tools, and then lints and tests the checker itself.
+# Usage: checker/test.sh build | test
+#
+# `build` installs and lints the checker. `test` checks a run of the executable QUORUMPAY_BINARY without
+# pruning and one with it, and then tests the checker itself.
 set -euo pipefail
 
-"$(dirname "$0")/run" --seed 1 --duration 25
-"$(dirname "$0")/run" --seed 1 --duration 25 --pruning
 cd "$(dirname "$0")"
-.venv/bin/ruff check
-.venv/bin/ruff format --check
-.venv/bin/mypy
-.venv/bin/pytest --quiet
+if [[ ${1:?usage: checker/test.sh build | test} == build ]]; then
+    ./install
+    .venv/bin/ruff check
+    .venv/bin/ruff format --check
+    .venv/bin/mypy
+else
+    checker=(.venv/bin/python -m promise_checker --binary "$QUORUMPAY_BINARY" --seed 1 --duration 25)
+    "${checker[@]}"
+    "${checker[@]}" --pruning
+    .venv/bin/pytest --quiet
+fi

@@ -1,15 +1,40 @@
 #!/usr/bin/env bash
-# Lints and tests both SDKs, then builds their packages, installs them outside the checkout, and pays
-# from there. QUORUMPAY_BINARY names the `quorumpay` executable; without it, Cargo builds one.
+# Usage: sdk/test.sh [build | test]
+#
+# `build` compiles, lints and packages both SDKs. `test` runs their tests, installs the packages outside the
+# checkout, and pays from there. The default is both.
+# QUORUMPAY_BINARY names the `quorumpay` executable; without it, Cargo builds one.
 set -euo pipefail
 
 sdk_directory=$(cd "$(dirname "$0")" && pwd)
+package_directory=$sdk_directory/../target/sdk-packages
+export PIP_DISABLE_PIP_VERSION_CHECK=1
+
+if [[ ${1:-} != test ]]; then (
+    rm -rf "$package_directory"
+    mkdir -p "$package_directory"
+    cd "$sdk_directory/python"
+    python3 -m venv .venv
+    .venv/bin/pip install --quiet --editable '.[dev]'
+    .venv/bin/ruff check
+    .venv/bin/ruff format --check
+    .venv/bin/mypy
+    .venv/bin/python -m build --wheel --outdir "$package_directory" --quiet
+
+    cd "$sdk_directory/typescript"
+    rm -rf build dist
+    npm ci --ignore-scripts --no-audit --no-fund
+    npm pack --silent --pack-destination "$package_directory"
+    npm run --silent lint
+) fi
+if [[ ${1:-} == build ]]; then exit; fi
+
 if [[ -z ${QUORUMPAY_BINARY:-} ]]; then
     (cd "$sdk_directory/.." && cargo build --package quorumpay)
     QUORUMPAY_BINARY=${CARGO_TARGET_DIR:-$sdk_directory/../target}/debug/quorumpay
 fi
 QUORUMPAY_BINARY=$(realpath "$QUORUMPAY_BINARY")
-export QUORUMPAY_BINARY PIP_DISABLE_PIP_VERSION_CHECK=1
+export QUORUMPAY_BINARY
 
 work_directory=$(mktemp -d)
 devnet_pid=
@@ -23,22 +48,11 @@ trap clean_up EXIT
 
 echo "== Python"
 cd "$sdk_directory/python"
-python3 -m venv .venv
-.venv/bin/pip install --quiet --editable '.[dev]'
-.venv/bin/ruff check
-.venv/bin/ruff format --check
-.venv/bin/mypy
 .venv/bin/pytest --quiet
-.venv/bin/python -m build --wheel --outdir "$work_directory" --quiet
 
 echo "== TypeScript"
 cd "$sdk_directory/typescript"
-rm -rf build dist
-npm ci --ignore-scripts --no-audit --no-fund
-npm pack --silent --pack-destination "$work_directory"
-npm run --silent lint
 npm --silent test
-cp examples/pay-order.mjs "$work_directory"
 
 echo "== Simultaneous devices"
 cd "$sdk_directory/python"
@@ -47,7 +61,7 @@ printf '%s\n' CliDevice PythonDevice TypeScriptDevice |
 
 echo "== Installed packages"
 cd "$work_directory"
-cp "$sdk_directory/python/examples/pay_order.py" .
+cp "$sdk_directory"/{python/examples/pay_order.py,typescript/examples/pay-order.mjs} "$package_directory"/* .
 python3 -m venv environment
 environment/bin/pip install --quiet ./quorumpay-*.whl
 npm install --prefix . --ignore-scripts --no-audit --no-fund ./quorumpay-*.tgz
