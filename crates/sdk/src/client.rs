@@ -10,14 +10,14 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use quorumpay_http::PROTOCOL_VERSION;
 use quorumpay_protocol::{
-    Address, Certificate, GatewayRanking, Network, Sequence, SigningKey, message::ReadRequest,
+    Address, Certificate, GatewayRanking, Network, Sequence, message::ReadRequest,
 };
 use quorumpay_wallet_core::RequestError;
 use serde::Deserialize;
 
 use crate::{
     HostNetwork, SdkError,
-    host::{Host, convert_milliseconds},
+    host::{Host, Id, convert_milliseconds},
     link::Link,
     server::Server,
     transport::{Signer, Transport},
@@ -63,13 +63,21 @@ pub enum ClientCall {
         sequence: u64,
     },
     QuerySlot {
-        seed: Bytes32,
+        signer: HostSigner,
         sequence: u64,
     },
     FetchCertificate {
-        seed: Bytes32,
+        signer: HostSigner,
         sequence: u64,
     },
+}
+
+/// The key of one call. The host answers each `Sign` request for the wallet `id` with it.
+#[derive(Deserialize)]
+#[cfg_attr(target_family = "wasm", serde(rename_all = "camelCase"))]
+pub struct HostSigner {
+    id: Id,
+    public_key: Bytes32,
 }
 
 pub struct Client {
@@ -248,21 +256,25 @@ impl Client {
                     replies.await?.iter().map(|reply| reply.body.accounts[0].into()).collect(),
                 )
             }
-            ClientCall::QuerySlot { seed, sequence } => {
-                let (signer, nonce) = (Signer::Key(SigningKey::from_seed(&seed)), rand::random());
+            ClientCall::QuerySlot { signer, sequence } => {
+                let (signer, nonce) = (self.build_signer(signer), rand::random());
                 let report = self.try_gateways(signer.get_address(), |gateway| {
                     gateway.query_slot(&signer, Sequence(sequence), nonce)
                 });
                 Value::SlotReport(report.await?.into())
             }
-            ClientCall::FetchCertificate { seed, sequence } => {
-                let signer = Signer::Key(SigningKey::from_seed(&seed));
+            ClientCall::FetchCertificate { signer, sequence } => {
+                let signer = self.build_signer(signer);
                 let urls = &self.network.get_file().indexers;
                 Value::Certificate(
                     (&self.fetch_certificate(urls, &signer, Sequence(sequence)).await?).into(),
                 )
             }
         })
+    }
+
+    fn build_signer(&self, HostSigner { id, public_key }: HostSigner) -> Signer {
+        Signer::External { host: self.host.clone(), wallet: id, address: Address(*public_key) }
     }
 
     /// Demoted gateways come last, in the order of their failures.

@@ -97,42 +97,33 @@ impl Function {
 #[cfg_attr(target_family = "wasm", serde(rename_all_fields = "camelCase"))]
 pub enum NetworkFunction {
     GetSummary {},
-    FormatAddress {
-        public_key: Bytes32,
-    },
-    ParseAddress {
-        text: String,
-    },
-    ComputeTransferId {
-        transfer: Transfer,
-    },
-    FormatTransferJson {
-        transfer: Transfer,
-    },
-    ParseTransferJson {
-        json: String,
-    },
-    FormatCertificateJson {
-        certificate: Certificate,
-    },
-    ParseCertificateJson {
-        json: String,
-    },
-    VerifyCertificate {
-        certificate: AnyCertificate,
-    },
-    VerifyPayment {
-        certificate: AnyCertificate,
-        expected: Credit,
-        output_index: Option<u16>,
-    },
-    /// Times are Unix times in seconds.
-    SignQuery {
-        seed: Bytes32,
-        sequence: Option<u64>,
-        expires_at: Option<u64>,
-        now: u64,
-    },
+    FormatAddress { public_key: Bytes32 },
+    ParseAddress { text: String },
+    ComputeTransferId { transfer: Transfer },
+    FormatTransferJson { transfer: Transfer },
+    ParseTransferJson { json: String },
+    FormatCertificateJson { certificate: Certificate },
+    ParseCertificateJson { json: String },
+    VerifyCertificate { certificate: AnyCertificate },
+    VerifyPayment { certificate: AnyCertificate, expected: Credit, output_index: Option<u16> },
+    ComputeQueryDigest { query: UnsignedQuery },
+    FormatQuery { query: UnsignedQuery, signature: ByteArray<64> },
+}
+
+/// An account's query for its history, or for the slot at `sequence`. Times are Unix times in seconds.
+#[derive(Deserialize)]
+#[cfg_attr(target_family = "wasm", serde(rename_all = "camelCase"))]
+pub struct UnsignedQuery {
+    public_key: Bytes32,
+    sequence: Option<u64>,
+    expires_at: Option<u64>,
+    now: u64,
+}
+
+impl UnsignedQuery {
+    fn get_expiry(&self) -> u64 {
+        self.expires_at.unwrap_or(self.now.saturating_add(AccountQuery::DEFAULT_LIFETIME.as_secs()))
+    }
 }
 
 impl NetworkFunction {
@@ -166,21 +157,20 @@ impl NetworkFunction {
             Self::VerifyPayment { certificate, expected, output_index } => Value::VerifiedPayment(
                 verify_payment(network, &certificate.parse()?, &expected, output_index)?,
             ),
-            Self::SignQuery { seed, sequence, expires_at, now } => {
-                let scope = sequence.map(Sequence).map_or(QueryScope::History, QueryScope::Slot);
-                let expires_at = expires_at
-                    .unwrap_or(now.saturating_add(AccountQuery::DEFAULT_LIFETIME.as_secs()));
-                let key = SigningKey::from_seed(&seed);
-                let digest = AccountQuery::compute_digest(
+            Self::ComputeQueryDigest { query } => {
+                let scope =
+                    query.sequence.map(Sequence).map_or(QueryScope::History, QueryScope::Slot);
+                let (address, expires_at) = (Address(*query.public_key), query.get_expiry());
+                Value::from_bytes(AccountQuery::compute_digest(
                     network.get_id(),
-                    &(&key).into(),
+                    &address,
                     scope,
                     expires_at,
-                );
-                Value::Text(format_authorization(AccountQuery {
-                    expires_at,
-                    signature: key.sign(&digest),
-                }))
+                ))
+            }
+            Self::FormatQuery { query, signature } => {
+                let query = AccountQuery { expires_at: query.get_expiry(), signature: *signature };
+                Value::Text(format_authorization(query))
             }
         })
     }

@@ -1,6 +1,7 @@
 """Errors that quote untrusted input."""
 
 import pickle
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -19,6 +20,14 @@ def test_long_network_file_gets_a_short_error(tmp_path: Path, length: int, expec
 
 def test_server_text_is_escaped() -> None:
     assert str(qp.GatewayError("code", "é\x9b\u202e")) == r"code: é\x9b\u202e"
+
+
+def test_wrong_type_names_only_the_field(open_wallet, payment) -> None:
+    with open_wallet() as wallet:
+        with pytest.raises(qp.FormatError, match=r"^amount is of type str, .* parse_amount"):
+            wallet.pay(replace(payment, amount="12.50"))
+        with pytest.raises(qp.FormatError, match=r"^memo: .*bytes"):
+            wallet.pay(replace(payment, memo="order 7"))
 
 
 def test_errors_can_be_pickled(open_wallet, payment) -> None:

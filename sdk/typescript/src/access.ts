@@ -1,7 +1,7 @@
 /** Values of the `Authorization` header, which open private data at gateways and indexers. */
 
 import { evaluateFunction } from "./core.js";
-import type { SigningKey } from "./crypto.js";
+import { buildSigned, type Signer, type SyncSigner } from "./crypto.js";
 import type { Network } from "./network.js";
 import type { SignedTransfer } from "./transfer.js";
 
@@ -13,15 +13,30 @@ export interface QueryOptions {
 }
 
 /** Returns the value that opens the account's history. Whoever holds it can use it until it expires. */
-export function signQuery(network: Network, key: SigningKey, options: QueryOptions = {}): string {
+export function signQuery(network: Network, key: SyncSigner, options?: QueryOptions): string;
+export function signQuery(
+  network: Network,
+  key: Signer,
+  options?: QueryOptions,
+): Promise<string> | string;
+export function signQuery(
+  network: Network,
+  key: Signer,
+  options: QueryOptions = {},
+): Promise<string> | string {
   const { sequence, expiresAt } = options;
-  const values = {
+  const query = {
+    publicKey: key.publicKey,
     sequence,
     expiresAt,
-    seed: key.exportSeed(),
     now: Math.floor(Date.now() / 1000),
   };
-  return network.evaluateFunction("sign_query", values) as string;
+  const digest = network.evaluateFunction("compute_query_digest", { query }) as Uint8Array;
+  return buildSigned(
+    key,
+    digest,
+    (signature) => network.evaluateFunction("format_query", { query, signature }) as string,
+  );
 }
 
 /** Returns the value that opens a signed transfer's slot at an indexer. It needs no key. */

@@ -2,7 +2,7 @@
 
 import { type AnyCertificate, type Certificate, tagCertificate } from "./certificate.js";
 import { callNative } from "./core.js";
-import type { SigningKey } from "./crypto.js";
+import type { Signer } from "./crypto.js";
 import { Engine } from "./engine.js";
 import { QuorumPayError } from "./errors.js";
 import type { Network } from "./network.js";
@@ -92,13 +92,25 @@ export class Client {
   }
 
   /** Asks every validator about one sequence of the account of `key`. */
-  async querySlot(key: SigningKey, sequence: bigint): Promise<SlotReport> {
-    return this.executeCall("query_slot", { seed: key.exportSeed(), sequence });
+  async querySlot(key: Signer, sequence: bigint): Promise<SlotReport> {
+    return this.executeSignedCall("query_slot", key, { sequence });
   }
 
   /** Returns the verified certificate of one of the account's transfers, from an indexer. */
-  async fetchCertificate(key: SigningKey, sequence: bigint): Promise<Certificate> {
-    return this.executeCall("fetch_certificate", { seed: key.exportSeed(), sequence });
+  async fetchCertificate(key: Signer, sequence: bigint): Promise<Certificate> {
+    return this.executeSignedCall("fetch_certificate", key, { sequence });
+  }
+
+  private async executeSignedCall<T>(name: string, key: Signer, values: object): Promise<T> {
+    const signer = { id: this.engine.allocateId(), publicKey: key.publicKey };
+    this.engine.wallets.set(signer.id, async (request) =>
+      request.type === "sign" ? { signature: await key.signDigest(request.digest) } : undefined,
+    );
+    try {
+      return await this.executeCall(name, { ...values, signer });
+    } finally {
+      this.engine.wallets.delete(signer.id);
+    }
   }
 
   private executeCall<T>(name: string, values: object): Promise<T> {

@@ -9,8 +9,23 @@ export interface Signer {
   signDigest(digest: Uint8Array): Promise<Uint8Array> | Uint8Array;
 }
 
+/** A `Signer` whose signature is no promise. A function that takes one returns no promise either. */
+export interface SyncSigner extends Signer {
+  signDigest(digest: Uint8Array): Uint8Array;
+}
+
+/** @internal Passes the signature of `digest` to `build`, after waiting if `key` is asynchronous. */
+export function buildSigned<T>(
+  key: Signer,
+  digest: Uint8Array,
+  build: (signature: Uint8Array) => T,
+): Promise<T> | T {
+  const signature = key.signDigest(digest);
+  return ArrayBuffer.isView(signature) ? build(signature) : Promise.resolve(signature).then(build);
+}
+
 /** An account's Ed25519 key. */
-export class SigningKey implements Signer {
+export class SigningKey implements SyncSigner {
   readonly publicKey: Uint8Array;
   readonly #seed: Uint8Array;
 

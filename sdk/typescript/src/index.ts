@@ -20,7 +20,7 @@ export type { Certificate, PaymentCertificate, Receipt, VerifiedPayment } from "
 export { Client, SupersededError } from "./client.js";
 export type { Account, ClientOptions, SlotReport } from "./client.js";
 export { SigningKey } from "./crypto.js";
-export type { Signer } from "./crypto.js";
+export type { Signer, SyncSigner } from "./crypto.js";
 export {
   FormatError,
   GatewayError,

@@ -1,7 +1,7 @@
 /** Transfers, their ids and their sender signatures. */
 
 import { checkAmount, evaluateFunction } from "./core.js";
-import type { SigningKey } from "./crypto.js";
+import { buildSigned, type Signer, type SyncSigner } from "./crypto.js";
 import type { Network } from "./network.js";
 
 /** An output as an application states it. */
@@ -67,10 +67,17 @@ export function computeTransferId(network: Network, transfer: Transfer): Uint8Ar
 }
 
 /** Two signed transfers for one sequence can lock the account for good: prefer `Wallet`. */
+export function signTransfer(network: Network, transfer: Transfer, key: SyncSigner): SignedTransfer;
 export function signTransfer(
   network: Network,
   transfer: Transfer,
-  key: SigningKey,
-): SignedTransfer {
-  return { transfer, signature: key.signDigest(computeTransferId(network, transfer)) };
+  key: Signer,
+): Promise<SignedTransfer> | SignedTransfer;
+export function signTransfer(
+  network: Network,
+  transfer: Transfer,
+  key: Signer,
+): Promise<SignedTransfer> | SignedTransfer {
+  const digest = computeTransferId(network, transfer);
+  return buildSigned(key, digest, (signature) => ({ transfer, signature }));
 }

@@ -5,6 +5,7 @@ use pyo3::{create_exception, exceptions::PyException, prelude::*};
 use pythonize::{Depythonizer, pythonize};
 use quorumpay_sdk::{self as sdk, Function, NetworkFunction, NetworkSource, SdkError};
 use serde::de::DeserializeOwned;
+use serde_path_to_error::Segment;
 
 type Object<'py> = Bound<'py, PyAny>;
 
@@ -17,9 +18,13 @@ fn convert_error(error: SdkError) -> PyErr {
     })
 }
 
+/// An error names only the innermost field, because the outer ones are internal to the package.
 fn parse_argument<T: DeserializeOwned>(object: &Object) -> PyResult<T> {
-    serde_path_to_error::deserialize(&mut Depythonizer::from_object(object))
-        .map_err(|error| convert_error(SdkError::report_malformed(error)))
+    serde_path_to_error::deserialize(&mut Depythonizer::from_object(object)).map_err(|error| {
+        let field = error.path().iter().rfind(|segment| matches!(segment, Segment::Map { .. }));
+        let prefix = field.map_or_else(String::new, |field| format!("{field}: "));
+        convert_error(SdkError::report_malformed(format_args!("{prefix}{}", error.inner())))
+    })
 }
 
 #[pyfunction]

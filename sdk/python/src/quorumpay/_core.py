@@ -1,7 +1,7 @@
 """Calls into the Rust core, and converts its errors."""
 
 from collections.abc import Callable
-from typing import Any, TypeVar
+from typing import Any, SupportsIndex, TypeVar
 
 from . import _native
 from .errors import FormatError, GatewayError, QuorumPayError, VerificationError, WalletError
@@ -33,6 +33,9 @@ def evaluate_function(name: str, **arguments: object) -> Any:
 
 def check_amount(amount: int) -> int:
     """The core would take `True` for 1."""
-    if isinstance(amount, bool):
-        raise FormatError("amount is of type bool, expected int")
+    if isinstance(amount, bool) or not isinstance(amount, SupportsIndex):
+        raise FormatError(
+            f"amount is of type {type(amount).__name__}, expected int, in base units. "
+            "parse_amount converts decimal text"
+        )
     return amount

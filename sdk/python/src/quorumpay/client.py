@@ -8,9 +8,9 @@ from typing import Any, Self
 
 from ._core import call_native
 from ._engine import Engine
-from ._runtime import run_cleanup, start_coroutine
+from ._runtime import run_cleanup, start_coroutine, start_thread
 from .certificate import AnyCertificate, Certificate, tag_certificate
-from .crypto import SigningKey
+from .crypto import Signer, check_signer
 from .errors import QuorumPayError
 from .network import Network
 from .transfer import SignedTransfer
@@ -117,16 +117,31 @@ class Client:
         values = self._execute_call("read_signed_accounts", address=key, sequence=sequence)
         return [Account(**value) for value in values]
 
-    def query_slot(self, key: SigningKey, sequence: int) -> SlotReport:
+    def query_slot(self, key: Signer, sequence: int) -> SlotReport:
         """Asks every validator about one sequence of the account of `key`."""
-        value = self._execute_call("query_slot", seed=key.seed, sequence=sequence)
+        value = self._execute_signed_call("query_slot", key, sequence=sequence)
         transfers = tuple(map(SignedTransfer._from_value, value["transfers"]))
         return SlotReport(**value | {"transfers": transfers})
 
-    def fetch_certificate(self, key: SigningKey, sequence: int) -> Certificate:
+    def fetch_certificate(self, key: Signer, sequence: int) -> Certificate:
         """Returns the verified certificate of one of the account's transfers, from an indexer."""
-        value = self._execute_call("fetch_certificate", seed=key.seed, sequence=sequence)
+        value = self._execute_signed_call("fetch_certificate", key, sequence=sequence)
         return Certificate._from_value(value)
+
+    def _execute_signed_call(self, name: str, key: Signer, **arguments: object) -> Any:
+        engine, sign_digest = self._engine, check_signer(key).sign_digest
+
+        async def handle_request(request: Any) -> object:
+            signature = start_thread(lambda: sign_digest(request["digest"]))
+            return {"signature": await asyncio.wrap_future(signature)}
+
+        signer_id = engine.allocate_id()
+        engine.wallets[signer_id] = handle_request
+        try:
+            signer = {"id": signer_id, "public_key": key.public_key}
+            return self._execute_call(name, signer=signer, **arguments)
+        finally:
+            del engine.wallets[signer_id]
 
     def _execute_call(self, name: str, **arguments: object) -> Any:
         call = self._engine.execute_call("call_client", call={name: arguments})

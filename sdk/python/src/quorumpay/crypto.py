@@ -1,9 +1,11 @@
 """Ed25519 keys."""
 
+import inspect
 import secrets
 from typing import Protocol, Self
 
 from ._core import evaluate_function
+from .errors import FormatError
 
 
 class Signer(Protocol):
@@ -22,6 +24,13 @@ class AsyncSigner(Protocol):
 
     async def sign_digest(self, digest: bytes) -> bytes:
         """Returns the RFC 8032 signature of the 32-byte message `digest`."""
+
+
+def check_signer(key: Signer) -> Signer:
+    """A blocking call has no event loop on which it could run an `AsyncSigner`."""
+    if inspect.iscoroutinefunction(key.sign_digest):
+        raise FormatError("key.sign_digest is asynchronous, which only AsyncWallet supports")
+    return key
 
 
 class SigningKey:

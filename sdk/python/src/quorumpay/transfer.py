@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from typing import Any, Self
 
 from ._core import evaluate_function
-from .crypto import Signer
+from .crypto import Signer, check_signer
 from .network import Network
 
 
@@ -61,7 +61,7 @@ class Transfer:
 
     def sign(self, network: Network, key: Signer) -> "SignedTransfer":
         """Two signed transfers for one sequence can lock the account for good: prefer `Wallet`."""
-        return SignedTransfer(self, key.sign_digest(self.compute_id(network)))
+        return SignedTransfer(self, check_signer(key).sign_digest(self.compute_id(network)))
 
 
 @dataclass(frozen=True)
