@@ -14,7 +14,7 @@ The fingerprint has all 32 bytes, so nothing depends on the secrecy of the key. 
 Release 0.3.0 has stored 16 bytes, so a pair that was found, and locked, before the upgrade still worked at first. A start now completes each such fingerprint
 from the id in the lock archive's index, if that matches the stored half: `start_completes_the_fingerprint_of_a_lock_of_release_0_3`.
 
-A lock whose index entry is damaged or stale keeps its 16 bytes: `known_issue_lock_of_an_earlier_release_matches_a_collision_of_16_bytes`.
+A lock whose index entry is damaged or stale keeps its 16 bytes, and [now gets no vote](truncated-fingerprints.md).
 A new search for it costs 2^128, because only one transfer can still be chosen.
 
 | rejected | reason |

@@ -26,7 +26,7 @@ A model that tested the operator's tools let f + 1 validators recover under 0.3.
 0.3.0 served such accounts. Keeping that rule would let this release sign a sequence that has gone back, because a frozen slot looks like one that the lost disk had applied:
 `known_issue_recovered_validator_withholds_a_frozen_account`. With the gateways and the wallet upgraded first, the payroll succeeded before and after the validators' upgrade, so the runbook has that order.
 
-## An equivocator's sequence still decreases after the upgrade (open)
+## An equivocator's sequence still decreases after the upgrade
 
 **Found by** a model that reviewed the exception for equivocation proofs, on real processes.
 
@@ -37,4 +37,4 @@ It had signed `next_sequence` 1, and now signs 0, both under 0.3.0 and after the
 
 **Failed attempt.** The first fix withheld both. That broke payrolls, as described above, and 0.3.0 had already served the decreased sequence.
 
-**Test.** `known_issue_unlisted_lock_beside_a_proof_serves_a_decreased_sequence`.
+[A later decision](withholding-after-an-upgrade.md) withholds both, and removes the exception for proofs.

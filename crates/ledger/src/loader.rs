@@ -58,6 +58,7 @@ pub struct LedgerLoader {
     deferred_records: Vec<Record>,
     snapshot_bytes: u64,
     lists_withheld_accounts: bool,
+    lists_unproven_withheld_accounts: bool,
 }
 
 impl LedgerLoader {
@@ -71,6 +72,7 @@ impl LedgerLoader {
             deferred_records: Vec::new(),
             snapshot_bytes,
             lists_withheld_accounts: false,
+            lists_unproven_withheld_accounts: false,
         }
     }
 
@@ -166,6 +168,9 @@ impl LedgerLoader {
                     accounts.get_annotations_mut(check_index(account)?).set_flag(Flag::MayBeStale);
                 }
                 SnapshotItem::ListsWithheldAccounts => self.lists_withheld_accounts = true,
+                SnapshotItem::ListsUnprovenWithheldAccounts => {
+                    self.lists_unproven_withheld_accounts = true
+                }
                 SnapshotItem::EndOfAccounts => accounts.index_loaded_accounts()?,
                 SnapshotItem::BaseRows(first) => {
                     accounts.load_base_rows(first, read_base_rows(&mut bytes)?)?;
@@ -207,12 +212,12 @@ impl LedgerLoader {
     }
 
     /// Follows the last chunk. A snapshot from before 0.4.0 does not say which locks a recovery of
-    /// `own_index` has inherited, so all of its locks count, except those beside an equivocation proof:
-    /// the earlier release has already served these accounts.
+    /// `own_index` has inherited, so all of its locks count. In one of 0.4.0, those beside an equivocation
+    /// proof count, because that release omitted them when it loaded an earlier snapshot.
     pub fn withhold_unlisted_accounts(&mut self, own_index: ValidatorIndex) {
         let Ledger { accounts, local, .. } = &mut self.ledger;
         if !self.lists_withheld_accounts && local.incarnations.get_incarnation(own_index).0 > 0 {
-            local.locks.withhold_locked_accounts(accounts, true);
+            local.locks.withhold_locked_accounts(accounts, self.lists_unproven_withheld_accounts);
         }
     }
 

@@ -55,7 +55,10 @@ pub enum SnapshotItem {
     Withheld(AccountIndex),
     ArchivedSlot(AccountIndex, PackedSlot),
     Acceptor(AccountIndex, Arc<AcceptorEntry>),
-    /// The snapshot has every [`Self::Withheld`]. Releases before 0.4.0 stored none.
+    /// Release 0.4.0 only: like [`Self::ListsWithheldAccounts`], but an account with an equivocation proof
+    /// may be absent. Earlier releases stored no [`Self::Withheld`].
+    ListsUnprovenWithheldAccounts,
+    /// The snapshot has every [`Self::Withheld`].
     ListsWithheldAccounts,
 }
 

@@ -10,7 +10,8 @@ pub enum LockState {
     Unlocked,
     LockedOnSame,
     LockedOnOther,
-    /// Recovery found conflicting locks, and this validator may have voted for either.
+    /// This validator may have voted for another transfer: recovery found conflicting locks, or the
+    /// lock has a truncated fingerprint.
     Abstaining,
 }
 

@@ -1,11 +1,12 @@
 use std::time::Duration;
 
 use quorumpay_ledger::{
-    Inconsistency, Ledger, LedgerLoader, LoadError, RecordSource, count_base_rows,
+    Inconsistency, Ledger, LedgerLoader, LoadError, LockedId, RecordSource, count_base_rows,
 };
 use quorumpay_protocol::{
-    Address, Amount, Incarnation, Network, NetworkFile, Signed, SignedTransfer, ValidatorIndex,
-    genesis::write_genesis, message::RefusalReason, testing::TestNetwork,
+    Address, Amount, Incarnation, LockPosition, Network, NetworkFile, Signed, SignedTransfer,
+    ValidatorIndex, compact::AccountIndex, genesis::write_genesis, message::RefusalReason,
+    testing::TestNetwork,
 };
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
@@ -156,52 +157,102 @@ fn archived_lock_accepts_only_its_transfer_after_restarts_whenever_its_proof_cam
     assert_eq!((ledger.get_counts().locks, ledger.get_counts().proofs), (0, 0));
 }
 
+/// Replaces the first occurrence of `old` in the chunks of a snapshot.
+fn replace_bytes(chunks: &mut [Vec<u8>], old: &[u8], new: &[u8]) {
+    let find_offset = |chunk: &[u8]| chunk.windows(old.len()).position(|window| window == old);
+    let (offset, chunk) =
+        chunks.iter_mut().find_map(|chunk| Some((find_offset(chunk)?, chunk))).unwrap();
+    chunk.splice(offset..offset + old.len(), new.iter().copied());
+}
+
 #[test]
-fn unlisted_lock_is_not_withheld_beside_an_equivocation_proof() {
+fn recovered_validator_withholds_the_locks_that_its_snapshot_may_not_list() {
     let network = TestNetwork::new(4, &[100; 2]);
     let (mut ledger, own_index) = (create_ledger(&network), ValidatorIndex(0));
     let (committee, key) = (network.network.get_committee(), &network.validator_keys[0]);
     ledger.record_announcement(Signed::sign(committee, own_index, key, &(), Incarnation(1)));
+    // The lost disk may have applied either lock. The sender of the second has also equivocated.
     vote_on(&mut ledger, &[0, 1].map(|sender| network.sign_transfer(sender, 0, &[(0, 1)])));
     ledger.store_proof(vec![network.sign_transfer(1, 0, &[(0, 2)])]);
-    // Unlike a snapshot of this release, a log lists no withheld accounts. This entry ends its postponed locks.
-    ledger.set_recovering(true);
-    let mut loader = create_loader(&network);
-    loader.replay_payload(&ledger.take_changes().log).unwrap();
-    loader.withhold_unlisted_accounts(own_index);
+    ledger.take_changes();
+    let snapshot = take_snapshot(&mut ledger, 0);
+    // The marker follows the checkpoint table.
+    let table = borsh::to_vec(&(8u8, ledger.get_checkpoints())).unwrap();
+    for (release, marker, expected) in [
+        ("0.3.0", &[][..], [true, true]),
+        ("0.4.0", &[14], [false, true]),
+        ("0.5.0", &[15], [false, false]),
+    ] {
+        let mut chunks = snapshot.clone();
+        replace_bytes(&mut chunks, &[&table[..], &[15]].concat(), &[&table, marker].concat());
+        for (index, expected) in [(ValidatorIndex(1), [false; 2]), (own_index, expected)] {
+            let mut chunks = chunks.clone();
+            for _ in 0..2 {
+                let mut loader = create_loader(&network);
+                chunks.iter().for_each(|chunk| loader.load_snapshot_chunk(chunk).unwrap());
+                loader.withhold_unlisted_accounts(index);
+                let mut ledger = loader.finish_replay().unwrap();
+                let addresses = [0, 1].map(TestNetwork::derive_address);
+                let states = ledger.get_locks().read_public_accounts(&addresses);
+                assert_eq!(
+                    [states[0].is_withheld(), states[1].is_withheld()],
+                    expected,
+                    "{release}"
+                );
+                chunks = take_snapshot(&mut ledger, 0);
+            }
+        }
+    }
+}
 
-    let ledger = loader.finish_replay().unwrap();
-    let states = ledger.get_locks().read_public_accounts(&[0, 1].map(TestNetwork::derive_address));
-    assert_eq!([0, 1].map(|index| states[index].is_withheld()), [true, false]);
+/// Returns a ledger whose lock on `signed` has only the first half of its fingerprint, as release 0.3.0
+/// stored it. Any transfer that collides with `signed` on that half gives the same ledger.
+fn load_truncated_lock(network: &TestNetwork, signed: &SignedTransfer) -> Ledger {
+    let mut ledger = create_ledger(network);
+    vote_on(&mut ledger, std::slice::from_ref(signed));
+    ledger.archive_old_locks(Duration::MAX);
+    ledger.take_changes();
+    let (identity, _) = ledger.get_locks().find_archived_lock(signed.transfer.get_slot()).unwrap();
+    let Some(LockedId::Archived(_, fingerprint)) = identity.locked_id else {
+        panic!("expected an archived lock")
+    };
+    let mut chunks = take_snapshot(&mut ledger, 0);
+    replace_bytes(&mut chunks, &fingerprint[16..], &[0; 16]);
+    rebuild_ledger(network, &chunks, &[])
 }
 
 #[test]
-#[should_panic(expected = "known issue: the sequence of an equivocator decreases")]
-fn known_issue_unlisted_lock_beside_a_proof_serves_a_decreased_sequence() {
+fn truncated_fingerprint_gets_no_vote_until_it_is_completed() {
     let network = TestNetwork::new(4, &[100]);
-    let [applied, other] = [1, 2].map(|amount| [network.sign_transfer(0, 0, &[(0, amount)])]);
-    let read_state = |ledger: &Ledger| {
-        ledger.get_locks().read_public_accounts(&[TestNetwork::derive_address(0)])[0]
-    };
-    let mut lost_ledger = create_ledger(&network);
-    apply_batch(&network, &mut lost_ledger, &applied);
+    let [locked, other] = [1, 2].map(|amount| [network.sign_transfer(0, 0, &[(0, amount)])]);
+    let mut ledger = load_truncated_lock(&network, &locked[0]);
+    assert_eq!(vote_on(&mut ledger, &locked), [Some(RefusalReason::Conflict)]);
+    assert_eq!(ledger.adopt_locks(&hash_batch(&ledger, &locked), Duration::ZERO), []);
+    assert!(ledger.take_changes().is_empty(), "the locked transfer alone is no proof");
+    let (identity, _) =
+        ledger.get_locks().find_archived_lock(locked[0].transfer.get_slot()).unwrap();
+    assert!(identity.matches_transfers(network.network.get_id(), &locked), "reports keep the lock");
 
-    // The recovery inherits the applied transfer as a lock, and the other one as its proof.
-    let (mut ledger, own_index) = (create_ledger(&network), ValidatorIndex(0));
-    let (committee, key) = (network.network.get_committee(), &network.validator_keys[0]);
-    ledger.record_announcement(Signed::sign(committee, own_index, key, &(), Incarnation(1)));
-    vote_on(&mut ledger, &applied);
-    ledger.store_proof(other.into());
-    ledger.set_recovering(true);
-    let mut loader = create_loader(&network);
-    loader.replay_payload(&ledger.take_changes().log).unwrap();
-    loader.withhold_unlisted_accounts(own_index);
+    assert_eq!(vote_on(&mut ledger, &other), [Some(RefusalReason::Conflict)]);
+    assert_eq!(ledger.get_counts().proofs, 1);
+    ledger.complete_fingerprints(|_| Some(locked[0].transfer.compute_id(network.network.get_id())));
+    assert_eq!(vote_on(&mut ledger, &locked), [None]);
+}
 
-    let state = read_state(&loader.finish_replay().unwrap());
-    assert!(
-        state.is_withheld() || state.next_sequence >= read_state(&lost_ledger).next_sequence,
-        "known issue: the sequence of an equivocator decreases"
-    );
+#[test]
+fn truncated_fingerprint_is_not_completed_from_a_repaired_entry() {
+    let network = TestNetwork::new(4, &[100]);
+    let copy = network.sign_transfer(0, 0, &[(0, 1)]);
+    let (mut ledger, id) =
+        (load_truncated_lock(&network, &copy), copy.transfer.compute_id(network.network.get_id()));
+    ledger.relocate_slot(AccountIndex(0), &[(LockPosition::ZERO, id, copy.clone())]);
+    assert!(!ledger.take_changes().is_empty());
+
+    let mut ledger = rebuild_ledger(&network, &take_snapshot(&mut ledger, 0), &[]);
+    ledger.complete_fingerprints(|_| Some(id));
+    let (identity, _) = ledger.get_locks().find_archived_lock(copy.transfer.get_slot()).unwrap();
+    assert!(identity.accepts_transfer(network.network.get_id(), &copy));
+    assert_eq!(vote_on(&mut ledger, &[copy]), [Some(RefusalReason::Conflict)]);
 }
 
 #[test]

@@ -87,7 +87,7 @@ fn read_accounts(cluster: &mut Cluster) -> Vec<(u64, u64, u64)> {
 
 #[test]
 fn directories_of_every_release_open_with_their_whole_state() {
-    ["0.1.0", "0.2.0", "0.3.0"].into_iter().for_each(assert_whole_state);
+    ["0.1.0", "0.2.0", "0.3.0", "0.4.0"].into_iter().for_each(assert_whole_state);
 }
 
 #[test]
@@ -112,10 +112,10 @@ fn recovered_validator_withholds_the_locks_of_an_earlier_releases_snapshot() {
     }
 }
 
-/// Releases up to 0.3.0 read both files before they write, and refuse any version but 1.
+/// Every release reads both files before it writes, and refuses a higher version than its own.
 #[test]
 fn first_start_raises_the_versions_that_earlier_releases_refuse() {
-    for release in ["0.1.0", "0.2.0", "0.3.0"] {
+    for release in ["0.1.0", "0.2.0", "0.3.0", "0.4.0"] {
         for lost_disk in [None, Some(0), Some(1), Some(2)] {
             let mut cluster = load_fixture(release);
             lost_disk.inspect(|&index| list_disks(&cluster, release)[index].0.wipe());
@@ -156,7 +156,7 @@ fn assert_versions_are_raised(cluster: &Cluster, case_name: &str) {
     let [data, _, keys] = cluster.save_images(0);
     let copies = keys.get("watermark").into_iter().flat_map(|bytes| bytes.chunks(4096));
     for envelope in copies.chain([&data["log.header"][..]]) {
-        assert_eq!(envelope[4..8], 2u32.to_le_bytes(), "{case_name}");
+        assert_eq!(envelope[4..8], 3u32.to_le_bytes(), "{case_name}");
     }
 }
 

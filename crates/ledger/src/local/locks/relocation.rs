@@ -9,7 +9,7 @@ use quorumpay_protocol::{
 
 use super::{
     reader::LockReader,
-    slot::ArchivedSlot,
+    slot::{ABSENT_FINGERPRINT_HALF, ArchivedSlot, LOST_FINGERPRINT_HALF},
     table::{LockTable, pack_slot},
 };
 use crate::{local::change_log::ChangeLog, replicated::AccountStore};
@@ -75,6 +75,10 @@ impl LockTable {
         let Some(mut slot) = self.get_archived_slot(accounts, account) else { return };
         if !transfers.iter().map(|(position, ..)| *position).eq(slot.list_positions()) {
             return;
+        }
+        // A repair accepts any transfer that matches the first half, so no start may complete it from that.
+        if slot.entry.is_some() && slot.fingerprint.ends_with(&ABSENT_FINGERPRINT_HALF) {
+            slot.fingerprint[16..].copy_from_slice(&LOST_FINGERPRINT_HALF);
         }
         for (old_position, id, signed) in transfers {
             let new_position = log.archive_transfer(*id, signed);

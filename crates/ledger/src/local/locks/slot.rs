@@ -41,11 +41,19 @@ impl<B: Borrow<Arc<HashedBatch>>> RecentLock<B> {
     }
 }
 
-/// A keyed hash of a transfer id. For a lock that release 0.3.0 has stored, the second half is zeros.
-/// Finding another transfer for such an existing lock still takes 2^128 hashes.
+/// A keyed hash of a transfer id. Release 0.3.0 has stored only the first half, for which a sender that
+/// knew the key could find two transfers with 2^64 hashes.
 pub type Fingerprint = [u8; 32];
 
+/// The second half of a fingerprint of release 0.3.0, until a start computes it from the lock archive.
 pub(super) const ABSENT_FINGERPRINT_HALF: [u8; 16] = [0; 16];
+/// Replaces [`ABSENT_FINGERPRINT_HALF`] once the lock's entry may be another validator's copy.
+pub(super) const LOST_FINGERPRINT_HALF: [u8; 16] = [0xff; 16];
+
+fn get_stored_prefix(fingerprint: &Fingerprint) -> &[u8] {
+    let mut halves = [ABSENT_FINGERPRINT_HALF, LOST_FINGERPRINT_HALF].into_iter();
+    halves.find_map(|half| fingerprint.strip_suffix(&half)).unwrap_or(fingerprint)
+}
 
 /// Random for each ledger, and stored in its snapshots. No result depends on its value.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -69,14 +77,21 @@ pub enum LockedId {
 }
 
 impl LockedId {
+    /// Compares the stored bytes only. A vote also requires that [`Self::is_truncated`] is false.
     #[inline]
     pub fn matches(&self, id: &TransferId) -> bool {
         match self {
             Self::Recent(locked_id) => locked_id == id,
-            Self::Archived(key, fingerprint) => key.compute_fingerprint(id).starts_with(
-                fingerprint.strip_suffix(&ABSENT_FINGERPRINT_HALF).unwrap_or(fingerprint),
-            ),
+            Self::Archived(key, fingerprint) => {
+                key.compute_fingerprint(id).starts_with(get_stored_prefix(fingerprint))
+            }
         }
+    }
+
+    /// Returns whether only half of the fingerprint is known, so that two transfers can match.
+    #[inline]
+    pub fn is_truncated(&self) -> bool {
+        matches!(self, Self::Archived(_, all) if get_stored_prefix(all).len() < all.len())
     }
 }
 
@@ -141,17 +156,5 @@ mod tests {
         fingerprint[16..].fill(0);
         assert!(LockedId::Archived(key, fingerprint).matches(&id));
         assert!(!LockedId::Archived(key, fingerprint).matches(&TransferId([3; 32])));
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue: a lock of 0.3.0 has half a fingerprint")]
-    fn known_issue_lock_of_an_earlier_release_matches_a_collision_of_16_bytes() {
-        let (key, colliding_id) = (FingerprintKey([1; 16]), TransferId([2; 32]));
-        let mut stored = key.compute_fingerprint(&colliding_id);
-        stored[16..].fill(0);
-        assert!(
-            !LockedId::Archived(key, stored).matches(&colliding_id),
-            "known issue: a lock of 0.3.0 has half a fingerprint"
-        );
     }
 }

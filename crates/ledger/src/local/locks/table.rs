@@ -122,9 +122,9 @@ impl LockTable {
             return LockState::Unlocked;
         }
         match self.get_locked_id(accounts, account) {
-            Some(locked_id) if locked_id.matches(id) => LockState::LockedOnSame,
-            Some(_) => LockState::LockedOnOther,
-            None => LockState::Abstaining,
+            Some(locked_id) if !locked_id.matches(id) => LockState::LockedOnOther,
+            Some(locked_id) if !locked_id.is_truncated() => LockState::LockedOnSame,
+            _ => LockState::Abstaining,
         }
     }
 
@@ -175,12 +175,12 @@ impl LockTable {
     }
 
     /// Flags each account that is locked now as [`Flag::MayBeStale`]. Snapshots store that flag, so one
-    /// in progress gets a copy of the row. `skips_proofs` omits the accounts with an equivocation proof.
-    pub fn withhold_locked_accounts(&self, accounts: &mut AccountStore, skips_proofs: bool) {
+    /// in progress gets a copy of the row. `requires_proof` omits the accounts without an equivocation proof.
+    pub fn withhold_locked_accounts(&self, accounts: &mut AccountStore, requires_proof: bool) {
         let recent = self.iter_recent_locks().map(|lock| lock.account);
         for account in self.iter_archived_accounts(AccountIndex(0)).chain(recent) {
             let is_skipped =
-                skips_proofs && accounts.get_annotations(account).has_flag(Flag::HasProof);
+                requires_proof && !accounts.get_annotations(account).has_flag(Flag::HasProof);
             if !is_skipped && self.is_locked(accounts, account) {
                 accounts.get_account_mut(account).annotations.set_flag(Flag::MayBeStale);
             }
@@ -265,17 +265,20 @@ impl LockTable {
         {
             return false;
         }
-        self.archive_recent_lock(accounts, log, account);
-        let mut archived = self.get_archived_slot(accounts, account).unwrap_or_default();
+        let locked_id = self.get_locked_id(accounts, account);
         let ids =
             compute_transfer_ids(&self.network_id, transfers.iter().map(|signed| &signed.transfer));
+        let mut rivals = Vec::from_iter(ids.into_iter().zip(transfers));
+        rivals.retain(|(id, _)| !locked_id.is_some_and(|locked_id| locked_id.matches(id)));
+        // A truncated fingerprint refuses even the locked transfer, which is no proof.
+        if rivals.is_empty() {
+            return false;
+        }
+        self.archive_recent_lock(accounts, log, account);
+        let mut archived = self.get_archived_slot(accounts, account).unwrap_or_default();
         let mut entries = Vec::from_iter(archived.entry);
-        for (id, transfer) in ids.into_iter().zip(transfers) {
-            if entries.len() < 2
-                && self.get_state(accounts, account, &id) != LockState::LockedOnSame
-            {
-                entries.push(log.archive_transfer(id, transfer));
-            }
+        for (id, transfer) in rivals.into_iter().take(2 - entries.len()) {
+            entries.push(log.archive_transfer(id, transfer));
         }
         archived.proof = entries.try_into().ok();
         archived.is_abstaining |= kind == ConflictKind::Abstention;

@@ -51,9 +51,14 @@ impl DamagedSlot {
         let copies = Vec::from_iter(copies.filter(|copy| {
             *copy.transfer.get_slot() == self.slot && copy.verify(network_id).is_some()
         }));
+        // The next start would complete a truncated fingerprint from a rewritten index record.
+        let locked_id = self.reported.as_ref().and_then(|(identity, _)| identity.locked_id);
+        let may_write_index = !locked_id.is_some_and(|locked_id| locked_id.is_truncated());
         for copy in &copies {
+            let id = copy.transfer.compute_id(network_id);
             if let Some(position) = self.find_position(archives, network_id, copy)
-                && write_entry(archives, position, copy.transfer.compute_id(network_id), copy)?
+                && (may_write_index || has_id(archives, position, id.0))
+                && write_entry(archives, position, id, copy)?
             {
                 report_repair(position);
             }
