@@ -2,6 +2,9 @@
 //!
 //! An attacker keeps any certificate that its votes form. So a slot is applied only if a gateway or
 //! a relay completes it, which [`super::resolution`] finds out after the drain.
+//!
+//! A shed request is resent. If no validator has seen one transfer, the other is an ordinary
+//! abandoned transfer, and the slot tests no equivocation.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -22,6 +25,7 @@ use super::{
     outputs::{OutputSampler, build_transfer},
     recorder::{ArrivalResult, PUBLISH_INTERVAL, Recorder},
     resolution::resolve_slots,
+    retries::RetryQueue,
     schedule::{Arrival, Schedule, create_random},
     timer::Timer,
     votes::{Acceptances, VoteClient, VoteResult},
@@ -38,6 +42,8 @@ use crate::{
 const PACING_INTERVAL: Duration = Duration::from_millis(5);
 /// A request id is the attack's index times this, plus the transfer's index.
 const IDS_PER_ATTACK: u64 = MAX_VALIDATORS as u64;
+/// A retry's tag is the request id times this, plus the validator's index.
+const TAGS_PER_REQUEST: u64 = MAX_VALIDATORS as u64;
 /// The position of the lock check's transfer: beyond that of any group.
 const LOCK_CHECK_POSITION: usize = MAX_VALIDATORS;
 
@@ -57,10 +63,15 @@ pub struct AttackedSlot {
 }
 
 /// An attack whose votes are still arriving.
+#[derive(Default)]
 struct OpenAttack {
     transfers: Vec<(TransferId, Acceptances)>,
-    /// The requests without a reply.
+    /// By position, for retries.
+    signed: Vec<SignedTransfer>,
+    /// The requests without a reply, and those that wait for a retry.
     outstanding_count: usize,
+    /// By validator, the number of shed requests.
+    shed_counts: BTreeMap<ValidatorIndex, u32>,
     voters: Vec<ValidatorIndex>,
 }
 
@@ -69,6 +80,7 @@ pub struct Equivocator<'a> {
     schedule: Schedule<'a>,
     recorder: Recorder<'a>,
     client: VoteClient,
+    retries: RetryQueue,
     /// One connection for each gateway, if a source uses gateways.
     gateways: Connections,
     slots: Vec<AttackedSlot>,
@@ -98,6 +110,7 @@ impl<'a> Equivocator<'a> {
             schedule: Schedule::new(&plan.workload, plan.traffic_seed, is_owned, sources),
             recorder: Recorder::new(plan),
             client: VoteClient::connect(plan.network.clone()),
+            retries: RetryQueue::default(),
             gateways,
             slots: Vec::new(),
             open: BTreeMap::new(),
@@ -147,6 +160,9 @@ impl<'a> Equivocator<'a> {
             self.start_attack(arrival, &byzantine);
         }
         self.gateways.flush();
+        while let Some(tag) = self.retries.pop_due(now) {
+            self.resend_request(tag);
+        }
         while let Some(entry) = self.open.first_entry()
             && self.slots[*entry.key()].arrival.time + DRAIN < now
         {
@@ -154,7 +170,8 @@ impl<'a> Equivocator<'a> {
             self.close_attack(index, attack);
         }
         self.recorder.publish_if_due(now)?;
-        let due = self.schedule.get_next_time().unwrap_or(Duration::MAX);
+        let due = [self.schedule.get_next_time(), self.retries.get_next_time()];
+        let due = due.into_iter().flatten().min().unwrap_or(Duration::MAX);
         Ok(due.clamp(now + PACING_INTERVAL, now + PUBLISH_INTERVAL))
     }
 
@@ -173,8 +190,7 @@ impl<'a> Equivocator<'a> {
         let mut honest: Vec<_> = validators.filter(|index| !byzantine.contains(index)).collect();
         honest.shuffle(&mut create_random(plan.traffic_seed, "groups", arrival.sender.into()));
         let index = self.slots.len();
-        let mut attack =
-            OpenAttack { transfers: Vec::new(), outstanding_count: 0, voters: Vec::new() };
+        let mut attack = OpenAttack::default();
         let conflicts =
             sign_conflicts(plan, &arrival).into_iter().zip(split_groups(&honest, split));
         for (position, ((signed, recipient), group)) in conflicts.enumerate() {
@@ -188,6 +204,7 @@ impl<'a> Equivocator<'a> {
             attack.outstanding_count +=
                 self.client.request_votes(request_id, (id, &signed), validators);
             attack.transfers.push((id, Acceptances::default()));
+            attack.signed.push(signed.clone());
             if *via_gateways {
                 let gateway = (index + position) % plan.network.get_file().gateways.len();
                 let operation = Operation::Submit { transfer: signed, notify_spendable: false };
@@ -205,11 +222,26 @@ impl<'a> Equivocator<'a> {
         self.open.insert(index, attack);
     }
 
+    fn resend_request(&mut self, tag: u64) {
+        let (request_id, validator) = (tag / TAGS_PER_REQUEST, (tag % TAGS_PER_REQUEST) as u8);
+        let Some(attack) = self.open.get(&((request_id / IDS_PER_ATTACK) as usize)) else { return };
+        let position = (request_id % IDS_PER_ATTACK) as usize;
+        let transfer = (attack.transfers[position].0, &attack.signed[position]);
+        self.client.request_votes(request_id, transfer, [ValidatorIndex(validator)].into_iter());
+    }
+
     fn handle_votes(&mut self, results: Vec<VoteResult>) {
         let (now, quorum) = (self.plan.get_time(), self.plan.network.get_committee().get_quorum());
-        for VoteResult { request_id, vote } in results {
+        for VoteResult { request_id, validator, is_shed, vote } in results {
             let index = (request_id / IDS_PER_ATTACK) as usize;
             let Some(attack) = self.open.get_mut(&index) else { continue };
+            if is_shed {
+                let shed_count = attack.shed_counts.entry(validator).or_default();
+                *shed_count += 1;
+                let tag = request_id * TAGS_PER_REQUEST + u64::from(validator.0);
+                self.retries.push_with_backoff(tag, *shed_count, now);
+                continue;
+            }
             attack.outstanding_count = attack.outstanding_count.saturating_sub(1);
             if let Some(vote) = vote {
                 if !attack.voters.contains(&vote.signer) {

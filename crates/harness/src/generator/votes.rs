@@ -8,7 +8,7 @@ use quorumpay_client::VALIDATOR_OPTIONS;
 use quorumpay_protocol::{
     Batch, BatchId, BatchTree, IncarnationVector, Network, SignedTransfer, TransferId,
     ValidatorIndex, Vote, VoteList, codec,
-    message::{Envelope, Request, Response},
+    message::{Envelope, Rejection, Request, Response},
 };
 use quorumpay_transport::{LinkEvent, LinkEvents, Links, Peer};
 
@@ -18,6 +18,9 @@ const MAX_REPLIES_PER_ROUND: usize = 1024;
 /// A validator's answer to a vote request.
 pub struct VoteResult {
     pub request_id: u64,
+    pub validator: ValidatorIndex,
+    /// Whether the validator was overloaded, and so has not seen the transfer.
+    pub is_shed: bool,
     /// `None` if the validator rejected the request or its vote is invalid.
     pub vote: Option<Vote>,
 }
@@ -78,6 +81,7 @@ impl VoteClient {
             let LinkEvent::Frame(index, frame) = event else { continue };
             let Ok(Envelope { id: request_id, body }) = codec::decode(&frame) else { continue };
             let Some(batch_id) = self.requests.get(&request_id) else { continue };
+            let is_shed = body == Response::Rejected(Rejection::Overloaded);
             let vote = match body {
                 Response::Vote(reply) => Some(reply.vote),
                 _ => None,
@@ -89,7 +93,12 @@ impl VoteClient {
                 signatures.extend(vote.prepare_signature(committee, batch_id));
                 positions.push(results.len());
             }
-            results.push(VoteResult { request_id, vote });
+            results.push(VoteResult {
+                request_id,
+                validator: ValidatorIndex(index as u8),
+                is_shed,
+                vote,
+            });
         }
         for invalid in committee.get_prepared_keys().find_invalid(&signatures) {
             results[positions[invalid]].vote = None;
