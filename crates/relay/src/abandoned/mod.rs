@@ -1,8 +1,8 @@
 //! Ends the own validator's old locks: with a certificate if the sender has abandoned its transfer,
 //! and with a proof if it has equivocated.
 //!
-//! A transfer is offered for votes only after a quorum has shown no conflicting one, so a relay
-//! never helps either half of an equivocation. [`collection`] completes a half that has a quorum already.
+//! A transfer is offered for votes only after a quorum, and every active validator, has shown no conflicting
+//! one, so a relay never helps either half of an equivocation. [`collection`] completes a half that has a quorum already.
 
 mod collection;
 mod query;
@@ -24,7 +24,7 @@ use rand::{Rng, seq::SliceRandom};
 
 use self::{
     collection::{Collection, QuorumLock},
-    query::Query,
+    query::{Query, QueryKind},
     retries::{LockRange, ProvenSlotRetries, RetryStep},
     schedule::{DueSlot, ListKind, Schedule},
 };
@@ -116,18 +116,25 @@ impl StaleLockResolver {
         }
         let network = context.network.clone();
         let committee = network.get_committee();
+        let active = self.driver.get_active_validators(context.timer.now);
         let is_finished = |_: &u64, query: &mut Query| {
-            query.get_end_time(committee).is_some_and(|time| context.timer.poll_deadline(time))
+            query
+                .get_end_time(committee, active)
+                .is_some_and(|time| context.timer.poll_deadline(time))
         };
         let finished: Vec<_> = self.queries.extract_if(.., is_finished).collect();
         for (query_id, mut query) in finished {
-            if query.is_retry {
+            if query.kind == QueryKind::Retry {
                 self.retries.finish_query(&query.list_resolved_slots(committee));
             }
             submit_proofs(context, query.take_proofs());
             let locks = query.list_quorum_locks(committee, context.own_validator);
             self.start_collection(context, query_id, locks);
-            self.complete_transfers(context, query.into_abandoned(committee));
+            let peers = context.iter_peers().collect();
+            let (abandoned, recheck) =
+                query.into_abandoned(committee, peers, active, context.timer.now);
+            self.complete_transfers(context, abandoned);
+            self.send_query(context, recheck);
         }
         let max_retry_slots = get_max_query_slots(context) / RETRY_LOAD_DIVISOR;
         match self.retries.poll_step(&mut context.timer, max_retry_slots) {
@@ -141,7 +148,8 @@ impl StaleLockResolver {
             None => {}
         }
         if !self.due_slots.is_empty()
-            && self.queries.values().filter(|query| !query.is_retry).count() < MAX_QUERIES
+            && self.queries.values().filter(|query| query.kind == QueryKind::Round).count()
+                < MAX_QUERIES
             && self.driver.get_connected_validators().len() >= committee.get_quorum()
             && self.query_time.is_some_and(|time| context.timer.poll_deadline(time))
         {
@@ -235,7 +243,8 @@ impl StaleLockResolver {
             _ => return due,
         };
         let unanswered = due.split_off(statuses.len().min(due.len()));
-        let query = Query::new(&due, statuses, context.iter_peers().count(), context.timer.now);
+        let query =
+            Query::new_round(&due, statuses, context.iter_peers().collect(), context.timer.now);
         let slot_count = query.get_slots(0).len();
         let interval = QUERY_DELAY_PER_SLOT * slot_count as u32;
         self.query_time =
@@ -258,7 +267,7 @@ impl StaleLockResolver {
         };
         self.retries.requeue_slots(slots.split_off(statuses.len().clamp(1, slots.len())));
         let query =
-            Query::new_retry(&slots, statuses, context.iter_peers().count(), context.timer.now);
+            Query::new_retry(&slots, statuses, context.iter_peers().collect(), context.timer.now);
         if query.get_slots(0).is_empty() {
             self.retries.finish_query(&[]);
         }
@@ -327,7 +336,7 @@ impl StaleLockResolver {
             Some(Response::Slots(statuses)) if !statuses.is_empty() => statuses,
             // The peer cannot read the first slot, and is asked for the others.
             Some(Response::Rejected(Rejection::Unreadable)) => Vec::new(),
-            _ => return query.finish_peer(false),
+            _ => return query.finish_peer(reply.validator, false),
         };
         let end = offset + statuses.len().max(1);
         let result =
@@ -338,9 +347,9 @@ impl StaleLockResolver {
         let remaining = query.get_slots(end);
         if result.is_err() {
             context.record_peer_failure(reply.validator);
-            query.finish_peer(false);
+            query.finish_peer(reply.validator, false);
         } else if remaining.is_empty() {
-            query.finish_peer(true);
+            query.finish_peer(reply.validator, true);
         } else {
             let kind = RequestKind::QueryPeer { query_id, offset: end };
             context.send_request(reply.validator, &build_slot_request(remaining), kind);

@@ -2,7 +2,7 @@
 //!
 //! The own validator is trusted for the transfer that it has locked. A peer's answer is unsigned,
 //! so only a conflicting transfer with a valid signature, or the same claim from f + 1 validators,
-//! can prevent a completion.
+//! can prevent a completion. An active peer without an answer may hold such a transfer, so it delays one.
 
 use std::{mem, time::Duration};
 
@@ -19,6 +19,22 @@ const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(500);
 /// The same for a retry, so that fast liars cannot hide a slow holder: three request timeouts.
 const RETRY_STRAGGLER_TIMEOUT: Duration = Duration::from_secs(9);
 
+/// How long a recheck waits for an active peer: one request timeout.
+const RECHECK_TIMEOUT: Duration = Duration::from_secs(3);
+/// An active peer that misses this many rechecks counts as faulty, so that liars cannot prevent a completion.
+const MAX_RECHECK_COUNT: u32 = 3;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum QueryKind {
+    /// Of the slots that the schedule has made due.
+    Round,
+    /// Of proven slots.
+    Retry,
+    /// Of transfers that less than a quorum has locked, after a query that an active peer has missed.
+    /// `number` counts from 1.
+    Recheck { number: u32 },
+}
+
 struct StaleLock {
     /// The peers' statuses. Its first transfer is the own validator's lock.
     evidence: SlotEvidence,
@@ -30,6 +46,11 @@ struct StaleLock {
 }
 
 impl StaleLock {
+    fn new(signed: SignedTransfer, needs_quorum_of_locks: bool, is_proven: bool) -> Self {
+        let evidence = SlotEvidence::from_transfer(signed);
+        Self { evidence, holders: Default::default(), needs_quorum_of_locks, is_proven }
+    }
+
     /// Attributes to `validator` the lock that `evidence` has counted since the last call.
     fn update_holders(&mut self, validator: ValidatorIndex) {
         for (reported, holders) in self.evidence.transfers.iter().zip(&mut self.holders) {
@@ -44,54 +65,53 @@ impl StaleLock {
 pub(super) struct InvalidTransfer;
 
 pub(super) struct Query {
-    pub(super) is_retry: bool,
+    pub(super) kind: QueryKind,
     slots: Vec<StaleLock>,
     start_time: Duration,
-    /// Validators that have answered for every slot, the own one included.
-    answered_count: usize,
-    /// Peers that have neither done that nor failed.
+    /// Peers that have yet to answer for every slot.
+    unanswered: ValidatorSet,
+    /// The number of those whose requests have not failed.
     awaited_count: usize,
     proofs: Vec<EquivocationProof>,
     proof_bytes: usize,
 }
 
 impl Query {
+    fn new(kind: QueryKind, slots: Vec<StaleLock>, peers: ValidatorSet, now: Duration) -> Self {
+        Self {
+            kind,
+            slots,
+            start_time: now,
+            unanswered: peers,
+            awaited_count: peers.len(),
+            proofs: Vec::new(),
+            proof_bytes: 0,
+        }
+    }
+
     /// Starts a query for the slots that the own validator's `statuses` show as locked.
-    pub(super) fn new(
+    pub(super) fn new_round(
         due: &[DueSlot],
         statuses: Vec<SlotStatus>,
-        peer_count: usize,
+        peers: ValidatorSet,
         now: Duration,
     ) -> Self {
         let slots = due.iter().zip(statuses).filter_map(|(due, status)| match status {
             SlotStatus::Open { lock: Some(lock), proof }
                 if due.is_first_round || proof.is_none() =>
             {
-                Some(StaleLock {
-                    evidence: SlotEvidence::from_transfer(*lock),
-                    holders: Default::default(),
-                    needs_quorum_of_locks: due.needs_quorum_of_locks,
-                    is_proven: proof.is_some(),
-                })
+                Some(StaleLock::new(*lock, due.needs_quorum_of_locks, proof.is_some()))
             }
             _ => None,
         });
-        Self {
-            is_retry: false,
-            slots: slots.collect(),
-            start_time: now,
-            answered_count: 1,
-            awaited_count: peer_count,
-            proofs: Vec::new(),
-            proof_bytes: 0,
-        }
+        Self::new(QueryKind::Round, slots.collect(), peers, now)
     }
 
     /// Starts a query for those of `slots` that the own validator's `statuses` show as locked and proven.
     pub(super) fn new_retry(
         slots: &[Slot],
         statuses: Vec<SlotStatus>,
-        peer_count: usize,
+        peers: ValidatorSet,
         now: Duration,
     ) -> Self {
         let (due, statuses): (Vec<_>, _) = (slots.iter())
@@ -99,7 +119,7 @@ impl Query {
             .zip(statuses)
             .filter(|(_, status)| matches!(status, SlotStatus::Open { proof: Some(_), .. }))
             .unzip();
-        Self { is_retry: true, ..Self::new(&due, statuses, peer_count, now) }
+        Self { kind: QueryKind::Retry, ..Self::new_round(&due, statuses, peers, now) }
     }
 
     /// Returns the slots for which f + 1 peers have answered without the own validator's lock. One of them
@@ -137,18 +157,40 @@ impl Query {
         if is_valid { Ok(()) } else { Err(InvalidTransfer) }
     }
 
-    pub(super) fn finish_peer(&mut self, has_answered: bool) {
+    pub(super) fn finish_peer(&mut self, peer: ValidatorIndex, has_answered: bool) {
         self.awaited_count -= 1;
-        self.answered_count += usize::from(has_answered);
+        if has_answered {
+            self.unanswered.remove(peer);
+        }
+    }
+
+    /// Returns whether a quorum, the own validator included, has answered for every slot.
+    fn has_quorum(&self, committee: &Committee) -> bool {
+        committee.get_size() - self.unanswered.len() >= committee.get_quorum()
+    }
+
+    fn lacks_active_peer(&self, active: ValidatorSet) -> bool {
+        self.unanswered.iter().any(|peer| active.contains(peer))
     }
 
     /// Returns when the query ends if nothing more arrives, or `None` if it needs more replies.
-    pub(super) fn get_end_time(&self, committee: &Committee) -> Option<Duration> {
+    pub(super) fn get_end_time(
+        &self,
+        committee: &Committee,
+        active: ValidatorSet,
+    ) -> Option<Duration> {
+        // It also waits after a rejection, so that the next recheck does not meet the same overload.
+        if matches!(self.kind, QueryKind::Recheck { .. }) && self.lacks_active_peer(active) {
+            return Some(self.start_time + RECHECK_TIMEOUT);
+        }
         if self.awaited_count == 0 {
             return Some(self.start_time);
         }
-        let timeout = if self.is_retry { RETRY_STRAGGLER_TIMEOUT } else { STRAGGLER_TIMEOUT };
-        (self.answered_count >= committee.get_quorum()).then(|| self.start_time + timeout)
+        let timeout = match self.kind {
+            QueryKind::Round | QueryKind::Recheck { .. } => STRAGGLER_TIMEOUT,
+            QueryKind::Retry => RETRY_STRAGGLER_TIMEOUT,
+        };
+        self.has_quorum(committee).then(|| self.start_time + timeout)
     }
 
     /// Returns whether the proofs fill a request. One reply adds at most a frame to them.
@@ -180,18 +222,34 @@ impl Query {
         locks.collect()
     }
 
-    /// Returns the transfers to complete. One that f + 1 validators have applied is left to
-    /// catch-up, because an honest archive holds it.
-    pub(super) fn into_abandoned(self, committee: &Committee) -> Vec<SignedTransfer> {
-        let quorum = committee.get_quorum();
-        let abandoned = self.slots.into_iter().filter_map(|mut lock| {
+    /// Returns the transfers to complete, and a recheck at `peers` of those that must wait for an
+    /// `active` one. A transfer that f + 1 validators have applied is left to catch-up, because an honest
+    /// archive holds it.
+    pub(super) fn into_abandoned(
+        self,
+        committee: &Committee,
+        peers: ValidatorSet,
+        active: ValidatorSet,
+        now: Duration,
+    ) -> (Vec<SignedTransfer>, Self) {
+        let number = if let QueryKind::Recheck { number } = self.kind { number + 1 } else { 1 };
+        let needs_recheck = number <= MAX_RECHECK_COUNT && self.lacks_active_peer(active);
+        let (quorum, has_quorum) = (committee.get_quorum(), self.has_quorum(committee));
+        let (mut abandoned, mut rechecked) = (Vec::new(), Vec::new());
+        for mut lock in self.slots {
             let own = lock.evidence.transfers.remove(0);
+            let has_quorum_of_locks = 1 + own.lock_count >= quorum;
             let is_abandoned = !lock.is_proven
-                && self.answered_count.min(1 + lock.evidence.reply_count) >= quorum
+                && has_quorum
+                && 1 + lock.evidence.reply_count >= quorum
                 && lock.evidence.applied_count <= committee.get_max_faulty()
-                && (1 + own.lock_count >= quorum || !lock.needs_quorum_of_locks);
-            is_abandoned.then_some(own.signed)
-        });
-        abandoned.collect()
+                && (has_quorum_of_locks || !lock.needs_quorum_of_locks);
+            if is_abandoned && (has_quorum_of_locks || !needs_recheck) {
+                abandoned.push(own.signed);
+            } else if is_abandoned {
+                rechecked.push(StaleLock::new(own.signed, false, false));
+            }
+        }
+        (abandoned, Self::new(QueryKind::Recheck { number }, rechecked, peers, now))
     }
 }

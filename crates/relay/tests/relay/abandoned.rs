@@ -143,6 +143,45 @@ fn late_second_transfer_is_awaited() {
     wait_until_proven(&mut cluster, 4 * SECOND, 20);
 }
 
+/// Has validator `index` vote and answer status requests, but answer slot queries with `response`.
+fn replace_slot_responses(cluster: &mut Cluster, index: usize, response: Option<Response>) {
+    cluster.nodes[index].interceptor = Some(Box::new(move |request, original| match request {
+        Request::QuerySlots(_) => response.clone(),
+        _ => Some(original),
+    }));
+}
+
+const FAILED_SLOT_RESPONSES: [Option<Response>; 2] =
+    [None, Some(Response::Rejected(Rejection::Overloaded))];
+
+#[test]
+fn conflicting_lock_at_an_active_validator_that_misses_queries_prevents_completion() {
+    for response in FAILED_SLOT_RESPONSES {
+        let mut cluster = Cluster::start(4);
+        cluster.lock_transfers(0..2, &sign_transfers(&cluster, 0..20, 1));
+        cluster.lock_transfers(3..4, &sign_transfers(&cluster, 0..20, 2));
+        cluster.stop_relay(3);
+        replace_slot_responses(&mut cluster, 3, response);
+        cluster.run_for(MAX_RECENT_LOCK_AGE + 9 * SECOND);
+        cluster.nodes[3].interceptor = None;
+        wait_until_proven(&mut cluster, 4 * SECOND, 20);
+    }
+}
+
+#[test]
+fn active_liars_that_answer_no_slot_query_cannot_prevent_completion() {
+    for response in FAILED_SLOT_RESPONSES {
+        let mut cluster = Cluster::start(10);
+        cluster.lock_transfers(0..4, &sign_transfers(&cluster, 0..20, 1));
+        for index in 7..10 {
+            cluster.stop_relay(index);
+            replace_slot_responses(&mut cluster, index, response.clone());
+        }
+        age_locks(&mut cluster);
+        cluster.wait_until_applied(18 * SECOND, 0..7, 20);
+    }
+}
+
 #[test]
 fn truncated_replies_are_continued() {
     let mut cluster = Cluster::start(4);
