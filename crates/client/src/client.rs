@@ -14,7 +14,7 @@ use quorumpay_protocol::{
     AccountState, Address, Amount, Certificate, Network, PaymentCertificate, Sequence, Signed,
     SignedTransfer, Slot,
     access::SlotProof,
-    message::{ReadReply, ReadRequest},
+    message::{ReadReply, ReadRequest, RecipientsReply},
     proposal::{AcceptorReport, SignedProposal},
 };
 use tokio::{
@@ -143,6 +143,17 @@ impl Client {
     ) -> Result<Vec<Signed<ReadReply>>, Failure> {
         match self.execute(Operation::ReadSignedBatch(request)).await {
             Reply::SignedAccounts(replies) => Ok(replies),
+            reply => Err(get_failure(&reply)),
+        }
+    }
+
+    /// Returns the verified replies to [`Operation::ReadRecipients`].
+    pub async fn read_recipients(
+        &self,
+        request: ReadRequest,
+    ) -> Result<Vec<Signed<RecipientsReply>>, Failure> {
+        match self.execute(Operation::ReadRecipients(request)).await {
+            Reply::Recipients(replies) => Ok(replies),
             reply => Err(get_failure(&reply)),
         }
     }

@@ -6,13 +6,14 @@
 use quorumpay_protocol::{
     Network, Sequence, Signed, Slot, SlotEvidence, Statement, ValidatorIndex,
     codec::get_encoded_length,
-    message::{ReadReply, ReadRequest, Response, SlotState},
+    message::{ReadReply, ReadRequest, RecipientsReply, Response, SlotState},
     proposal::{AcceptorReport, Proposal},
 };
 
 use crate::{
-    Failure, Reply, SlotReport, ValidatorSet, slot_proofs::SlotProofs,
-    verifier::remove_forged_statements,
+    Failure, Reply, SlotReport, ValidatorSet,
+    slot_proofs::SlotProofs,
+    verifier::{find_signed_fee, remove_forged_statements},
 };
 
 pub enum Answers {
@@ -21,6 +22,10 @@ pub enum Answers {
         address_count: usize,
         sequence: Option<Sequence>,
         replies: Statements<ReadReply>,
+    },
+    Recipients {
+        address_count: usize,
+        replies: Statements<RecipientsReply>,
     },
     Slot {
         evidence: SlotEvidence,
@@ -69,6 +74,11 @@ impl Answers {
         Self::SignedRead { address_count: request.addresses.len(), sequence, replies }
     }
 
+    pub fn for_recipients(request: &ReadRequest) -> Self {
+        let replies = Statements::new(request.compute_hash());
+        Self::Recipients { address_count: request.addresses.len(), replies }
+    }
+
     pub fn for_slot(slot: Slot, nonce: [u8; 16], proofs: SlotProofs) -> Self {
         Self::Slot {
             evidence: SlotEvidence::new(slot),
@@ -89,7 +99,7 @@ impl Answers {
     /// Returns the slot whose transfers the responses may hold.
     pub fn get_slot(&self) -> Option<Slot> {
         match self {
-            Self::SignedRead { .. } => None,
+            Self::SignedRead { .. } | Self::Recipients { .. } => None,
             Self::Slot { evidence, .. } => Some(evidence.slot),
             Self::Proposal { proposal, .. } => Some(proposal.slot),
         }
@@ -105,6 +115,11 @@ impl Answers {
         match (self, response) {
             (Self::SignedRead { address_count, replies, .. }, Response::Read(reply))
                 if reply.signer == validator && reply.body.accounts.len() == *address_count =>
+            {
+                replies.add_statement(network, reply);
+            }
+            (Self::Recipients { address_count, replies }, Response::Recipients(reply))
+                if reply.signer == validator && reply.body.exists.len() == *address_count =>
             {
                 replies.add_statement(network, reply);
             }
@@ -137,6 +152,7 @@ impl Answers {
     pub fn count_verified(&self) -> usize {
         match self {
             Self::SignedRead { replies, .. } => replies.verified.len(),
+            Self::Recipients { replies, .. } => replies.verified.len(),
             Self::Slot { states, .. } => states.verified.len(),
             Self::Proposal { report, .. } => report.states.len(),
         }
@@ -166,6 +182,11 @@ impl Answers {
                 usable_count >= committee.get_quorum()
                     || replies.response_count == committee.get_size()
             }
+            // While validators change their fee, a quorum may not have f + 1 equal ones.
+            Self::Recipients { replies, .. } => {
+                replies.verified.len() >= committee.get_quorum()
+                    && find_signed_fee(network, &replies.verified).is_some()
+            }
             Self::Slot { states, .. } => states.response_count == committee.get_size(),
             Self::Proposal { awaits_all, report, .. } => {
                 !awaits_all && report.states.len() >= committee.get_quorum()
@@ -176,7 +197,7 @@ impl Answers {
     /// Returns the encoded size of the transfers that the responses held.
     pub fn count_fetched_bytes(&self) -> usize {
         match self {
-            Self::SignedRead { .. } => 0,
+            Self::SignedRead { .. } | Self::Recipients { .. } => 0,
             Self::Slot { evidence, .. } => {
                 evidence.transfers.iter().map(|known| get_encoded_length(&known.signed)).sum()
             }
@@ -192,6 +213,7 @@ impl Answers {
             Self::SignedRead { replies, .. } => {
                 replies.into_quorum(network).map(Reply::SignedAccounts)
             }
+            Self::Recipients { replies, .. } => replies.into_quorum(network).map(Reply::Recipients),
             Self::Slot { mut evidence, states, .. } => {
                 // A wallet submits the first.
                 evidence.transfers.sort_by_key(|known| std::cmp::Reverse(known.lock_count));

@@ -85,6 +85,11 @@ impl<T: Clone> Driver<T> {
                 let answers = Answers::for_read(&request, sequence);
                 self.queries.start_query(context, tag, class, Request::Read(request), answers);
             }
+            Verified::ReadRecipients(request) => {
+                let answers = Answers::for_recipients(&request);
+                let request = Request::ReadRecipients(request);
+                self.queries.start_query(context, tag, class, request, answers);
+            }
             Verified::QuerySlot { slot, proof, nonce, unix_time } => {
                 match self.queries.incomplete.collect_proofs(slot, nonce, proof, unix_time) {
                     Ok(proofs) => {

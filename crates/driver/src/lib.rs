@@ -56,5 +56,8 @@ pub use reply::{
     CertifiedTransfer, Completion, Failure, Outcome, PendingReason, Refusal, Reply, SlotReport,
 };
 pub use validator_set::ValidatorSet;
-pub use verifier::{Verifier, remove_forged_reads, remove_forged_statements};
+pub use verifier::{
+    Verifier, find_signed_fee, remove_forged_reads, remove_forged_recipients,
+    remove_forged_statements,
+};
 pub use voting::views::Announcements;

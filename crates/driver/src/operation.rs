@@ -44,6 +44,9 @@ pub enum Operation {
     /// Sends a device's proposal to every validator that supports it. With `awaits_all`, the reply also
     /// waits for those beyond a quorum. Answered by [`Reply::Acceptors`].
     Propose { signed: Box<SignedProposal>, awaits_all: bool },
+    /// Collects a quorum's signed statements of which of 1 to [`MAX_SIGNED_READ_ADDRESSES`] addresses have
+    /// accounts, and of the fee for the others. Answered by [`Reply::Recipients`].
+    ReadRecipients(#[borsh(deserialize_with = "read_bounded_request")] ReadRequest),
 }
 
 fn read_bounded_request(reader: &mut impl io::Read) -> io::Result<ReadRequest> {
@@ -52,7 +55,7 @@ fn read_bounded_request(reader: &mut impl io::Read) -> io::Result<ReadRequest> {
     Ok(request)
 }
 
-/// Fails unless an [`Operation::ReadSignedBatch`] may have `address_count` addresses.
+/// Fails unless the [`ReadRequest`] of an operation may have `address_count` addresses.
 pub fn check_address_count(address_count: usize) -> Result<(), String> {
     match address_count {
         1..=MAX_SIGNED_READ_ADDRESSES => Ok(()),
@@ -72,7 +75,7 @@ impl Operation {
             Self::Propose { signed, .. } => &signed.proposal.slot.sender,
             Self::SubmitCertificate(certificate) => &certificate.transfer.get_slot().sender,
             Self::SubmitPayment(payment) => &payment.header.slot.sender,
-            Self::ReadSignedBatch(request) => {
+            Self::ReadSignedBatch(request) | Self::ReadRecipients(request) => {
                 request.addresses.first().unwrap_or(&Address([0; 32]))
             }
         }
@@ -126,6 +129,7 @@ pub(crate) enum Verified {
         request: ReadRequest,
         sequence: Option<Sequence>,
     },
+    ReadRecipients(ReadRequest),
     /// The expiry of `proof` is not checked yet, because it may be for a validator's clock.
     QuerySlot {
         slot: Slot,
@@ -176,6 +180,7 @@ pub fn verify_operations<T>(
             Operation::ReadSignedBatch(request) => {
                 Ok(Verified::ReadSigned { request, sequence: None })
             }
+            Operation::ReadRecipients(request) => Ok(Verified::ReadRecipients(request)),
             Operation::QuerySlot { slot, proof, nonce } => proof
                 .verify_signature(network.get_id(), &slot)
                 .or_else(|error| proof.check_expiry(now).and(Err(error)))

@@ -131,7 +131,7 @@ impl<T: Clone> Queries<T> {
                 .as_ref()
                 .map_or(MAX_OUTPUTS, |each| each.get_outputs().len()),
             // An address and its state together have about half the length of the largest output.
-            Request::Read(read) => read.addresses.len() / 2,
+            Request::Read(read) | Request::ReadRecipients(read) => read.addresses.len() / 2,
             _ => 0,
         };
         let upload_time = estimate_upload_time(self.output_upload_time, output_count);

@@ -8,7 +8,7 @@ use quorumpay_protocol::{
     SignedTransfer, Transfer, TransferId,
     access::AccessError,
     codec::{read_list, read_validator_list},
-    message::{ReadReply, SlotState},
+    message::{ReadReply, RecipientsReply, SlotState},
     proposal::AcceptorReport,
 };
 
@@ -35,6 +35,8 @@ pub enum Reply<C = CertifiedTransfer> {
     Failed(Failure),
     /// The valid answers of at least a quorum to a proposal.
     Acceptors(AcceptorReport),
+    /// Validly signed replies of at least a quorum of distinct validators, with one flag per address.
+    Recipients(#[borsh(deserialize_with = "read_validator_list")] Vec<Signed<RecipientsReply>>),
 }
 
 impl<C> Reply<C> {
@@ -55,6 +57,7 @@ impl<C> Reply<C> {
             Self::Spendable => Reply::Spendable,
             Self::Account(state) => Reply::Account(state),
             Self::SignedAccounts(replies) => Reply::SignedAccounts(replies),
+            Self::Recipients(replies) => Reply::Recipients(replies),
             Self::Slot(report) => Reply::Slot(report),
             Self::Acceptors(report) => Reply::Acceptors(report),
             Self::Acknowledged => Reply::Acknowledged,

@@ -6,9 +6,9 @@ use std::{mem::take, num::NonZeroUsize, sync::Arc, time::Duration};
 use lru::LruCache;
 use quorumpay_crypto::sha256;
 use quorumpay_protocol::{
-    Certificate, EquivocationProof, Hash, HashedRecord, Network, Record, Signed, SignedTransfer,
-    Statement, codec, get_certified_indexes,
-    message::{ReadReply, ReadRequest},
+    Certificate, EquivocationProof, Hash, HashedRecord, Network, OpeningFee, Record, Signed,
+    SignedTransfer, Statement, codec, get_certified_indexes,
+    message::{ReadReply, ReadRequest, RecipientsReply},
     verify_votes,
 };
 
@@ -88,6 +88,10 @@ impl Verifier {
                 remove_forged_reads(network, &operation.to_read_request()?, replies);
                 replies.len() >= quorum
             }
+            (Operation::ReadRecipients(request), Reply::Recipients(replies)) => {
+                remove_forged_recipients(network, request, replies);
+                replies.len() >= quorum
+            }
             (Operation::Propose { signed, .. }, Reply::Acceptors(report)) => {
                 report.verify(network, &signed.proposal, quorum)
             }
@@ -160,6 +164,27 @@ pub fn remove_forged_reads(
 ) {
     replies.retain(|reply| reply.body.accounts.len() == request.addresses.len());
     remove_forged_statements(network, &request.compute_hash(), replies);
+}
+
+/// Keeps the validly signed replies of distinct validators that have one flag per address of `request`.
+pub fn remove_forged_recipients(
+    network: &Network,
+    request: &ReadRequest,
+    replies: &mut Vec<Signed<RecipientsReply>>,
+) {
+    replies.retain(|reply| reply.body.exists.len() == request.addresses.len());
+    remove_forged_statements(network, &request.compute_hash(), replies);
+}
+
+/// Returns the fee that f + 1 of the verified `replies` state, and so an honest validator charges. Of two
+/// such fees it returns the higher, which also satisfies the validators that charge the lower.
+pub fn find_signed_fee(
+    network: &Network,
+    replies: &[Signed<RecipientsReply>],
+) -> Option<OpeningFee> {
+    let fees = replies.iter().map(|reply| reply.body.opening_fee);
+    let count_signers = |fee: &OpeningFee| fees.clone().filter(|other| other == fee).count();
+    fees.clone().filter(|fee| count_signers(fee) > network.get_committee().get_max_faulty()).max()
 }
 
 /// Keeps the validly signed statements of distinct validators.

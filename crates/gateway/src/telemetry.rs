@@ -26,6 +26,7 @@ fn classify_reply(reply: &Reply) -> usize {
         Reply::Spendable
         | Reply::Account(_)
         | Reply::SignedAccounts(_)
+        | Reply::Recipients(_)
         | Reply::Slot(_)
         | Reply::Acceptors(_)
         | Reply::Acknowledged => 6,

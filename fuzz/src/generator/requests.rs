@@ -63,7 +63,11 @@ impl Generator<'_> {
             }
             8 => {
                 let addresses = self.generate_long_list(Self::generate_address);
-                Request::Read(ReadRequest { nonce: [0; 16], addresses })
+                let request = ReadRequest { nonce: [0; 16], addresses };
+                match self.choose_rarely(2) {
+                    true => Request::ReadRecipients(request),
+                    false => Request::Read(request),
+                }
             }
             9 if self.choose_rarely(2) => {
                 Request::QuerySignedSlot { query: self.generate_slot_query(), nonce: [0; 16] }
@@ -126,10 +130,13 @@ impl Generator<'_> {
                 Operation::Submit { transfer, notify_spendable: self.choose_rarely(2) }
             }
             4 => Operation::Read { address, min_sequence: sequence },
-            5 if self.choose_rarely(2) => Operation::ReadSignedBatch(ReadRequest {
-                nonce: [0; 16],
-                addresses: vec![address; 2],
-            }),
+            5 if self.choose_rarely(2) => {
+                let request = ReadRequest { nonce: [0; 16], addresses: vec![address; 2] };
+                match self.choose_rarely(2) {
+                    true => Operation::ReadRecipients(request),
+                    false => Operation::ReadSignedBatch(request),
+                }
+            }
             5 => Operation::ReadSigned { address, sequence, nonce: [0; 16] },
             6 if self.choose_rarely(2) => Operation::Propose {
                 signed: self.generate_proposal(),

@@ -21,6 +21,7 @@ use quorumpay_protocol::{
     Address, Sequence, Slot,
     access::{AccountQuery, SlotProof},
     cost::BASE_REQUEST_COST,
+    message::ReadRequest,
 };
 use serde::{Deserialize, Deserializer, de};
 use utoipa::IntoParams;
@@ -29,8 +30,8 @@ use super::{
     api::Api,
     client::{GatewayContext, execute_operation},
     schema::{
-        Account, FieldError, Integer, NetworkDescription, SignedAccount, SignedAccounts,
-        SignedReadRequest, SignedReads, SignedTransfer, SlotReport,
+        Account, FieldError, Integer, NetworkDescription, RecipientReads, SignedAccount,
+        SignedAccounts, SignedReadRequest, SignedReads, SignedTransfer, SlotReport,
     },
 };
 
@@ -142,7 +143,7 @@ pub async fn read_signed_account(
 
 /// Collect signed reads of several accounts
 ///
-/// An account exists, and needs no opening fee, if f + 1 valid replies have a nonzero field for it.
+/// An account exists if f + 1 valid replies have a nonzero field for it.
 #[utoipa::path(
     post,
     path = "/v1/signed-reads",
@@ -155,17 +156,55 @@ pub async fn read_signed_batch(
     query: EmptyQuery,
     request: Request,
 ) -> Result<Json<SignedReads>, Problem> {
-    client.charge_operations(1)?;
-    query?;
-    let request: SignedReadRequest = api.bodies.read_json(request).await?;
-    let request = request.parse(client.handle.get_network())?;
-    client.charge_further_operations(1, request.addresses.len() / ADDRESSES_PER_OPERATION)?;
+    let request = admit_read_request(&api, &client, query, request).await?;
     let replies =
         execute_operation(&client, Operation::ReadSignedBatch(request), |reply| match reply {
             Reply::SignedAccounts(replies) => Some(replies.into_iter().map(Into::into).collect()),
             _ => None,
         });
     Ok(Json(SignedReads { replies: replies.await? }))
+}
+
+/// Read which recipients need an opening fee
+///
+/// A recipient needs none if f + 1 valid replies state that it exists. For the others, pay only an
+/// `opening_fee` and a `fee_account` that f + 1 valid replies state.
+#[utoipa::path(
+    post,
+    path = "/v1/recipients",
+    request_body = SignedReadRequest,
+    responses((status = OK, description = "The validators' replies", body = RecipientReads)),
+)]
+pub async fn read_recipients(
+    State(api): State<Arc<Api>>,
+    Extension(client): Extension<Arc<GatewayContext>>,
+    query: EmptyQuery,
+    request: Request,
+) -> Result<Json<RecipientReads>, Problem> {
+    let request = admit_read_request(&api, &client, query, request).await?;
+    let reads =
+        execute_operation(&client, Operation::ReadRecipients(request), |reply| match reply {
+            Reply::Recipients(replies) => {
+                Some(RecipientReads::new(client.handle.get_network(), replies))
+            }
+            _ => None,
+        });
+    Ok(Json(reads.await?))
+}
+
+/// Parses the body of `request`, and charges `client` for its addresses.
+async fn admit_read_request(
+    api: &Api,
+    client: &GatewayContext,
+    query: EmptyQuery,
+    request: Request,
+) -> Result<ReadRequest, Problem> {
+    client.charge_operations(1)?;
+    query?;
+    let request: SignedReadRequest = api.bodies.read_json(request).await?;
+    let request = request.parse(client.handle.get_network())?;
+    client.charge_further_operations(1, request.addresses.len() / ADDRESSES_PER_OPERATION)?;
+    Ok(request)
 }
 
 /// Read a slot

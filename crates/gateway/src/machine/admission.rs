@@ -69,6 +69,7 @@ impl Class {
             Operation::Read { .. } => (Self::Read, 0),
             Operation::ReadSigned { .. }
             | Operation::ReadSignedBatch(_)
+            | Operation::ReadRecipients(_)
             | Operation::Propose { .. }
             | Operation::QuerySlot { .. } => (Self::Query, BASE_REQUEST_COST),
             Operation::SubmitCertificate(_) | Operation::SubmitPayment(_) => {

@@ -8,16 +8,16 @@ use quorumpay_client::{
     stream::{FinalTransfers, GatewayMessage},
 };
 use quorumpay_protocol::{
-    AccountState, Amount, ArchivePosition, Batch, BatchCertificate, BatchId, Certificate,
+    AccountState, Address, Amount, ArchivePosition, Batch, BatchCertificate, BatchId, Certificate,
     CheckpointRank, EquivocationProof, HintedBatch, Incarnation, IndexSet, KEY_PREFIX_BYTES,
-    LockPosition, PartialBatch, PrefixedBatch, RecordId, Sequence, Signed, SignedTransfer,
-    TransferId, ValidatorIndex,
+    LockPosition, OpeningFee, PartialBatch, PrefixedBatch, RecordId, Sequence, Signed,
+    SignedTransfer, TransferId, ValidatorIndex,
     access::{AccessError, AccountQuery, DelegationBody, SlotProof, SlotQuery},
     compact::CompactRecord,
     evidence::{Acceptance, DoubleSigningRequest, Evidence, Heartbeat, InstanceId},
     message::{
-        ApplyResult, AuditPage, Envelope, ReadReply, ReadRequest, RecordIds, RefusalReason,
-        Rejection, Request, Response, SlotState, SlotStatus, Status, VoteReply,
+        ApplyResult, AuditPage, Envelope, ReadReply, ReadRequest, RecipientsReply, RecordIds,
+        RefusalReason, Rejection, Request, Response, SlotState, SlotStatus, Status, VoteReply,
     },
     proposal::{
         AcceptorReport, AcceptorState, Ballot, PauseRequest, Proposal, ProposalHeader,
@@ -138,6 +138,7 @@ fn list_requests(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Requ
         Request::ReadUnsigned(vec![slot.sender]),
         Request::PrefixedVote(truncate_sender(signed.clone())),
         Request::Propose(build_proposal(signed)),
+        Request::ReadRecipients(ReadRequest { nonce: [3; 16], addresses: vec![slot.sender] }),
     ]
 }
 
@@ -150,6 +151,11 @@ fn build_proposal(SignedTransfer { transfer, .. }: &SignedTransfer) -> Box<Signe
         openings: None,
     };
     SignedProposal { proposal, signature: [9; 64] }.into()
+}
+
+fn build_recipients_reply() -> Signed<RecipientsReply> {
+    let opening_fee = OpeningFee { amount: Amount(10_000), account: Some(Address([5; 32])) };
+    wrap_statement(RecipientsReply { exists: vec![true], opening_fee })
 }
 
 fn build_acceptor_report(signed: &SignedTransfer) -> AcceptorReport {
@@ -281,6 +287,7 @@ fn list_responses(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Res
         },
         Response::Accounts(vec![STATE]),
         Response::Acceptor(build_acceptor_report(signed)),
+        Response::Recipients(build_recipients_reply()),
     ];
     rejections.map(Response::Rejected).into_iter().chain(others).collect()
 }
@@ -321,6 +328,7 @@ fn list_replies(
         .chain(others)
         .chain(failures.map(Reply::Failed))
         .chain([Reply::Acceptors(build_acceptor_report(signed))])
+        .chain([Reply::Recipients(vec![build_recipients_reply()])])
         .collect()
 }
 
@@ -338,6 +346,7 @@ fn message_vectors_are_unchanged() {
         Operation::SubmitPayment(certificate.extract_payment(0).unwrap().into()),
         Operation::ReadSignedBatch(ReadRequest { nonce: [3; 16], addresses: vec![slot.sender] }),
         Operation::Propose { signed: build_proposal(&signed), awaits_all: true },
+        Operation::ReadRecipients(ReadRequest { nonce: [3; 16], addresses: vec![slot.sender] }),
     ];
     let finals = GatewayMessage::Final(FinalTransfers {
         tags: vec![ID],

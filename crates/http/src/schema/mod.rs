@@ -12,8 +12,8 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 pub use proposals::{AcceptorReport, ProposalRequest};
 use quorumpay_protocol::{self as protocol, Sequence, VoteList, codec};
 pub use reads::{
-    Account, NetworkDescription, SignedAccount, SignedAccounts, SignedRead, SignedReadRequest,
-    SignedReads, SignedSlotState, SlotReport, SlotState,
+    Account, NetworkDescription, RecipientRead, RecipientReads, SignedAccount, SignedAccounts,
+    SignedRead, SignedReadRequest, SignedReads, SignedSlotState, SlotReport, SlotState,
 };
 use serde::{Deserialize, Serialize, Serializer};
 pub use transfers::{

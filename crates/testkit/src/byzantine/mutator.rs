@@ -5,7 +5,7 @@ use std::sync::Arc;
 use quorumpay_protocol::{
     AccountState, Announcement, BatchId, BatchTree, CheckpointRank, Hash, HintedBatch, IndexSet,
     Network, Signed, SigningKey, Statement, ValidatorIndex, VoteBody,
-    message::{ReadReply, Request, Response, SlotState, SlotStatus, VoteReply},
+    message::{ReadReply, RecipientsReply, Request, Response, SlotState, SlotStatus, VoteReply},
     proposal::{AcceptorReport, AcceptorState},
     recovery::{Attestation, Challenge, Phase, ReportPage},
     testing::TestNetwork,
@@ -91,7 +91,9 @@ impl ResponseMutator {
                     indexes: partial.indexes.clone(),
                 })
             }
-            Request::Read(read) => SigningContext::Read(read.compute_hash()),
+            Request::Read(read) | Request::ReadRecipients(read) => {
+                SigningContext::Read(read.compute_hash())
+            }
             Request::QuerySignedSlot { query, nonce } => SigningContext::Slot((*nonce, query.slot)),
             Request::Attest(challenge) | Request::Report { challenge, .. } => {
                 SigningContext::Challenge(*challenge)
@@ -114,6 +116,9 @@ impl ResponseMutator {
                 self.sign_again(id, &mut reply.vote)
             }
             (SigningContext::Read(hash), Response::Read(reply)) => self.sign_again(hash, reply),
+            (SigningContext::Read(hash), Response::Recipients(reply)) => {
+                self.sign_again(hash, reply)
+            }
             (SigningContext::Slot(context), Response::SignedSlot { state, status }) => {
                 *state = self.sign_statement(context, SlotState::from(&*status))
             }
@@ -146,6 +151,11 @@ impl ResponseMutator {
             (Request::Read(read), SigningContext::Read(hash)) => {
                 let accounts = vec![AccountState::default(); read.addresses.len()];
                 Response::Read(self.sign_statement(&hash, ReadReply { accounts }))
+            }
+            (Request::ReadRecipients(read), SigningContext::Read(hash)) => {
+                let exists = vec![false; read.addresses.len()];
+                let body = RecipientsReply { exists, opening_fee: *self.network.get_opening_fee() };
+                Response::Recipients(self.sign_statement(&hash, body))
             }
             (Request::ReadUnsigned(addresses), _) => {
                 Response::Accounts(vec![AccountState::default(); addresses.len()])
@@ -227,6 +237,7 @@ pub fn corrupt_signature(response: &mut Response, byte_index: usize) {
     let signature = match response {
         Response::Vote(reply) => &mut reply.vote.signature,
         Response::Read(reply) => &mut reply.signature,
+        Response::Recipients(reply) => &mut reply.signature,
         Response::Attestation(attestation) => &mut attestation.signature,
         Response::Report(page) => &mut page.signature,
         _ => return,
