@@ -1,9 +1,11 @@
 //! Who waits for each transfer. An attempt outlives its submitters' deadlines, so that a late vote still
 //! counts and a resubmission causes no second request.
 
-use std::{collections::hash_map::Entry, time::Duration};
+use std::{
+    collections::{HashMap, HashSet, hash_map::Entry},
+    time::Duration,
+};
 
-use foldhash::{HashMap, HashSet};
 use quorumpay_protocol::{TransferId, codec::get_encoded_length};
 use smallvec::SmallVec;
 

@@ -1,8 +1,7 @@
 //! The records that some source has listed and the sink is not known to hold.
 
-use std::time::Duration;
+use std::{collections::HashMap, time::Duration};
 
-use foldhash::HashMap;
 use quorumpay_protocol::{RecordId, ValidatorIndex};
 
 /// The sources divide this equally, and each may exceed its share by a few chunks. It holds the

@@ -1,6 +1,7 @@
 //! Restores the truncated addresses of records that another validator has exported, on any thread.
 
-use foldhash::HashMap;
+use std::collections::HashMap;
+
 use quorumpay_protocol::{
     Address, KeyPrefix, Record, Transfer, codec::DecodeError, compact::CompactRecord,
 };

@@ -4,9 +4,8 @@
 //! this ledger has applied beyond its cut. Those are the last records of the archive, because the
 //! checkpoint includes whatever was pruned or installed before. Account indexes do not change.
 
-use std::io;
+use std::{collections::HashMap, io};
 
-use foldhash::HashMap;
 use quorumpay_protocol::{
     AccountState, ArchivePosition, CheckpointRank, Sequence, checkpoint::Row, compact::AccountIndex,
 };

@@ -7,9 +7,11 @@
 //! The validator also checks each reporter's record ids, and names those that it lacks. They go to
 //! an [`ArchiveFollower`] apart from that of catch-up, whose cursors may be past them already.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, HashSet},
+    time::Duration,
+};
 
-use foldhash::HashSet;
 use quorumpay_follower::{ApplyBatch, ArchiveFollower, Chunk, Downlink, Effect, FollowerConfig};
 use quorumpay_protocol::{
     ArchivePosition, CheckpointRank, ValidatorIndex,

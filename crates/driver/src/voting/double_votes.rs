@@ -4,11 +4,10 @@
 //! or applied their slot. It compares them with the votes on each other transfer of that slot.
 
 use std::{
-    collections::{BTreeMap, hash_map::Entry},
+    collections::{BTreeMap, HashMap, hash_map::Entry},
     sync::Arc,
 };
 
-use foldhash::HashMap;
 use quorumpay_protocol::{
     Hash, HashedRecord, Network, Output, Slot, Transfer, ValidatorIndex, Vote,
     evidence::{Acceptance, DoubleSigningRequest, Evidence},

@@ -1,6 +1,7 @@
 //! The states of all accounts in 10 bytes each, by account index.
 
-use foldhash::HashMap;
+use std::collections::HashMap;
+
 use quorumpay_protocol::{AccountState, Amount, Sequence, compact::AccountIndex};
 
 /// The states of one allocation: 40 KB, so that the table grows without a copy.

@@ -1,6 +1,9 @@
 //! Certified transfers that wait for an earlier debit or for a credit.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
 
 use quorumpay_protocol::{HashedRecord, Record, RecordId, Slot, compact::AccountIndex};
 
@@ -27,7 +30,7 @@ struct DeferredRecord {
 
 #[derive(Default)]
 pub struct DeferredSet {
-    slots: foldhash::HashMap<Slot, DeferredPosition>,
+    slots: HashMap<Slot, DeferredPosition>,
     records: BTreeMap<RecordId, DeferredRecord>,
     cost: usize,
     partial_count: usize,

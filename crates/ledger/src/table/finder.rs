@@ -4,9 +4,8 @@
 //! the hash of their address. So chosen prefixes neither lengthen a probe sequence nor change the account
 //! that an existing prefix resolves to.
 
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, RandomState};
 
-use foldhash::quality::RandomState;
 use quorumpay_protocol::{Address, KEY_PREFIX_BYTES, compact::AccountIndex};
 
 use super::{
@@ -15,7 +14,8 @@ use super::{
     rows::AddressReader,
 };
 
-/// Its key is secret, because senders choose recipient addresses.
+/// SipHash under a key from the system's random generator, because senders choose recipient addresses and
+/// can time their lookups (journal/account-hash.md).
 #[derive(Clone, Default)]
 pub struct AddressHasher(RandomState);
 

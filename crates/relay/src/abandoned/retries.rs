@@ -3,9 +3,12 @@
 //! Only ranges of the lock archive that have held such locks are listed again, in turn. So the delay of a
 //! retry depends on the pending locks, not on the length of the archive, and new locks cannot postpone it.
 
-use std::{collections::VecDeque, ops::Range, time::Duration};
+use std::{
+    collections::{HashSet, VecDeque},
+    ops::Range,
+    time::Duration,
+};
 
-use foldhash::HashSet;
 use quorumpay_protocol::{
     LockPosition, Slot,
     message::{Request, Response},

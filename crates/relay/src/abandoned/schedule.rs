@@ -6,9 +6,12 @@
 //! listed again from its cursor, which drops the slots that were applied or proven meanwhile.
 //! A slot that had a proof from the start gets the first round only. [`super::retries`] follows the rounds.
 
-use std::{collections::VecDeque, mem, time::Duration};
+use std::{
+    collections::{HashSet, VecDeque},
+    mem,
+    time::Duration,
+};
 
-use foldhash::HashSet;
 use quorumpay_protocol::{
     LockPosition, Network, Slot, ValidatorIndex,
     message::{Request, Response},

@@ -5,9 +5,8 @@
 //! the own archive backwards until it finds them. Archives have nearly the same order, so each later
 //! page of that peer needs only a few own pages near the previous match.
 
-use std::time::Duration;
+use std::{collections::HashSet, time::Duration};
 
-use foldhash::HashSet;
 use quorumpay_follower::{ArchiveFollower, Listing, PAGE_LENGTH};
 use quorumpay_protocol::{
     ArchivePosition, CheckpointRank, RecordId, ValidatorIndex,

@@ -2,9 +2,12 @@
 //! share the budget of their traffic class: first among clients, and then among each client's
 //! connections. A request beyond its share is refused at once, before it costs anything.
 
-use std::{collections::hash_map::Entry, hash::Hash, time::Duration};
+use std::{
+    collections::{HashMap, hash_map::Entry},
+    hash::Hash,
+    time::Duration,
+};
 
-use foldhash::HashMap;
 use quorumpay_protocol::{
     cost::{BASE_REQUEST_COST, RequestClass, compute_request_cost},
     message::{Rejection, Request},

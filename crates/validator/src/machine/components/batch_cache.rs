@@ -4,9 +4,11 @@
 //! it is certified. Under mixed traffic most keep a few leaves that never are. Such a **residual** batch
 //! moves to a smaller tier, where it cannot displace a batch that still awaits its certificate.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+};
 
-use foldhash::HashMap;
 use lru::LruCache;
 use quorumpay_ledger::{HashedBatch, ResolvedAccounts};
 use quorumpay_protocol::{BatchId, BatchTree, IndexSet};

@@ -17,9 +17,12 @@
 //! The watermark names the lost log until the recovery completes. If that log returns before then,
 //! it takes the first path, on which the announcements of the abandoned recovery are expected.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
 
-use foldhash::HashSet;
 use quorumpay_ledger::Ledger;
 use quorumpay_protocol::{
     Announcement, Incarnation, RecordId, Signed, ValidatorIndex, Vote,

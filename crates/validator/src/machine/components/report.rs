@@ -5,9 +5,8 @@
 //! reported lock is adopted. Adopting a validly signed lock early, or from a report that never completes,
 //! is as safe as voting for it.
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{collections::HashSet, mem, sync::Arc, time::Duration};
 
-use foldhash::HashSet;
 use quorumpay_ledger::HashedBatch;
 use quorumpay_protocol::{
     ArchivePosition, Batch, Incarnation, IndexSet, RecordId, SenderSignatures, SignedTransfer,

@@ -4,10 +4,9 @@
 //! search ends when the base and the records so far have the cut's transfer count. It holds one page
 //! of ids and one answer at a time, and the publisher can prolong it only until its turn ends.
 
-use std::cmp::Ordering;
+use std::{cmp::Ordering, collections::HashMap};
 
 use anyhow::{Context, Result, bail, ensure};
-use foldhash::HashMap;
 use quorumpay_ledger::CutState;
 use quorumpay_protocol::{
     ArchivePosition, RecordId,
