@@ -1,7 +1,9 @@
 //! Amounts as spreadsheets write them: `1234.5`, `1,234.50`, `1.234,50`, `1 234,50`, `1'234.50`,
-//! `5e-05`.
+//! `5e-05`, `$1,234.50`.
 
 use quorumpay_protocol::{Amount, AmountError};
+
+use super::currency::strip_currency;
 
 /// Characters that can only separate groups of digits.
 pub const GROUP_SEPARATORS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '\u{2019}'];
@@ -22,7 +24,9 @@ pub enum CellAmountError {
          with a decimal comma; pass --decimal-separator point or --decimal-separator comma"
     )]
     Ambiguous { text: String, with_point: Amount, with_comma: Amount },
-    #[error("amount {0:?} is not an unsigned number with all of its digits and without a currency")]
+    #[error(
+        "amount {0:?} is not an unsigned number with all of its digits, and at most a currency such as $ or USD"
+    )]
     Malformed(String),
     #[error("amount {0:?} does not fit the given --decimal-separator")]
     WrongSeparator(String),
@@ -37,8 +41,11 @@ pub fn parse_amount(
     separator: Option<DecimalSeparator>,
 ) -> Result<Amount, CellAmountError> {
     use DecimalSeparator::{Comma, Point};
-    let with_point = parse_with_separators(text, '.', ',');
-    let with_comma = parse_with_separators(text, ',', '.');
+    let narrowed =
+        (!text.is_ascii()).then(|| String::from_iter(text.chars().map(narrow_character)));
+    let number = strip_currency(narrowed.as_deref().unwrap_or(text));
+    let with_point = parse_with_separators(number, '.', ',');
+    let with_comma = parse_with_separators(number, ',', '.');
     let amount = match (separator, with_point, with_comma) {
         (_, None, None) => return Err(CellAmountError::Malformed(text.into())),
         (None, Some(Ok(with_point)), Some(Ok(with_comma))) if with_point != with_comma => {
@@ -48,6 +55,14 @@ pub fn parse_amount(
         (Some(_), ..) => return Err(CellAmountError::WrongSeparator(text.into())),
     };
     amount.map_err(CellAmountError::OutOfRange)
+}
+
+/// Maps the full-width forms of East Asian keyboards to ASCII. NFKC would also read `5²` as 52.
+fn narrow_character(character: char) -> char {
+    match character {
+        '！'..='～' => char::from((u32::from(character) - 0xfee0) as u8),
+        _ => character,
+    }
 }
 
 /// Returns whether `text` has the form of an amount, whatever its size and precision.
@@ -121,6 +136,12 @@ mod tests {
             ("1234,567", "1234.567"),
             ("12.500000000", "12.5"),
             ("0042", "42"),
+            ("４，２００．５０", "4200.5"),
+            ("$1,234.50", "1234.5"),
+            ("1.234,50\u{a0}€", "1234.5"),
+            ("R$ 12,50", "12.5"),
+            ("CHF 1'234.50", "1234.5"),
+            ("$25 USD", "25"),
             ("1.25075E+03", "1250.75"),
             ("5e-05", "0.00005"),
             ("1,250E-03", "0.00125"),
@@ -148,7 +169,17 @@ mod tests {
             "",
             "-5",
             "(5)",
-            "$5",
+            "-$5",
+            "$-5",
+            "($5)",
+            "$.50",
+            "5k",
+            "5 M",
+            "5 DR",
+            "5 cents",
+            "5¢",
+            "5%",
+            "$",
             "1E+3",
             "1.23457E+11",
             "1,2,3",
@@ -156,7 +187,7 @@ mod tests {
             "1,23.4",
             "12 34",
             "5.",
-            "５",
+            "5²",
         ] {
             assert_eq!(parse_amount(text, None), Err(CellAmountError::Malformed(text.into())));
         }

@@ -7,7 +7,7 @@ use ssfmt::DateSystem;
 
 use super::{
     archive::SheetLayout,
-    display::{CellFormat, display_amount, display_number},
+    display::{CellFormat, DisplayedAmount, display_amount, display_number},
     header::Header,
     row::{CellKind, MAX_CELL_BYTES, Row, format_column, trim_cell},
 };
@@ -45,7 +45,14 @@ impl ConditionalFormats {
             }
             let display_value = |format: Option<&CellFormat>| match row.get_kind(column) {
                 CellKind::Number(value) | CellKind::Date(value) if column == header.amount => {
-                    display_amount(value, format).ok().map(|(amount, _)| amount.to_string())
+                    let DisplayedAmount { amount, currency, .. } =
+                        display_amount(value, format).ok()?;
+                    // A format without a currency does not contradict the cell's own.
+                    let currency = match currency.is_empty() {
+                        true => display_amount(value, row.get_format(column)).ok()?.currency,
+                        false => currency,
+                    };
+                    Some(format!("{amount} {currency}"))
                 }
                 CellKind::Number(value) | CellKind::Date(value) => {
                     display_number(value, format).ok()

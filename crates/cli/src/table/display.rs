@@ -7,6 +7,7 @@ use ssfmt::{DateSystem, FormatOptions, NumberFormat, ast::FormatPart};
 
 use super::{
     amount::{CellAmountError, DecimalSeparator, GROUP_SEPARATORS, parse_amount},
+    currency::extract_currency,
     error::RowError,
 };
 
@@ -140,8 +141,20 @@ pub fn display_number(value: f64, format: Option<&CellFormat>) -> Result<String,
     }
 }
 
-/// Returns the amount that a numeric cell displays, and whether its format has rounded it.
-pub fn display_amount(value: f64, format: Option<&CellFormat>) -> Result<(Amount, bool), RowError> {
+/// The amount that a cell displays.
+pub struct DisplayedAmount {
+    pub amount: Amount,
+    /// Empty if it displays none.
+    pub currency: String,
+    /// Whether its number format has rounded the stored value.
+    pub is_rounded: bool,
+}
+
+/// Returns the amount that a numeric cell displays.
+pub fn display_amount(
+    value: f64,
+    format: Option<&CellFormat>,
+) -> Result<DisplayedAmount, RowError> {
     let stored = round_to_significant_digits(value);
     if stored != value && value >= MIN_INEXACT_AMOUNT {
         return Err(RowError::InexactNumber(value));
@@ -149,9 +162,10 @@ pub fn display_amount(value: f64, format: Option<&CellFormat>) -> Result<(Amount
     if stored < 0.0 {
         return Err(CellAmountError::Malformed(stored.to_string()).into());
     }
-    let mut amount = stored;
+    let (mut amount, mut currency) = (stored, String::new());
     if format.is_some() && stored != 0.0 {
         let text = display_number(value, format)?;
+        currency = extract_currency(&text);
         let is_close =
             |number: &f64| *number > 0.0 && (number - stored).abs() <= MAX_ROUNDING_ERROR;
         amount = (extract_number(&text, stored < 1.0).filter(is_close))
@@ -162,7 +176,8 @@ pub fn display_amount(value: f64, format: Option<&CellFormat>) -> Result<(Amount
     let text =
         if (nearest - amount).abs() <= MAX_BINARY_ERROR { nearest } else { amount }.to_string();
     let is_rounded = (amount - stored).abs() > MAX_BINARY_ERROR;
-    Ok((parse_amount(&text, Some(DecimalSeparator::Point))?, is_rounded))
+    let amount = parse_amount(&text, Some(DecimalSeparator::Point))?;
+    Ok(DisplayedAmount { amount, currency, is_rounded })
 }
 
 /// Returns the number in a text such as `Fr.1,200.50` or, if `is_below_one`, `$.50`.

@@ -59,6 +59,13 @@ pub enum RowError {
     DateAmount(String),
     #[error("a cell contains the following rows; close its quotation mark")]
     UnclosedQuote,
+    #[error(
+        "the currency is {actual:?}, but that of row {first_row} is {expected:?}; amounts are not \
+         converted, so all rows need the same currency"
+    )]
+    MixedCurrencies { actual: String, expected: String, first_row: u64 },
+    #[error("{0} (column {1:?}; --currency-column selects another, or '' none)")]
+    InCurrencyColumn(Box<Self>, String),
     #[error("the amount is zero")]
     ZeroAmount,
     #[error("the file has more than {0} rows")]
@@ -113,8 +120,8 @@ pub enum TableError {
     WrongTotal { expected: Amount, actual: Amount },
     #[error("the header in row {row_number} has more than one `{name}` column")]
     RepeatedColumn { row_number: u64, name: String },
-    #[error("--memo-column is {name:?}, but the header in row {row_number} has no such column")]
-    NoMemoColumn { row_number: u64, name: String },
+    #[error("--{option}-column is {name:?}, but the header in row {row_number} has no such column")]
+    MissingColumn { option: &'static str, row_number: u64, name: String },
     #[error(
         "the header in row {row_number} has {name:?} instead of `memo`; pass --memo-column {name:?} \
          to use it, or --memo-column '' for no memos"

@@ -1,4 +1,4 @@
-//! The header of a table: which columns hold the address, the amount and the memo.
+//! The header of a table: which columns hold the address, the amount, the memo and currencies.
 
 use std::fmt;
 
@@ -6,6 +6,7 @@ use quorumpay_service::truncate_middle;
 use unicode_normalization::UnicodeNormalization;
 
 use super::{
+    currency::is_currency_header,
     error::TableError,
     row::{MAX_CELL_BYTES, Row, trim_cell},
 };
@@ -25,6 +26,10 @@ pub struct ColumnNames {
     /// The header of the column with the memos, or '' for none [default: memo].
     #[arg(long, value_name = "NAME")]
     memo_column: Option<String>,
+    /// The header of the column that must have one currency in all rows, or '' for none [default: each
+    /// with a header such as currency].
+    #[arg(long, value_name = "NAME")]
+    currency_column: Option<String>,
 }
 
 impl ColumnNames {
@@ -48,6 +53,8 @@ pub struct Header {
     pub address: usize,
     pub amount: usize,
     pub memo: Option<usize>,
+    /// With their headers.
+    pub currencies: Vec<(usize, String)>,
     pub ignored_columns: Vec<String>,
 }
 
@@ -69,28 +76,52 @@ impl Header {
             return Ok(None);
         };
         let (address, amount) = (address?, amount?);
-        let memo = match names.memo_column.as_deref() {
-            None => find_column("memo")?,
-            Some("") => None,
-            Some(name) => Some(
-                find_column(name)?
-                    .ok_or(TableError::NoMemoColumn { row_number, name: name.into() })?,
-            ),
+        let find_named_column = |option, name: &str| match name {
+            "" => Ok(None),
+            _ => find_column(name)?.map(Some).ok_or_else(|| TableError::MissingColumn {
+                option,
+                row_number,
+                name: name.into(),
+            }),
         };
+        let memo = match &names.memo_column {
+            None => find_column("memo")?,
+            Some(name) => find_named_column("memo", name)?,
+        };
+        let named_currency = names
+            .currency_column
+            .as_ref()
+            .map(|name| find_named_column("currency", name))
+            .transpose()?;
 
-        let ignored_columns: Vec<String> = cells()
+        let (mut currencies, others): (Vec<_>, Vec<_>) = cells()
             .filter(|(index, _)| ![Some(address), Some(amount), memo].contains(&Some(*index)))
-            .map(|(_, cell)| truncate_middle(trim_cell(&cell), MAX_CELL_BYTES).into_owned())
-            .filter(|name| !name.is_empty())
-            .take(MAX_LISTED_COLUMNS)
-            .collect();
+            .map(|(index, cell)| {
+                (index, truncate_middle(trim_cell(&cell), MAX_CELL_BYTES).into_owned())
+            })
+            .filter(|(_, name)| !name.is_empty())
+            .partition(|(index, name)| match named_currency {
+                Some(named_index) => named_index == Some(*index),
+                None => is_currency_header(&normalize_label(name)),
+            });
+        currencies.truncate(MAX_LISTED_COLUMNS);
+        let ignored_columns =
+            Vec::from_iter(others.into_iter().map(|(_, name)| name).take(MAX_LISTED_COLUMNS));
         if memo.is_none()
             && names.memo_column.is_none()
             && let Some(name) = ignored_columns.iter().find(|name| mentions_memo(name))
         {
             return Err(TableError::AmbiguousMemoColumn { row_number, name: name.clone() });
         }
-        Ok(Some(Self { row_number, cell_count, address, amount, memo, ignored_columns }))
+        Ok(Some(Self {
+            row_number,
+            cell_count,
+            address,
+            amount,
+            memo,
+            currencies,
+            ignored_columns,
+        }))
     }
 
     pub fn iter_used_columns(&self) -> impl Iterator<Item = usize> {

@@ -6,6 +6,7 @@
 mod amount;
 mod archive;
 mod conditional;
+mod currency;
 mod delimited;
 mod display;
 mod error;
@@ -18,6 +19,7 @@ mod tests;
 mod workbook;
 
 use std::{
+    collections::BTreeSet,
     fmt,
     fs::File,
     io::{BufRead, BufReader},
@@ -62,6 +64,8 @@ pub struct TableOptions {
 pub struct TableSummary {
     sheet: Option<String>,
     ignored_columns: Vec<String>,
+    /// What the amounts and the currency columns name. Each is the same in all rows.
+    currencies: BTreeSet<String>,
     /// The rows whose number format rounds the stored amount.
     rounded_row_count: usize,
     /// The number of the row `Total`.
@@ -161,6 +165,9 @@ impl fmt::Display for TableSummary {
         }
         if !self.ignored_columns.is_empty() {
             write!(formatter, "\nignored columns: {:?}", self.ignored_columns)?;
+        }
+        for currency in &self.currencies {
+            write!(formatter, "\ncurrency {currency:?} is not converted: 1 is one coin")?;
         }
         if self.rounded_row_count > 0 {
             write!(formatter, "\nrounded as displayed: {} row(s)", self.rounded_row_count)?;

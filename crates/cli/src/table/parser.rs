@@ -1,17 +1,21 @@
 //! Converts the rows below a header to outputs, and checks their sum.
 
+use std::borrow::Cow;
+
 use quorumpay_protocol::{AddressPrefix, Amount, Memo, Output};
+use quorumpay_service::truncate_middle;
 use unicode_normalization::UnicodeNormalization;
 
 use super::{
     TableOptions, TableSummary,
     amount::{is_number, parse_amount},
+    currency::{ColumnCurrency, extract_currency, has_numeric_codes},
     delimited::DELIMITERS,
-    display::display_amount,
+    display::{DisplayedAmount, display_amount},
     error::{RowError, RowErrors, TableError},
     header::{Header, normalize_label},
     quoting::{check_cell_boundaries, check_quotes, may_have_split_number},
-    row::{CellKind, Row, is_address, is_blank, trim_cell},
+    row::{CellKind, MAX_CELL_BYTES, Row, is_address, is_blank, trim_cell},
 };
 
 const TOTAL_LABELS: [&str; 4] = ["total", "totals", "grand total", "sum"];
@@ -21,6 +25,9 @@ pub struct RowParser<'a, F> {
     prefix: AddressPrefix,
     consume: F,
     errors: RowErrors,
+    amount_currency: ColumnCurrency,
+    /// One for each of [`Header::currencies`].
+    column_currencies: Vec<ColumnCurrency>,
     rounded_row_count: usize,
     sum: Amount,
     total_row: Option<u64>,
@@ -34,6 +41,8 @@ impl<'a, F: FnMut(u64, Output) -> Result<(), RowError>> RowParser<'a, F> {
             prefix,
             consume,
             errors: RowErrors::default(),
+            amount_currency: ColumnCurrency::default(),
+            column_currencies: Vec::new(),
             rounded_row_count: 0,
             sum: Amount::ZERO,
             total_row: None,
@@ -86,9 +95,12 @@ impl<'a, F: FnMut(u64, Output) -> Result<(), RowError>> RowParser<'a, F> {
             return Err(TableError::WrongTotal { expected, actual: sum });
         }
         let ignored_columns = header.ignored_columns;
+        let columns = self.column_currencies.into_iter().chain([self.amount_currency]);
+        let currencies = columns.filter_map(ColumnCurrency::into_name).collect();
         Ok(TableSummary {
             sheet,
             ignored_columns,
+            currencies,
             rounded_row_count,
             total_row,
             sum,
@@ -106,7 +118,7 @@ impl<'a, F: FnMut(u64, Output) -> Result<(), RowError>> RowParser<'a, F> {
         if is_total_row(header, row) {
             self.total_row = Some(row.number);
             self.has_control_total |= !may_have_split_number(header, row);
-            let (stated, _) = self.parse_amount_cell(row, header.amount)?;
+            let stated = self.parse_amount_cell(row, header.amount)?.amount;
             // The sum lacks the invalid rows, which have their own errors.
             let is_wrong = stated != self.sum && self.errors.count == 0;
             return if is_wrong {
@@ -122,22 +134,57 @@ impl<'a, F: FnMut(u64, Output) -> Result<(), RowError>> RowParser<'a, F> {
                 text => Ok(self.prefix.parse_address(text)?),
             }
         })?;
-        let (amount, is_rounded) = self.parse_amount_cell(row, header.amount)?;
+        let DisplayedAmount { amount, currency, is_rounded } =
+            self.parse_amount_cell(row, header.amount)?;
+        // Number formats often display zero as a dash.
+        if amount != Amount::ZERO {
+            row.parse_cell(header.amount, || {
+                self.amount_currency.check_row(row.number, &currency)
+            })?;
+            self.check_currency_columns(header, row)?;
+        }
         let memo = header.memo.map(|index| parse_memo_cell(row, index)).transpose()?;
         self.sum.0 = self.sum.0.saturating_add(amount.0);
         self.rounded_row_count += usize::from(is_rounded);
         (self.consume)(row.number, Output { recipient, amount, memo: memo.unwrap_or_default() })
     }
 
-    /// Returns the amount, and whether the cell's format has rounded it.
-    fn parse_amount_cell(&self, row: &Row, index: usize) -> Result<(Amount, bool), RowError> {
+    fn check_currency_columns(&mut self, header: &Header, row: &Row) -> Result<(), RowError> {
+        self.column_currencies.resize(header.currencies.len(), ColumnCurrency::default());
+        for ((index, name), column) in header.currencies.iter().zip(&mut self.column_currencies) {
+            // A symbol in a legacy encoding has to differ from the other such symbols.
+            let bytes = row.cells.get(*index).unwrap_or_default();
+            let text = match str::from_utf8(bytes) {
+                Ok(text) => Cow::from(trim_cell(text)),
+                Err(_) => bytes.escape_ascii().to_string().into(),
+            };
+            let kind = row.get_kind(*index);
+            let is_code_column = || has_numeric_codes(&normalize_label(name));
+            if kind == CellKind::Uncalculated && is_code_column() {
+                return Err(RowError::UncalculatedCell("currency"));
+            }
+            let is_numeric = matches!(kind, CellKind::Number(_) | CellKind::Uncalculated)
+                || is_number(&text, None);
+            if !is_numeric || is_code_column() {
+                let result = column.check_row(row.number, &truncate_middle(&text, MAX_CELL_BYTES));
+                result.map_err(|error| RowError::InCurrencyColumn(error.into(), name.clone()))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn parse_amount_cell(&self, row: &Row, index: usize) -> Result<DisplayedAmount, RowError> {
         let display_cell = || row.display_cell(index, "amount");
         row.parse_cell(index, || match row.get_kind(index) {
             CellKind::Number(value) => display_amount(value, row.get_format(index)),
             CellKind::Date(_) => Err(RowError::DateAmount(display_cell()?.into())),
             _ => match &*display_cell()? {
                 "" => Err(RowError::EmptyCell("amount")),
-                text => Ok((parse_amount(text, self.options.decimal_separator)?, false)),
+                text => Ok(DisplayedAmount {
+                    amount: parse_amount(text, self.options.decimal_separator)?,
+                    currency: extract_currency(text),
+                    is_rounded: false,
+                }),
             },
         })
     }

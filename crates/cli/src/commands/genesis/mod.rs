@@ -15,7 +15,7 @@ pub enum Arguments {
     /// Write an operator's signed, public descriptor.
     Describe(operator::DescribeArguments),
     /// Build the network file and the genesis file, and print the network id.
-    Build(network::BuildArguments),
+    Build(Box<network::BuildArguments>),
     /// Check a network file against its genesis file, a network id and descriptors.
     Verify(network::VerifyArguments),
     /// Put an operator's new endpoints and gateway into a network file. The network id stays the same.
@@ -28,7 +28,7 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     match arguments {
         Arguments::Keygen(arguments) => operator::generate_keys(arguments, console),
         Arguments::Describe(arguments) => operator::write_descriptor(arguments, console),
-        Arguments::Build(arguments) => network::build_network(arguments, console),
+        Arguments::Build(arguments) => network::build_network(*arguments, console),
         Arguments::Verify(arguments) => network::verify_network(arguments, console),
         Arguments::Update(arguments) => network::update_network(arguments, console),
         Arguments::SetFee(arguments) => network::set_fee(arguments, console),

@@ -244,3 +244,48 @@ fn address_above_the_header_is_an_error() {
         assert_eq!(parse_template(&template).unwrap().len(), 1);
     }
 }
+
+#[test]
+fn rows_with_differing_currencies_are_named() {
+    for template in [
+        "address,amount,currency\n$A,25,USD\n$B,3800,JPY\n$A,5,usd\n$B,5000,SATS",
+        "address;Payout currency code;amount\n$A;USD;25\n$B;;3800\n$A; USD;5\n$B;EUR;1",
+        "address,amount,Currency code\n$A,25,840\n$B,3800,392\n$A,5,840\n$B,1,978",
+        "address,amount,Währung\n$A,25,€\n$B,3800,$\n$A,5,€\n$B,1,£",
+        "address,amount\n$A,$25\n$B,¥3800\n$A,5 $\n$B,5000 SATS",
+        "address,amount\n$A,25\n$B,3800 JPY\n$A,5\n$B,€1",
+    ] {
+        let message = parse_template(template).unwrap_err();
+        assert!(message.starts_with("2 invalid row(s)\n  row 3: the currency is"), "{message}");
+        assert!(message.contains("row 5: the currency is"), "{message}");
+        assert!(message.contains("but that of row 2 is"), "{message}");
+    }
+}
+
+#[test]
+fn one_currency_is_accepted_and_shown() {
+    let summary = summarize_template(
+        "address,amount,currency,Amount in local currency\n$A,$25,usd,3800\n$B,$5.50,ＵＳＤ.,4.70\nTotal,30.50",
+    );
+    assert_eq!(summary.sum, Amount(30_500_000));
+    assert_eq!(Vec::from_iter(&summary.currencies), ["$", "USD"]);
+    assert!(summary.to_string().contains("currency \"USD\" is not converted"));
+}
+
+#[test]
+fn option_selects_the_currency_column() {
+    let text =
+        expand_addresses("address,amount,Home currency,unit,paid in\n$A,1,EUR,A,X\n$B,2,JPY,B,X");
+    let parse_column =
+        |name| parse_with_options(text.as_bytes(), &parse_options(&["--currency-column", name]));
+    assert!(
+        parse_bytes(text.as_bytes())
+            .unwrap_err()
+            .contains("(column \"Home currency\"; --currency-column")
+    );
+    for name in ["", "Paid in"] {
+        assert_eq!(parse_column(name).unwrap().len(), 2);
+    }
+    assert!(parse_column("unit").unwrap_err().contains("the currency is \"B\""));
+    assert!(parse_column("code").unwrap_err().contains("has no such column"));
+}

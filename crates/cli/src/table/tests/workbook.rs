@@ -204,6 +204,10 @@ fn what_a_saved_workbook_does_not_display_is_refused() {
             "Misleading",
             "4 invalid row(s)\n  row 2: the amount is 4200.5, but is displayed as \"4201\"",
         ),
+        (
+            "Currencies",
+            "2 invalid row(s)\n  row 4: the currency is \"€\", but that of row 2 is \"$\"",
+        ),
         ("German", "is not supported for this value; change it, or enter text (cell D2)"),
         ("Active", "--amount-column"),
     ] {
@@ -290,7 +294,7 @@ fn number_format_can_group_digits_with_any_separator() {
     for separator in GROUP_SEPARATORS {
         let code = format!("#\\{separator}##0.00");
         let format = CellFormat::parse(&code, None, ssfmt::DateSystem::Date1900);
-        let (amount, _) = display_amount(4200.5, format.as_ref()).unwrap();
+        let amount = display_amount(4200.5, format.as_ref()).unwrap().amount;
         assert_eq!(amount.to_string(), "4200.500000", "{code}");
     }
 }
@@ -318,6 +322,7 @@ fn inline_conditional_format_that_changes_a_number_or_a_text_is_an_error() {
     for (range, code, is_valid) in [
         ("B2", "0.0,", false),
         ("B3", "0.0,", true),
+        ("B2", "[$¥-411]0", false),
         ("C2", "0;0;0;\"June\"", false),
         ("A2:C2", "0.00;0.00;0.00;_(@_)", true),
     ] {
@@ -328,5 +333,18 @@ fn inline_conditional_format_that_changes_a_number_or_a_text_is_an_error() {
         ));
         assert_eq!(result.is_ok(), is_valid, "{range} {code}: {result:?}");
         assert!(result.err().is_none_or(|message| message.contains("conditional format")));
+    }
+}
+
+#[test]
+fn currency_of_a_number_format_is_shown() {
+    for (sheet, expected) in [("Dollars", "$"), ("Euros", "€")] {
+        let (prefix, mut amounts) = (AddressPrefix::new("qpt").unwrap(), Vec::new());
+        let summary = select_sheet(sheet).parse_rows(SAVED_WORKBOOK, prefix, |_, output| {
+            amounts.push(output.amount);
+            Ok(())
+        });
+        assert_eq!(Vec::from_iter(summary.unwrap().currencies), [expected]);
+        assert_eq!(amounts, [Amount(4_200_500_000), Amount(500_000)]);
     }
 }
