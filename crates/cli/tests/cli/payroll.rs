@@ -2,11 +2,12 @@
 
 use std::{collections::BTreeSet, fs, thread::sleep, time::Instant};
 
-use quorumpay_protocol::{Address, AddressPrefix};
+use quorumpay_protocol::{Address, AddressPrefix, testing::TestNetwork};
+use quorumpay_wallet::{KeyOrigin, PaymentStatus, WalletDirectory};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::shell::Shell;
+use crate::{network::TestCluster, shell::Shell};
 
 /// Returns a table with a key of small order and one that is no point.
 pub fn format_invalid_recipients(prefix: &str) -> String {
@@ -149,4 +150,44 @@ fn nothing_is_signed_before_validation_and_confirmation() {
     assert!(shell.expect_error(2, &overwriting).contains("would overwrite"));
     assert_eq!(shell.run_command(&format!("{payroll} --dry-run"))["unpaid"]["amount"], "10.000000");
     assert_eq!(shell.run_command("wallet resume --wallet firm")["next_sequence"], 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dry_run_of_a_backup_finds_the_locked_transfer_of_its_original() {
+    // The original pays on the first of two clusters with one network id. The second only locks that transfer.
+    let (shell, key) = (Shell::new(), TestNetwork::derive_account_key(0));
+    let start_cluster = async |name| {
+        let test = TestCluster::start(&[100_000_000, 1]).await;
+        shell.write_file(name, test.get_network().get_file().to_toml());
+        test
+    };
+    let (_first, second) = (start_cluster("first.toml").await, start_cluster("second.toml").await);
+    let network = second.get_network();
+    let [original, _] = ["original", "backup"].map(|name| {
+        let path = shell.get_path(name);
+        let directory = WalletDirectory::create(path, &key, KeyOrigin::Generated, None).unwrap();
+        let restore =
+            format!("wallet restore --wallet {name} --network first.toml --device 0 --yes");
+        shell.run_command(&restore);
+        directory
+    });
+    let payee = network.format_address(&TestNetwork::derive_address(1));
+    shell.write_file("may.csv", format!("address,amount\n{payee},10\nTotal,10"));
+    let payroll = "wallet payroll may.csv --run-id may";
+    shell.run_command(&format!("{payroll} --wallet original --network first.toml --yes"));
+    let backup_payroll = format!("{payroll} --wallet backup --network second.toml");
+    shell.run_command(&format!("{backup_payroll} --dry-run"));
+
+    let machine = original.open_machine(network.clone(), None).unwrap();
+    let payments = Vec::from_iter(machine.iter_payments().map(Result::unwrap));
+    let [PaymentStatus::Final(receipt)] = &machine.read_statuses(&payments).unwrap()[..] else {
+        panic!("expected one final payment");
+    };
+    let transfer = receipt.certificate.transfer.clone().sign(network.get_id(), &key);
+    for validator in 0..4 {
+        second.request_vote(validator, &transfer).await;
+    }
+    for option in ["--dry-run", "--yes"] {
+        shell.expect_error(9, &format!("{backup_payroll} {option}"));
+    }
 }

@@ -568,16 +568,30 @@ fn dry_run_counts_one_opening_fee_for_each_recipient_of_queued_rows() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a payroll counts an opening fee twice")]
-fn known_issue_payroll_counts_an_opening_fee_twice() {
+fn earlier_payment_and_row_share_one_opening_fee() {
     let shell = Shell::start_devnet();
     shell.create_funded_wallet("alice", 10);
     let bob = shell.create_wallet("bob");
     enqueue_amounts(&shell, "alice", &bob, [("a", Amount(4_000_000))]);
     shell.write_file("may.csv", format!("address,amount\n{bob},5.99\n"));
-    let payroll = "wallet payroll may.csv --run-id may --wallet alice --expected-total 5.99 --yes";
-    let exit_code = shell.build_command(payroll).output().unwrap().status.code();
-    assert_ne!(exit_code, Some(5), "known issue: a payroll counts an opening fee twice");
+    let payroll = "wallet payroll may.csv --run-id may --wallet alice --expected-total 5.99";
+    let summary = shell.run_command(&format!("{payroll} --dry-run"));
+    assert_eq!(summary["unpaid_opening_fees"], "0.000000");
+    shell.run_command(&format!("{payroll} --yes"));
+    shell.wait_for_balance("alice", 0);
+}
+
+#[test]
+fn refused_earlier_payment_leaves_the_opening_fee_to_the_row() {
+    let shell = Shell::start_devnet();
+    let (alice, bob) = (shell.create_funded_wallet("alice", 10), shell.create_wallet("bob"));
+    enqueue_amounts(&shell, "alice", &bob, [("a", Amount(11_000_000))]);
+    shell.write_file("may.csv", format!("address,amount\n{alice},1\n{bob},9\nTotal,10"));
+    for option in ["--dry-run", "--yes"] {
+        let payroll = format!("wallet payroll may.csv --run-id may --wallet alice {option}");
+        let message = shell.expect_error(5, &payroll);
+        assert!(message.contains("10.000000 and opening fees of 0.010000 are needed"), "{message}");
+    }
 }
 
 #[test]

@@ -80,18 +80,21 @@ impl<S: Store> WalletMachine<S> {
         Ok(unknown)
     }
 
-    /// Returns the number of openings in `existence`. Until the next quote, this machine pays their fees
-    /// without another read, even if someone else opens such an account first.
-    pub fn extend_fee_quote(&mut self, VerifiedExistence(existence): VerifiedExistence) -> usize {
-        let mut opening_count = 0;
+    /// Returns the addresses of `existence` without an account. Until the next quote, this machine pays
+    /// their fees without another read, even if someone else opens such an account first.
+    pub fn extend_fee_quote(
+        &mut self,
+        VerifiedExistence(existence): VerifiedExistence,
+    ) -> Vec<Address> {
+        let mut absent = Vec::new();
         for (address, exists) in existence {
             self.quoted_existence.insert(address, exists);
             match exists {
                 true => self.state.record_existing_account(&address),
-                false => opening_count += 1,
+                false => absent.push(address),
             }
         }
-        opening_count
+        absent
     }
 
     /// Records that the recipients of the certified `transfer` have accounts.

@@ -177,7 +177,9 @@ fn quote_openings(
     let request =
         ReadRequest { nonce: [1; 16], addresses: machine.start_fee_quote(recipients).unwrap() };
     let replies = model.collect_reads(request.clone());
-    machine.extend_fee_quote(verify_existence(machine.get_network(), &request, replies).unwrap())
+    machine
+        .extend_fee_quote(verify_existence(machine.get_network(), &request, replies).unwrap())
+        .len()
 }
 
 #[test]

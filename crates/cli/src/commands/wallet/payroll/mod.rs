@@ -5,6 +5,7 @@
 //! and a file of which the wallet knows only some rows is a different file.
 
 mod comparison;
+mod dry_run;
 mod keys;
 mod openings;
 mod repeats;
@@ -15,7 +16,6 @@ use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     fmt, fs,
     path::PathBuf,
-    time::Duration,
 };
 
 use anyhow::Context;
@@ -23,11 +23,10 @@ use comparison::Comparison;
 use futures::FutureExt;
 use indicatif::{ProgressBar, ProgressStyle};
 use keys::{StoredRun, parse_run_id};
-use openings::quote_opening_fees;
-use quorumpay_protocol::Amount;
+use openings::{FeeQuote, quote_opening_fees};
+use quorumpay_protocol::{Address, Amount};
 use quorumpay_wallet::{
-    FileStore, Payment, PendingPayment, RestoreState, Wallet, WalletError, WalletMachine,
-    describe_delay,
+    FileStore, Payment, PendingPayment, Wallet, WalletError, WalletMachine, describe_delay,
 };
 use repeats::EqualPayments;
 use results::{RowResult, RowStatus, write_certificates, write_results};
@@ -123,8 +122,10 @@ struct Run<'a> {
     errors: BTreeMap<usize, WalletError>,
     omitted_row_count: usize,
     results: Vec<RowResult>,
-    /// The fees of the rows that are not queued yet.
-    unpaid_opening_fees: Amount,
+    fee_quote: FeeQuote,
+    /// The payments that were unfinished at the start, and open their recipients' accounts before
+    /// the unpaid rows. A payment that the wallet refuses is removed.
+    earlier_payments: Vec<Payment>,
 }
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
@@ -235,10 +236,12 @@ impl<'a> Run<'a> {
             })
             .collect();
         let omitted_row_count = comparison.omitted.len();
-        let recipients = (payroll.outputs.iter().zip(&results))
-            .filter(|(_, result)| result.status == RowStatus::Unpaid)
-            .map(|(output, _)| output.recipient);
-        let unpaid_opening_fees = quote_opening_fees(session, machine, recipients.collect())?;
+        let earlier_payments = Vec::from_iter(machine.iter_unfinished().cloned());
+        let mut recipients = collect_unpaid_recipients(&payroll, &results);
+        if arguments.dry_run {
+            recipients.extend(earlier_payments.iter().map(|payment| payment.output.recipient));
+        }
+        let fee_quote = quote_opening_fees(session, machine, recipients)?;
         let indexes =
             (0..results.len()).filter(|index| results[*index].status != RowStatus::Skipped);
         Ok(Self {
@@ -250,92 +253,23 @@ impl<'a> Run<'a> {
             errors: BTreeMap::new(),
             omitted_row_count,
             results,
-            unpaid_opening_fees,
+            fee_quote,
+            earlier_payments,
         })
     }
 
-    /// Checks a dry run, which must not start the wallet: that would pay its unfinished payments.
-    fn check_account(&self, machine: &mut WalletMachine<FileStore>) -> CommandResult {
-        let (account, progress) = (self.session.read_account()?, machine.get_progress());
-        // This copy has signed at most one transfer whose certificate it lacks.
-        let max_sequence = progress.next_sequence + u64::from(progress.unfinished_count > 0);
-        let is_outdated = account.next_sequence > max_sequence && !machine.is_following_devices();
-        if progress.restore != RestoreState::NotNeeded || is_outdated {
-            return Err(WalletError::NeedsRestore.into());
+    /// Returns the fees that the unpaid rows add to those of the earlier payments.
+    fn compute_unpaid_fees(&self) -> Amount {
+        let mut recipients = collect_unpaid_recipients(&self.payroll, &self.results);
+        for payment in &self.earlier_payments {
+            recipients.remove(&payment.output.recipient);
         }
-        if account.next_sequence > progress.next_sequence {
-            self.check_later_transfers(machine)?;
-        }
-        // After their slot, the balance reflects the signed payments.
-        let is_slot_open = account.next_sequence <= machine.get_progress().next_sequence;
-        let unfinished =
-            machine.list_unfinished().into_iter().filter(|each| is_slot_open || !each.is_signed);
-        self.check_total_funds(machine, unfinished.map(|each| each.payment), account.balance)
-    }
-
-    /// Fails unless `balance` covers the `unfinished` payments, the unpaid rows, and the fees of both.
-    fn check_total_funds(
-        &self,
-        machine: &mut WalletMachine<FileStore>,
-        unfinished: impl Iterator<Item = Payment>,
-        balance: Amount,
-    ) -> CommandResult {
-        let add_amounts = |left: Amount, right: Amount| Amount(left.0.saturating_add(right.0));
-        let row_keys = BTreeSet::from_iter(self.payments.values().map(|payment| &payment.key));
-        let (mut queued_amount, mut other_amount) = (Amount::ZERO, Amount::ZERO);
-        let mut recipients = BTreeSet::new();
-        for Payment { key, output } in unfinished {
-            if !row_keys.contains(&key) {
-                // The wallet will refuse an unfunded payment, which then reserves nothing.
-                if add_amounts(queued_amount, output.amount) > balance {
-                    continue;
-                }
-                other_amount = add_amounts(other_amount, output.amount);
-            }
-            queued_amount = add_amounts(queued_amount, output.amount);
-            recipients.insert(output.recipient);
-        }
-        let amount = add_amounts(queued_amount, self.summarize().unpaid.amount);
-        if amount == other_amount {
-            return Ok(());
-        }
-        let queued_fees = quote_opening_fees(self.session, machine, recipients)?;
-        let result =
-            check_balance(amount, add_amounts(queued_fees, self.unpaid_opening_fees), balance);
-        result.map_err(|error| match other_amount {
-            Amount::ZERO => error,
-            _ => error.with_note(format_args!(
-                "The needed amount includes {other_amount} of unfinished payments that are not in the file"
-            )),
-        })
-    }
-
-    /// Only the transfers tell a newer copy from this wallet's own pending transfer, or from another device.
-    fn check_later_transfers(&self, machine: &mut WalletMachine<FileStore>) -> CommandResult {
-        let summary = self.summarize();
-        let has_unconfirmed_rows = summary.unfinished.row_count > 0
-            || (summary.unpaid.row_count > 0 && !self.arguments.allow_repeat);
-        let retry_timeout =
-            if has_unconfirmed_rows { self.session.timeout } else { Duration::ZERO };
-        self.session.check_copies(machine, retry_timeout)?;
-        let progress = machine.get_progress();
-        if progress.restore != RestoreState::NotNeeded {
-            return Err(WalletError::NeedsRestore.into());
-        }
-        if progress.has_unfetched_transfers && has_unconfirmed_rows {
-            let message = format!(
-                "another copy of this wallet may have paid the rows: {}",
-                describe_delay(&progress.obstacle)
-            );
-            return Err(CommandError::new(ErrorKind::NeedsRestore, message));
-        }
-        let payments = Vec::from_iter(self.payments.values().cloned());
-        let statuses = machine.read_statuses(&payments)?;
-        confirm_repeats(machine, &payments, &statuses, self.arguments.allow_repeat)
+        self.fee_quote.compute_fees(&recipients)
     }
 
     fn check_funds(&self, balance: Amount) -> CommandResult {
-        check_balance(self.summarize().unpaid.amount, self.unpaid_opening_fees, balance)
+        let Summary { unpaid, unpaid_opening_fees, .. } = self.summarize();
+        check_balance(unpaid.amount, unpaid_opening_fees, balance)
     }
 
     async fn pay_rows(&mut self, wallet: &Wallet, console: Console) -> CommandResult {
@@ -350,6 +284,9 @@ impl<'a> Run<'a> {
             let balance = self.synchronize_balance(wallet).await?;
             // No payment is unfinished now, so each handle has its result.
             self.record_available_results();
+            let failed = wallet.list_failed().await?;
+            let failed_keys = BTreeSet::from_iter(failed.iter().map(|each| &each.payment.key));
+            self.earlier_payments.retain(|payment| !failed_keys.contains(&payment.key));
             self.check_funds(balance)?;
             if !self.arguments.yes {
                 let summary = self.summarize();
@@ -365,7 +302,6 @@ impl<'a> Run<'a> {
         }
 
         self.enqueue_rows(wallet, &[RowStatus::Unpaid]).await?;
-        self.unpaid_opening_fees = Amount::ZERO;
         let style = ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} rows final")?;
         let progress_bar = ProgressBar::new(self.handles.len() as u64).with_style(style);
         while let Some((index, handle)) = self.handles.pop_front() {
@@ -519,10 +455,17 @@ impl<'a> Run<'a> {
             already_paid: compute_subtotal(RowStatus::AlreadyPaid),
             indeterminate: compute_subtotal(RowStatus::Indeterminate),
             skipped: compute_subtotal(RowStatus::Skipped),
-            unpaid_opening_fees: self.unpaid_opening_fees,
+            unpaid_opening_fees: self.compute_unpaid_fees(),
             paid_opening_fees: Amount(fees_by_transfer.values().sum()),
         }
     }
+}
+
+fn collect_unpaid_recipients(payroll: &Payroll, results: &[RowResult]) -> BTreeSet<Address> {
+    (payroll.outputs.iter().zip(results))
+        .filter(|(_, result)| result.status == RowStatus::Unpaid)
+        .map(|(output, _)| output.recipient)
+        .collect()
 }
 
 fn check_balance(amount: Amount, opening_fee: Amount, balance: Amount) -> CommandResult {

@@ -17,16 +17,31 @@ use crate::{commands::wallet::session::Session, error::CommandResult};
 /// An eighth of a gateway's read window of 65,000 addresses.
 const MAX_CONCURRENT_READS: usize = 8;
 
-/// Returns the fees that `machine` will pay for `recipients`.
+/// The recipients without an account. Each costs one opening fee, however many payments it gets.
+pub(super) struct FeeQuote {
+    absent: BTreeSet<Address>,
+    /// It is zero for the fee account.
+    fee_per_opening: Amount,
+}
+
+impl FeeQuote {
+    /// Returns the fees for those `recipients` that the quote covers.
+    pub fn compute_fees(&self, recipients: &BTreeSet<Address>) -> Amount {
+        let opening_count = self.absent.intersection(recipients).count();
+        Amount(self.fee_per_opening.0.saturating_mul(opening_count as u64))
+    }
+}
+
+/// Reads which of `recipients` `machine` will pay a fee for.
 pub(super) fn quote_opening_fees(
     session: &Session,
     machine: &mut WalletMachine<FileStore>,
     recipients: BTreeSet<Address>,
-) -> CommandResult<Amount> {
+) -> CommandResult<FeeQuote> {
     let unread = &machine.start_fee_quote(recipients)?;
     let mut reader =
         RecipientReader { unread, concurrency: 1, timeout: session.get_client_timeout() };
-    let mut opening_count = 0;
+    let mut absent = BTreeSet::new();
     while !reader.unread.is_empty() {
         let results = session.retry_on_routes(async |client| {
             let read_batch = async |addresses| {
@@ -37,11 +52,11 @@ pub(super) fn quote_opening_fees(
             reader.run_round(read_batch).await
         })?;
         for existence in results {
-            opening_count += machine.extend_fee_quote(existence);
+            absent.extend(machine.extend_fee_quote(existence));
         }
     }
-    let fee = session.network.get_opening_fee().build_output(&machine.get_address(), opening_count);
-    Ok(fee.map_or(Amount::ZERO, |fee| fee.amount))
+    let fee = session.network.get_opening_fee().build_output(&machine.get_address(), 1);
+    Ok(FeeQuote { absent, fee_per_opening: fee.map_or(Amount::ZERO, |fee| fee.amount) })
 }
 
 /// Reads in rounds. The reads of a round share the link, so `concurrency` doubles only if that would
