@@ -68,6 +68,7 @@ impl Request {
             | Self::AdvanceCheckpoint(_)
             | Self::Sync(_)
             | Self::FetchChunk { .. }
+            | Self::GetPadding { .. }
             | Self::AcknowledgeRecords(_)
             | Self::Repair(_)
             | Self::Propose(_)
@@ -99,6 +100,7 @@ fn estimate_reply_cost(request: &Request) -> usize {
             (positions.len() * RECORD_BYTES).min(TARGET_LIST_BYTES)
         }
         Request::FetchChunk { .. } => TARGET_LIST_BYTES,
+        Request::GetPadding { size_kib } => usize::from(*size_kib) << 10,
         Request::QuerySlots(slots) => slots.len() * SLOT_STATUS_BYTES,
         Request::QuerySignedSlot { .. } | Request::ApplyPayment(_) | Request::Propose(_) => {
             SLOT_STATUS_BYTES

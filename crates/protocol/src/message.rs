@@ -148,6 +148,8 @@ pub enum Request {
     Propose(Box<SignedProposal>),
     /// Asks what a payment to these addresses costs. Answered by [`Response::Recipients`].
     ReadRecipients(ReadRequest),
+    /// Measures the client's link. Answered by [`Response::Padding`] with this many KiB.
+    GetPadding { size_kib: u8 },
 }
 
 impl Request {
@@ -236,6 +238,8 @@ pub enum Response {
     /// does not cover the proposal, or the validator has no room for it.
     Acceptor(AcceptorReport),
     Recipients(Signed<RecipientsReply>),
+    /// Bytes without a meaning, all 0.
+    Padding(Vec<u8>),
 }
 
 impl CutQuery {

@@ -116,6 +116,9 @@ impl Generator<'_> {
             Request::FetchCompactRecords(_) => Response::CompactRecords(
                 self.generate_list(|this| this.generate_compact_record().1),
             ),
+            Request::GetPadding { size_kib } => {
+                Response::Padding(vec![0; usize::from(*size_kib) << 10])
+            }
             Request::ListLocks { .. } => Response::Locks {
                 slots: self.generate_list(Self::generate_slot),
                 cursor: LockPosition(self.generate_integer()),

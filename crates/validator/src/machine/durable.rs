@@ -14,6 +14,9 @@ pub(crate) enum ImmediateResponse {
     RecordIds(RecordIds),
     Records(Vec<EncodedRecord>),
     CompactRecords(Vec<CompactRecord>),
+    Padding {
+        size_kib: u8,
+    },
 }
 
 impl From<ImmediateResponse> for Response {
@@ -24,6 +27,9 @@ impl From<ImmediateResponse> for Response {
             ImmediateResponse::RecordIds(ids) => Self::RecordIds(ids),
             ImmediateResponse::Records(records) => Self::Records(records),
             ImmediateResponse::CompactRecords(records) => Self::CompactRecords(records),
+            ImmediateResponse::Padding { size_kib } => {
+                Self::Padding(vec![0; usize::from(size_kib) << 10])
+            }
         }
     }
 }

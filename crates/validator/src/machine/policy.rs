@@ -91,6 +91,7 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
         | Request::FetchRecords(_)
         | Request::FetchCompactRecords(_)
         | Request::FetchChunk { .. }
+        | Request::GetPadding { .. }
         | Request::ListLocks { .. }
         | Request::Audit { .. }
         | Request::AcknowledgeRecords(_)

@@ -494,6 +494,9 @@ impl Validator {
             Request::FetchCompactRecords(positions) => {
                 fetch_records(&context.ledger, server, permit, positions, RecordFormat::Compact)
             }
+            Request::GetPadding { size_kib } => context
+                .outbox
+                .send_reply_immediately(permit, ImmediateResponse::Padding { size_kib }),
             Request::ListLocks { cursor, includes_proven } => {
                 list_locks(context, server, permit, cursor, includes_proven)
             }
