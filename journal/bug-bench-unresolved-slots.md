@@ -12,4 +12,4 @@ Both original workloads now exit with 0.
 
 **Cost.** Each 4,096 slots that include a withheld account wait once for the read's timeout, about 10 s.
 
-**Limit.** A pruned slot whose transfer neither the collected votes nor a collected certificate identify is still a violation, as documented.
+**Limit.** A pruned slot whose transfer neither the collected votes nor a collected certificate identify was still a violation. [Its sender's balance now identifies it](bench-deferred-slots.md).

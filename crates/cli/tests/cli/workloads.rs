@@ -1,8 +1,10 @@
 //! Small versions of the fault workloads. `bench` exits with an error on any violation.
 
+use std::{path::Path, time::Duration};
+
 use quorumpay_harness::{
     accounts::Accounts,
-    bench::Bench,
+    bench::{Bench, Run},
     cluster::{ClusterOptions, LocalCluster},
     deployment::KeySource,
     faults::disk::wipe_data,
@@ -99,22 +101,20 @@ fn slots_that_reach_a_quorum_of_locks_in_a_recovery_after_the_drain_are_resolved
     assert_eq!(equivocation["certified_once"], equivocation["slots"], "{equivocation}");
 }
 
-#[tokio::test]
-async fn attacked_slots_of_withheld_accounts_are_resolved() {
+/// Starts four validators in `directory`, and sets up a run of 3 s with `traffic` on them.
+async fn attach_run(directory: &Path, traffic: &str) -> (LocalCluster, Run<'static>) {
     let workload = Workload::from_toml(&format!(
         "name = 'test'\nseed = 1\nvalidators = 4\naccounts = 10_000\nwarmup_s = 0\nduration_s = 3\n\
-         traffic = [{EQUIVOCATION}]"
+         traffic = [{traffic}]"
     ))
     .unwrap();
-    let directory = tempfile::tempdir().unwrap();
-    let genesis_path = directory.path().join("genesis.bin");
+    let genesis_path = directory.join("genesis.bin");
     let genesis = Accounts::open_or_create(&workload, &genesis_path).unwrap().get_summary();
     let options = ClusterOptions {
         keys: KeySource::Seed(workload.seed),
-        ..ClusterOptions::new(EXECUTABLE, directory.path(), 4, &genesis_path, genesis)
+        ..ClusterOptions::new(EXECUTABLE, directory, 4, &genesis_path, genesis)
     };
     let cluster = LocalCluster::start(options).await.unwrap();
-    let network = cluster.get_network();
     let bench = Bench {
         workload,
         rate_scale: 1.0,
@@ -124,22 +124,57 @@ async fn attacked_slots_of_withheld_accounts_are_resolved() {
         start_time: None,
         notify: &|line| println!("{line}"),
     };
-    let run = bench.attach(network.clone(), Vec::new()).await.unwrap();
-    let wait_for_status = async |index, condition: fn(&Status) -> bool| {
-        wait_until(async || {
-            fetch_status(network, ValidatorIndex(index)).await.ok().filter(condition)
-        })
-        .await
+    let run = bench.attach(cluster.get_network().clone(), Vec::new()).await.unwrap();
+    (cluster, run)
+}
+
+async fn wait_for_status(cluster: &LocalCluster, index: u8, condition: fn(&Status) -> bool) {
+    wait_until(async || {
+        fetch_status(cluster.get_network(), ValidatorIndex(index)).await.ok().filter(condition)
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn quorum_locks_of_a_validator_that_returns_for_the_audit_are_resolved() {
+    let directory = tempfile::tempdir().unwrap();
+    let traffic = "{ name = 'equivocation', kind = 'equivocation', rate = 20, split = [1, 3] }";
+    let (cluster, run) = attach_run(directory.path(), traffic).await;
+    let validator = cluster.get_process(ProcessId::validator(0));
+    // Relays complete a lock only after 5 s, so this validator keeps the third lock of most slots.
+    let kill_validator = async {
+        wait_for_status(&cluster, 0, |status| status.lock_count >= 20).await;
+        validator.kill().await.unwrap();
     };
+    let (result, ()) = tokio::join!(run.generate_load(), kill_validator);
+    let validators = Vec::from_iter(cluster.get_network().get_committee().iter_indexes());
+    let restart_validator = async {
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        validator.start().unwrap();
+    };
+    let (report, ()) = tokio::join!(run.audit(result.unwrap(), &validators), restart_validator);
+    let report = report.unwrap();
+    assert!(report.audit.passed, "{:?}", report.audit.violations);
+    // Each quorum lock is applied and in the ledger, so no relay can change the result later.
+    let status = fetch_status(cluster.get_network(), ValidatorIndex(0)).await.unwrap();
+    assert!(status.applied_count >= 20, "{status:?}");
+    assert_eq!(status.applied_count, report.equivocation.certified_once);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn attacked_slots_of_withheld_accounts_are_resolved() {
+    let directory = tempfile::tempdir().unwrap();
+    let (cluster, run) = attach_run(directory.path(), EQUIVOCATION).await;
+    let network = cluster.get_network();
     // A workload's faults have fixed times, so its second wipe could precede the first recovery.
     let wipe_validators = async {
         for index in [0, 1] {
-            wait_for_status(index, |status| status.lock_count >= 10).await;
+            wait_for_status(&cluster, index, |status| status.lock_count >= 10).await;
             let validator = cluster.get_process(ProcessId::validator(index.into()));
             validator.kill().await.unwrap();
             wipe_data(validator.get_setup()).await.unwrap();
             validator.start().unwrap();
-            wait_for_status(index, is_voting).await;
+            wait_for_status(&cluster, index, is_voting).await;
         }
     };
     let (result, ()) = tokio::join!(run.generate_load(), wipe_validators);
@@ -148,27 +183,41 @@ async fn attacked_slots_of_withheld_accounts_are_resolved() {
     assert!(report.audit.passed, "{:?}", report.audit.violations);
 }
 
-#[test]
-fn attacked_slots_with_pruned_certificates_are_resolved() {
-    // Three of four validators lock the second transfer, so relays complete it after 5 s.
-    let workload = "
-        name = 'test'
+/// Runs `equivocation` and `faults` beside payments that make the validators prune, and credit the attackers.
+fn assert_pruned_slots_are_resolved(equivocation: &str, faults: &str) {
+    let workload = format!(
+        "name = 'test'
         seed = 1
         validators = 4
         accounts = 10_000
         warmup_s = 0
         duration_s = 15
-        validator = { checkpoint_interval_s = 1, archive_limit_bytes = 500_000 }
+        validator = {{ checkpoint_interval_s = 1, archive_limit_bytes = 500_000 }}
+        faults = [{faults}]
         traffic = [
-            { name = 'retail', kind = 'payment', rate = 2_000, senders = { count = 5_000 } },
-            { name = 'equivocation', kind = 'equivocation', rate = 20, split = [1, 3], senders = { first = 9_000 } },
-        ]";
+            {{ name = 'retail', kind = 'payment', rate = 2_000, senders = {{ count = 5_000 }} }},
+            {{ name = 'equivocation', kind = 'equivocation', rate = 20, {equivocation}, senders = {{ first = 9_000 }} }},
+        ]"
+    );
     let shell = Shell::new();
-    shell.write_file("workload.toml", workload);
+    shell.write_file("workload.toml", &workload);
     let report = shell.run_command("bench --workload workload.toml");
     assert_eq!(report["audit"]["passed"], true);
     let warnings = report["warnings"].to_string();
     assert!(warnings.contains("no longer store the certificates"), "{warnings}");
+}
+
+#[test]
+fn attacked_slots_with_pruned_certificates_are_resolved() {
+    // Three of four validators lock the second transfer, so relays complete it after 5 s.
+    assert_pruned_slots_are_resolved("split = [1, 3]", "");
+}
+
+#[test]
+fn pruned_slots_whose_votes_permit_both_transfers_are_resolved() {
+    // Only one validator gets a transfer, so its relay sees no conflict and completes it.
+    let faults = "{ kind = 'kill', role = 'validator', at_s = 0, duration_s = 2, count = 3 }";
+    assert_pruned_slots_are_resolved("split = [1, 1]", faults);
 }
 
 #[test]

@@ -30,7 +30,9 @@ use self::baseline::Baseline;
 use crate::{
     accounts::Accounts,
     deployment::derive_credential,
-    generator::{Partition, Plan, SenderOwners, SenderStates, generate_load},
+    generator::{
+        Partition, Plan, SenderOwners, SenderStates, generate_load, resolve_deferred_slots,
+    },
     history::{Event, HistoryWriter},
     report::{Machines, Measurements, Report, RunDescription},
     workload::Workload,
@@ -167,6 +169,7 @@ impl<'a> Bench<'a> {
             sender_states,
             owners,
             progress: Default::default(),
+            deferred_slots: Default::default(),
             has_pending_faults: watch::Sender::new(false),
             workload,
             network,
@@ -181,7 +184,7 @@ impl<'a> Bench<'a> {
 }
 
 impl Run<'_> {
-    /// Generates the load, and returns when every transfer that it signed is resolved.
+    /// Generates the load. [`Self::audit`] or, for one of several shards, [`Self::complete_result`] follows.
     pub async fn generate_load(&self) -> Result<ShardResult> {
         self.generate_and_monitor(&self.plan.network).await
     }
@@ -204,10 +207,21 @@ impl Run<'_> {
         Ok(result)
     }
 
+    /// Adds the attacked slots whose resolution needs every one of `honest`, or the results of all threads.
+    pub async fn complete_result(
+        &self,
+        mut result: ShardResult,
+        honest: &[ValidatorIndex],
+    ) -> Result<ShardResult> {
+        result.measurements.merge(resolve_deferred_slots(&self.plan, honest, AUDIT_TIMEOUT).await?);
+        Ok(result)
+    }
+
     /// Audits `honest` against `result`, which is of the only shard, and completes the history.
     pub async fn audit(&self, result: ShardResult, honest: &[ValidatorIndex]) -> Result<Report> {
         let (network, seed) = (&self.plan.network, self.plan.audit_seed);
         (self.notify)(&format!("auditing {} validators", honest.len()));
+        let result = self.complete_result(result, honest).await?;
         let report = result.audit(network, honest, AUDIT_TIMEOUT).await?;
         if let Some(history) = &self.plan.history {
             let others =

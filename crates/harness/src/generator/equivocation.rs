@@ -48,6 +48,7 @@ const TAGS_PER_REQUEST: u64 = MAX_VALIDATORS as u64;
 const LOCK_CHECK_POSITION: usize = MAX_VALIDATORS;
 
 /// What is known about one attacked slot. The transfers can be signed again, so it omits them.
+#[derive(Clone)]
 pub struct AttackedSlot {
     pub arrival: Arrival,
     /// The validators whose votes accept one of the transfers.
@@ -58,6 +59,8 @@ pub struct AttackedSlot {
     /// The position of the only transfer that more than n - q honest validators have accepted. No
     /// other transfer can have a certificate.
     pub certifiable_position: Option<usize>,
+    /// Whether several transfers have that many, so that none can have a certificate.
+    pub is_uncertifiable: bool,
     /// The distinct transfers for which a certificate exists.
     pub certified: Vec<TransferId>,
 }
@@ -217,6 +220,7 @@ impl<'a> Equivocator<'a> {
             locked_count: 0,
             is_conflict_visible: false,
             certifiable_position: None,
+            is_uncertifiable: false,
             certified,
         });
         self.open.insert(index, attack);
@@ -306,6 +310,7 @@ impl<'a> Equivocator<'a> {
         lockers.sort_unstable();
         lockers.dedup();
         slot.locked_count = lockers.len();
+        slot.is_uncertifiable = blocking_positions.len() > 1;
         if let [position] = blocking_positions[..] {
             slot.certifiable_position = Some(position);
         }

@@ -35,6 +35,7 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use quorumpay_protocol::{Network, ValidatorIndex};
 pub use recorder::Progress;
+pub use resolution::resolve_deferred_slots;
 pub use schedule::Partition;
 pub use sender_states::SenderStates;
 pub use threads::SenderOwners;
@@ -42,8 +43,11 @@ use tokio::sync::watch;
 pub(crate) use votes::Acceptances;
 
 use self::{
-    attacker::Attacker, equivocation::Equivocator, replay::ReplayWindow,
-    threads::choose_thread_count, worker::Worker,
+    attacker::Attacker,
+    equivocation::{AttackedSlot, Equivocator},
+    replay::ReplayWindow,
+    threads::choose_thread_count,
+    worker::Worker,
 };
 use crate::{
     accounts::Accounts,
@@ -80,6 +84,8 @@ pub struct Plan {
     pub get_byzantine: Box<dyn Fn() -> Vec<ValidatorIndex> + Send + Sync>,
     /// True until every injected fault has ended and its targets have recovered.
     pub has_pending_faults: watch::Sender<bool>,
+    /// The attacked slots that [`resolve_deferred_slots`] has yet to add to the measurements.
+    pub deferred_slots: Mutex<Vec<AttackedSlot>>,
     pub history: Option<HistoryWriter>,
     pub progress: Mutex<Progress>,
 }
@@ -111,7 +117,7 @@ fn choose_round_time(last_time: Duration, due_times: [Option<Duration>; 2]) -> D
     due_time.max(last_time + PACING_INTERVAL)
 }
 
-/// Generates the traffic of `plan`, and blocks until every slot that it signed for is resolved.
+/// Generates the traffic of `plan`, and blocks until every slot that it signed for is resolved or deferred.
 pub fn generate_load(plan: &Plan) -> Result<Measurements> {
     let replay_window = &ReplayWindow::new(plan);
     thread::scope(|scope| {

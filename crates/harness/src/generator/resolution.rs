@@ -4,10 +4,14 @@
 //! validators first get the equivocation proof of each slot whose conflict may be hidden. A relay
 //! still completes a transfer that a quorum has locked, so the generator completes those itself.
 //! After that the set of applied slots no longer changes, and each needs a verified certificate or,
-//! if validators have pruned it, verified votes that exclude every other transfer.
+//! if validators have pruned it, verified votes or a balance that exclude every other transfer.
 //!
 //! This requires every validator's locks, so it starts after all recoveries. A stopped validator may
 //! hold the last lock of a quorum, and a recovering one adds locks by adopting those of its peers.
+//!
+//! Each thread makes the first pass over its own slots. It defers those that a silent validator can
+//! still complete, and those that need a balance, which other threads change. The audit starts with
+//! the second pass.
 
 use std::time::Duration;
 
@@ -15,11 +19,11 @@ use anyhow::{Result, bail};
 use futures::future::join_all;
 use quorumpay_client::{Operation, Outcome, PendingReason, Reply, Route, ValidatorConnection};
 use quorumpay_protocol::{
-    EquivocationProof, Sequence, SignedTransfer, ValidatorIndex,
+    Amount, EquivocationProof, Sequence, SignedTransfer, Transfer, ValidatorIndex,
     access::SlotQuery,
     message::{Request, Response, SlotStatus},
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     Plan,
@@ -27,6 +31,7 @@ use super::{
     equivocation::{AttackedSlot, sign_conflicts},
     recorder::Recorder,
 };
+use crate::report::Measurements;
 
 /// Slots per request. With a lock and a proof each, the reply stays below the list size target.
 const SLOTS_PER_REQUEST: usize = 512;
@@ -40,59 +45,117 @@ const MAX_ATTEMPTS: usize = 30;
 /// Scans that time out then take 56 s, in which an overloaded network processes its backlog.
 const MAX_SCANS: usize = 8;
 const PRUNED_CERTIFICATE_WARNING: &str = "validators no longer store the certificates of some attacked \
-    slots, so the audit expects the only transfer that each slot's votes permit";
+    slots, so the audit expects the only transfer that each slot's votes and its sender's balance permit";
 
+/// What a pass has found out about a slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum SlotOutcome {
+    /// A quorum has not applied it.
+    Open,
+    /// The generator's ledger has its transfer.
+    Recorded,
+    /// Its certificate is pruned, and the votes permit several transfers. The balance is its sender's.
+    Unidentified(Option<Amount>),
+}
+
+/// The first pass. It adds the slots that it cannot decide to [`Plan::deferred_slots`].
 pub async fn resolve_slots(
     plan: &Plan,
     recorder: &mut Recorder<'_>,
     slots: &mut [AttackedSlot],
 ) -> Result<()> {
     plan.has_pending_faults.subscribe().wait_for(|is_pending| !is_pending).await?;
-    let quorum = plan.network.get_committee().get_quorum();
-    let mut unresolved: Vec<_> = (slots.iter_mut())
-        .filter(|slot| !slot.is_conflict_visible || slot.locked_count < quorum)
-        .collect();
     let mut connections = Connections::default();
     connections.open_pipeline(plan, Route::Direct, None);
-    if !unresolved.is_empty() && !stabilize_slots(plan, &mut connections, &mut unresolved).await {
-        let warning = format!("relays may still complete attacked slots after {MAX_SCANS} scans");
-        recorder.measurements.warnings.insert(warning);
-    }
-    if let Err(violation) = apply_completed(plan, &mut connections, recorder, slots).await {
+    let is_done = |scan_count| scan_count == MAX_SCANS;
+    let reply_count = stabilize_slots(plan, &mut connections, slots, &[], is_done).await;
+    let is_stable = reply_count == Some(plan.network.get_committee().get_size());
+    let outcomes = apply_completed(plan, &mut connections, recorder, slots).await;
+    if let Err(violation) = &outcomes {
         recorder.measurements.add_violation(violation.to_string());
     }
+    let mut outcomes = outcomes.into_iter().flatten();
     for slot in slots {
-        let counts = &mut recorder.measurements.equivocation;
-        counts.slots += 1;
-        counts.locked_at_quorum += u64::from(slot.locked_count >= quorum);
-        counts.certified_once += u64::from(slot.certified.len() == 1);
-        if slot.certified.len() > 1 {
-            counts.certified_twice += 1;
-            let violation =
-                format!("{:?} is certified twice", plan.get_attacked_slot(slot.arrival.sender));
-            recorder.measurements.add_violation(violation);
+        match outcomes.next() {
+            Some(SlotOutcome::Unidentified(_)) => plan.deferred_slots.lock().push(slot.clone()),
+            Some(SlotOutcome::Open) if !is_stable && may_be_completed(plan, slot) => {
+                plan.deferred_slots.lock().push(slot.clone())
+            }
+            _ => count_slot(plan, &mut recorder.measurements, slot),
         }
     }
     Ok(())
 }
 
-/// Submits proofs and quorum locks until a scan shows that no relay can complete any of `slots`.
-/// Returns false if none of [`MAX_SCANS`] does.
+/// The second pass, after all threads have ended. It waits up to `timeout` for the `audited` validators.
+pub async fn resolve_deferred_slots(
+    plan: &Plan,
+    audited: &[ValidatorIndex],
+    timeout: Duration,
+) -> Result<Measurements> {
+    let (mut recorder, mut slots) =
+        (Recorder::new(plan), std::mem::take(&mut *plan.deferred_slots.lock()));
+    if slots.is_empty() {
+        return Ok(recorder.measurements);
+    }
+    let (mut connections, deadline) = (Connections::default(), Instant::now() + timeout);
+    connections.open_pipeline(plan, Route::Direct, None);
+    let is_done = |scan_count| scan_count >= MAX_SCANS && Instant::now() >= deadline;
+    if stabilize_slots(plan, &mut connections, &mut slots, audited, is_done).await.is_none() {
+        let warning =
+            format!("relays may still complete attacked slots after {timeout:?} of scans");
+        recorder.measurements.warnings.insert(warning);
+    }
+    if let Err(violation) = apply_deferred(plan, &mut connections, &mut recorder, &mut slots).await
+    {
+        recorder.measurements.add_violation(violation.to_string());
+    }
+    slots.iter().for_each(|slot| count_slot(plan, &mut recorder.measurements, slot));
+    recorder.finish()
+}
+
+fn count_slot(plan: &Plan, measurements: &mut Measurements, slot: &AttackedSlot) {
+    let (counts, quorum) =
+        (&mut measurements.equivocation, plan.network.get_committee().get_quorum());
+    counts.slots += 1;
+    counts.locked_at_quorum += u64::from(slot.locked_count >= quorum);
+    counts.certified_once += u64::from(slot.certified.len() == 1);
+    if slot.certified.len() > 1 {
+        counts.certified_twice += 1;
+        let slot = plan.get_attacked_slot(slot.arrival.sender);
+        measurements.add_violation(format!("{slot:?} is certified twice"));
+    }
+}
+
+fn may_be_completed(plan: &Plan, slot: &AttackedSlot) -> bool {
+    !slot.is_conflict_visible || slot.locked_count < plan.network.get_committee().get_quorum()
+}
+
+/// Submits proofs and quorum locks until a scan, which all of `required` answer, shows that no relay of a
+/// responsive validator can complete any of `slots`. Returns the number of those validators, or `None` if
+/// `is_done` accepts the number of scans first.
 async fn stabilize_slots(
     plan: &Plan,
     connections: &mut Connections,
-    slots: &mut [&mut AttackedSlot],
-) -> bool {
-    for scan_index in 0..MAX_SCANS {
-        let scan = count_locks_and_submit_proofs(plan, slots).await;
+    slots: &mut [AttackedSlot],
+    required: &[ValidatorIndex],
+    is_done: impl Fn(usize) -> bool,
+) -> Option<usize> {
+    let mut slots = Vec::from_iter(slots.iter_mut().filter(|slot| may_be_completed(plan, slot)));
+    if slots.is_empty() {
+        return Some(plan.network.get_committee().get_size());
+    }
+    for scan_index in (0..).take_while(|scan_count| !is_done(*scan_count)) {
+        let scan = count_locks_and_submit_proofs(plan, &mut slots).await;
+        let is_complete = required.iter().all(|index| scan.responders.contains(index));
         // The first scan may precede queued vote requests, or the end of a Byzantine behavior.
-        if scan_index > 0 && scan.is_converged && scan.quorum_locks.is_empty() {
-            return true;
+        if scan_index > 0 && is_complete && scan.is_converged && scan.quorum_locks.is_empty() {
+            return Some(scan.responders.len());
         }
         submit_transfers(connections, &scan.quorum_locks).await;
         sleep(COMPLETION_TIME).await;
     }
-    false
+    None
 }
 
 struct Scan {
@@ -100,6 +163,8 @@ struct Scan {
     quorum_locks: Vec<SignedTransfer>,
     /// Whether a quorum is reachable, and the honest validators among it [`have_converged`].
     is_converged: bool,
+    /// The validators that have answered every request.
+    responders: Vec<ValidatorIndex>,
 }
 
 /// Returns whether all `replies` have arrived, agree on the applied slots, and have each open slot's proof.
@@ -124,8 +189,7 @@ async fn count_locks_and_submit_proofs(plan: &Plan, slots: &mut [&mut AttackedSl
     let quorum = plan.network.get_committee().get_quorum();
     let mut quorum_locks = Vec::new();
     let byzantine = (plan.get_byzantine)();
-    let connect =
-        async |index| Some((connect_validator(plan, index).await?, byzantine.contains(&index)));
+    let connect = async |index| Some((connect_validator(plan, index).await?, index));
     let connections = join_all(plan.network.get_committee().iter_indexes().map(connect)).await;
     let mut connections: Vec<_> = connections.into_iter().flatten().collect();
     let mut is_converged = connections.len() >= quorum;
@@ -135,15 +199,15 @@ async fn count_locks_and_submit_proofs(plan: &Plan, slots: &mut [&mut AttackedSl
             EquivocationProof([0, 1].map(|position| conflicts[position].0.clone()))
         }));
         let queries = Vec::from_iter(proofs.iter().map(|proof| SlotQuery::from(&proof.0[0])));
-        let visits = connections.drain(..).map(async |(connection, is_byzantine)| {
+        let visits = connections.drain(..).map(async |(connection, index)| {
             let statuses = timeout(
                 REQUEST_TIMEOUT,
                 query_slots_and_submit_proofs(&connection, &queries, &proofs),
             );
-            (statuses.await.ok().flatten(), (connection, is_byzantine))
+            (statuses.await.ok().flatten(), (connection, index))
         });
         let results = join_all(visits).await;
-        let honest = results.iter().filter(|(_, (_, is_byzantine))| !is_byzantine);
+        let honest = results.iter().filter(|(_, (_, index))| !byzantine.contains(index));
         is_converged &= have_converged(honest.map(|(statuses, _)| statuses.as_deref()));
         let answered = results.into_iter().filter_map(|(statuses, peer)| Some((statuses?, peer)));
         let replies: Vec<_>;
@@ -157,7 +221,8 @@ async fn count_locks_and_submit_proofs(plan: &Plan, slots: &mut [&mut AttackedSl
             slot.locked_count = slot.locked_count.max(locked.count());
         }
     }
-    Scan { quorum_locks, is_converged }
+    let responders = connections.into_iter().map(|(_, index)| index).collect();
+    Scan { quorum_locks, is_converged, responders }
 }
 
 /// Returns the transfer that at least `quorum` of one slot's `statuses` have as their lock.
@@ -235,15 +300,63 @@ async fn query_slots_and_submit_proofs(
     Some(statuses)
 }
 
-/// Adds each slot that a quorum shows as applied to the ledger, from its certificate. Fails if a
-/// slot stays unresolved.
+/// Does what [`apply_completed`] does, and also identifies transfers by their senders' balances.
+async fn apply_deferred(
+    plan: &Plan,
+    connections: &mut Connections,
+    recorder: &mut Recorder<'_>,
+    mut slots: &mut [AttackedSlot],
+) -> Result<()> {
+    // A read may lack a credit, and so may the ledger until another slot is identified.
+    for _ in 0..MAX_ATTEMPTS {
+        let outcomes = apply_completed(plan, connections, recorder, slots).await?;
+        let mut unidentified_count = 0;
+        for (index, outcome) in outcomes.into_iter().enumerate() {
+            let SlotOutcome::Unidentified(balance) = outcome else { continue };
+            match balance.and_then(|balance| find_debited_position(plan, &slots[index], balance)) {
+                Some(position) => {
+                    record_pruned_transfer(plan, recorder, &mut slots[index], position)
+                }
+                None => {
+                    slots.swap(unidentified_count, index);
+                    unidentified_count += 1;
+                }
+            }
+        }
+        slots = &mut slots[..unidentified_count];
+        if slots.is_empty() {
+            return Ok(());
+        }
+        sleep(RETRY_DELAY).await;
+    }
+    bail!(
+        "{} attacked slots are unresolved: the certificate is pruned, and neither the collected votes \
+         nor the sender's balance identify its transfer",
+        slots.len()
+    )
+}
+
+/// Returns the position of the transfer that leaves the sender of `slot` with `balance`, unless the votes
+/// exclude every transfer. The amounts are distinct.
+fn find_debited_position(plan: &Plan, slot: &AttackedSlot, balance: Amount) -> Option<usize> {
+    let funds = plan.sender_states.get_certified_funds(slot.arrival.sender);
+    let debit = Amount(funds.checked_sub(balance.0)?);
+    let conflicts = sign_conflicts(plan, &slot.arrival);
+    let position = conflicts.iter().position(|(signed, _)| signed.transfer.get_total() == debit);
+    position.filter(|_| !slot.is_uncertifiable)
+}
+
+/// Adds each slot that a quorum shows as applied to the ledger, if its certificate or its votes identify
+/// the transfer. Returns the outcome of each slot, and fails if no quorum answers.
 async fn apply_completed(
     plan: &Plan,
     connections: &mut Connections,
     recorder: &mut Recorder<'_>,
     slots: &mut [AttackedSlot],
-) -> Result<()> {
-    for chunk in slots.chunks_mut(OPERATIONS_PER_ROUND) {
+) -> Result<Vec<SlotOutcome>> {
+    let mut all_outcomes = vec![SlotOutcome::Open; slots.len()];
+    let outcome_chunks = all_outcomes.chunks_mut(OPERATIONS_PER_ROUND);
+    for (chunk, outcomes) in slots.chunks_mut(OPERATIONS_PER_ROUND).zip(outcome_chunks) {
         // By position in the chunk, the next operation of each slot that is not resolved.
         let mut operations = Vec::from_iter(chunk.iter().map(|slot| {
             let address = plan.accounts.get_address(slot.arrival.sender);
@@ -262,8 +375,7 @@ async fn apply_completed(
                 (_, 0 | 1) => (),
                 (_, ..MAX_ATTEMPTS) => sleep(RETRY_DELAY).await,
                 _ => bail!(
-                    "{outstanding_count} attacked slots are unresolved: no quorum of validators answers, or \
-                     the certificate is pruned and the collected votes do not identify its transfer"
+                    "{outstanding_count} attacked slots are unresolved: no quorum of validators answers"
                 ),
             }
             connections.flush();
@@ -272,13 +384,14 @@ async fn apply_completed(
                     outstanding_count -= 1;
                     let position = completion.tag as usize;
                     let (slot, operation) = (&mut chunk[position], &mut operations[position]);
-                    advance_slot(plan, recorder, slot, operation, completion.reply);
+                    let outcome = &mut outcomes[position];
+                    advance_slot(plan, recorder, slot, (operation, outcome), completion.reply);
                 }
             }
             replace_failed_reads(plan, chunk, &mut operations).await;
         }
     }
-    Ok(())
+    Ok(all_outcomes)
 }
 
 /// Replaces each read in `operations` if a quorum agrees on the status of its slot. A recovered
@@ -327,7 +440,7 @@ fn advance_slot(
     plan: &Plan,
     recorder: &mut Recorder<'_>,
     slot: &mut AttackedSlot,
-    operation: &mut Option<Operation>,
+    (operation, outcome): (&mut Option<Operation>, &mut SlotOutcome),
     reply: Reply,
 ) {
     match reply {
@@ -335,29 +448,57 @@ fn advance_slot(
             let is_applied =
                 state.next_sequence > plan.get_attacked_slot(slot.arrival.sender).sequence;
             *operation = is_applied.then(|| build_certificate_lookup(plan, slot));
+            if is_applied {
+                *outcome = SlotOutcome::Unidentified(Some(state.balance));
+            }
         }
         Reply::Outcome(Outcome::Final(certified) | Outcome::Superseded(certified)) => {
-            slot.add_certified(certified.get_id());
-            recorder.record_certified(certified.get_transfer(), plan.get_time());
+            record_transfer(plan, recorder, slot, certified.get_transfer());
             if let Some(history) = recorder.get_history() {
                 history.record_certificates(certified.get_record());
             }
-            *operation = None;
+            (*operation, *outcome) = (None, SlotOutcome::Recorded);
         }
         Reply::Outcome(Outcome::Pending(PendingReason::OutcomeUnknown)) => {
-            let conflicts = sign_conflicts(plan, &slot.arrival);
             // A gateway may have returned the certificate before validators pruned it.
-            let certified_position = conflicts.iter().position(|(signed, _)| {
-                slot.certified.contains(&signed.transfer.compute_id(plan.network.get_id()))
-            });
-            let Some(position) = slot.certifiable_position.or(certified_position) else { return };
-            let (signed, _) = &conflicts[position];
-            slot.add_certified(signed.transfer.compute_id(plan.network.get_id()));
-            recorder.record_certified(&signed.transfer, plan.get_time());
-            recorder.measurements.warnings.insert(PRUNED_CERTIFICATE_WARNING.into());
+            let certified_position =
+                sign_conflicts(plan, &slot.arrival).iter().position(|(signed, _)| {
+                    slot.certified.contains(&signed.transfer.compute_id(plan.network.get_id()))
+                });
             *operation = None;
+            if let Some(position) = slot.certifiable_position.or(certified_position) {
+                record_pruned_transfer(plan, recorder, slot, position);
+                *outcome = SlotOutcome::Recorded;
+            } else if *outcome == SlotOutcome::Open {
+                *outcome = SlotOutcome::Unidentified(None);
+            }
         }
         _ => (),
+    }
+}
+
+fn record_pruned_transfer(
+    plan: &Plan,
+    recorder: &mut Recorder<'_>,
+    slot: &mut AttackedSlot,
+    position: usize,
+) {
+    let (signed, _) = sign_conflicts(plan, &slot.arrival).swap_remove(position);
+    record_transfer(plan, recorder, slot, &signed.transfer);
+    recorder.measurements.warnings.insert(PRUNED_CERTIFICATE_WARNING.into());
+}
+
+fn record_transfer(
+    plan: &Plan,
+    recorder: &mut Recorder<'_>,
+    slot: &mut AttackedSlot,
+    transfer: &Transfer,
+) {
+    slot.add_certified(transfer.compute_id(plan.network.get_id()));
+    recorder.record_certified(transfer, plan.get_time());
+    let mut conflicts = sign_conflicts(plan, &slot.arrival).into_iter();
+    if let Some((_, Some(account))) = conflicts.find(|(signed, _)| signed.transfer == *transfer) {
+        plan.sender_states.add_certified_credit(account, transfer.get_total());
     }
 }
 
@@ -399,6 +540,7 @@ mod tests {
             get_byzantine: Box::new(Vec::new),
             has_pending_faults: Default::default(),
             history: None,
+            deferred_slots: Default::default(),
             progress: Default::default(),
         }
     }
@@ -409,6 +551,7 @@ mod tests {
             locked_count: 0,
             is_conflict_visible: false,
             certifiable_position: None,
+            is_uncertifiable: false,
             certified: Vec::new(),
         }
     }
@@ -418,17 +561,34 @@ mod tests {
         let (plan, mut slot) = (create_plan(), create_slot());
         let mut recorder = Recorder::new(&plan);
         let mut expected = recorder.measurements.ledger.clone();
-        let mut operation = Some(build_certificate_lookup(&plan, &slot));
-        let create_reply = || Reply::Outcome(Outcome::Pending(PendingReason::OutcomeUnknown));
-        advance_slot(&plan, &mut recorder, &mut slot, &mut operation, create_reply());
-        assert!(operation.is_some());
+        let mut look_up_certificate = |slot: &mut AttackedSlot| {
+            let (mut operation, mut outcome) = (None, SlotOutcome::Open);
+            let reply = Reply::Outcome(Outcome::Pending(PendingReason::OutcomeUnknown));
+            advance_slot(&plan, &mut recorder, slot, (&mut operation, &mut outcome), reply);
+            outcome
+        };
+        assert_eq!(look_up_certificate(&mut slot), SlotOutcome::Unidentified(None));
 
         let transfer = sign_conflicts(&plan, &slot.arrival).swap_remove(1).0.transfer;
         slot.add_certified(transfer.compute_id(plan.network.get_id()));
-        advance_slot(&plan, &mut recorder, &mut slot, &mut operation, create_reply());
+        assert_eq!(look_up_certificate(&mut slot), SlotOutcome::Recorded);
         expected.apply_transfer(&transfer);
-        assert!(operation.is_none());
         assert_eq!(recorder.measurements.ledger, expected);
+    }
+
+    #[test]
+    fn balance_identifies_only_a_signed_transfer_that_the_votes_permit() {
+        let (plan, mut slot) = (create_plan(), create_slot());
+        plan.sender_states.add_certified_credit(0, Amount(1000));
+        let funds = plan.sender_states.get_initial_state(0).0 + 1000;
+        let first = sign_conflicts(&plan, &slot.arrival)[0].0.transfer.get_total().0;
+        let find_positions = |slot: &AttackedSlot| {
+            [0, first - 1, first, first + 1, first + 2]
+                .map(|debit| find_debited_position(&plan, slot, Amount(funds - debit)))
+        };
+        assert_eq!(find_positions(&slot), [None, None, Some(0), Some(1), None]);
+        slot.is_uncertifiable = true;
+        assert_eq!(find_positions(&slot), [None; 5]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -132,6 +132,11 @@ impl SenderStates {
         self.certified_credits[account as usize].fetch_add(amount.0, Relaxed);
     }
 
+    /// Returns a sender's balance before the run, plus the certified credits from this shard.
+    pub fn get_certified_funds(&self, sender: u32) -> u64 {
+        self.get_initial_state(sender).0 + self.certified_credits[sender as usize].load(Relaxed)
+    }
+
     /// Returns the range of states that an honest validator can report for `sender` now.
     pub fn get_read_bounds(&self, sender: u32, min_sequence: Sequence) -> ReadBounds {
         let (activity, (balance, sequence)) =

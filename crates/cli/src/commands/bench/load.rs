@@ -111,6 +111,7 @@ async fn run_bench(arguments: Arguments, console: Console) -> CommandResult {
     if arguments.shard.is_none() {
         return arguments.output.publish_report(run.audit(result, &audited).await?, console);
     }
+    let result = run.complete_result(result, &audited).await?;
     let line = result.encode_line()?;
     console.print_result(&json!({ "result": line }), &line)?;
     match result.measurements.violations.first() {
