@@ -27,6 +27,11 @@ No vote or report depends on a stored proof, so the model is unchanged. Relays a
 `ApplyPayment` needs only the f + 1 honest locks of a certified transfer. A covered lock is covered in a proof as well, because the balance of an open
 slot never falls. An abstention keeps its transfers, whatever their size.
 
+## Settled entries
+
+The lock archive was compacted by entry count alone, so each small permanent lock let two settled transfers of any size stay. A pass now also starts when the
+older segments exceed twice the bytes of the last pass plus 512 per open entry. A restart forgets that figure, which may cost one needless pass.
+
 ## Cost
 
 - An equivocation between uncovered locks gets no proof, so relays query it at every rescan. The allowance bounds their number.

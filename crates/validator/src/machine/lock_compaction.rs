@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Context as _;
 use quorumpay_ledger::{AccountIndex, Ledger, decode_lock_entry};
-use quorumpay_protocol::{LockPosition, SignedTransfer, TransferId};
+use quorumpay_protocol::{LockPosition, SignedTransfer, TransferId, codec::get_encoded_length};
 use quorumpay_storage::ArchiveReader;
 
 use crate::machine::{
@@ -18,6 +18,8 @@ use crate::machine::{
 
 /// A step copies about 256 payments, like the archiving of old locks.
 const STEP_BYTES: usize = 40 << 10;
+/// Above an entry of one payment with its index record.
+const USUAL_ENTRY_BYTES: u64 = 512;
 /// The pause after a failed read, in which the scrub may repair the entry.
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -40,6 +42,8 @@ pub(crate) struct LockCompactor {
     ended_segment: Option<u64>,
     /// The end of the released entries when it last requested a snapshot.
     snapshot_end: u64,
+    /// The transfers that the last pass has copied.
+    copied_byte_count: u64,
 }
 
 impl LockCompactor {
@@ -50,6 +54,7 @@ impl LockCompactor {
             step_time: Some(Duration::ZERO),
             ended_segment: None,
             snapshot_end: 0,
+            copied_byte_count: 0,
         }
     }
 
@@ -92,9 +97,13 @@ impl LockCompactor {
     pub fn handle_result(&mut self, context: &mut Context, result: anyhow::Result<SlotTransfers>) {
         self.step_time = Some(context.now);
         match result {
-            Ok(slots) => slots
-                .iter()
-                .for_each(|(account, transfers)| context.ledger.relocate_slot(*account, transfers)),
+            Ok(slots) => {
+                for (account, transfers) in &slots {
+                    context.ledger.relocate_slot(*account, transfers);
+                    let lengths = transfers.iter().map(|(.., signed)| get_encoded_length(signed));
+                    self.copied_byte_count += lengths.sum::<usize>() as u64;
+                }
+            }
             Err(error) => {
                 tracing::error!(%error, "cannot compact the lock archive");
                 self.step_time = Some(context.now + RETRY_INTERVAL);
@@ -102,9 +111,11 @@ impl LockCompactor {
         }
     }
 
-    /// Returns a pass if it would copy less than half of the entries that it releases, or release `release_target`.
+    /// Returns a pass if it would copy less than half of the entries or bytes that it releases, or release
+    /// `release_target`. The bytes are an estimate from the last pass.
     fn start_pass(&mut self, ledger: &mut Ledger, release_target: Option<u64>) -> Option<Pass> {
-        let boundary = self.archive.list_segments().last()?.entries.start;
+        let mut segments = self.archive.list_segments();
+        let boundary = segments.pop()?.entries.start;
         let start =
             ledger.get_locks().get_unreferenced_end().0.max(self.archive.get_start().number);
         let counts = ledger.get_counts();
@@ -117,8 +128,16 @@ impl LockCompactor {
             return None;
         }
         let has_damage = release_target >= Some(start);
-        (has_damage || boundary > start + 2 * max_copied_count)
-            .then_some(Pass { boundary: LockPosition(boundary), next_account: AccountIndex(0) })
+        let unreleased = segments.iter().filter(|segment| segment.entries.end > start);
+        let released_byte_count: u64 = unreleased.map(|segment| segment.byte_count).sum();
+        let open_byte_count = self.copied_byte_count + max_copied_count * USUAL_ENTRY_BYTES;
+        let is_due = has_damage
+            || boundary > start + 2 * max_copied_count
+            || released_byte_count > 2 * open_byte_count;
+        is_due.then(|| {
+            self.copied_byte_count = 0;
+            Pass { boundary: LockPosition(boundary), next_account: AccountIndex(0) }
+        })
     }
 }
 

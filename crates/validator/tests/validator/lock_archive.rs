@@ -11,7 +11,10 @@ use quorumpay_storage::MemoryDisk;
 use quorumpay_validator::{Directory, MAX_RECENT_LOCK_AGE, OpenError};
 
 use crate::{
-    format::load_fixture, standby::open_store, support::Cluster, verification::ChangingDisk,
+    format::load_fixture,
+    standby::open_store,
+    support::{BALANCE, Cluster},
+    verification::ChangingDisk,
 };
 
 /// Accounts 0 to 2 have open slots.
@@ -39,15 +42,23 @@ fn settle_late_transfers(cluster: &mut Cluster, count: u64) {
     for _ in 0..count {
         let sequence = cluster.get_status(0).applied_count;
         let transfer = cluster.test.sign_transfer(BUSY_SENDER, sequence, &[(BUSY_SENDER, 1)]);
-        cluster.collect_votes(&[0], &transfer);
-        cluster.now += MAX_RECENT_LOCK_AGE;
-        cluster.send_request(0, Request::GetStatus);
-        let record = cluster.test.certify_batch(&[transfer]);
-        cluster.apply_records(0..1, &[record]);
-        while cluster.nodes[0].get_components().maintenance.get_retention().prune_segment().unwrap()
-        {
-        }
+        settle_late_transfer(cluster, transfer);
     }
+}
+
+fn settle_late_transfer(cluster: &mut Cluster, transfer: SignedTransfer) {
+    cluster.collect_votes(&[0], &transfer);
+    cluster.now += MAX_RECENT_LOCK_AGE;
+    cluster.send_request(0, Request::GetStatus);
+    let record = cluster.test.certify_batch(&[transfer]);
+    cluster.apply_records(0..1, &[record]);
+    while cluster.nodes[0].get_components().maintenance.get_retention().prune_segment().unwrap() {}
+}
+
+fn measure_lock_archive(cluster: &Cluster) -> usize {
+    let mut files = cluster.nodes[0].archive.save_image();
+    files.retain(|name, _| name.starts_with("archive.locks."));
+    files.values().map(Vec::len).sum()
 }
 
 fn read_open_slots(cluster: &mut Cluster) -> Vec<SlotStatus> {
@@ -66,9 +77,7 @@ fn settled_locks_are_deleted_and_open_slots_survive_power_losses() {
         cluster.pass_start_up_check(0);
         assert_eq!(read_open_slots(&mut cluster), expected);
     }
-    let mut files = cluster.nodes[0].archive.save_image();
-    files.retain(|name, _| name.starts_with("archive.locks."));
-    let byte_count: usize = files.values().map(Vec::len).sum();
+    let byte_count = measure_lock_archive(&cluster);
     assert!(byte_count < 10_000, "the lock archive has {byte_count} bytes after 210 settled locks");
 
     let (mut position, mut listed) = (LockPosition::ZERO, std::collections::BTreeSet::new());
@@ -84,6 +93,27 @@ fn settled_locks_are_deleted_and_open_slots_survive_power_losses() {
         }
     }
     assert_eq!((listed.len(), position.0 > 210), (BUSY_SENDER, true));
+}
+
+#[test]
+fn few_large_settled_locks_are_deleted_beside_many_small_open_ones() {
+    const OPEN_COUNT: usize = 30;
+    let mut cluster = Cluster::start(4, OPEN_COUNT + 1);
+    let settings = &mut cluster.nodes[0].settings;
+    (settings.archive_limit_bytes, settings.snapshot_interval_bytes) = (Some(16 << 10), 1);
+    cluster.restart_node(0);
+    cluster.pass_start_up_check(0);
+    for transfer in cluster.sign_transfers(0..OPEN_COUNT) {
+        cluster.collect_votes(&[0], &transfer);
+    }
+    for sequence in 0..OPEN_COUNT as u64 {
+        let outputs = [(OPEN_COUNT, 1); BALANCE as usize];
+        let transfer = cluster.test.sign_transfer(OPEN_COUNT, sequence, &outputs);
+        settle_late_transfer(&mut cluster, transfer);
+    }
+    let byte_count = measure_lock_archive(&cluster);
+    assert!(byte_count < 60_000, "the lock archive has {byte_count} bytes");
+    assert_eq!(cluster.get_status(0).lock_count, OPEN_COUNT as u64);
 }
 
 #[test]
