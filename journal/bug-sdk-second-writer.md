@@ -1,5 +1,7 @@
 # An SDK store admitted a second writer, and the first gave wrong answers
 
+[The entry on lost TypeScript stores](bug-typescript-stores-are-lost.md) removes the token, and requires `flock`.
+
 A model that tested the SDKs let the lease of a custom store expire. After the next holder had paid an order, the first
 cancelled it successfully and reported it as `not_sent`. It also opened two wallets on one store object, and both sent a
 transfer for one sequence. The journal already said that a Node.js process loses its lock by copying its store.

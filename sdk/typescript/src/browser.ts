@@ -2,23 +2,37 @@
 
 import { type IDBPDatabase, openDB } from "idb";
 
-import { WalletError } from "./errors.js";
+import { QuorumPayError, WalletError } from "./errors.js";
 import type { Batch, Store } from "./store.js";
 
 type Database = IDBPDatabase<{ entries: { key: string; value: string } }>;
 
-/**
- * A `Store` in IndexedDB, under a Web Lock that the browser releases with the tab. Call
- * `navigator.storage.persist()` too, or the browser may evict it when its disk fills.
- */
+export interface IndexedDbOptions {
+  /** Opens the store even if the browser may delete it, with its payments and idempotency keys. */
+  readonly allowEviction?: boolean;
+}
+
+/** A `Store` in IndexedDB, under a Web Lock that the browser releases with the tab. */
 export class IndexedDbStore implements Store {
   private constructor(
     private readonly database: Database,
     private readonly releaseLock: () => Promise<void>,
   ) {}
 
-  /** Opens or creates the database. Throws a `WalletError` with `in_use` if it is open elsewhere. */
-  static async open(name: string): Promise<IndexedDbStore> {
+  /**
+   * Opens or creates the database. Throws a `WalletError` with `in_use` if it is open elsewhere, and
+   * a `QuorumPayError` if the browser denies persistent storage and `allowEviction` is not set.
+   */
+  static async open(
+    name: string,
+    { allowEviction = false }: IndexedDbOptions = {},
+  ): Promise<IndexedDbStore> {
+    if (!(await requestPersistence()) && !allowEviction) {
+      throw new QuorumPayError(
+        `the browser has denied persistent storage, and may delete the store ${name}. Obtain ` +
+          "that permission, or pass `allowEviction: true` and restore the wallet after a loss",
+      );
+    }
     const releaseLock = await acquireLock(name);
     try {
       const upgrade = (database: Database) => database.createObjectStore("entries");
@@ -51,6 +65,12 @@ export class IndexedDbStore implements Store {
     this.database.close();
     return this.releaseLock();
   }
+}
+
+/** A worker has no `persist`, and relies on the request of its page. */
+function requestPersistence(): Promise<boolean> {
+  const storage: Partial<StorageManager> = navigator.storage;
+  return storage.persist?.() ?? navigator.storage.persisted();
 }
 
 /** Returns the function that releases the lock. A lock is held until its callback's promise settles. */

@@ -1,9 +1,7 @@
 /** The wallet store for Node.js. */
 
 import { spawn } from "node:child_process";
-import { randomBytes } from "node:crypto";
 import { once } from "node:events";
-import { readSync } from "node:fs";
 import {
   constants,
   type FileHandle,
@@ -15,11 +13,10 @@ import {
   rm,
   stat,
 } from "node:fs/promises";
-import { createServer, type Server } from "node:net";
 
 import { ClassicLevel } from "classic-level";
 
-import { WalletError } from "./errors.js";
+import { QuorumPayError, WalletError } from "./errors.js";
 import { hasTable } from "./manifest.js";
 import type { Batch, Store } from "./store.js";
 import { verifyTable } from "./tables.js";
@@ -29,13 +26,8 @@ import { verifyTable } from "./tables.js";
  * an entry and a file of this name. The file is written second and never synced: a lower bound.
  */
 const COMMIT_COUNT = "commit-count";
-/** The file has a fixed width, so that a previous writer's late count replaces every digit. */
+/** The file has a fixed width, so that a write never changes its length. */
 const COMMIT_COUNT_DIGITS = 16;
-/**
- * The file in which each opening stores a random token. A process that has lost its locks finds
- * another token there, and then neither reads nor commits.
- */
-const WRITER_TOKEN = "writer-token";
 /** macOS and the BSDs take an `flock` while opening. Node.js does not export their `O_EXLOCK`. */
 const LOCK_FLAGS = /darwin|bsd/.test(process.platform) ? 0x20 | constants.O_NONBLOCK : 0;
 
@@ -51,32 +43,26 @@ export class FileStore implements Store {
 
   private constructor(
     private readonly database: ClassicLevel,
-    private readonly lock: Server | undefined,
     private readonly countFile: FileHandle,
     private commitCount: number,
-    private readonly tokenFile: FileHandle,
-    private readonly token: Buffer,
   ) {}
 
-  /** Opens or creates the directory. Throws a `WalletError` with `in_use` if it is open elsewhere. */
+  /**
+   * Opens or creates the directory. Throws a `WalletError` with `in_use` if it is open elsewhere.
+   * On Linux, it throws a `QuorumPayError` if it cannot run the `flock` program.
+   */
   static async open(directory: string): Promise<FileStore> {
     await mkdir(directory, { recursive: true, mode: 0o700 });
     const path = await realpath(directory);
     if (openDirectories.has(path)) throw buildInUse(path);
     openDirectories.add(path);
-    let lock, countFile, database, tokenFile;
+    let countFile, database;
     try {
-      lock = await acquireLock(path);
       countFile = await open(
         `${path}/${COMMIT_COUNT}`,
         constants.O_RDWR | constants.O_CREAT | LOCK_FLAGS,
       );
       if (process.platform === "linux") await lockFile(countFile, path);
-      // The token stops a previous writer before LevelDB replaces the log to which that appends.
-      await checkDatabaseLock(path);
-      const token = randomBytes(16);
-      tokenFile = await open(`${path}/${WRITER_TOKEN}`, constants.O_RDWR | constants.O_CREAT);
-      await tokenFile.write(token);
       const expectedCount = Number(await readFile(`${path}/${COMMIT_COUNT}`, "utf8")) || 0;
       await removeUnfinishedDatabase(path);
       await verifyTables(path);
@@ -88,56 +74,39 @@ export class FileStore implements Store {
       if (!(commitCount >= expectedCount)) {
         throw buildCorruptStore(`${path} has ${commitCount} of ${expectedCount} commits`);
       }
-      return new FileStore(database, lock, countFile, commitCount, tokenFile, token);
+      return new FileStore(database, countFile, commitCount);
     } catch (error) {
-      await Promise.allSettled([database?.close(), countFile?.close(), tokenFile?.close()]);
-      lock?.close();
+      await Promise.allSettled([database?.close(), countFile?.close()]);
       openDirectories.delete(path);
       throw translateError(error, path);
     }
   }
 
   async readValue(key: string): Promise<string | undefined> {
-    this.checkToken();
     return this.awaitDatabase(this.database.get(key));
   }
 
   async listKeys(): Promise<string[]> {
-    this.checkToken();
     const keys = await this.awaitDatabase(this.database.keys().all());
     return keys.filter((key) => key !== COMMIT_COUNT);
   }
 
   async commitBatch(batch: Batch): Promise<void> {
-    this.checkToken();
     const count = String(++this.commitCount);
     const operations = [...batch, [COMMIT_COUNT, count] as const].map(([key, value]) =>
       value === undefined ? { type: "del" as const, key } : { type: "put" as const, key, value },
     );
     await this.awaitDatabase(this.database.batch(operations, { sync: true }));
-    // A later opening may have read the log without this commit, which then must not count.
-    this.checkToken();
     await this.countFile.write(count.padStart(COMMIT_COUNT_DIGITS, "0"), 0);
   }
 
   close(): Promise<void> {
-    this.closing ??= Promise.all([
-      this.database.close(),
-      this.countFile.close(),
-      this.tokenFile.close(),
-    ])
+    this.closing ??= Promise.all([this.database.close(), this.countFile.close()])
       .then(() => undefined)
       .finally(() => {
-        this.lock?.close();
         openDirectories.delete(this.database.location);
       });
     return this.closing;
-  }
-
-  private checkToken(): void {
-    const stored = Buffer.alloc(this.token.length);
-    readSync(this.tokenFile.fd, stored, { position: 0 });
-    if (!stored.equals(this.token)) throw buildInUse(this.database.location);
   }
 
   private awaitDatabase<T>(operation: Promise<T>): Promise<T> {
@@ -149,39 +118,25 @@ export class FileStore implements Store {
 
 /**
  * LevelDB's POSIX lock ends when the process closes any descriptor of its lock file, as a backup
- * does, and Node.js has no file lock of its own. So on Linux, an abstract socket name is a second lock.
- */
-async function acquireLock(directory: string): Promise<Server | undefined> {
-  if (process.platform !== "linux") return undefined;
-  const { dev, ino } = await stat(directory, { bigint: true });
-  const server = createServer((socket) => socket.destroy()).unref();
-  await once(server.listen({ path: `\0quorumpay/${dev}/${ino}`, exclusive: true }), "listening");
-  return server;
-}
-
-/**
- * Excludes other network namespaces too, if the `flock` program is installed. Its lock belongs to
- * the descriptor that it inherits, and so lasts until `file` is closed.
+ * does, and Node.js has no file lock of its own. The lock of the `flock` program belongs to the
+ * descriptor that it inherits, and so lasts until `file` is closed.
  */
 async function lockFile(file: FileHandle, directory: string): Promise<void> {
+  const buildFailure = (cause: string) =>
+    new QuorumPayError(
+      `cannot lock ${directory}: ${cause}. FileStore needs the flock program of util-linux or ` +
+        "BusyBox on the PATH, the permission to start it, and a file system that supports locks",
+    );
+  let child;
   try {
-    const child = spawn("flock", ["-n", "0"], { stdio: [file.fd, "ignore", "ignore"] });
+    child = spawn("flock", ["-n", "0"], { stdio: [file.fd, "ignore", "ignore"] });
     await once(child, "exit");
-    if (child.exitCode === 1) throw buildInUse(directory);
   } catch (error) {
-    // The permission model of Node.js can forbid child processes.
-    const { code } = error as NodeJS.ErrnoException;
-    if (code !== "ENOENT" && code !== "ERR_ACCESS_DENIED") throw error;
+    throw buildFailure(String(error));
   }
-}
-
-/** Throws if a process has LevelDB's lock. These options fail right after taking it. */
-async function checkDatabaseLock(directory: string): Promise<void> {
-  try {
-    await new ClassicLevel(directory, { createIfMissing: false, errorIfExists: true }).open();
-  } catch (error) {
-    const cause = (error as Error).cause as NodeJS.ErrnoException | undefined;
-    if (cause?.code === "LEVEL_LOCKED") throw error;
+  if (child.exitCode === 1) throw buildInUse(directory);
+  if (child.exitCode !== 0) {
+    throw buildFailure(`flock ended with ${String(child.exitCode ?? child.signalCode)}`);
   }
 }
 
@@ -240,7 +195,5 @@ function buildInUse(directory: string): WalletError {
 function translateError(error: unknown, directory: string): unknown {
   const { code, message } = ((error as Error).cause ?? error) as NodeJS.ErrnoException;
   if (code === "LEVEL_CORRUPTION") return buildCorruptStore(`${directory}: ${message}`);
-  return ["LEVEL_LOCKED", "EADDRINUSE", "EAGAIN"].includes(code ?? "")
-    ? buildInUse(directory)
-    : error;
+  return ["LEVEL_LOCKED", "EAGAIN"].includes(code ?? "") ? buildInUse(directory) : error;
 }

@@ -20,7 +20,7 @@ const executablePath = candidates.find((path) => existsSync(path));
 const skip = executablePath === undefined && "chromium is not on the PATH";
 
 test(
-  "page with a wrong clock pays once, and only one tab holds the wallet",
+  "page with a wrong clock pays once, and only one tab holds the wallet, which needs persistence",
   { skip },
   async (context) => {
     const devnet = await startDevnet();
@@ -51,6 +51,18 @@ test(
     const payOrder = (page: Page) => page.evaluate((each) => bundle.payOrder(...each), values);
 
     const [first, second] = [await openPage(), await openPage()];
+    await assert.rejects(
+      first.evaluate(() => bundle.openStore()),
+      /denied persistent storage/,
+    );
+    await first.evaluate(() => bundle.openStore(true));
+    const session = await profile.newCDPSession(first);
+    const { browserContextId } = (await session.send("Target.getTargetInfo")).targetInfo;
+    const browserSession = await browser.newBrowserCDPSession();
+    await browserSession.send("Browser.grantPermissions", {
+      permissions: ["durableStorage"],
+      browserContextId,
+    });
     const transferId = await payOrder(first);
     await assert.rejects(payOrder(second), /in_use/);
     await first.close();

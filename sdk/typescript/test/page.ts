@@ -3,6 +3,10 @@
 import { IndexedDbStore } from "../src/browser.js";
 import * as qp from "../src/index.js";
 
+export async function openStore(allowEviction?: boolean): Promise<void> {
+  await (await IndexedDbStore.open("test", { allowEviction })).close();
+}
+
 /** Opens the wallet, pays one order, and leaves the wallet open. Returns the transfer id. */
 export async function payOrder(
   networkFile: string,

@@ -12,14 +12,13 @@ import {
   statSync,
   writeFileSync,
 } from "node:fs";
-import type { FileHandle } from "node:fs/promises";
 import { test, type TestContext } from "node:test";
 import { fileURLToPath } from "node:url";
 
 import * as qp from "../src/index.js";
 import { FileStore } from "../src/node.js";
 import { createFixture, devnet, network } from "./fixture.js";
-import { MemoryStore, WAIT, waitUntil } from "./support.js";
+import { MemoryStore, WAIT } from "./support.js";
 
 const FLIPS_PER_FILE = 100;
 const GENERATED = { origin: "generated" } as const;
@@ -199,105 +198,42 @@ function buildStoreArguments(directory: string, script = ""): string[] {
   return ["--input-type=module", "--eval", preamble + script, directory];
 }
 
-test("store opens without the permission for child processes", () => {
+test("store is refused unless `flock` has locked it", () => {
+  const directory = mkdtempSync(`${devnet.directory}/store-`);
+  const failingPath = mkdtempSync(`${devnet.directory}/bin-`);
+  writeFileSync(`${failingPath}/flock`, "#!/bin/sh\nexit 69\n", { mode: 0o755 });
   const isStable = process.allowedNodeEnvironmentFlags.has("--permission");
-  const { status, stderr } = spawnSync(process.execPath, [
+  const permissionFlags = [
     isStable ? "--permission" : "--experimental-permission",
     ...["--allow-fs-read=*", "--allow-fs-write=*", "--allow-addons"],
-    ...buildStoreArguments(mkdtempSync(`${devnet.directory}/store-`), "await store.close();"),
-  ]);
-  assert.equal(status, 0, String(stderr));
+  ];
+  for (const [flags, PATH] of [
+    [[], devnet.directory],
+    [[], failingPath],
+    [permissionFlags, process.env.PATH],
+  ] as const) {
+    const command = [...flags, ...buildStoreArguments(directory)];
+    const { stderr } = spawnSync(process.execPath, command, { env: { PATH } });
+    assert.match(String(stderr), /QuorumPayError: cannot lock .* needs the flock program/);
+    assert.deepEqual(readdirSync(directory), ["commit-count"]);
+  }
 });
 
-/** Opens the store and runs `script` as in another container. Returns the error output. */
-function runSecondWriter(directory: string, script: string): string {
-  const command = [process.execPath, ...buildStoreArguments(directory, script)];
+/** Opens the store as in another container. Returns the error output. */
+function runSecondWriter(directory: string): string {
+  const command = [process.execPath, ...buildStoreArguments(directory)];
   const options = { timeout: WAIT.timeoutMs };
   return String(spawnSync("unshare", ["--map-root-user", "--net", ...command], options).stderr);
 }
 
-/** Creates a store in a process that looks for `flock` in `searchPath`. */
-async function createStore(
-  searchPath: string | undefined,
-): Promise<{ directory: string; store: FileStore }> {
-  const [directory, { PATH }] = [mkdtempSync(`${devnet.directory}/store-`), process.env];
-  process.env.PATH = searchPath;
-  const store = await FileStore.open(directory).finally(() => (process.env.PATH = PATH));
-  return { directory, store };
-}
-
-/** Copies an open store, and runs `script` in a second writer. */
-async function openAfterCopy(context: TestContext, searchPath: string | undefined, script = "") {
-  const { directory, store } = await createStore(searchPath);
+test("copied store stays locked for another network namespace", async (context) => {
+  const directory = mkdtempSync(`${devnet.directory}/store-`);
+  const store = await FileStore.open(directory);
   context.after(() => store.close());
-  assert.match(runSecondWriter(directory, script), /in_use/);
+  assert.match(runSecondWriter(directory), /in_use/);
   await store.commitBatch(new Map([["first", "1"]]));
   cpSync(directory, `${directory}-copy`, { recursive: true });
-  return { directory, store, errorOutput: runSecondWriter(directory, script) };
-}
-
-test("copied store stays locked for another network namespace", async (context) => {
-  assert.match((await openAfterCopy(context, process.env.PATH)).errorOutput, /in_use/);
-});
-
-test("without `flock`, a copied store has one writer", async (context) => {
-  const script = `await store.commitBatch(new Map([["second", "2"]]));`;
-  const { directory, store, errorOutput } = await openAfterCopy(context, devnet.directory, script);
-  assert.equal(errorOutput, "");
-  await assert.rejects(store.commitBatch(new Map([["stale", "3"]])), { code: "in_use" });
-  await assert.rejects(store.readValue("second"), { code: "in_use" });
-  await store.close();
-  const reopened = await FileStore.open(directory);
-  assert.deepEqual(await reopened.listKeys().finally(() => reopened.close()), ["first", "second"]);
-});
-
-/**
- * Without `flock`, a copied store starts a commit, and a second writer opens it before that reaches
- * LevelDB. Returns the keys of a later opening. With `isCompacted`, that commit starts a compaction.
- */
-async function openDuringCommit(isCompacted: boolean): Promise<string[]> {
-  const { directory, store } = await createStore(devnet.directory);
-  await store.commitBatch(new Map([["first", "1".repeat(isCompacted ? 5_000_000 : 1)]]));
-  cpSync(directory, `${directory}-copy`, { recursive: true });
-  const batch = new Map([["stale", "2"]]);
-  const script = `await store.commitBatch(new Map([["second", "2"]])); await store.close();
-    await (await FileStore.open(process.argv[1])).close();`;
-  batch[Symbol.iterator] = () => {
-    assert.equal(runSecondWriter(directory, isCompacted ? script : ""), "");
-    return batch.entries();
-  };
-  await assert.rejects(store.commitBatch(batch), { code: "in_use" });
-  // The compaction deletes the second writer's table.
-  await waitUntil(() => readdirSync(directory).filter((name) => name.endsWith(".ldb")).length < 2);
-  await store.close();
-  const reopened = await FileStore.open(directory);
-  return reopened.listKeys().finally(() => reopened.close());
-}
-
-test("without `flock`, a commit during a second opening leaves the store intact", async () => {
-  assert.deepEqual(await openDuringCommit(false), ["first"]);
-});
-
-test("without `flock`, a previous writer's late commit count leaves the store intact", async () => {
-  const { directory, store } = await createStore(devnet.directory);
-  cpSync(directory, `${directory}-copy`, { recursive: true });
-  const { countFile } = store as unknown as { countFile: FileHandle };
-  const writeCount = countFile.write.bind(countFile);
-  const script = "for (let count = 0; count < 10; count++) await store.commitBatch(new Map());";
-  await store.commitBatch(new Map());
-  Object.assign(countFile, {
-    write(count: string, position: number) {
-      assert.equal(runSecondWriter(directory, script), "");
-      return writeCount(count, position);
-    },
-  });
-  await store.commitBatch(new Map([["first", "1"]])).finally(() => store.close());
-  const reopened = await FileStore.open(directory);
-  assert.deepEqual(await reopened.listKeys().finally(() => reopened.close()), ["first"]);
-});
-
-test("known issue: without `flock`, a compaction during a second opening corrupts the store", async () => {
-  await assert.rejects(openDuringCommit(true), { code: "corrupt_store" });
+  assert.match(runSecondWriter(directory), /in_use/);
 });
 
 test("known issue: table that is corrupted while its store is open aborts the process", async () => {
