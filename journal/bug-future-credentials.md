@@ -1,5 +1,7 @@
 # An indexer obtained history credentials for any future time
 
+[The entry on URLs](urls-and-plaintext.md) replaces this fix: the SDKs sign only queries for one slot.
+
 A model that tested the SDKs answered `restore` with 401 and a false `Date`. A private indexer accepted the resulting
 credential 60 days later.
 

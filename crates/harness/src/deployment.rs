@@ -139,6 +139,7 @@ pub fn build_network_file(
         fee_account: opening_fee.account.map(|account| address_prefix.format_address(&account)),
         opening_fee: opening_fee.amount,
         indexers: Vec::new(),
+        allow_plaintext: false,
         genesis,
         validators: validators.collect(),
         gateways: gateways.collect(),

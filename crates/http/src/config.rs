@@ -39,7 +39,10 @@ pub struct HttpConfig {
     /// The limit for a TLS handshake, for the next request's headers, for a body, and for a stalled
     /// write: 30,000.
     pub timeout_ms: Option<NonZeroU32>,
-    /// Without it, the API is plain HTTP, for use behind a proxy that terminates TLS.
+    /// Permits a `listen` address outside loopback without `tls`, as behind a proxy that terminates TLS.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_plaintext: bool,
+    /// Without it, the API is plain HTTP.
     pub tls: Option<TlsConfig>,
 }
 
@@ -62,6 +65,7 @@ impl HttpConfig {
             max_client_connections: None,
             max_client_rate: None,
             timeout_ms: None,
+            allow_plaintext: false,
             tls: None,
         }
     }

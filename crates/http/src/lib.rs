@@ -1,5 +1,5 @@
 //! What the HTTP APIs of gateways and indexers share: the listener and its limits, problem documents,
-//! and the JSON form of the protocol's types.
+//! the JSON form of the protocol's types, and the URLs that clients accept.
 
 #[cfg(feature = "server")]
 mod body;
@@ -20,6 +20,7 @@ mod problem;
 #[cfg(feature = "server")]
 mod router;
 pub mod schema;
+mod server_url;
 #[cfg(feature = "server")]
 mod version;
 
@@ -37,6 +38,7 @@ pub use parameters::EmptyQuery;
 pub use problem::{Problem, ProblemCode};
 #[cfg(feature = "server")]
 pub use router::{complete_router, render_openapi_document};
+pub use server_url::{CREDENTIAL_HEADER, ServerUrl, UrlError, redact_url};
 #[cfg(feature = "server")]
 pub use version::PROTOCOL_HEADER;
 

@@ -67,6 +67,15 @@ impl<H: Send + Sync + 'static> HttpListener<H> {
         router: Router,
         create_handle: impl Fn() -> H + Send + 'static,
     ) -> anyhow::Result<Self> {
+        anyhow::ensure!(
+            config.tls.is_some()
+                || config.allow_plaintext
+                || config.listen.ip().to_canonical().is_loopback(),
+            "`http.listen` is {}, outside loopback, where plain HTTP exposes payments and \
+             credentials; add `[http.tls]`, or set `http.allow_plaintext = true` behind a proxy \
+             that terminates TLS",
+            config.listen
+        );
         let tls = config.tls.as_ref().map(load_tls_acceptor).transpose()?;
         let cors = build_cors_layer(config)?;
         let server = Server { router, cors, tls, timeout: config.get_timeout() };

@@ -8,7 +8,7 @@ use axum::{
     body::Bytes,
     extract::Request,
     http::{
-        HeaderValue, Method, Uri,
+        HeaderName, HeaderValue, Method, Uri,
         header::{AUTHORIZATION, CONTENT_TYPE, DATE, RETRY_AFTER},
     },
     response::{IntoResponse, Response},
@@ -20,8 +20,9 @@ use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 
 use crate::{
-    ClientContext, EmptyQuery, HttpConfig, PROTOCOL_VERSION,
+    CREDENTIAL_HEADER, ClientContext, EmptyQuery, HttpConfig, PROTOCOL_VERSION,
     escape::escape_json_body,
+    parameters::remove_api_key,
     problem::{PROBLEM_CONTENT_TYPE, Problem, ProblemCode},
     version::{PROTOCOL_HEADER, negotiate_version},
 };
@@ -56,7 +57,12 @@ pub fn complete_router<H: Send + Sync + 'static>(routes: OpenApiRouter) -> Route
     router
         .route("/v1/openapi.json", get(get_document))
         .fallback(async |uri: Uri| {
-            let detail = format!("{} is not a route; /v1/openapi.json lists them", uri.path());
+            // A prefix may hold an API key that a proxy has not removed.
+            let path = match uri.path().rsplit_once("/v1/") {
+                Some((prefix, route)) if !prefix.is_empty() => format!("/.../v1/{route}"),
+                _ => uri.path().into(),
+            };
+            let detail = format!("{path} is not a route; /v1/openapi.json lists them");
             Problem::new(ProblemCode::NotFound, detail)
         })
         .method_not_allowed_fallback(async |method: Method, uri: Uri| {
@@ -71,6 +77,10 @@ pub fn complete_router<H: Send + Sync + 'static>(routes: OpenApiRouter) -> Route
 pub(crate) async fn route_request(router: &Router, mut request: Request) -> Response {
     let response = match negotiate_version(request.headers()) {
         Ok(encoding) => {
+            if let Some(credential) = request.headers_mut().remove(CREDENTIAL_HEADER) {
+                request.headers_mut().insert(AUTHORIZATION, credential);
+            }
+            remove_api_key(request.uri_mut());
             request.extensions_mut().insert(encoding);
             let Ok(response) = router.clone().oneshot(request).await;
             response
@@ -99,7 +109,12 @@ pub(crate) fn build_cors_layer(config: &HttpConfig) -> anyhow::Result<CorsLayer>
     Ok(CorsLayer::new()
         .allow_origin(origins)
         .allow_methods([Method::GET, Method::POST])
-        .allow_headers([AUTHORIZATION, CONTENT_TYPE, PROTOCOL_HEADER])
+        .allow_headers([
+            AUTHORIZATION,
+            CONTENT_TYPE,
+            PROTOCOL_HEADER,
+            HeaderName::from_static(CREDENTIAL_HEADER),
+        ])
         .expose_headers([DATE, RETRY_AFTER, PROTOCOL_HEADER])
         .max_age(PREFLIGHT_MAX_AGE))
 }

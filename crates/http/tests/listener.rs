@@ -70,3 +70,12 @@ async fn incomplete_handshake_message_counts_against_the_memory_budget() {
     timeout(Duration::from_secs(60), socket.read_to_end(&mut alert)).await.unwrap().ok();
     assert!(alert.is_empty(), "an eviction sends no TLS alert, and this is {alert:?}");
 }
+
+#[tokio::test]
+async fn address_outside_loopback_needs_tls_or_allow_plaintext() {
+    let bind = |config: &HttpConfig| HttpListener::bind(config, Router::new(), || ()).map(drop);
+    let config = HttpConfig::new(([0, 0, 0, 0], 0).into());
+    let message = bind(&config).unwrap_err().to_string();
+    assert!(message.contains("`http.allow_plaintext = true`"), "{message}");
+    bind(&HttpConfig { allow_plaintext: true, ..config }).unwrap();
+}

@@ -10,7 +10,9 @@ use std::{
     time::Duration,
 };
 
-use reqwest::{StatusCode, header::AUTHORIZATION, redirect::Policy};
+use quorumpay_http::{ServerUrl, UrlError};
+use quorumpay_protocol::Network;
+use reqwest::{StatusCode, redirect::Policy};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::{sleep, timeout};
 
@@ -29,7 +31,9 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
     #[error(transparent)]
-    Request(#[from] reqwest::Error),
+    Url(#[from] UrlError),
+    #[error(transparent)]
+    Request(reqwest::Error),
     #[error("no answer within {0:?}")]
     Timeout(Duration),
     #[error("the indexer answered {status} with code {code:?}: {detail:?}")]
@@ -38,6 +42,13 @@ pub enum ClientError {
     TooLarge,
     #[error("the response with status {status} is malformed: {cause:?}")]
     Malformed { status: u16, cause: String },
+}
+
+impl From<reqwest::Error> for ClientError {
+    /// The URL may hold an API key.
+    fn from(error: reqwest::Error) -> Self {
+        Self::Request(error.without_url())
+    }
 }
 
 #[derive(Deserialize)]
@@ -57,7 +68,7 @@ struct PageQuery<'a> {
 #[derive(Clone)]
 pub struct IndexerClient {
     http: reqwest::Client,
-    base_url: String,
+    base_url: ServerUrl,
     timeout: Duration,
     credential: Option<Credential>,
     /// Of all responses, because concurrent calls share one link.
@@ -66,19 +77,26 @@ pub struct IndexerClient {
 
 impl IndexerClient {
     /// `timeout` bounds each call, with its retries after a rate limit and without its long poll.
-    /// It restarts while the client's responses keep arriving.
+    /// It restarts while the client's responses keep arriving. Plain HTTP must be on loopback.
     pub fn new(base_url: &str, timeout: Duration) -> Result<Self, ClientError> {
+        Self::from_url(ServerUrl::parse(base_url, false)?, timeout)
+    }
+
+    /// Like [`Self::new`], but follows `allow_plaintext` of the network file.
+    pub fn for_network(
+        network: &Network,
+        base_url: &str,
+        timeout: Duration,
+    ) -> Result<Self, ClientError> {
+        Self::from_url(ServerUrl::parse(base_url, network.get_file().allow_plaintext)?, timeout)
+    }
+
+    fn from_url(base_url: ServerUrl, timeout: Duration) -> Result<Self, ClientError> {
         let builder = reqwest::Client::builder().redirect(Policy::none());
         // Loading the system's root certificates fails on a machine that has none.
-        let is_plain = base_url.starts_with("http://");
+        let is_plain = base_url.is_plaintext();
         let http = if is_plain { builder.tls_certs_only([]) } else { builder }.build()?;
-        Ok(Self {
-            http,
-            base_url: base_url.trim_end_matches('/').into(),
-            timeout,
-            credential: None,
-            received_bytes: Arc::default(),
-        })
+        Ok(Self { http, base_url, timeout, credential: None, received_bytes: Arc::default() })
     }
 
     /// Sends `credential` with every further request. A public indexer needs none.
@@ -151,12 +169,13 @@ impl IndexerClient {
         query: impl Serialize,
         duration: Duration,
     ) -> Result<Vec<u8>, ClientError> {
-        let url = format!("{}/v1/{path}", self.base_url);
+        let url = self.base_url.build_request_url(path);
         let mut fetch = pin!(async {
             loop {
                 let mut request = self.http.get(&url).query(&query);
-                if let Some(credential) = &self.credential {
-                    request = request.header(AUTHORIZATION, credential.to_string());
+                let credential = self.credential.as_ref().map(Credential::to_string);
+                for (name, value) in self.base_url.build_headers(credential) {
+                    request = request.header(name, value);
                 }
                 let response = request.send().await?;
                 if response.status() != StatusCode::TOO_MANY_REQUESTS {

@@ -31,6 +31,9 @@ pub struct NetworkFile {
     /// Base URLs of indexers.
     #[serde(default)]
     pub indexers: Vec<String>,
+    /// Lets clients use `http://` URLs of gateways and indexers outside loopback.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_plaintext: bool,
     pub genesis: GenesisSummary,
     /// The committee, in index order.
     pub validators: Vec<ValidatorEntry>,

@@ -47,6 +47,7 @@ impl TestNetwork {
             fee_account: None,
             opening_fee: Amount::ZERO,
             indexers: Vec::new(),
+            allow_plaintext: false,
             genesis: summary,
             validators: validators.collect(),
             gateways: Vec::new(),

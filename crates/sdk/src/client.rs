@@ -6,9 +6,8 @@ use std::{
     time::Duration,
 };
 
-use futures::future::join_all;
 use parking_lot::Mutex;
-use quorumpay_http::PROTOCOL_VERSION;
+use quorumpay_http::{PROTOCOL_VERSION, ServerUrl, redact_url};
 use quorumpay_protocol::{
     Address, Certificate, GatewayRanking, Network, Sequence, message::ReadRequest,
 };
@@ -31,8 +30,6 @@ const MAX_RESPONSE_BYTES: usize = 4 << 20;
 const USUAL_RESPONSE_BYTES: usize = 96 << 10;
 /// A gateway that has failed goes last for six default timeouts, so that few calls wait for it.
 const DEMOTION_DURATION: Duration = Duration::from_secs(30);
-/// The requests of a restore share one reading of the gateways' clocks for this long.
-const CLOCK_READING_LIFETIME: Duration = Duration::from_secs(60);
 /// An indexer's code for a final slot whose transfer it lacks. It may still have later ones.
 pub const NOT_RETAINED: &str = "not_retained";
 
@@ -91,26 +88,20 @@ pub struct Client {
     demotion_end_times: Mutex<Vec<Duration>>,
     /// By the URL of each gateway and indexer.
     links: HashMap<String, Link>,
-    /// The gateways' Unix time, and the monotonic time of that reading.
-    clock_reading: tokio::sync::Mutex<Option<(Duration, Duration)>>,
 }
 
 impl Client {
     pub fn new(network: HostNetwork, options: ClientOptions) -> Result<Self, SdkError> {
         let HostNetwork { network, untrusted_fee_account } = network;
-        let ClientOptions { gateway_urls: urls, timeout_ms } = options;
-        if urls.is_empty() {
-            let cause = "no gateway: pass their URLs, or add `http_url` to the network file";
-            return Err(SdkError::report_malformed(cause));
-        }
+        let ClientOptions { gateway_urls, timeout_ms } = options;
+        let urls = select_usable_urls(&network, gateway_urls)?;
         let ranking = GatewayRanking::for_urls(&network, &urls);
         let demotion_end_times = Mutex::new(vec![Duration::ZERO; urls.len()]);
         let timeout = convert_milliseconds(timeout_ms);
         let all_urls = urls.iter().chain(&network.get_file().indexers);
         let links = all_urls.map(|url| (url.clone(), Link::new())).collect();
-        let (host, clock_reading) = Default::default();
         Ok(Self {
-            host,
+            host: Host::default(),
             network,
             untrusted_fee_account,
             urls,
@@ -118,28 +109,7 @@ impl Client {
             timeout,
             demotion_end_times,
             links,
-            clock_reading,
         })
-    }
-
-    /// Returns the latest Unix time that half of the answering gateways have reached, or zero. Together
-    /// with the indexer that states such a time, they are a majority.
-    pub async fn fetch_gateway_time(&self) -> Duration {
-        let start_time = self.host.get_time();
-        let mut reading = self.clock_reading.lock().await;
-        // A reading without an answer serves only the calls that have waited for it.
-        if reading.is_none_or(|(median, time)| {
-            start_time >= if median.is_zero() { time } else { time + CLOCK_READING_LIFETIME }
-        }) {
-            let fetch_time =
-                |url| self.build_server(url, USUAL_RESPONSE_BYTES, None).0.fetch_time();
-            let requests = Vec::from_iter(self.urls.iter().map(String::as_str).map(fetch_time));
-            let mut times = Vec::from_iter(join_all(requests).await.into_iter().flatten());
-            times.sort_unstable();
-            let median = times.get(times.len() / 2).copied().unwrap_or_default();
-            *reading = Some((median, self.host.get_time()));
-        }
-        reading.unwrap_or_default().0
     }
 
     /// Returns the URLs in the order that `address` prefers.
@@ -296,9 +266,8 @@ impl Client {
         protocol_version: Option<&'static str>,
     ) -> Server<'a> {
         let link = &self.links[url];
-        let (Self { host, network, timeout, .. }, url) = (self, url.trim_end_matches('/'));
+        let Self { host, network, timeout, .. } = self;
         Server(Transport {
-            client: self,
             link,
             host,
             network,
@@ -308,4 +277,22 @@ impl Client {
             protocol_version,
         })
     }
+}
+
+/// An unusable URL is an error. One from the network file is skipped while another gateway remains, so
+/// that one operator's entry does not stop every client.
+fn select_usable_urls(network: &Network, urls: Vec<String>) -> Result<Vec<String>, SdkError> {
+    let (file, mut usable_urls) = (network.get_file(), Vec::new());
+    let mut cause = "no gateway: pass their URLs, or add `http_url` to the network file".to_owned();
+    for url in urls {
+        let Err(error) = ServerUrl::parse(&url, file.allow_plaintext) else {
+            usable_urls.push(url);
+            continue;
+        };
+        cause = format!("gateway {}: {error}", redact_url(&url));
+        if !file.gateways.iter().any(|entry| entry.http_url.as_ref() == Some(&url)) {
+            return Err(SdkError::report_malformed(cause));
+        }
+    }
+    if usable_urls.is_empty() { Err(SdkError::report_malformed(cause)) } else { Ok(usable_urls) }
 }

@@ -5,7 +5,6 @@ use quorumpay_http::schema::{self, FieldError};
 use quorumpay_protocol::{
     AccountState, Address, Certificate, CertificateFile, Network, Sequence, Signed, SignedTransfer,
     Slot, ValidatorIndex,
-    access::QueryScope,
     message::{ReadReply, ReadRequest, SlotState},
     proposal::{AcceptorReport, SignedProposal},
 };
@@ -51,10 +50,7 @@ impl Server<'_> {
             "accounts/{}/transfers/{sequence}",
             self.0.network.format_address(&slot.sender)
         );
-        self.verify_certificate(
-            slot,
-            self.0.get_private_json(&path, signer, QueryScope::History).await?,
-        )
+        self.verify_certificate(slot, self.0.get_private_json(&path, signer, sequence).await?)
     }
 
     /// Returns a quorum's signed reads of a later sequence of the payer. The gateway's own 204 proves
@@ -142,7 +138,7 @@ impl Server<'_> {
         let slot = Slot { sender: signer.get_address(), sequence };
         let (text, nonce_hex) = (self.0.network.format_address(&slot.sender), hex::encode(nonce));
         let path = format!("accounts/{text}/slots/{sequence}?nonce={nonce_hex}");
-        let body = self.0.get_private_json(&path, signer, QueryScope::Slot(sequence)).await?;
+        let body = self.0.get_private_json(&path, signer, sequence).await?;
         let report = parse_slot_report(self.0.network, slot, nonce, body);
         let report = report.map_err(|error| self.0.report_invalid(error))?;
         self.check_quorum(report.states.len()).map(|()| report)

@@ -5,16 +5,15 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use quorumpay_http::schema::Integer;
+use quorumpay_http::{ServerUrl, redact_url, schema::Integer};
 use quorumpay_protocol::{
-    Address, Hash, Network, Signature, SigningKey,
+    Address, Hash, Network, Sequence, Signature, SigningKey,
     access::{AccountQuery, QueryScope},
 };
 use quorumpay_wallet_core::{RequestError, SIGNER_TIMEOUT, sign_account_query};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    client::Client,
     host::{Host, Id, Request, Response},
     link::Link,
 };
@@ -94,7 +93,6 @@ impl HttpResponse {
 
 #[derive(Clone, Copy)]
 pub struct Transport<'a> {
-    pub client: &'a Client,
     pub link: &'a Link,
     pub host: &'a Host,
     pub network: &'a Network,
@@ -120,47 +118,37 @@ impl Transport<'_> {
         self.parse_response(self.exchange_bytes(path, Some(body), None).await?)
     }
 
-    /// Sends the account's signed query for `scope`.
+    /// Sends the account's signed query for its slot `sequence`.
     pub async fn get_private_json<T: DeserializeOwned>(
         &self,
         path: &str,
         signer: &Signer,
-        scope: QueryScope,
+        sequence: Sequence,
     ) -> Result<T, RequestError> {
         let send_at = |time| async move {
             let (network_id, address) = (self.network.get_id(), signer.get_address());
+            let scope = QueryScope::Slot(sequence);
             let query = sign_account_query(network_id, address, scope, time, |digest| {
                 signer.sign_digest(digest)
             });
             self.exchange_bytes(path, None, Some(query.await?)).await
         };
         let mut response = send_at(self.host.get_unix_time()).await?;
-        // A device with a wrong clock must still pay.
+        // A device with a wrong clock must still pay. The server could keep a query for a future time,
+        // but that opens no more than the slot's signed transfer does, which never expires.
         if let Some(time) = response.get_server_time().filter(|_| response.status == UNAUTHORIZED)
-            && (scope == QueryScope::History || response.parse_verifier_time().is_none())
+            && response.parse_verifier_time().is_none()
         {
-            // The server could keep a query for a future time. One for a slot opens no more than
-            // that slot's signed transfer does, which never expires.
-            let local_time = self.host.get_unix_time();
-            let time = match scope == QueryScope::History && time > local_time {
-                true => time.min(self.client.fetch_gateway_time().await).max(local_time),
-                false => time,
-            };
             response = send_at(time).await?;
         }
         // The gateway and each validator may need a query for its own clock.
         let deadline = self.host.get_time() + CLOCK_RETRY_TIMEOUT;
         for _ in 0..=self.network.get_committee().get_size() {
-            let can_retry = scope != QueryScope::History && self.host.get_time() < deadline;
+            let can_retry = self.host.get_time() < deadline;
             let Some(time) = response.parse_verifier_time().filter(|_| can_retry) else { break };
             response = send_at(time).await?;
         }
         self.parse_response(response)
-    }
-
-    /// Returns the Unix time by a gateway's clock.
-    pub async fn fetch_time(self) -> Option<Duration> {
-        self.exchange_bytes("network", None, None).await.ok()?.get_server_time()
     }
 
     pub fn report_invalid(&self, cause: impl Display) -> RequestError {
@@ -168,7 +156,7 @@ impl Transport<'_> {
     }
 
     fn report_error(&self, code: &str, cause: impl Display) -> RequestError {
-        RequestError::new(code, format_args!("{}: {cause}", self.url))
+        RequestError::new(code, format_args!("{}: {cause}", redact_url(self.url)))
     }
 
     fn parse_response<T: DeserializeOwned>(
@@ -204,13 +192,15 @@ impl Transport<'_> {
         body: Option<String>,
         query: Option<AccountQuery>,
     ) -> Result<HttpResponse, RequestError> {
-        let headers = [
-            query.map(|query| ("authorization", format_authorization(query))),
+        let server_url = ServerUrl::parse(self.url, self.network.get_file().allow_plaintext)
+            .map_err(|error| self.report_error("unreachable", error))?;
+        let mut headers = server_url.build_headers(query.map(format_authorization));
+        let other_headers = [
             self.protocol_version.map(|version| (VERSION_HEADER, version.into())),
             body.as_ref().map(|_| ("content-type", "application/json".into())),
         ];
-        let (url, headers) =
-            (format!("{}/v1/{path}", self.url), headers.into_iter().flatten().collect());
+        headers.extend(other_headers.into_iter().flatten());
+        let url = server_url.build_request_url(path);
         let sent_length = body.as_ref().map_or(0, String::len);
         let request = self.link.open_request(sent_length as u64);
         let mut request = (self.host.run_until(self.host.get_time() + self.timeout, request).await)

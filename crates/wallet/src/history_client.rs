@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryFutureExt, stream::FuturesUnordered};
+use quorumpay_http::redact_url;
 use quorumpay_indexer::{ClientError, Credential, IndexerClient};
 use quorumpay_protocol::{Certificate, Network, Sequence, Slot, access::QueryScope};
 use quorumpay_service::Clock;
@@ -30,6 +31,7 @@ pub(crate) async fn search_indexers(
     let urls = network.get_file().indexers.iter();
     let mut searches = FuturesUnordered::from_iter(urls.map(|url| {
         search_indexer(network, signer, url, sequences).map_err(move |error| {
+            let url = redact_url(url);
             RequestError::new("unreachable", format_args!("indexer {url} failed: {error:#}"))
         })
     }));
@@ -76,7 +78,7 @@ impl<'a> HistoryClient<'a> {
         Ok(Self {
             network,
             signer,
-            client: IndexerClient::new(url, timeout)?,
+            client: IndexerClient::for_network(network, url, timeout)?,
             validator_time: None,
         })
     }

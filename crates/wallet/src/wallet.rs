@@ -3,6 +3,7 @@
 use std::{ops::Deref, sync::Arc, time::Duration};
 
 use quorumpay_client::Client;
+use quorumpay_http::redact_url;
 use quorumpay_protocol::Network;
 use tokio::{
     task::JoinHandle,
@@ -96,7 +97,7 @@ impl Wallet {
         let mut failures = Vec::new();
         for url in urls {
             if let Err(error) = self.import_from_indexer(url).await {
-                failures.push(format!("indexer {url} failed: {error:#}"));
+                failures.push(format!("indexer {} failed: {error:#}", redact_url(url)));
             }
         }
         self.import_from_validators().await?;

@@ -246,51 +246,20 @@ def test_wallet_with_a_wrong_clock_pays(monkeypatch, open_wallet, payment, offse
         assert wallet.pay(payment, TIMEOUT_S).output_index == 0
 
 
-@pytest.mark.parametrize("offset_s", [-DAY_S, DAY_S])
-def test_history_query_is_signed_for_no_later_time_than_that_of_the_gateways(
-    monkeypatch, devnet, key, proxy, offset_s
+@pytest.mark.parametrize("offset_s", [-DAY_S, 0, DAY_S])
+@pytest.mark.parametrize("claimed_offset_s", [0, 60 * DAY_S])
+def test_indexer_gets_a_query_for_one_slot_at_the_time_that_it_states(
+    monkeypatch, devnet, key, proxy, offset_s, claimed_offset_s
 ):
-    start_time = time.time()
+    claimed_time = int(time.time()) + claimed_offset_s
     monkeypatch.setattr(time, "time", lambda: time.time_ns() / 1e9 + offset_s)
     proxy.status, proxy.intercept = 401, lambda *_: {"code": "unauthorized", "detail": ""}
-    for claimed_time in (start_time, start_time + 60 * DAY_S):
-        proxy.response_headers = {"date": formatdate(claimed_time, usegmt=True)}
-        with pytest.raises(qp.GatewayError, match="unauthorized"):
-            qp.Client(devnet.build_network(indexers=[proxy.url])).fetch_certificate(key, 0)
-        expected = min(claimed_time, start_time + max(offset_s, 0))
-        assert expected < get_expiry_time(proxy) < expected + 3600
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no time over HTTP is signed")
-def test_known_issue_indexer_and_gateways_obtain_a_future_query(devnet, key, proxy):
-    proxy.status, proxy.intercept = 401, lambda *_: {"code": "unauthorized", "detail": ""}
-    proxy.response_headers = {"date": formatdate(time.time() + 60 * DAY_S, usegmt=True)}
-    with suppress(qp.GatewayError):
-        qp.Client(devnet.build_network(indexers=[proxy.url]), [proxy.url]).fetch_certificate(key, 0)
-    assert get_expiry_time(proxy) < time.time() + DAY_S
-
-
-@pytest.mark.parametrize("has_outage", [False, True])
-def test_clock_is_corrected_despite_one_gateway_or_an_earlier_outage(
-    monkeypatch, devnet, key, proxies, has_outage
-):
-    (indexer, gateway), start_time = proxies, time.time()
-    monkeypatch.setattr(time, "time", lambda: time.time_ns() / 1e9 - DAY_S)
-    indexer.status, indexer.intercept = 401, lambda *_: {"code": "unauthorized", "detail": ""}
-    indexer.response_headers = {"date": formatdate(start_time, usegmt=True)}
-    gateway_time = start_time if has_outage else start_time - 2 * DAY_S
-    gateway.response_headers = {"date": formatdate(gateway_time, usegmt=True)}
-    urls = [gateway.url] if has_outage else [gateway.url, devnet.network.gateway_urls[0]]
-    client = qp.Client(devnet.build_network(indexers=[indexer.url]), urls, timeout_s=TIMEOUT_S)
-    for body in (None if has_outage else {}, {}):
-        gateway.intercept = lambda *_, body=body: body
-        with pytest.raises(qp.GatewayError, match="unauthorized"):
-            client.fetch_certificate(key, 0)
-    assert get_expiry_time(indexer) > start_time
-
-
-def get_expiry_time(proxy):
-    return int(proxy.request_headers[-1]["authorization"].split()[1].split(".")[0])
+    proxy.response_headers = {"date": formatdate(claimed_time, usegmt=True)}
+    with pytest.raises(qp.GatewayError, match="unauthorized"):
+        qp.Client(devnet.build_network(indexers=[proxy.url]), [proxy.url]).fetch_certificate(key, 7)
+    monkeypatch.setattr(time, "time", lambda: claimed_time)
+    expected = qp.sign_query(devnet.network, key, sequence=7)
+    assert [headers["authorization"] for headers in proxy.request_headers[1:]] == [expected]
 
 
 def test_cookies_are_not_stored(devnet, payment, proxy):

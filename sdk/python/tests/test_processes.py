@@ -216,12 +216,14 @@ def test_blocked_name_lookup_delays_no_other_host(monkeypatch, devnet, open_wall
     monkeypatch.setattr(socket, "getaddrinfo", resolve_slowly)
     monkeypatch.setenv("no_proxy", "*")
     url, request_count = devnet.network.gateway_urls[0], 40
-    client = qp.Client(devnet.network, [url.replace("127.0.0.1", "silent.invalid")], timeout_s=1)
+    network = devnet.build_network(allow_plaintext=True)
+    client = qp.Client(network, [url.replace("127.0.0.1", "silent.invalid")], timeout_s=1)
     with ThreadPoolExecutor(request_count) as pool, ExitStack() as resources:
         resources.callback(release.set)
         reads = [pool.submit(client.read_account, payment.recipient) for _ in range(request_count)]
         assert all(each.exception().code == "unreachable" for each in reads)
-        with open_wallet(urls=[url.replace("127.0.0.1", "healthy.invalid")]) as wallet:
+        healthy_client = qp.Client(network, [url.replace("127.0.0.1", "healthy.invalid")])
+        with open_wallet(client=healthy_client) as wallet:
             assert wallet.pay(payment, TIMEOUT_S).output_index == 0
 
 

@@ -161,11 +161,11 @@ def test_gateway_order_is_that_of_the_rust_client():
         {
             "public_key": f"0{index + 1}" * 32,
             "endpoint": f"gateway-{index}.example:7100",
-            "http_url": str(index),
+            "http_url": f"https://gateway.example/{index}",
         }
         for index in range(4)
     ]
     client = qp.Client(qp.Network(load_vectors("network")["description"] | {"gateways": gateways}))
     orders = [client.rank_gateways(bytes(range(first, first + 32))) for first in range(4)]
     expected = [[1, 0, 3, 2], [3, 0, 2, 1], [3, 0, 1, 2], [3, 1, 0, 2]]
-    assert [list(map(int, order)) for order in orders] == expected
+    assert [[int(url[-1]) for url in order] for order in orders] == expected

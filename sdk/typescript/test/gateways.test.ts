@@ -281,3 +281,19 @@ for (const hasIndexer of [true, false]) {
     assert.equal((await wallet.synchronize(WAIT)).provenBalance, BALANCE - 100n);
   });
 }
+
+test("URL with a password and an API key pays, and no error quotes them", async (context) => {
+  const { key, payment, proxy } = await createFixture(context);
+  const client = createClient([`${proxy.url.replace("//", "//shop:s3cret@")}/?api_key=s3cret`]);
+  const wallet = await qp.Wallet.open(client, key, new MemoryStore(), { origin: "generated" });
+  context.after(() => wallet.close());
+  assert.equal((await wallet.pay(payment, WAIT)).outputIndex, 0);
+  await client.querySlot(key, 1n);
+  assert(proxy.paths.every((path) => path.endsWith("api_key=s3cret")));
+  proxy.droppedPath = "/";
+  await assert.rejects(client.querySlot(key, 1n), ({ message }: Error) => {
+    return message.includes(proxy.url) && !message.includes("s3cret");
+  });
+  const plainUrl = proxy.url.replace("127.0.0.1", "0.0.0.0");
+  assert.throws(() => createClient([plainUrl]), /allow_plaintext/);
+});

@@ -203,11 +203,11 @@ test("gateway order is that of the Rust client", () => {
   const gateways = [0, 1, 2, 3].map((index) => ({
     public_key: `0${index + 1}`.repeat(32),
     endpoint: `gateway-${index}.example:7100`,
-    http_url: String(index),
+    http_url: `https://gateway.example/${index}`,
   }));
   const description = loadVectors("network").getMember("description").value as object;
   const client = new qp.Client(new qp.Network({ ...description, gateways }));
   const keys = [0, 1, 2, 3].map((first) => new Uint8Array(32).map((_, index) => first + index));
-  const orders = keys.map((key) => client.rankGateways(key).join(""));
+  const orders = keys.map((key) => client.rankGateways(key).join("").replace(/\D/g, ""));
   assert.deepEqual(orders, ["1032", "3021", "3012", "3102"]);
 });

@@ -9,7 +9,7 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use quorumpay_harness::{cluster::ClusterOptions, process_id::ProcessId};
 use quorumpay_indexer::{ClientError, IndexerClient};
 use quorumpay_protocol::{
-    BatchTree, Certificate, CertificateFile, FinalityProof, ValidatorIndex, VoteBody,
+    BatchTree, Certificate, CertificateFile, FinalityProof, NetworkFile, ValidatorIndex, VoteBody,
     testing::TestNetwork,
 };
 use quorumpay_wallet::{KeyOrigin, WalletDirectory};
@@ -222,6 +222,10 @@ async fn wallet_signs_queries_for_a_private_indexer() {
     let public = shell.run_command(&format!("wallet history --wallet payee --indexer {}", urls[1]));
     assert_eq!(public["entries"][0]["transfer_id"], history["entries"][0]["transfer_id"]);
 
+    let add_secrets = |url: &str| url.replace("//", "//shop:s3cret@") + "/?api_key=s3cret";
+    let command = format!("wallet history --wallet payee --indexer {}", add_secrets(&urls[0]));
+    assert_eq!(run_with_passphrase(&command)["entries"], history["entries"]);
+
     let mut client = IndexerClient::new(&urls[0], TIMEOUT).unwrap();
     let address = test.get_network().format_address(&TestNetwork::derive_address(1));
     let result = client.read_counts(&address).await;
@@ -229,6 +233,29 @@ async fn wallet_signs_queries_for_a_private_indexer() {
     let query = run_with_passphrase("wallet sign-query --wallet payee");
     client.set_credential(query["authorization"].as_str().unwrap().parse().unwrap());
     assert_eq!(client.read_counts(&address).await.unwrap().credit_count.0, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn plain_indexer_outside_loopback_needs_allow_plaintext_and_errors_quote_no_secret() {
+    let (test, shell) = start_cluster(None).await;
+    test.settle_transfer(test.keys.sign_transfer(0, 0, &[(1, 1)])).await;
+    test.assert_converges(1).await;
+    let file = test.get_network().get_file();
+    // It reaches the same indexer, but is no loopback address.
+    let plain_url = file.indexers[0].replace("127.0.0.1", "shop:s3cret@0.0.0.0");
+    let command = format!("wallet history --wallet payee --indexer {plain_url}");
+    let message = shell.expect_error(7, &command);
+    assert!(message.contains("allow_plaintext") && !message.contains("s3cret"), "{message}");
+
+    shell.write_file("plain.toml", NetworkFile { allow_plaintext: true, ..file.clone() }.to_toml());
+    let history = shell.run_command(&format!("{command} --network plain.toml"));
+    assert_eq!(history["entries"][0]["amount"], "0.000001");
+    // The indexer's port answers neither this path nor TLS.
+    for url in [plain_url.clone(), plain_url.replace("http:", "https:")] {
+        let command = format!("wallet history --wallet payee --indexer {url}/s3cret?key=s3cret");
+        let message = shell.expect_error(7, &format!("{command} --network plain.toml"));
+        assert!(message.contains("0.0.0.0") && !message.contains("s3cret"), "{message}");
+    }
 }
 
 /// Returns the URL of a proxy of `indexer_url` that omits the history entries with `amount`.

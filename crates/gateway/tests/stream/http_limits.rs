@@ -188,7 +188,7 @@ async fn only_listed_origins_pass_the_preflight() {
         assert_eq!(header.is_some_and(|value| value == origin), is_allowed);
         assert_eq!(
             response.headers()["access-control-allow-headers"],
-            "authorization,content-type,quorumpay-protocol"
+            "authorization,content-type,quorumpay-protocol,quorumpay-authorization"
         );
     }
 }

@@ -1,13 +1,20 @@
 """The HTTP connections of one client."""
 
+import logging
 from collections import defaultdict
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager
+from contextvars import ContextVar
 from urllib.parse import urlsplit
 
 import httpx
 
 _MAX_IDLE_PER_SERVER = 32
+
+# httpx logs the URL of each request, whose path or query may hold an API key. Each request of
+# the SDK runs in its own task, so the application's requests are still logged.
+_IS_SDK_TASK = ContextVar("is_sdk_task", default=False)
+logging.getLogger("httpx").addFilter(lambda _: not _IS_SDK_TASK.get())
 
 
 class ConnectionPool:
@@ -26,6 +33,7 @@ class ConnectionPool:
     async def acquire_connection(self, url: str) -> AsyncIterator[httpx.AsyncClient]:
         if self._is_closed:
             raise RuntimeError("the client is closed")
+        _IS_SDK_TASK.set(True)
         idle = self._idle[urlsplit(url).netloc]
         connection = idle.pop() if idle else self._create_connection()
         async with AsyncExitStack() as resources:

@@ -120,6 +120,7 @@ pub fn build_network(arguments: BuildArguments, console: Console) -> CommandResu
         fee_account: arguments.fee_account,
         opening_fee: arguments.opening_fee,
         indexers: arguments.indexers,
+        allow_plaintext: false,
         genesis: Default::default(),
         validators: descriptors.iter().map(|descriptor| descriptor.validator.clone()).collect(),
         gateways: (descriptors.into_iter().enumerate())

@@ -6,6 +6,7 @@ use std::{
 };
 
 use anyhow::anyhow;
+use quorumpay_http::redact_url;
 use quorumpay_indexer::{
     ClientError, Credential, IndexerClient,
     http::schema::{Gap, MAX_PAGE_LENGTH},
@@ -103,7 +104,8 @@ impl<'a> HistoryReader<'a> {
                         .take()
                         .map(|_| "; --accept-missing-history accepts the gap that it states");
                     failures.push(format!(
-                        "indexer {url} failed: {error:#}{}",
+                        "indexer {} failed: {error:#}{}",
+                        redact_url(url),
                         advice.unwrap_or_default()
                     ))
                 }
@@ -129,7 +131,8 @@ impl<'a> HistoryReader<'a> {
         url: &str,
         mut add_row: impl FnMut(Row) -> CommandResult,
     ) -> Result<(), ReadError> {
-        let (session, mut client) = (self.session, IndexerClient::new(url, REQUEST_TIMEOUT)?);
+        let session = self.session;
+        let mut client = IndexerClient::for_network(&session.network, url, REQUEST_TIMEOUT)?;
         self.wait_for_counts(&mut client)?;
         let read_limit = self.get_read_limit();
         let (mut cursor, mut remaining_count, mut rows) = (None::<String>, read_limit, Vec::new());

@@ -1,0 +1,137 @@
+//! The base URL of a gateway or an indexer. Its user information, path and query may hold secrets.
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use percent_encoding::percent_decode_str;
+use url::{Host, Url};
+
+/// Replaces `Authorization` for a QuorumPay credential, where a proxy needs that header for itself.
+pub const CREDENTIAL_HEADER: &str = "quorumpay-authorization";
+
+/// No variant quotes the URL.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum UrlError {
+    #[error("the URL is malformed: {0}")]
+    Malformed(#[from] url::ParseError),
+    #[error("the URL does not start with https:// or http://")]
+    UnsupportedScheme,
+    #[error("the URL has a fragment; write `#` in a password or an API key as %23")]
+    Fragment,
+    #[error(
+        "plain HTTP to a host outside loopback exposes payments and credentials; use https://, or \
+         set `allow_plaintext = true` in the network file"
+    )]
+    Plaintext,
+}
+
+/// It has no `Debug` or `Display`, so that no message can quote it. Messages use [`redact_url`].
+#[derive(Clone)]
+pub struct ServerUrl {
+    /// Without user information.
+    url: Url,
+    basic_authorization: Option<String>,
+}
+
+impl ServerUrl {
+    /// Without `allow_plaintext`, an `http://` URL must name `localhost` or a loopback address.
+    pub fn parse(text: &str, allow_plaintext: bool) -> Result<Self, UrlError> {
+        let mut url = parse_http_url(text)?;
+        let is_loopback = match url.host() {
+            Some(Host::Ipv4(address)) => address.is_loopback(),
+            Some(Host::Ipv6(address)) => address.to_canonical().is_loopback(),
+            host => host == Some(Host::Domain("localhost")),
+        };
+        if url.scheme() == "http" && !is_loopback && !allow_plaintext {
+            return Err(UrlError::Plaintext);
+        }
+        let user_information = format!("{}:{}", url.username(), url.password().unwrap_or_default());
+        let basic_authorization = (user_information != ":").then(|| {
+            let bytes = Vec::from_iter(percent_decode_str(&user_information));
+            format!("Basic {}", BASE64_STANDARD.encode(bytes))
+        });
+        url.set_username("").and(url.set_password(None)).expect("an HTTP URL has a host");
+        Ok(Self { url, basic_authorization })
+    }
+
+    pub fn is_plaintext(&self) -> bool {
+        self.url.scheme() == "http"
+    }
+
+    /// Returns the URL of `route`, which is the text after `/v1/` and may have a query.
+    pub fn build_request_url(&self, route: &str) -> String {
+        let base = self.url[..url::Position::AfterPath].trim_end_matches('/');
+        let separator = if route.contains('?') { '&' } else { '?' };
+        match self.url.query().filter(|query| !query.is_empty()) {
+            Some(query) => format!("{base}/v1/{route}{separator}{query}"),
+            None => format!("{base}/v1/{route}"),
+        }
+    }
+
+    /// Returns the headers for the URL's user information and for a QuorumPay `credential`.
+    pub fn build_headers(&self, credential: Option<String>) -> Vec<(&'static str, String)> {
+        let values = self.basic_authorization.clone().into_iter().chain(credential);
+        ["authorization", CREDENTIAL_HEADER].into_iter().zip(values).collect()
+    }
+}
+
+/// Returns the scheme, host and port of `text`, and `/...` in place of a path or a query.
+pub fn redact_url(text: &str) -> String {
+    let Ok(url) = parse_http_url(text) else { return "(invalid URL)".into() };
+    let suffix = if url.path() == "/" && url.query().is_none() { "" } else { "/..." };
+    format!("{}{suffix}", url.origin().ascii_serialization())
+}
+
+fn parse_http_url(text: &str) -> Result<Url, UrlError> {
+    let url = Url::parse(text)?;
+    match url.scheme() {
+        "http" | "https" if url.fragment().is_some() => Err(UrlError::Fragment),
+        "http" | "https" => Ok(url),
+        _ => Err(UrlError::UnsupportedScheme),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn plain_http_needs_loopback_or_allow_plaintext() {
+        for host in ["127.0.0.1:80", "127.8.0.1", "LOCALHOST", "[::1]", "[::ffff:127.0.0.1]"] {
+            assert_eq!(ServerUrl::parse(&format!("http://{host}"), false).err(), None, "{host}");
+        }
+        for host in ["192.0.2.1", "0.0.0.0", "localhost.example", "127.0.0.1@pay.example", "[::]"] {
+            let error = ServerUrl::parse(&format!("HTTP://{host}"), false).err();
+            assert_eq!(error, Some(UrlError::Plaintext), "{host}");
+            assert_eq!(ServerUrl::parse(&format!("http://{host}"), true).err(), None);
+            assert_eq!(ServerUrl::parse(&format!("https://{host}"), false).err(), None);
+        }
+    }
+
+    #[test]
+    fn request_keeps_the_path_and_the_query_and_moves_the_password_to_a_header() {
+        let url = ServerUrl::parse("https://shop:p%40ss@pay.example/a/?key=1", false).unwrap();
+        assert_eq!(url.build_request_url("x"), "https://pay.example/a/v1/x?key=1");
+        assert_eq!(url.build_request_url("x?n=2"), "https://pay.example/a/v1/x?n=2&key=1");
+        assert_eq!(
+            url.build_headers(Some("query".into())),
+            [("authorization", "Basic c2hvcDpwQHNz".into()), (CREDENTIAL_HEADER, "query".into())]
+        );
+        let url = ServerUrl::parse("https://pay.example", false).unwrap();
+        assert_eq!(url.build_request_url("x"), "https://pay.example/v1/x");
+        assert_eq!(url.build_headers(Some("query".into())), [("authorization", "query".into())]);
+    }
+
+    #[test]
+    fn redacted_url_has_only_the_origin() {
+        for (text, expected) in [
+            ("https://pay.example:8443/", "https://pay.example:8443"),
+            ("https://secret:secret@pay.example", "https://pay.example"),
+            ("https://pay.example/v3/secret", "https://pay.example/..."),
+            ("https://pay.example?api_key=secret", "https://pay.example/..."),
+            ("shop:secret@pay.example", "(invalid URL)"),
+            ("https://shop:1#secret@pay.example", "(invalid URL)"),
+            ("https://shop:secret/@pay.example", "(invalid URL)"),
+        ] {
+            assert_eq!(redact_url(text), expected);
+        }
+    }
+}
