@@ -7,7 +7,7 @@ use quorumpay_wallet::{
     CopyStatus, FileStore, Payment, RestoreState, WalletError, WalletMachine, describe_delay,
 };
 
-use super::{Run, Summary, check_balance, collect_unpaid_recipients, confirm_repeats};
+use super::{RowStatus, Run, check_balance, collect_unpaid_recipients, confirm_repeats};
 use crate::error::{CommandError, CommandResult, ErrorKind};
 
 impl Run<'_> {
@@ -34,7 +34,8 @@ impl Run<'_> {
     /// Fails if another copy of the wallet may have paid the rows. Its transfer can be locked or proposed
     /// without having raised the account's sequence.
     fn check_other_copies(&self, machine: &mut WalletMachine<FileStore>) -> CommandResult {
-        let Summary { unfinished, unpaid, .. } = self.summarize();
+        let [unfinished, unpaid] =
+            [RowStatus::Unfinished, RowStatus::Unpaid].map(|status| self.compute_subtotal(status));
         let has_unconfirmed_rows =
             unfinished.row_count > 0 || (unpaid.row_count > 0 && !self.arguments.allow_repeat);
         let retry_timeout =
@@ -86,7 +87,7 @@ impl Run<'_> {
             recipients.insert(payment.output.recipient);
             self.earlier_payments.push(payment);
         }
-        let amount = add_amounts(queued_amount, self.summarize().unpaid.amount);
+        let amount = add_amounts(queued_amount, self.compute_subtotal(RowStatus::Unpaid).amount);
         if amount == other_amount {
             return Ok(());
         }

@@ -274,7 +274,7 @@ impl<'a> Run<'a> {
 
     async fn pay_rows(&mut self, wallet: &Wallet, console: Console) -> CommandResult {
         self.enqueue_rows(wallet, &[RowStatus::Unfinished, RowStatus::Indeterminate]).await?;
-        if self.summarize().unpaid.row_count > 0 {
+        if self.compute_subtotal(RowStatus::Unpaid).row_count > 0 {
             let unfinished_count = wallet.get_progress()?.unfinished_count;
             if unfinished_count > 0 {
                 console.print_notice(format_args!(
@@ -328,7 +328,7 @@ impl<'a> Run<'a> {
                 let message = format!(
                     "{} row(s) were not queued and will not be paid, because earlier payments \
                          are unfinished: {}. Run this command again",
-                    self.summarize().unpaid.row_count,
+                    self.compute_subtotal(RowStatus::Unpaid).row_count,
                     describe_delay(&wallet.get_progress()?.obstacle),
                 );
                 Err(match wallet.get_progress()?.has_unfetched_transfers {
@@ -427,16 +427,17 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
+    fn compute_subtotal(&self, status: RowStatus) -> Subtotal {
+        let rows = self.payroll.outputs.iter().zip(&self.results);
+        let rows = rows.filter(|(_, result)| result.status == status);
+        rows.fold(Subtotal::default(), |sum, (output, _)| Subtotal {
+            row_count: sum.row_count + 1,
+            amount: sum.amount.checked_add(output.amount).expect("the file's total fits"),
+        })
+    }
+
     fn summarize(&self) -> Summary<'_> {
         let amounts = self.payroll.outputs.iter().map(|output| output.amount);
-        let compute_subtotal = |status| {
-            let rows =
-                amounts.clone().zip(&self.results).filter(|(_, result)| result.status == status);
-            rows.fold(Subtotal::default(), |sum, (amount, _)| Subtotal {
-                row_count: sum.row_count + 1,
-                amount: sum.amount.checked_add(amount).expect("the file's total fits"),
-            })
-        };
         let paid = self.results.iter().filter(|result| result.status == RowStatus::Paid);
         let fees_by_transfer: BTreeMap<_, _> = (paid.flat_map(|result| &result.receipt))
             .map(|receipt| (receipt.transfer_id, receipt.get_opening_fee().0))
@@ -446,15 +447,15 @@ impl<'a> Run<'a> {
             table: &self.payroll.table,
             row_count: self.results.len(),
             total: self.payroll.total,
-            largest_amount: amounts.clone().max().unwrap_or_default(),
+            largest_amount: amounts.max().unwrap_or_default(),
             repeated_row_count: self.payroll.repeated_count,
             omitted_row_count: self.omitted_row_count,
-            unpaid: compute_subtotal(RowStatus::Unpaid),
-            unfinished: compute_subtotal(RowStatus::Unfinished),
-            paid: compute_subtotal(RowStatus::Paid),
-            already_paid: compute_subtotal(RowStatus::AlreadyPaid),
-            indeterminate: compute_subtotal(RowStatus::Indeterminate),
-            skipped: compute_subtotal(RowStatus::Skipped),
+            unpaid: self.compute_subtotal(RowStatus::Unpaid),
+            unfinished: self.compute_subtotal(RowStatus::Unfinished),
+            paid: self.compute_subtotal(RowStatus::Paid),
+            already_paid: self.compute_subtotal(RowStatus::AlreadyPaid),
+            indeterminate: self.compute_subtotal(RowStatus::Indeterminate),
+            skipped: self.compute_subtotal(RowStatus::Skipped),
             unpaid_opening_fees: self.compute_unpaid_fees(),
             paid_opening_fees: Amount(fees_by_transfer.values().sum()),
         }
