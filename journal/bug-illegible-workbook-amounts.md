@@ -1,5 +1,7 @@
 # A workbook paid an amount that its color or its column hid
 
+These checks were removed with the introduction of [control totals](control-totals.md).
+
 **Found by** a model that read the documented limits. A white amount on white, and one that was displayed as `###`, were paid.
 
 **Cause.** Styles were not read, and a width counted only below one digit. We had assumed that any check would refuse ordinary files.

@@ -15,7 +15,7 @@ protected contents did not include those files.
 file in a read-only directory gets a copy once the contents are complete. A payroll's certificates share one `syncfs`.
 
 `checkpoint export` first empties a previous export, so that a failure does not leave an old list. It empties no other file,
-because swapped arguments would then destroy the input.
+because swapped arguments would then destroy the input. That was [reverted](bug-failed-export-empties-its-file.md).
 
 ## Tests
 

@@ -1,5 +1,7 @@
 # A payroll dropped rows, misread amounts, and claimed rows that it lacked
 
+[Control totals](control-totals.md) have replaced the rules for split numbers and small cells.
+
 A model that tested the wallet commands found that an open quotation mark or a sorted header dropped a row with exit code 0,
 that `4,200.50 May salary` paid 4, and that a payroll behind an unfinished payment exited with 6 although `wallet resume`
 would pay none of its rows.

@@ -1,5 +1,7 @@
 # Unquoted commas still changed amounts after three fixes
 
+These heuristics were replaced by [control totals](control-totals.md).
+
 **Found by** a model that reviewed the [third fix](bug-payroll-rows.md#third-fix). Under `address,period,amount,memo`, `Euro 5,200,4200.50` paid 200,
 ` 31 May, 2027, 4200.50` paid 2,027, and the ordinary `May 31,2000,Inv 1047` was refused.
 

@@ -1,5 +1,7 @@
 # Payroll runs
 
+[Control totals](control-totals.md) have replaced the joining of cells.
+
 ## Problem
 
 Release 0.1.0 identified a row by a hash of the run id, address, amount and memo, and omitted memos that looked like
