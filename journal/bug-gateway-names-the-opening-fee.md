@@ -1,5 +1,7 @@
 # A gateway took a wallet's balance as an opening fee
 
+signed-opening-fee.md replaces this fix, and closes what it left open.
+
 **Found by** a model that tested the SDKs. A wallet built its network from `/v1/network` and compared the id. The gateway named its own
 `fee_account` and omitted `network_id`, and a payment of 1 also paid it 999.
 

@@ -15,7 +15,7 @@ use quorumpay_wallet_core::RequestError;
 use serde::Deserialize;
 
 use crate::{
-    HostNetwork, SdkError,
+    SdkError,
     host::{Host, Id, convert_milliseconds},
     link::Link,
     server::Server,
@@ -80,7 +80,6 @@ pub struct HostSigner {
 pub struct Client {
     pub host: Host,
     pub network: Arc<Network>,
-    pub untrusted_fee_account: Option<Address>,
     urls: Vec<String>,
     ranking: GatewayRanking,
     timeout: Duration,
@@ -91,8 +90,7 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn new(network: HostNetwork, options: ClientOptions) -> Result<Self, SdkError> {
-        let HostNetwork { network, untrusted_fee_account } = network;
+    pub fn new(network: Arc<Network>, options: ClientOptions) -> Result<Self, SdkError> {
         let ClientOptions { gateway_urls, timeout_ms } = options;
         let urls = select_usable_urls(&network, gateway_urls)?;
         let ranking = GatewayRanking::for_urls(&network, &urls);
@@ -103,7 +101,6 @@ impl Client {
         Ok(Self {
             host: Host::default(),
             network,
-            untrusted_fee_account,
             urls,
             ranking,
             timeout,

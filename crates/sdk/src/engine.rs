@@ -11,12 +11,12 @@ use std::{
 
 use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use quorumpay_protocol::Address;
+use quorumpay_protocol::{Address, Network};
 use quorumpay_wallet_core::WalletError;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    HostNetwork, SdkError,
+    SdkError,
     client::{Client, ClientCall, ClientOptions},
     host::{Event, Id, Response, convert_milliseconds},
     values::{Bytes32, Value},
@@ -77,7 +77,7 @@ impl Wake for WakeFlag {
 }
 
 impl Engine {
-    pub fn new(network: HostNetwork, options: ClientOptions) -> Result<Self, SdkError> {
+    pub fn new(network: Arc<Network>, options: ClientOptions) -> Result<Self, SdkError> {
         let client = Arc::new(Client::new(network, options)?);
         Ok(Self { client, wallets: Arc::default(), tasks: FuturesUnordered::new() })
     }

@@ -63,12 +63,8 @@ impl From<WalletError> for SdkError {
     fn from(error: WalletError) -> Self {
         use WalletError::*;
         let code = match error {
-            InvalidKeyLength(_) | ReservedMemo | ZeroAmount => {
+            InvalidKeyLength(_) | ReservedMemo | UntrustedFee | ZeroAmount => {
                 return Self::report_malformed(error);
-            }
-            UntrustedFee => {
-                let name = select_name("Network.load", "Network.parse");
-                return Self::report_malformed(format_args!("{error}. Use `{name}`"));
             }
             InvalidCertificate(error) => return error.into(),
             AlreadySigned(_) => "already_signed",

@@ -27,4 +27,4 @@ pub use client::ClientOptions;
 pub use engine::{Engine, EngineOutput, Input};
 pub use error::SdkError;
 pub use functions::{Function, NetworkFunction};
-pub use network::{HostNetwork, NetworkSource};
+pub use network::{NetworkSource, SharedNetwork};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use quorumpay_input::parse_toml;
-use quorumpay_protocol::{Address, Network, NetworkError};
+use quorumpay_protocol::{Network, NetworkError};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use serde_json::{Map, Value};
@@ -13,51 +13,35 @@ use crate::{SdkError, values::Bytes32};
 /// Five times the file of 256 validators and gateways with the longest host names.
 const MAX_FILE_BYTES: usize = 1 << 20;
 
+pub type SharedNetwork = Arc<Network>;
+
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum NetworkSource {
     /// The contents of a network file.
     Toml(ByteBuf),
-    /// A parsed network file, or the body of `/v1/network`. Its `fee_account` is ignored.
+    /// A parsed network file, or the body of `/v1/network`.
     Json(String),
 }
 
-#[derive(Clone)]
-pub struct HostNetwork {
-    pub network: Arc<Network>,
-    /// The ignored `fee_account` of a parsed network file that charges a fee.
-    pub(crate) untrusted_fee_account: Option<Address>,
-}
-
 impl NetworkSource {
-    pub fn parse(&self) -> Result<HostNetwork, SdkError> {
-        let mut ignored_account = None;
+    pub fn parse(&self) -> Result<SharedNetwork, SdkError> {
         let file = match self {
             Self::Toml(bytes) if bytes.len() > MAX_FILE_BYTES => Err(SdkError::report_malformed(
                 format_args!("network file exceeds the limit of {MAX_FILE_BYTES} bytes"),
             ))?,
             Self::Toml(bytes) => parse_toml(bytes).map_err(NetworkError::Malformed)?,
             Self::Json(text) => {
-                let description: Map<String, Value> = serde_json::from_str(text)?;
-                let endpoint =
-                    description.get("validators").and_then(|list| list.pointer("/0/endpoint"));
-                ignored_account = endpoint.and(description.get("fee_account")).cloned();
-                serde_json::from_value(convert_description(description))?
+                serde_json::from_value(convert_description(serde_json::from_str(text)?))?
             }
         };
-        let network = Arc::new(Network::new(file)?);
-        let untrusted_fee_account = ignored_account
-            .filter(|_| network.get_opening_fee().amount.0 > 0)
-            .and_then(|account| network.parse_address(account.as_str()?).ok());
-        Ok(HostNetwork { network, untrusted_fee_account })
+        Ok(Arc::new(Network::new(file)?))
     }
 }
 
 /// The body of `/v1/network` has an id, decimal strings for integers, and no binary endpoints.
 fn convert_description(mut description: Map<String, Value>) -> Value {
     description.remove("network_id");
-    // The id does not cover the fee, and a gateway can make its body equal to a parsed file.
-    description.remove("fee_account");
     for (list, name, default) in [
         ("validators", "endpoint", String::new()),
         ("gateways", "endpoint", String::new()),
@@ -108,40 +92,5 @@ impl From<&Network> for NetworkSummary {
             gateway_urls: file.gateways.iter().filter_map(|entry| entry.http_url.clone()).collect(),
             indexer_urls: file.indexers.clone(),
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_the_bytes_of_a_network_file_name_a_fee_account() {
-        let load_vectors = |text| serde_json::from_str::<Value>(text).unwrap();
-        let vectors = load_vectors(include_str!("../../../test-vectors/network.json"));
-        let reads = load_vectors(include_str!("../../../test-vectors/reads.json"));
-        let network = Network::from_toml(vectors["network_file"].as_str().unwrap()).unwrap();
-        let mut file = network.get_file().clone();
-        file.fee_account = reads["address"].as_str().map(String::from);
-        let has_fee = |source: NetworkSource| {
-            source.parse().unwrap().network.get_opening_fee().account.is_some()
-        };
-        assert!(has_fee(NetworkSource::Toml(ByteBuf::from(file.to_toml()))));
-        assert!(!has_fee(NetworkSource::Json(serde_json::to_string(&file).unwrap())));
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue: the network id does not cover the fee")]
-    fn known_issue_network_id_does_not_cover_the_fee() {
-        let vectors: Value =
-            serde_json::from_str(include_str!("../../../test-vectors/network.json")).unwrap();
-        let network = Network::from_toml(vectors["network_file"].as_str().unwrap()).unwrap();
-        let mut file = network.get_file().clone();
-        file.fee_account = Some(network.format_address(&Address(file.validators[0].public_key)));
-        assert_ne!(
-            Network::new(file).unwrap().get_id(),
-            network.get_id(),
-            "known issue: the network id does not cover the fee"
-        );
     }
 }

@@ -1,11 +1,13 @@
 //! The routes of one gateway or indexer. Each returns only what validators or the sender have signed.
 
-use quorumpay_driver::{SlotReport, build_read_request, compute_medians, remove_forged_reads};
+use quorumpay_driver::{
+    SlotReport, build_read_request, compute_medians, remove_forged_reads, remove_forged_recipients,
+};
 use quorumpay_http::schema::{self, FieldError};
 use quorumpay_protocol::{
     AccountState, Address, Certificate, CertificateFile, Network, Sequence, Signed, SignedTransfer,
     Slot, ValidatorIndex,
-    message::{ReadReply, ReadRequest, SlotState},
+    message::{ReadReply, ReadRequest, RecipientsReply, SlotState},
     proposal::{AcceptorReport, SignedProposal},
 };
 use quorumpay_wallet_core::{RequestError, verify_slot_report};
@@ -13,8 +15,8 @@ use serde::{Deserialize, de::IgnoredAny};
 
 use crate::transport::{Signer, Transport};
 
-/// The JSON form of an account's state, with three numbers of 20 digits.
-const MAX_STATE_BYTES: usize = 128;
+/// The JSON form of whether an account exists.
+const MAX_FLAG_BYTES: usize = "false,".len();
 /// A signed acceptor state in base64.
 const MAX_ACCEPTOR_STATE_BYTES: usize = 448;
 
@@ -115,17 +117,17 @@ impl Server<'_> {
         self.check_quorum(replies.len()).map(|()| replies)
     }
 
-    pub async fn read_signed_batch(
+    pub async fn read_recipients(
         self,
         request: &ReadRequest,
-    ) -> Result<SignedReads, RequestError> {
+    ) -> Result<Vec<Signed<RecipientsReply>>, RequestError> {
         let body = schema::SignedReadRequest::new(self.0.network, request);
-        let state_count = request.addresses.len() * self.0.network.get_committee().get_size();
-        let max_extra_bytes = self.0.max_extra_bytes + state_count * MAX_STATE_BYTES;
+        let flag_count = request.addresses.len() * self.0.network.get_committee().get_size();
+        let max_extra_bytes = self.0.max_extra_bytes + flag_count * MAX_FLAG_BYTES;
         let transport = Transport { max_extra_bytes, ..self.0 };
-        let body: schema::SignedReads = transport.post_json("signed-reads", body).await?;
-        let mut replies = body.replies.into_iter().map(Signed::from).collect();
-        remove_forged_reads(self.0.network, request, &mut replies);
+        let body: schema::RecipientReads = transport.post_json("recipients", body).await?;
+        let mut replies = body.parse(self.0.network);
+        remove_forged_recipients(self.0.network, request, &mut replies);
         self.check_quorum(replies.len()).map(|()| replies)
     }
 

@@ -28,11 +28,8 @@ pub enum WalletError {
     InvalidRecipient,
     #[error("the memo {:?} is reserved for the opening fee", OpeningFee::MEMO)]
     ReservedMemo,
-    /// The payment's idempotency key can be used again.
-    #[error(
-        "the recipient has no account, and a gateway could have forged the `fee_account` of a \
-         parsed network file; nothing was signed"
-    )]
+    /// Only a failure that release 0.4.0 has stored. The payment's idempotency key can be used again.
+    #[error("an earlier release could not verify the opening fee, and signed nothing; pay again")]
     UntrustedFee,
     /// The wallet has forgotten the payment, so its idempotency key can be used again.
     #[error("the payment was not signed before its timeout, and will not be made: {}", describe_delay(.0))]

@@ -72,7 +72,7 @@ pub(crate) async fn perform_action(
             collect_replies(&network, signer, &client, &state_query, signed_count).await
         }
         Action::ReadRecipients(request) => {
-            ActionResult::ReadRecipients(client.read_signed_batch(request).await)
+            ActionResult::ReadRecipients(client.read_recipients(request).await)
         }
         Action::Deliver { certificates, nonce } => {
             let deliveries =

@@ -134,16 +134,20 @@ class ProxyHandler(BaseHTTPRequestHandler):
     do_GET = do_POST = handle_request  # noqa: N815
 
 
-@pytest.fixture(scope="session")
-def devnet(tmp_path_factory):
+def run_devnet(tmp_path_factory, opening_fee: str):
     binary = os.environ["QUORUMPAY_BINARY"]
     command = [binary, "devnet", "--json", "--directory", tmp_path_factory.mktemp("devnet")]
-    command += ["--opening-fee", "0"]
+    command += ["--opening-fee", opening_fee]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
         try:
             yield Devnet(binary, json.loads(process.stdout.readline()))
         finally:
             process.terminate()
+
+
+@pytest.fixture(scope="session")
+def devnet(tmp_path_factory):
+    yield from run_devnet(tmp_path_factory, "0")
 
 
 @pytest.fixture

@@ -274,7 +274,7 @@ def test_read_of_many_recipients_needs_one_gateway(devnet, open_wallet, payment,
 
     def record_reply(path, forward):
         body = forward()
-        if "signed-reads" in path and "replies" in body:
+        if "recipients" in path and "replies" in body:
             requests.append(path)
         return body
 

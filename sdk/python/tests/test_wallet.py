@@ -12,7 +12,6 @@ from dataclasses import replace
 from functools import partial
 from types import SimpleNamespace
 
-import httpx
 import pytest
 from conftest import BALANCE, TIMEOUT_S, expect_error, sign_payment, wait_until
 
@@ -463,47 +462,6 @@ def test_callback_of_a_receipt_can_call_the_wallet(open_wallet, payment):
         )
         wait_until(lambda: results)
     assert results[0].next_sequence == 1
-
-
-def test_only_the_first_payment_to_an_address_has_a_fee(devnet, open_wallet, payment):
-    client = qp.Client(devnet.build_network_from_bytes(opening_fee="0.000007"))
-    for name, expected_fee in (("first", 7), ("second", 0)):
-        with open_wallet(client=client) as wallet:
-            assert wallet.pay(replace(payment, key=name), TIMEOUT_S).opening_fee == expected_fee
-
-
-def test_recipient_behind_a_full_transfer_is_read_from_the_store(devnet, open_wallet, payment):
-    client = qp.Client(devnet.build_network_from_bytes(opening_fee="0.000007"))
-    other = replace(payment, recipient=devnet.create_address(), amount=1)
-    payments = [replace(other, key=str(index)) for index in range(4096)]
-    with open_wallet(client=client, signer=devnet.create_funded_key(5000)) as wallet:
-        wallet.pay(payment, TIMEOUT_S)
-        wallet.enqueue([*payments, replace(payment, key="last")])
-        assert wallet.synchronize(TIMEOUT_S).proven_balance == 5000 - 4096 - 2 * 107
-
-
-def test_parsed_network_file_refuses_only_what_needs_a_fee(devnet, key, open_wallet, payment):
-    address = devnet.network.format_address(key.public_key)
-    with open_wallet(client=qp.Client(devnet.build_network(opening_fee="0.000007"))) as wallet:
-        refused, paid = wallet.enqueue([payment, replace(payment, key="own", recipient=address)])
-        assert len(paid.result(TIMEOUT_S).certificate.transfer.outputs) == 1
-        for call in (refused.result, partial(wallet.pay, payment)):
-            with pytest.raises(qp.FormatError, match=r"Network\.load"):
-                call(TIMEOUT_S)
-    network = devnet.build_network(opening_fee="0.000007", fee_account=address)
-    with open_wallet(client=qp.Client(network)) as wallet:
-        assert wallet.list_unfinished() == []
-        assert wallet.pay(payment, TIMEOUT_S).certificate.transfer.sequence == 1
-
-
-def test_fee_in_a_gateway_description_is_not_paid(devnet, open_wallet, payment):
-    description = httpx.get(f"{devnet.network.gateway_urls[0]}/v1/network").json()
-    assert description["fee_account"]
-    del description["network_id"]
-    with open_wallet(
-        client=qp.Client(qp.Network(description | {"opening_fee": "0.0009"}))
-    ) as wallet:
-        assert wallet.pay(payment, TIMEOUT_S).opening_fee == 0
 
 
 def test_wallet_pays_after_a_fork_and_after_the_main_thread_ends(devnet, key, payment, tmp_path):

@@ -19,11 +19,7 @@ export class Network {
   /** @internal */
   readonly native: native.Network;
 
-  /**
-   * Takes a parsed network file, or its bytes. For the body of `/v1/network`, also compare `id`.
-   * A wallet pays opening fees only with the file's bytes or text: an object may come from a gateway.
-   * With a parsed file, a payment that needs a fee throws a `FormatError`.
-   */
+  /** Takes a parsed network file, or its bytes. For the body of `/v1/network`, also compare `id`. */
   constructor(description: unknown) {
     const convertValue = (_: string, value: unknown) =>
       typeof value === "bigint" ? Number(value) : value;

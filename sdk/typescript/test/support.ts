@@ -50,13 +50,17 @@ function isStopped(pid: number): boolean {
 }
 
 /** Starts a devnet that ends with the test file. */
-export async function startDevnet() {
+export async function startDevnet(openingFee = "0") {
   const binary = process.env.QUORUMPAY_BINARY;
   assert(binary, "QUORUMPAY_BINARY is not set");
   const directory = mkdtempSync(`${tmpdir()}/quorumpay-`);
-  const child = spawn(binary, ["devnet", "--json", "--opening-fee=0", "--directory", directory], {
-    stdio: ["ignore", "pipe", "inherit"],
-  });
+  const child = spawn(
+    binary,
+    ["devnet", "--json", `--opening-fee=${openingFee}`, "--directory", directory],
+    {
+      stdio: ["ignore", "pipe", "inherit"],
+    },
+  );
   const exit = once(child, "exit");
   after(async () => {
     child.kill();

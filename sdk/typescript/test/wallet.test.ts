@@ -449,17 +449,6 @@ test("signer error fails that payment alone", async (context) => {
   assert.equal((await wallet.pay(payment, WAIT)).certificate.transfer.sequence, 0n);
 });
 
-test("only the first payment to an address has a fee", async (context) => {
-  const { payment, openWallet } = await createFixture(context);
-  const text = readFileSync(devnet.networkPath, "utf8").replace(
-    /^opening_fee.*/m,
-    'opening_fee = "0.000007"',
-  );
-  const wallet = await openWallet({ client: new qp.Client(qp.Network.parse(text)) });
-  assert.equal((await wallet.pay(payment, WAIT)).openingFee, 7n);
-  assert.equal((await wallet.pay({ ...payment, key: "second" }, WAIT)).openingFee, 0n);
-});
-
 test("refusal without a waiting call is listed", async (context) => {
   const { payment, openWallet } = await createFixture(context);
   const first = await openWallet();

@@ -198,3 +198,31 @@ fn pay_and_payroll_add_the_fee_and_show_it_apart() {
     }
     shell.wait_for_balance("alice", 0);
 }
+
+#[test]
+fn altered_network_file_does_not_change_the_fee() {
+    let shell = Shell::start_devnet();
+    shell.create_funded_wallet("alice", 1000);
+    let mallory = shell.create_wallet("mallory");
+    shell.write_file("altered.toml", shell.read_file("devnet/network.toml"));
+    shell.run_command(&format!(
+        "genesis set-fee --network altered.toml --fee-account {mallory} --opening-fee 100"
+    ));
+    for (index, route) in ["", "--direct"].into_iter().enumerate() {
+        let options = format!("--wallet alice --network altered.toml {route}");
+        let [bob, carol] =
+            ["bob", "carol"].map(|name| shell.create_wallet(&format!("{name}-{index}")));
+        let receipt = shell.run_command(&format!("wallet pay --to {bob} --amount 0.99 {options}"));
+        assert_eq!(receipt["opening_fee"], "0.010000");
+        shell.write_file("rows.csv", format!("address,amount\n{carol},0.99\n"));
+        let payroll =
+            format!("wallet payroll rows.csv --run-id run-{index} --expected-total 0.99 {options}");
+        assert_eq!(
+            shell.run_command(&format!("{payroll} --dry-run"))["unpaid_opening_fees"],
+            "0.010000"
+        );
+        assert_eq!(shell.run_command(&format!("{payroll} --yes"))["paid_opening_fees"], "0.010000");
+    }
+    shell.wait_for_balance("alice", 996);
+    shell.wait_for_balance("mallory", 0);
+}

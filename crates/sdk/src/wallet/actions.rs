@@ -44,8 +44,7 @@ pub async fn perform_action(client: &Client, signer: &Signer, action: Action) ->
         }
         Action::QueryState(query) => query_state(client, signer, query).await,
         Action::ReadRecipients(request) => {
-            let replies =
-                client.try_gateways(address, |gateway| gateway.read_signed_batch(request));
+            let replies = client.try_gateways(address, |gateway| gateway.read_recipients(request));
             replies.await.map(|replies| ActionResult::ReadRecipients(Ok(replies)))
         }
         Action::FetchCertificates(sequences) => {

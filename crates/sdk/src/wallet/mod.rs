@@ -104,10 +104,6 @@ impl Wallet {
             || WalletMachine::open(network.clone(), key.clone(), store.clone(), rand::random());
         let mut machine = store.repeat_until_cached(open_machine).await??;
         options.device.map(|device| machine.set_device(device)).transpose()?;
-        // Transfers without their fees cannot be cancelled, and can block the account for hours.
-        if client.untrusted_fee_account.is_some_and(|account| account != signer.get_address()) {
-            machine.refuse_openings();
-        }
         machine.commit_changes()?;
         store.flush_changes().await?;
 

@@ -337,7 +337,7 @@ impl WalletNode {
             }
             Action::ReadRecipients(request) => {
                 let result = ActionResult::ReadRecipients(Err(Failure::Unreachable));
-                (result, vec![Operation::ReadSignedBatch(request)])
+                (result, vec![Operation::ReadRecipients(request)])
             }
             Action::Deliver { certificates, nonce } => {
                 delivery =
@@ -409,7 +409,7 @@ impl WalletNode {
                 self.send_operation(environment, REPEATED_QUERY_ITEM, operation);
                 return Ok(());
             }
-            (ActionResult::ReadRecipients(result), Reply::SignedAccounts(replies)) => {
+            (ActionResult::ReadRecipients(result), Reply::Recipients(replies)) => {
                 *result = Ok(replies)
             }
             (ActionResult::Deliver(_), Reply::Acknowledged) => {

@@ -6,7 +6,7 @@ use quorumpay_driver::{Failure, Outcome, PendingReason, Refusal, SlotReport};
 use quorumpay_protocol::{
     Amount, Certificate, CertificateFile, Sequence, Signature, Signed, SignedTransfer, Slot,
     TransferId, ValidatorIndex,
-    message::{ReadReply, ReadRequest},
+    message::{ReadReply, ReadRequest, RecipientsReply},
     proposal::{AcceptorReport, Proposal},
 };
 
@@ -21,7 +21,7 @@ pub enum Action {
     Sign(TransferId),
     Submit(SignedTransfer),
     QueryState(StateQuery),
-    /// Collect a quorum of signed replies, which show the recipients that need an opening fee.
+    /// Collect a quorum of signed replies, which show the opening fee and the recipients that need it.
     ReadRecipients(ReadRequest),
     /// Hand each certificate to the validators, and then collect signed reads of its sender for the
     /// following sequence, with `nonce`.
@@ -49,7 +49,7 @@ pub enum ActionResult {
         reads: Vec<Signed<ReadReply>>,
         report: SlotReport,
     },
-    ReadRecipients(Result<Vec<Signed<ReadReply>>, Failure>),
+    ReadRecipients(Result<Vec<Signed<RecipientsReply>>, Failure>),
     /// For each certificate, the signed reads of its sender.
     Deliver(Vec<Result<Vec<Signed<ReadReply>>, Failure>>),
     /// The certificates that an indexer has, ascending. It is empty only if every indexer has answered that
@@ -115,7 +115,7 @@ pub enum Obstacle {
     Undelivered(Failure),
     #[error(transparent)]
     Request(RequestError),
-    #[error("cannot read whether the recipients have accounts: {0}")]
+    #[error("cannot read whether the recipients need an opening fee, or its amount: {0}")]
     UnreadRecipients(Failure),
     #[error(
         "sequence {sequence} is used, but no server has returned its certificate ({cause}); if none \

@@ -44,8 +44,8 @@ pub use openings::{VerifiedExistence, verify_existence};
 use pauses::Pauses;
 use provisional::ProvisionalQueue;
 use quorumpay_protocol::{
-    Address, Certificate, CertificateFile, Network, Sequence, SignedTransfer, Slot, Transfer,
-    message::ReadRequest, proposal::Proposal,
+    Address, Certificate, CertificateFile, Network, OpeningFee, Sequence, SignedTransfer, Slot,
+    Transfer, message::ReadRequest, proposal::Proposal,
 };
 use quorumpay_sansio::Backoff;
 use rand::{Rng, SeedableRng};
@@ -111,7 +111,8 @@ pub struct WalletMachine<S> {
     provisional: ProvisionalQueue,
     confirmed_keys: BTreeSet<IdempotencyKey>,
     recipient_reads: RecipientReads,
-    refuses_openings: bool,
+    /// The fee in the latest read of recipients that has proven one.
+    signed_fee: Option<OpeningFee>,
     /// Whether each recipient of the last fee quote has an account. It is never iterated.
     quoted_existence: HashMap<Address, bool>,
     nonce_generator: ChaCha20Rng,
@@ -170,7 +171,7 @@ impl<S: Store> WalletMachine<S> {
             provisional: ProvisionalQueue::default(),
             confirmed_keys: BTreeSet::new(),
             recipient_reads: RecipientReads::default(),
-            refuses_openings: false,
+            signed_fee: None,
             quoted_existence: HashMap::new(),
             nonce_generator: ChaCha20Rng::from_seed(seed),
             restore: if needs_restore { RestoreState::Needed } else { RestoreState::NotNeeded },

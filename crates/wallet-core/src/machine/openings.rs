@@ -1,14 +1,17 @@
 //! The opening fee. A wallet pays it for each recipient unless f + 1 signed reads, or one of its own
 //! certificates, prove that the account exists. Accounts are never deleted, so it stores each such
 //! address for good.
+//!
+//! The amount and the account of the fee are those that f + 1 of the same reads state. The network id does
+//! not cover the fee in the network file, which therefore only shows which payments need no read.
 
 use std::collections::BTreeSet;
 
-use quorumpay_driver::{Failure, remove_forged_reads};
+use quorumpay_driver::{Failure, find_signed_fee, remove_forged_recipients};
 use quorumpay_protocol::{
-    AccountState, Address, Amount, Network, OpeningFee, Output, Outputs, Signed, Transfer,
+    Address, Amount, Network, OpeningFee, Output, Outputs, Signed, Transfer,
     limits::{MAX_OUTPUTS, MAX_SIGNED_READ_ADDRESSES, count_covered_outputs},
-    message::{ReadReply, ReadRequest},
+    message::{ReadRequest, RecipientsReply},
 };
 use rand::Rng;
 
@@ -29,39 +32,37 @@ pub(super) struct RecipientReads {
     halving_count: u32,
 }
 
-/// For each address of a verified read, whether an honest validator has its account.
-pub struct VerifiedExistence(Vec<(Address, bool)>);
+/// The result of a read, as far as f + 1 validators have signed it.
+pub struct VerifiedExistence {
+    /// For each address, whether an honest validator has its account.
+    existence: Vec<(Address, bool)>,
+    /// What an honest validator charges. It is `None` only if every address has an account.
+    opening_fee: Option<OpeningFee>,
+}
 
 /// Fails without a quorum of valid `replies`, so that a gateway cannot cause a fee by withholding some.
 pub fn verify_existence(
     network: &Network,
     request: &ReadRequest,
-    mut replies: Vec<Signed<ReadReply>>,
+    mut replies: Vec<Signed<RecipientsReply>>,
 ) -> Result<VerifiedExistence, Failure> {
     let committee = network.get_committee();
-    remove_forged_reads(network, request, &mut replies);
+    remove_forged_recipients(network, request, &mut replies);
     if replies.len() < committee.get_quorum() {
         return Err(Failure::NoQuorum);
     }
     let is_proven = |index: usize| {
-        let states = replies.iter().map(|reply| reply.body.accounts[index]);
-        states.filter(|state| *state != AccountState::default()).count()
-            > committee.get_max_faulty()
+        replies.iter().filter(|reply| reply.body.exists[index]).count() > committee.get_max_faulty()
     };
-    Ok(VerifiedExistence(request.addresses.iter().copied().zip((0..).map(is_proven)).collect()))
+    let existence = Vec::from_iter(request.addresses.iter().copied().zip((0..).map(is_proven)));
+    let opening_fee = find_signed_fee(network, &replies);
+    if opening_fee.is_none() && existence.iter().any(|(_, exists)| !exists) {
+        return Err(Failure::NoQuorum);
+    }
+    Ok(VerifiedExistence { existence, opening_fee })
 }
 
 impl<S: Store> WalletMachine<S> {
-    /// Ends each unsigned payment to a recipient without an account with [`WalletError::UntrustedFee`]. For a
-    /// network that charges a fee, but whose `fee_account` the caller has removed.
-    pub fn refuse_openings(&mut self) {
-        self.refuses_openings = true;
-    }
-
-    pub(super) fn is_refused_opening(&self, output: &Output) -> bool {
-        self.refuses_openings && self.is_absent(&output.recipient)
-    }
-
     /// Starts a quote of the fees for `recipients`. Returns those that need a signed read,
     /// whose result goes to [`Self::extend_fee_quote`].
     pub fn start_fee_quote(
@@ -80,21 +81,24 @@ impl<S: Store> WalletMachine<S> {
         Ok(unknown)
     }
 
-    /// Returns the addresses of `existence` without an account. Until the next quote, this machine pays
-    /// their fees without another read, even if someone else opens such an account first.
-    pub fn extend_fee_quote(
-        &mut self,
-        VerifiedExistence(existence): VerifiedExistence,
-    ) -> Vec<Address> {
+    /// Returns the addresses in `read` that need a fee. Until the next quote, this machine pays their fees
+    /// without another read, even if someone else opens such an account first.
+    pub fn extend_fee_quote(&mut self, read: VerifiedExistence) -> Vec<Address> {
+        self.signed_fee = read.opening_fee.or(self.signed_fee);
         let mut absent = Vec::new();
-        for (address, exists) in existence {
+        for (address, exists) in read.existence {
             self.quoted_existence.insert(address, exists);
             match exists {
                 true => self.state.record_existing_account(&address),
-                false => absent.push(address),
+                false => absent.extend(self.is_absent(&address).then_some(address)),
             }
         }
         absent
+    }
+
+    /// Returns what this account pays for one opening, as far as the reads have shown.
+    pub fn get_fee_per_opening(&self) -> Amount {
+        self.build_fee_output(1).map_or(Amount::ZERO, |fee| fee.amount)
     }
 
     /// Records that the recipients of the certified `transfer` have accounts.
@@ -139,7 +143,7 @@ impl<S: Store> WalletMachine<S> {
             return Ok(None);
         }
         let (nonce, addresses) = (self.nonce_generator.random(), Vec::from_iter(addresses));
-        let request = ReadRequest::new_partial(nonce, addresses);
+        let request = ReadRequest { nonce, addresses };
         self.recipient_reads.payment_count = Some(payment_count);
         self.in_flight = Some(InFlight::ReadRecipients(request.clone()));
         Ok(Some(Action::ReadRecipients(request)))
@@ -148,11 +152,14 @@ impl<S: Store> WalletMachine<S> {
     pub(super) fn handle_recipient_read(
         &mut self,
         request: ReadRequest,
-        replies: Result<Vec<Signed<ReadReply>>, Failure>,
+        replies: Result<Vec<Signed<RecipientsReply>>, Failure>,
     ) -> Result<(), Obstacle> {
         let results =
             replies.and_then(|replies| verify_existence(&self.network, &request, replies));
-        for (address, exists) in results.map_err(Obstacle::UnreadRecipients)?.0 {
+        let VerifiedExistence { existence, opening_fee } =
+            results.map_err(Obstacle::UnreadRecipients)?;
+        self.signed_fee = opening_fee.or(self.signed_fee);
+        for (address, exists) in existence {
             if exists {
                 self.state.record_existing_account(&address);
             } else {
@@ -181,7 +188,6 @@ impl<S: Store> WalletMachine<S> {
                 || outputs.len() + usize::from(next_fee.is_some()) >= max_output_count
                 // Receipts and histories take a later output with this memo for the fee.
                 || (!outputs.is_empty() && output.memo.as_bytes() == OpeningFee::MEMO.as_bytes())
-                || self.is_refused_opening(output)
                 || self.needs_read(&output.recipient)?
             {
                 break;
@@ -206,20 +212,23 @@ impl<S: Store> WalletMachine<S> {
         payments.take(count).map(|payment| &payment.output)
     }
 
+    /// Returns whether `recipient` needs a fee, which the fee account never does.
     fn is_absent(&self, recipient: &Address) -> bool {
-        self.quoted_existence.get(recipient) == Some(&false)
-            || self.recipient_reads.absent.contains(recipient)
+        (self.quoted_existence.get(recipient) == Some(&false)
+            || self.recipient_reads.absent.contains(recipient))
+            && self.signed_fee.and_then(|fee| fee.account) != Some(*recipient)
     }
 
     fn needs_read(&self, recipient: &Address) -> Result<bool, WalletError> {
+        let unsigned_fee = self.network.get_opening_fee();
         Ok(!self.quoted_existence.contains_key(recipient)
             && !self.recipient_reads.absent.contains(recipient)
-            && (self.refuses_openings
-                || self.build_fee_output(1).is_some_and(|fee| fee.recipient != *recipient))
+            && !unsigned_fee.is_exempt(&self.get_address())
+            && unsigned_fee.account != Some(*recipient)
             && !self.state.is_existing_account(recipient)?)
     }
 
     fn build_fee_output(&self, opening_count: usize) -> Option<Output> {
-        self.network.get_opening_fee().build_output(&self.get_address(), opening_count)
+        self.signed_fee?.build_output(&self.get_address(), opening_count)
     }
 }

@@ -298,18 +298,13 @@ impl<S: Store> WalletMachine<S> {
         }
     }
 
-    /// Refuses the leading payments that exceed `balance`, or whose fee is unknown. A payment that arrived
+    /// Refuses the leading payments that exceed `balance` with their fee. A payment that arrived
     /// during the state query may rely on a later credit, so it waits for the next one.
     fn refuse_unfunded_payments(&mut self, balance: Amount, queue_ends: QueueEnds) {
         while !self.is_queue_blocked() && self.state.get_proposal().is_none() {
             let opening_fee = self.get_next_opening_fee();
-            let lacks_fee = self
-                .iter_next_outputs()
-                .next()
-                .is_some_and(|output| self.is_refused_opening(output));
-            let is_unfunded = |payment: &Payment| {
-                lacks_fee || Some(payment.output.amount) > balance.checked_sub(opening_fee)
-            };
+            let is_unfunded =
+                |payment: &Payment| Some(payment.output.amount) > balance.checked_sub(opening_fee);
             let is_earlier = self.state.get_queue_numbers().start < queue_ends.durable;
             let is_stored = !self.state.get_queue().is_empty();
             let refused = match self.state.get_queue().front() {
@@ -320,10 +315,7 @@ impl<S: Store> WalletMachine<S> {
                 }),
             };
             let Some(payment) = refused else { return };
-            let cause = match lacks_fee {
-                true => FailureCause::UntrustedFee,
-                false => FailureCause::InsufficientFunds { opening_fee, balance },
-            };
+            let cause = FailureCause::InsufficientFunds { opening_fee, balance };
             self.fail_payment(payment, cause, is_stored);
         }
     }

@@ -6,7 +6,7 @@ use quorumpay_client::{Failure, Outcome, PendingReason};
 use quorumpay_protocol::{
     Address, Amount, Certificate, CertificateFile, Memo, Output, Signed, SignedTransfer, Slot,
     Transfer, ValidatorIndex,
-    message::{ReadReply, ReadRequest, Request, Response},
+    message::{ReadReply, ReadRequest, RecipientsReply, Request, Response},
     proposal::{AcceptorReport, Proposal},
     testing::TestNetwork,
 };
@@ -172,7 +172,7 @@ impl Model {
                 ActionResult::QueryState(self.answer_state_query(&state_query))
             }
             Action::ReadRecipients(request) => {
-                ActionResult::ReadRecipients(Ok(self.collect_reads(request)))
+                ActionResult::ReadRecipients(Ok(self.read_recipients(request)))
             }
             Action::Deliver { certificates, nonce } => {
                 let results =
@@ -287,17 +287,23 @@ impl Model {
         address: Address,
         nonce: [u8; 16],
     ) -> Vec<Signed<ReadReply>> {
-        self.collect_reads(ReadRequest { nonce, addresses: vec![address] })
-    }
-
-    pub fn collect_reads(&mut self, request: ReadRequest) -> Vec<Signed<ReadReply>> {
-        let request = Request::Read(request);
+        let request = Request::Read(ReadRequest { nonce, addresses: vec![address] });
         let read_account =
             |index| match self.cluster.send_intercepted_request(index, request.clone()) {
                 Some(Response::Read(reply)) => reply,
                 response => panic!("expected a read from validator {index}, got {response:?}"),
             };
         self.reachable.clone().map(read_account).collect()
+    }
+
+    pub fn read_recipients(&mut self, request: ReadRequest) -> Vec<Signed<RecipientsReply>> {
+        let request = Request::ReadRecipients(request);
+        let read_reply = |index| match self.cluster.send_intercepted_request(index, request.clone())
+        {
+            Some(Response::Recipients(reply)) => reply,
+            response => panic!("expected recipients from validator {index}, got {response:?}"),
+        };
+        self.reachable.clone().map(read_reply).collect()
     }
 
     /// Brings every reachable validator up to date.

@@ -10,7 +10,9 @@ use std::{
     time::Duration,
 };
 
-use quorumpay_protocol::{Amount, message::ReadRequest, testing::TestNetwork};
+use quorumpay_protocol::{
+    Amount, Network, NetworkFile, OpeningFee, message::ReadRequest, testing::TestNetwork,
+};
 use quorumpay_testkit::{Cluster, byzantine::ReadMutation};
 use quorumpay_validator::OpeningAllowance;
 use quorumpay_wallet::*;
@@ -40,6 +42,68 @@ pub fn build_payment_to(recipient: usize, key: &str, units: u64) -> Payment {
 fn list_transfers(model: &Model) -> Vec<(usize, u64)> {
     let parts = model.certified.values().map(|each| each.transfer.split_opening_fee());
     parts.map(|(payments, fee)| (payments.len(), fee.0)).collect()
+}
+
+fn build_fee(units: u64, account: usize) -> OpeningFee {
+    OpeningFee { amount: Amount(units), account: Some(TestNetwork::derive_address(account)) }
+}
+
+#[test]
+fn fee_in_the_network_file_is_not_paid() {
+    for (units, account) in [(90, Some(1)), (90, Some(FEE_ACCOUNT)), (1, Some(1)), (10, None)] {
+        let (mut model, ..) = open_wallet(100);
+        let network = &model.cluster.test.network;
+        let fee_account =
+            account.map(|each| network.format_address(&TestNetwork::derive_address(each)));
+        let file =
+            NetworkFile { opening_fee: Amount(units), fee_account, ..network.get_file().clone() };
+        let (key, store) = (TestNetwork::derive_account_key(0), create_store(KeyOrigin::Generated));
+        let mut machine =
+            WalletMachine::open(Network::new(file).unwrap().into(), key, store, [1; 32]).unwrap();
+        machine
+            .enqueue(&[build_payment_to(10, "a", 1), build_payment_to(FEE_ACCOUNT, "b", 1)])
+            .unwrap();
+        model.run_machine(&mut machine);
+        assert_eq!(list_transfers(&model), [(2, 10)]);
+        let fee = model.certified[&0].transfer.get_outputs().last().unwrap();
+        assert_eq!(fee.recipient, TestNetwork::derive_address(FEE_ACCOUNT));
+    }
+}
+
+#[test]
+fn fee_needs_more_than_f_equal_signed_statements() {
+    let (mut model, ..) = open_wallet(100);
+    let network = model.cluster.test.network.clone();
+    for validator in 0..VALIDATOR_COUNT {
+        let fee = build_fee(50 + validator as u64 / 2, 1);
+        model.cluster.set_mutation(validator, ReadMutation::ReplaceRecipients(false, fee));
+    }
+    let request = ReadRequest { nonce: [1; 16], addresses: vec![TestNetwork::derive_address(10)] };
+    let pairs = model.read_recipients(request.clone());
+    let repeated = [&pairs[..], &pairs[..2]].concat();
+    let mut altered = pairs.clone();
+    altered[2].body.opening_fee = build_fee(50, 1);
+    (0..VALIDATOR_COUNT).for_each(|validator| model.cluster.nodes[validator].interceptor = None);
+    let replayed = model.read_recipients(ReadRequest { nonce: [2; 16], ..request.clone() });
+    let honest = model.read_recipients(request.clone());
+    let verdicts = [pairs, repeated, altered, replayed, honest]
+        .map(|replies| verify_existence(&network, &request, replies).is_ok());
+    assert_eq!(verdicts, [false, false, false, false, true]);
+}
+
+#[test]
+fn wallet_follows_the_validators_through_a_change_of_the_fee() {
+    let (mut model, _, mut machine) = open_wallet(100);
+    for changed_count in 2..4 {
+        for validator in 0..changed_count {
+            let fee = build_fee(20, FEE_ACCOUNT);
+            model.cluster.set_mutation(validator, ReadMutation::ReplaceRecipients(false, fee));
+        }
+        let payment = build_payment_to(10 + changed_count, &changed_count.to_string(), 1);
+        machine.enqueue(&[payment]).unwrap();
+        model.run_machine(&mut machine);
+    }
+    assert_eq!(list_transfers(&model), [(1, 10), (1, 20)]);
 }
 
 #[test]
@@ -128,11 +192,14 @@ fn full_transfer_leaves_an_output_for_the_fee() {
 
 #[test]
 fn liars_neither_cause_nor_prevent_a_fee() {
-    for (recipient, false_balance, expected_fee) in [(1, 0, 0), (10, 5, 10)] {
+    for (recipient, false_existence, expected_fee) in [(1, false, 0), (10, true, 10)] {
         let (mut model, _, mut machine) = open_wallet(100);
         model.set_down_count(2);
         for liar in 0..2 {
-            model.cluster.set_mutation(liar, ReadMutation::ReplaceBalances(Amount(false_balance)));
+            model.cluster.set_mutation(
+                liar,
+                ReadMutation::ReplaceRecipients(false_existence, build_fee(50, 1)),
+            );
         }
         machine.enqueue(&[build_payment_to(recipient, "a", 1)]).unwrap();
         model.run_actions(&mut machine, 1).unwrap();
@@ -176,7 +243,7 @@ fn quote_openings(
     let recipients = accounts.map(TestNetwork::derive_address).collect();
     let request =
         ReadRequest { nonce: [1; 16], addresses: machine.start_fee_quote(recipients).unwrap() };
-    let replies = model.collect_reads(request.clone());
+    let replies = model.read_recipients(request.clone());
     machine
         .extend_fee_quote(verify_existence(machine.get_network(), &request, replies).unwrap())
         .len()

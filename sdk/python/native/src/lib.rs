@@ -34,7 +34,7 @@ fn evaluate_function<'py>(function: Object<'py>) -> PyResult<Object<'py>> {
 }
 
 #[pyclass(frozen)]
-struct Network(sdk::HostNetwork);
+struct Network(sdk::SharedNetwork);
 
 #[pymethods]
 impl Network {
@@ -47,7 +47,7 @@ impl Network {
         let (python, function) = (function.py(), parse_argument::<NetworkFunction>(&function)?);
         Ok(pythonize(
             python,
-            &python.detach(|| function.evaluate(&self.0.network)).map_err(convert_error)?,
+            &python.detach(|| function.evaluate(&self.0)).map_err(convert_error)?,
         )?)
     }
 }

@@ -28,11 +28,7 @@ class Network:
     indexer_urls: list[str]
 
     def __init__(self, description: Mapping[str, Any] | bytes) -> None:
-        """Takes a network file, parsed or not. For the body of `/v1/network`, also compare `id`.
-
-        A wallet pays opening fees only with the file's bytes: a mapping may come from a gateway.
-        With a parsed file, a payment that needs a fee raises `FormatError`.
-        """
+        """Takes a network file, parsed or not. For the body of `/v1/network`, also compare `id`."""
         self._description = description
         if isinstance(description, bytes):
             self._native = call_native(_native.Network, {"toml": description})

@@ -25,7 +25,7 @@ pub fn evaluate_function(call: JsValue) -> Result<JsValue, JsValue> {
 }
 
 #[wasm_bindgen]
-pub struct Network(sdk::HostNetwork);
+pub struct Network(sdk::SharedNetwork);
 
 #[wasm_bindgen]
 impl Network {
@@ -36,7 +36,7 @@ impl Network {
 
     #[wasm_bindgen(js_name = evaluateFunction)]
     pub fn evaluate_function(&self, call: JsValue) -> Result<JsValue, JsValue> {
-        let value = parse_argument::<NetworkFunction>(call)?.evaluate(&self.0.network);
+        let value = parse_argument::<NetworkFunction>(call)?.evaluate(&self.0);
         Ok(value.map_err(convert_error)?.serialize(&SERIALIZER)?)
     }
 }

@@ -45,8 +45,8 @@ pub(super) fn quote_opening_fees(
     while !reader.unread.is_empty() {
         let results = session.retry_on_routes(async |client| {
             let read_batch = async |addresses| {
-                let request = ReadRequest::new_partial(rand::random(), addresses);
-                let replies = client.read_signed_batch(request.clone()).await?;
+                let request = ReadRequest { nonce: rand::random(), addresses };
+                let replies = client.read_recipients(request.clone()).await?;
                 verify_existence(&session.network, &request, replies)
             };
             reader.run_round(read_batch).await
@@ -55,8 +55,7 @@ pub(super) fn quote_opening_fees(
             absent.extend(machine.extend_fee_quote(existence));
         }
     }
-    let fee = session.network.get_opening_fee().build_output(&machine.get_address(), 1);
-    Ok(FeeQuote { absent, fee_per_opening: fee.map_or(Amount::ZERO, |fee| fee.amount) })
+    Ok(FeeQuote { absent, fee_per_opening: machine.get_fee_per_opening() })
 }
 
 /// Reads in rounds. The reads of a round share the link, so `concurrency` doubles only if that would
