@@ -17,3 +17,5 @@ does not apply. Each line therefore also states whether the volume was another f
 
 **Still open.** A container accepts a bare mount point on a third file system, which it cannot tell from an empty replacement there:
 `known_issue_container_accepts_a_bare_mount_point_outside_the_file_system_of_the_key`.
+
+[history-store-identity.md](history-store-identity.md) replaces this mechanism.

@@ -33,3 +33,5 @@ An id alone would accept the original of a log that was copied to its volume. Th
 
 **Failed attempt.** A first start refused a log whose journal was modified before that of the indexes, since each start of 0.3.0 writes the log last. The expected failure's assertion
 then held. But an intact store was refused after a copy that had written `log` first: `old_store_opens_after_a_copy_that_has_written_the_log_before_the_indexes`.
+
+[history-store-identity.md](history-store-identity.md) replaces this mechanism.

@@ -42,3 +42,5 @@ it has stored every record, and its operator has chosen when to delete them.
 **Cost.** A validator whose only consumer is filtered fills its disk, like one without any. So the finder's script no longer finishes its load.
 If its only consumer is an unfiltered indexer of 0.3.0, it prunes nothing until that is upgraded. The upgrade steps therefore put these indexers first, so a network that follows them never waits.
 In the other order, the half of the volume that 0.3.0 kept free is the margin, and the log names the cause. An unfiltered indexer sends one more request every 2 s to each source.
+
+[history-store-identity.md](history-store-identity.md) replaces this mechanism.

@@ -11,3 +11,5 @@
 **Test.** `marker_is_updated_without_free_space_in_the_data_directory`.
 
 **Cost.** None. The first start of 0.4.0 still needs one free block in `data`.
+
+[history-store-identity.md](history-store-identity.md) replaces this mechanism.

@@ -11,3 +11,5 @@
 **Test.** `refusal_of_a_restored_log_names_each_file_to_delete`.
 
 **Cost.** None.
+
+[history-store-identity.md](history-store-identity.md) replaces this mechanism.

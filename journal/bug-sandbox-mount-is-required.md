@@ -11,3 +11,5 @@
 **Tests.** `bind_mount_of_a_sandbox_is_not_required` and `mount_that_contains_the_key_is_not_required`.
 
 **Cost.** None. A container's other bind mounts still count, so a start on its host with the same paths takes the removal of their lines.
+
+[history-store-identity.md](history-store-identity.md) replaces this mechanism.

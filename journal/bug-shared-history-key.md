@@ -18,3 +18,5 @@ Before those acknowledgments, the validator receives the same requests as from o
 **Rejected.** A lock on the key file misses a copied key, and refuses two exporters that read different validators. A position for each connection would stop pruning for ever after a reconnection.
 
 **Cost.** After one of the processes is retired, pruning waits until the validator restarts.
+
+[history-store-identity.md](history-store-identity.md) replaces this mechanism.

@@ -11,3 +11,5 @@
 **Test.** `concurrent_starts_with_one_key_list_all_mount_points`.
 
 **Cost.** A start waits for another one's update of the list.
+
+[history-store-identity.md](history-store-identity.md) replaces this mechanism.

@@ -17,3 +17,5 @@ Storing the directory's marker there was rejected. It would refuse an emptied di
 
 **Still open.** A start is not protected unless an earlier one had the volume and could write beside its key: `known_issue_exporter_without_its_volume_acknowledges_records`.
 The process then has no state outside the volume, and the inputs of a first start that needs no volume. The systemd units cover that case.
+
+[history-store-identity.md](history-store-identity.md) replaces this mechanism.

@@ -12,3 +12,5 @@ An unmount of all of `data` needs [another check](bug-start-without-a-history-vo
 **Test.** `start_without_the_volume_of_the_log_is_refused`.
 
 **Cost.** Starting anew takes an empty `data`, not only empty `log` and `indexes`.
+
+[history-store-identity.md](history-store-identity.md) replaces this mechanism.

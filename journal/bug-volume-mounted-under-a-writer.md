@@ -11,3 +11,5 @@
 **Test.** `volume_that_is_mounted_under_a_running_writer_is_required`.
 
 **Cost.** A running writer also refuses a copy on a listed, bare mount point until its line is removed.
+
+[history-store-identity.md](history-store-identity.md) replaces this mechanism.

@@ -11,3 +11,5 @@
 **Test.** `volume_that_contains_a_link_is_required`.
 
 **Cost.** None.
+
+[history-store-identity.md](history-store-identity.md) replaces this mechanism.

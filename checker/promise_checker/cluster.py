@@ -129,6 +129,7 @@ class Cluster:
         self.get_config_path(name).write_text(EXPORTER_CONFIG.format(validator=validator))
         with self.get_config_path("indexer-0").open("a") as file:
             file.write(f'\n[[exports]]\nlocation = "../{name}/store"\n')
+        await self.initialize_store(name)
         key_path = self.directory / name / "exporter.key"
         return str(
             (await self.run_command("delegation", "keygen", "--key", key_path))["public_key"]
@@ -148,13 +149,19 @@ class Cluster:
     def get_indexer_url(self, name: str) -> str:
         return f"http://{tomllib.loads(self.get_config_path(name).read_text())['http']['listen']}"
 
-    def add_indexer(self, name: str, source: int) -> None:
+    async def initialize_store(self, name: str) -> None:
+        """Creates the store of an exporter or indexer."""
+        role = name.partition("-")[0]
+        await self.run_command(role, "init", "--config", self.get_config_path(name))
+
+    async def add_indexer(self, name: str, source: int) -> None:
         """Starts an empty indexer that follows only validator `source`."""
         ignored = shutil.ignore_patterns("data", "output.log")
         shutil.copytree(self.directory / "indexer-0", self.directory / name, ignore=ignored)
         path = self.get_config_path(name)
         text = LOOPBACK_ADDRESS.sub(lambda _: reserve_address(), path.read_text())
         path.write_text(f"sources = [{source}]\n{text}")
+        await self.initialize_store(name)
         self.start_process(name)
 
     def start_misconfigured(self, name: str, directory_key: str) -> None:

@@ -143,6 +143,8 @@ class FaultInjector:
             case "wipe":
                 shutil.rmtree(data)
                 data.mkdir()
+                if name.startswith("indexer"):
+                    await self.cluster.initialize_store(name)
             case "rollback":
                 # Unlike `validator restore`, this does not tell the validator of the rollback.
                 shutil.rmtree(data)

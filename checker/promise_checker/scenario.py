@@ -164,7 +164,7 @@ class Scenario:
     async def read_statement_dates(self) -> None:
         """Reads dates from the indexer of the run, and from one that starts after all payments."""
         honest = set(self.record.network.validators) - self.record.liars
-        self.cluster.add_indexer("indexer-1", source=max(honest))
+        await self.cluster.add_indexer("indexer-1", source=max(honest))
         new_indexer = IndexerReader(self.client, "indexer-1")
         for address in self.addresses:
             if not await wait_until(functools.partial(new_indexer.read_counts, address)):

@@ -9,7 +9,7 @@
 mod checkpoints;
 mod config;
 mod health;
-mod mount_points;
+mod identity;
 mod records;
 mod segment;
 mod server;
@@ -19,7 +19,7 @@ mod verify;
 mod volume;
 
 pub use config::Config;
-pub use mount_points::check_mount_points;
+pub use identity::initialize_store;
 pub use segment::{InvalidSegment, SegmentStore};
 pub use server::{run, run_export};
 pub use source::Source;

@@ -20,6 +20,7 @@ use crate::{
         Activity::{RecordDownload, SegmentUpload},
         Health,
     },
+    identity::{acknowledge_records, load_version},
     segment::Segment,
 };
 
@@ -43,10 +44,15 @@ pub(crate) async fn export_records(
     let mut previous_number = free_number.checked_sub(1);
     *next_number = free_number.max(*next_number);
     let (start, omitted) = last.map(|last| (last.compute_end(), last.omitted)).unwrap_or_default();
+    let mut version = health.watch_step(RecordDownload, load_version(&store.objects)).await?;
+    // A store that the validator refuses gets no segment.
+    source.send_acknowledgment(version, None).await?;
     // The position may have another meaning in a rebuilt archive.
     let list = source.list_records(start.position, 0).await?;
     if list.start == start {
-        source.acknowledge_records(start.position).await?;
+        let acknowledgment =
+            acknowledge_records(source, &store.objects, &mut version, start.position);
+        health.watch_step(RecordDownload, acknowledgment).await?;
         if list.archive_end == start.position {
             // An upload that was reported as failed has succeeded.
             health.record_success(SegmentUpload);
@@ -61,9 +67,11 @@ pub(crate) async fn export_records(
             health.watch_step(SegmentUpload, creation).await?;
             previous_number = Some(*next_number);
             *next_number += 1;
-            health.record_success(SegmentUpload);
             counter!("quorumpay_exporter_records_total").increment(record_count as u64);
-            source.acknowledge_records(end.position).await?;
+            let acknowledgment =
+                acknowledge_records(source, &store.objects, &mut version, end.position);
+            health.watch_step(SegmentUpload, acknowledgment).await?;
+            health.record_success(SegmentUpload);
         }
     };
     let segment = Segment::new(*source.network.get_id(), start);

@@ -16,7 +16,7 @@ use quorumpay_storage::{Magic, decode_envelope, encode_envelope};
 use crate::{DataLayout, ObjectStore};
 
 const MAGIC: Magic = *b"QPXS";
-const DIRECTORY: &str = "records";
+pub(crate) const DIRECTORY: &str = "records";
 /// The name of a group is padded with zeros.
 pub(crate) const LAYOUT: DataLayout = DataLayout { directory: DIRECTORY, name_prefix: "0" };
 /// Segments of one subdirectory. A year at the peak rate has 17 million, so no listing is long.

@@ -15,9 +15,10 @@ use quorumpay_service::{
 use tokio::time::sleep_until;
 
 use crate::{
-    Config, ObjectStore, SegmentStore, Source, check_mount_points,
+    Config, ObjectStore, SegmentStore, Source,
     checkpoints::export_checkpoints,
     health::{Activity, Health},
+    identity::{check_directory, load_version},
     records::export_records,
     segment::LAYOUT,
 };
@@ -49,8 +50,8 @@ pub fn run(config: &Config) -> Result<()> {
 pub async fn run_export(config: &Config, readiness: Readiness) -> Result<Infallible> {
     let network = config.load_network()?.into();
     let key = load_key_file(&config.key).context("configuration key `key`")?;
-    check_mount_points(&config.key, config.store.get_directory())?;
-    let objects = ObjectStore::open_or_create(&config.store, LAYOUT, &config.key)
+    check_directory(&config.store)?;
+    let objects = ObjectStore::open_or_create(&config.store, LAYOUT)
         .context("configuration table `store`")?;
     let (store, health) = (SegmentStore { objects, network }, Health::new(readiness));
     counter!("quorumpay_exporter_records_total").increment(0);
@@ -66,6 +67,7 @@ pub async fn run_export(config: &Config, readiness: Readiness) -> Result<Infalli
     };
     let (interval_s, mut pending) = (config.get_checkpoint_interval_s(), None);
     let run_checkpoint_session = async || {
+        load_version(&store.objects).await?;
         export_checkpoints(
             &connect_source().await?,
             &store.objects,

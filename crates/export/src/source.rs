@@ -5,7 +5,8 @@ use std::{sync::Arc, time::Duration};
 use anyhow::{Context, Result, bail, ensure};
 use quorumpay_client::ValidatorConnection;
 use quorumpay_protocol::{
-    ArchivePosition, CheckpointRank, EncodedRecord, Network, RecordId,
+    Acknowledgment, ArchivePosition, CheckpointRank, EncodedRecord, Network, RecordId,
+    StoreVersion,
     checkpoint::{Checkpoint, CheckpointCertificate, Chunk, Row},
     limits::MAX_LIST_LENGTH,
     message::{RecordIds, Rejection, Request, Response},
@@ -66,9 +67,13 @@ impl Source {
         spawn_blocking(verify).await?
     }
 
-    /// Lets the validator prune the records before `end`.
-    pub(crate) async fn acknowledge_records(&self, end: ArchivePosition) -> Result<()> {
-        self.send_request(Request::AcknowledgeRecords(end)).await.map(drop)
+    pub(crate) async fn send_acknowledgment(
+        &self,
+        version: StoreVersion,
+        end: Option<ArchivePosition>,
+    ) -> Result<()> {
+        let acknowledgment = Acknowledgment { version, end, is_filtered: false };
+        self.send_request(Request::Acknowledge(acknowledgment)).await.map(drop)
     }
 
     pub async fn fetch_newest_checkpoint(&self) -> Result<Option<CheckpointCertificate>> {

@@ -61,7 +61,7 @@ impl StoreConfig {
     }
 
     /// Returns `location`, unless it is a bucket.
-    pub fn get_directory(&self) -> Option<PathBuf> {
+    pub(crate) fn get_directory(&self) -> Option<PathBuf> {
         (!self.location.contains("://")).then(|| self.location.as_str().into())
     }
 
@@ -122,12 +122,8 @@ pub struct ObjectStore {
 
 impl ObjectStore {
     /// Opens the store for a writer. A new directory is private to its owner and group, and its parent
-    /// must exist, so that an unmounted volume is noticed. Its mount point is listed beside `key_path`.
-    pub fn open_or_create(
-        config: &StoreConfig,
-        layout: DataLayout,
-        key_path: &Path,
-    ) -> Result<Self> {
+    /// must exist, so that an unmounted volume is noticed.
+    pub fn open_or_create(config: &StoreConfig, layout: DataLayout) -> Result<Self> {
         let location = &config.location;
         if !location.contains("://") {
             if !Path::new(location).exists() {
@@ -139,7 +135,7 @@ impl ObjectStore {
         }
         let store = Self::open(config)?;
         let volume = store.get_directory().map(|location| {
-            let mut volume = VolumeBinding::new(location, layout, key_path.into());
+            let mut volume = VolumeBinding::new(location, layout);
             // A full disk must not fail the start. `bind_volume` repeats this, and reports the error.
             volume.bind_directory().ok();
             Arc::new(Mutex::new(volume))
@@ -175,6 +171,11 @@ impl ObjectStore {
     /// Fails if the data that was just written may be in another directory than the bound one.
     async fn confirm_data(&self) -> Result<()> {
         self.access_volume(|volume| volume.check_markers().map(|()| volume.has_data = true)).await
+    }
+
+    /// Fails if the store is another directory than the bound one or its copy.
+    pub(crate) async fn check_volume(&self) -> Result<()> {
+        self.access_volume(VolumeBinding::check_markers).await
     }
 
     async fn access_volume(&self, operation: fn(&mut VolumeBinding) -> Result<()>) -> Result<()> {
@@ -248,7 +249,7 @@ impl ObjectStore {
 
     async fn put_object(&self, name: &str, payload: PutPayload, mode: PutMode) -> Result<()> {
         // The library would create the directory again, on whatever volume is there now.
-        self.access_volume(|volume| volume.check_markers()).await?;
+        self.check_volume().await?;
         let result = self.objects.put_opts(&name.into(), payload, mode.into()).await;
         result.map(drop).with_context(|| self.describe_failure("write", name))
     }

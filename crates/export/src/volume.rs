@@ -14,8 +14,6 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 
-use crate::check_mount_points;
-
 /// Query engines ignore a name that starts with an underscore.
 const MARKER_PREFIX: &str = "_volume-";
 
@@ -35,8 +33,6 @@ pub(crate) struct VolumeBinding {
     location: PathBuf,
     directory: PathBuf,
     data_prefix: &'static str,
-    /// The mount point of each bound directory is listed beside this file.
-    key_path: PathBuf,
     /// `None` until the first binding.
     marker: Option<PathBuf>,
     /// Tells the bound directory from a copy, and identifies it after a cleanup has deleted its marker.
@@ -46,17 +42,9 @@ pub(crate) struct VolumeBinding {
 }
 
 impl VolumeBinding {
-    pub fn new(location: PathBuf, layout: DataLayout, key_path: PathBuf) -> Self {
+    pub fn new(location: PathBuf, layout: DataLayout) -> Self {
         let (directory, data_prefix) = (location.join(layout.directory), layout.name_prefix);
-        Self {
-            location,
-            directory,
-            data_prefix,
-            key_path,
-            marker: None,
-            directory_id: None,
-            has_data: false,
-        }
+        Self { location, directory, data_prefix, marker: None, directory_id: None, has_data: false }
     }
 
     /// Binds the directory that is present, or fails if another one is bound. Only a directory with data
@@ -110,9 +98,8 @@ impl VolumeBinding {
         if old_marker.is_none() && !self.directory.try_exists()? {
             fs::create_dir(&self.directory)?;
         }
+        // A volume that is mounted after this read has another `directory_id`, and so is bound again.
         let directory_id = self.read_directory_id();
-        // A volume that is mounted after this check has another `directory_id`, and so is bound again.
-        check_mount_points(&self.key_path, [self.directory.clone()])?;
         let path = self.directory.join(format!("{MARKER_PREFIX}{:016x}", rand::random::<u64>()));
         match old_marker {
             Some(old_path) => fs::rename(old_path, &path)?,
@@ -146,8 +133,7 @@ mod tests {
     fn create_binding(location: &TempDir) -> VolumeBinding {
         fs::create_dir_all(location.path().join("records/0")).unwrap();
         let layout = DataLayout { directory: "records", name_prefix: "0" };
-        let mut binding =
-            VolumeBinding::new(location.path().into(), layout, location.path().join("a.key"));
+        let mut binding = VolumeBinding::new(location.path().into(), layout);
         binding.bind_directory().unwrap();
         binding
     }

@@ -27,6 +27,7 @@ use tokio::{
 };
 
 use crate::{
+    acknowledgment::{Outcome, acknowledge_records},
     ingest::{IngestJob, IngestResult},
     resubmission::{Confirmations, ConnectionId},
     sources::Sources,
@@ -69,7 +70,7 @@ enum Event {
     Connected(ValidatorIndex, Option<ValidatorConnection>),
     /// The response to a fetch of the chunk, or to a list request if there is no chunk.
     Response(ValidatorIndex, Option<Chunk>, Box<Result<Response, SourceError>>),
-    Acknowledged,
+    Acknowledged(ValidatorIndex, Option<ConnectionId>, Result<Outcome, StoreError>),
     Ingested(Result<IngestResult, StoreError>),
 }
 
@@ -93,7 +94,11 @@ struct Link {
     backoff: BackoffTimer,
     attempt: Attempt,
     saved_cursor: ArchiveCursor,
-    acknowledgment_time: Duration,
+    /// When the next acknowledgment may start. `None` while one is in progress.
+    acknowledgment_time: Option<Duration>,
+    /// The last position that the source has accepted, and the connection. Its restart forgets the position.
+    acknowledged: Option<(ArchivePosition, Option<ConnectionId>)>,
+    is_store_refused: bool,
     lag_gauge: Gauge,
     error_counter: Counter,
 }
@@ -130,7 +135,9 @@ impl Follower {
                 backoff: BackoffTimer::new(FAULT_BACKOFF),
                 attempt: Attempt::Ended,
                 saved_cursor: sources.store.get_log().load_source_cursor(source)?,
-                acknowledgment_time: Duration::ZERO,
+                acknowledgment_time: Some(Duration::ZERO),
+                acknowledged: None,
+                is_store_refused: false,
                 lag_gauge: gauge!("quorumpay_indexer_lag_records", &labels),
                 error_counter: counter!("quorumpay_indexer_source_errors_total", &labels),
             };
@@ -263,7 +270,9 @@ impl Follower {
                     (None, _) => self.archives.handle_list_failure(source),
                 }
             }
-            Event::Acknowledged => {}
+            Event::Acknowledged(source, connection_id, result) => {
+                self.finish_acknowledgment(now, source, connection_id, result?)
+            }
             Event::Ingested(result) => self.finish_job(now, result?),
         }
         self.execute_effects();
@@ -303,18 +312,41 @@ impl Follower {
         list_start: ArchiveCursor,
     ) {
         let is_covered = list_start == self.archives.get_listing(source).get_covered_cursor();
-        let link = self.get_link(source);
+        let (store, link) = (self.sources.store.clone(), self.get_link(source));
+        let (end, connection_id) = (list_start.position, link.connection_id);
         if is_covered
-            && now >= link.acknowledgment_time
+            && link.acknowledged != Some((end, connection_id))
             && let Some(connection) = link.connection.clone()
+            && link.acknowledgment_time.take_if(|time| now >= *time).is_some()
         {
-            link.acknowledgment_time = now + ACKNOWLEDGMENT_INTERVAL;
-            let is_filtered = self.sources.store.is_filtered();
             self.tasks.push(Box::pin(async move {
-                let exchange = send_acknowledgment(&connection, list_start.position, is_filtered);
-                timeout(REQUEST_TIMEOUT, exchange).await.ok();
-                Event::Acknowledged
+                let result = acknowledge_records(&store, source, &connection, end).await;
+                Event::Acknowledged(source, connection_id, result)
             }));
+        }
+    }
+
+    /// A refusal does not affect the readiness, because any faulty source can send one.
+    fn finish_acknowledgment(
+        &mut self,
+        now: Duration,
+        source: ValidatorIndex,
+        connection_id: Option<ConnectionId>,
+        outcome: Outcome,
+    ) {
+        let link = self.get_link(source);
+        link.acknowledgment_time = Some(now + ACKNOWLEDGMENT_INTERVAL);
+        match outcome {
+            Outcome::Accepted(end) => {
+                (link.acknowledged, link.is_store_refused) = (Some((end, connection_id)), false)
+            }
+            Outcome::Refused => {
+                link.error_counter.increment(1);
+                if !mem::replace(&mut link.is_store_refused, true) {
+                    tracing::error!(%source, "pruning waits for another store: {}", Rejection::WrongStore);
+                }
+            }
+            Outcome::Ignored => {}
         }
     }
 
@@ -420,18 +452,6 @@ fn build_follower_config(source_count: usize) -> FollowerConfig {
         max_hedge_delay: MAX_HEDGE_DELAY,
         fault_backoff: FAULT_BACKOFF,
     }
-}
-
-async fn send_acknowledgment(
-    connection: &ValidatorConnection,
-    end: ArchivePosition,
-    is_filtered: bool,
-) -> Result<(), ConnectionError> {
-    if !is_filtered {
-        // It takes effect before admission, and so also if the response is a rejection.
-        connection.send_request(Request::DECLARE_UNFILTERED).await?;
-    }
-    connection.send_request(Request::AcknowledgeRecords(end)).await.map(drop)
 }
 
 #[cfg(test)]

@@ -9,6 +9,7 @@
 //! Archives order and group the same transfers differently. The store gives each slot one position,
 //! in the order of arrival, and shows it only once it is durable. A cursor is such a position.
 
+mod acknowledgment;
 mod backfill;
 mod checkpoint_download;
 mod client;
@@ -30,5 +31,5 @@ mod vote_time;
 pub use client::{ClientError, IndexerClient};
 pub use config::Config;
 pub use http::access::Credential;
-pub use server::{Indexer, run};
+pub use server::{Indexer, initialize_store, run};
 pub use vote_time::compute_vote_time;

@@ -4,7 +4,7 @@ use std::{net::SocketAddr, num::NonZeroUsize, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use quorumpay_client::DelegateCredential;
-use quorumpay_export::{ObjectStore, StoreConfig, check_mount_points};
+use quorumpay_export::ObjectStore;
 use quorumpay_http::HttpListener;
 use quorumpay_protocol::{Network, ValidatorIndex};
 use quorumpay_service::{
@@ -24,7 +24,7 @@ use crate::{
     resubmission::{BacklogSettler, Resubmitter},
     retention::Retention,
     sources::Sources,
-    store::{HistoryStore, StoreError, count_store_descriptors},
+    store::{HistoryStore, OpenMode, StoreError, count_store_descriptors},
 };
 
 /// Verification and duplicate detection take under two cores at the peak rate. The other threads
@@ -61,6 +61,22 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     result
 }
 
+/// Creates an empty store. With `is_adoption`, it gives an existing store a new identity instead.
+pub fn initialize_store(
+    config: &Config,
+    network: &Network,
+    is_adoption: bool,
+) -> anyhow::Result<()> {
+    let mode = if is_adoption { OpenMode::Adopt } else { OpenMode::Create };
+    open_store(config, network, mode).map(drop)
+}
+
+fn open_store(config: &Config, network: &Network, mode: OpenMode) -> anyhow::Result<HistoryStore> {
+    HistoryStore::open(config, *network.get_id(), config.parse_filter(network)?, mode).with_context(
+        || format!("cannot open {} (`data_directory`)", config.data_directory.display()),
+    )
+}
+
 /// A running indexer. Dropping it aborts its tasks.
 pub struct Indexer {
     address: SocketAddr,
@@ -81,13 +97,7 @@ impl Indexer {
             .context("configuration key `key`")?;
         let validators = config.list_sources(network.get_committee())?;
         let access = AccessPolicy::load(config, *network.get_id())?;
-        let filter = config.parse_filter(&network)?;
-        let parquet_directory = config.parquet.as_ref().and_then(StoreConfig::get_directory);
-        let log_directory = config.data_directory.join("log");
-        check_mount_points(&config.key, parquet_directory.into_iter().chain([log_directory]))?;
-        let store = HistoryStore::open(config, *network.get_id(), filter).with_context(|| {
-            format!("cannot open {} (`data_directory`)", config.data_directory.display())
-        })?;
+        let store = open_store(config, &network, OpenMode::Run)?;
         let (store, draining) = (Arc::new(store), CancellationToken::new());
         let sources = Arc::new(Sources::new(
             network.clone(),
@@ -143,7 +153,7 @@ fn start_tasks(
     metrics::counter!("quorumpay_indexer_parquet_errors_total").increment(0);
     metrics::gauge!("quorumpay_indexer_overdue_records").set(0);
     if let Some(parquet) = &config.parquet {
-        let objects = ObjectStore::open_or_create(parquet, LAYOUT, &config.key)
+        let objects = ObjectStore::open_or_create(parquet, LAYOUT)
             .context("configuration table `parquet`")?;
         let (network, store) = (sources.network.clone(), sources.store.clone());
         let interval = config.get_parquet_interval();

@@ -70,6 +70,7 @@ impl Request {
             | Self::FetchChunk { .. }
             | Self::GetPadding { .. }
             | Self::AcknowledgeRecords(_)
+            | Self::Acknowledge(_)
             | Self::Repair(_)
             | Self::Propose(_)
             | Self::DoubleSigning(_) => RequestClass::Query,
@@ -128,6 +129,7 @@ fn estimate_reply_cost(request: &Request) -> usize {
         | Request::GetDelegation { .. }
         | Request::ListCheckpoints
         | Request::AcknowledgeRecords(_)
+        | Request::Acknowledge(_)
         | Request::GetCheckpointProgress
         | Request::AdvanceCheckpoint(_)
         | Request::Sync(_)

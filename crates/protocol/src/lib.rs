@@ -7,6 +7,7 @@
 
 pub mod access;
 mod account;
+mod acknowledgment;
 mod amount;
 mod batch;
 mod certificate;
@@ -44,6 +45,7 @@ mod vote;
 mod vote_list;
 
 pub use account::{AccountState, Address, AddressError, AddressPrefix};
+pub use acknowledgment::{Acknowledgment, StoreId, StoreVersion};
 pub use amount::{Amount, AmountError};
 pub use batch::{Batch, BatchTree, HintedBatch, PartialBatch};
 pub use certificate::{Certificate, CertificateFile, FinalityProof, PaymentCertificate};

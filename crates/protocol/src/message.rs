@@ -9,9 +9,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountState, Address, Amount, Announcement, ArchivePosition, Batch, BatchCertificate,
-    Certificate, CheckpointRank, Domain, EncodedRecord, EquivocationProof, Hash, HintedBatch,
-    Incarnation, IndexSet, LockPosition, OpeningFee, PartialBatch, PaymentCertificate,
+    AccountState, Acknowledgment, Address, Amount, Announcement, ArchivePosition, Batch,
+    BatchCertificate, Certificate, CheckpointRank, Domain, EncodedRecord, EquivocationProof, Hash,
+    HintedBatch, Incarnation, IndexSet, LockPosition, OpeningFee, PartialBatch, PaymentCertificate,
     PrefixedBatch, RecordId, Signed, SignedTransfer, Slot, StateRoot, Statement, Vote,
     access::{AccessError, Delegation, SlotQuery},
     checkpoint::{
@@ -132,8 +132,8 @@ pub enum Request {
     ListCheckpoints,
     /// Reads one chunk of the checkpoint with `root`. Answered by [`Response::Chunk`].
     FetchChunk { root: StateRoot, index: u32 },
-    /// States that the client has durably stored the archive's records before this position. It has an
-    /// effect only from a key in the validator's `history_keys`. Answered by [`Response::Done`].
+    /// The [`Self::Acknowledge`] of release 0.4.0. It names no store, and so has no effect. Answered by
+    /// [`Response::Done`].
     AcknowledgeRecords(ArchivePosition),
     /// Answered by [`Response::CheckpointProgress`].
     GetCheckpointProgress,
@@ -150,6 +150,8 @@ pub enum Request {
     ReadRecipients(ReadRequest),
     /// Measures the client's link. Answered by [`Response::Padding`] with this many KiB.
     GetPadding { size_kib: u8 },
+    /// Accepted from the validator's `history_keys` only. Answered by [`Response::Done`].
+    Acknowledge(Acknowledgment),
 }
 
 impl Request {
@@ -157,9 +159,6 @@ impl Request {
     pub const PROPOSAL_PROBE: Self = Self::QuerySlots(Vec::new());
     /// Has a listed gateway's deferred requests answered with `overloaded`. It has no effect in release 0.3.0.
     pub const CANCEL_DEFERRED: Self = Self::SubmitProofs(Vec::new());
-    /// States that an indexer stores the transfers of all accounts. Without it, an acknowledgment that
-    /// follows [`Self::Authorize`] alone permits no pruning. It has no effect in release 0.3.0.
-    pub const DECLARE_UNFILTERED: Self = Self::FetchCompactRecords(Vec::new());
 
     /// Returns the transfers of a vote request. Those of a `PrefixedVote` may have truncated addresses.
     pub fn get_batch(&self) -> Option<&Arc<Batch>> {
@@ -303,6 +302,11 @@ pub enum Rejection {
     UnresolvedPrefix,
     #[error("the chunk is not part of the checkpoint that the validator is receiving")]
     InvalidChunk,
+    #[error(
+        "the validator has accepted another store with this key, or a later copy of this one; mount \
+         that store, give each store its own key, or run `init --adopt` if that store is lost"
+    )]
+    WrongStore,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -6,7 +6,7 @@
 
 mod admin;
 mod config;
-mod consumer_position;
+mod consumer;
 mod directories;
 mod disks;
 mod lost_files;
@@ -24,7 +24,7 @@ pub use admin::{
     restore_backup,
 };
 pub use config::{Config, PublicKey, choose_worker_count};
-pub use consumer_position::ConsumerPosition;
+pub use consumer::Consumer;
 pub use disks::{Directory, Disks, OpenError};
 pub use lost_files::FileLoss;
 pub use machine::{

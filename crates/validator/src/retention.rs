@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use quorumpay_ledger::{CheckpointTable, CoveredPrefix};
 use quorumpay_storage::{Archive, ArchiveReader, Disk, StorageError};
 
-use crate::{ConsumerPosition, Settings};
+use crate::{Consumer, Settings};
 
 /// Pruning leaves the archives within this fraction of their limit.
 const SEGMENTS_PER_LIMIT: u64 = 32;
@@ -56,7 +56,7 @@ pub enum PruningWait {
 pub(crate) const HISTORY_ADVICE: &str = "records are deleted only after an exporter or indexer in \
     `history_keys` has stored them, or if `archive_limit_bytes` is set";
 const UNFILTERED_CONSUMER: &str =
-    "an exporter, or an indexer of 0.4.0 or later without `accounts`, in `history_keys`";
+    "an exporter, or an indexer without `accounts`, in `history_keys`";
 
 #[derive(Default)]
 struct Bounds {
@@ -67,7 +67,7 @@ struct Bounds {
     snapshot_record_count: u64,
     /// The entries of the lock archive to which the snapshot may refer.
     snapshot_locks: Range<u64>,
-    consumers: Vec<(String, ConsumerPosition)>,
+    consumers: Vec<Arc<Consumer>>,
     has_warned: bool,
 }
 
@@ -75,7 +75,7 @@ impl Bounds {
     /// Returns the end of the prefix that the consumers permit to prune, and the name of the slowest.
     fn find_slowest_consumer(&self, has_explicit_limit: bool) -> Option<(u64, &str)> {
         let consumers = Vec::from_iter(
-            self.consumers.iter().map(|(name, position)| (position.get_acknowledgment(), &**name)),
+            self.consumers.iter().map(|each| (each.get_stored_prefix(), each.get_name())),
         );
         let positions = consumers.iter().map(|(last, name)| (last.end.0, *name));
         let are_all_filtered = consumers.iter().all(|(last, _)| last.is_filtered);
@@ -116,11 +116,11 @@ impl Retention {
         Ok(retention)
     }
 
-    /// Keeps every record from the returned position, which starts at 0.
-    pub fn add_consumer(&self, name: impl Into<String>) -> ConsumerPosition {
-        let position = ConsumerPosition::default();
-        self.bounds.lock().consumers.push((name.into(), position.clone()));
-        position
+    /// Keeps every record that the consumer with the key `name` has not acknowledged.
+    pub fn add_consumer(&self, name: &str) -> Result<Arc<Consumer>, StorageError> {
+        let consumer = Arc::new(Consumer::open(self.disk.clone(), name)?);
+        self.bounds.lock().consumers.push(consumer.clone());
+        Ok(consumer)
     }
 
     /// Takes the checkpoints of a durable state, and the size of a checkpoint of that state.
@@ -161,6 +161,8 @@ impl Retention {
 
     /// Deletes the oldest segment, or several small ones, if that is necessary and allowed. Returns whether it did.
     pub fn prune_segment(&self) -> Result<bool, StorageError> {
+        let consumers = self.bounds.lock().consumers.clone();
+        consumers.iter().for_each(|consumer| consumer.save_version());
         // The tag makes a start refuse an older snapshot, which may refer to the pruned entries.
         let locks = self.bounds.lock().snapshot_locks.clone();
         if self.locks.prune(locks.start, locks.end)? {

@@ -141,6 +141,7 @@ impl Generator<'_> {
             | Request::Sync(_)
             | Request::FetchChunk { .. }
             | Request::AcknowledgeRecords(_)
+            | Request::Acknowledge(_)
             | Request::Repair(_)
             | Request::Authorize(_)
             | Request::GetDelegation { .. } => self.generate_rejection(),

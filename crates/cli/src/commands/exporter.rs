@@ -2,12 +2,16 @@
 
 use std::{fmt::Write, path::PathBuf};
 
-use quorumpay_export::{Config, Discontinuity, ExportSummary, verify_export};
+use quorumpay_export::{Config, Discontinuity, ExportSummary, initialize_store, verify_export};
+use serde_json::json;
+use tokio::runtime::Runtime;
 
 use crate::{console::Console, error::CommandResult};
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
+    /// Create the store, once, before the first start.
+    Init(InitArguments),
     /// Copy a validator's records and checkpoints to a directory or an S3-compatible store.
     Run(ConfigArgument),
     /// Verify every exported record and checkpoint, and list where records may be missing.
@@ -21,8 +25,31 @@ pub struct ConfigArgument {
     config: PathBuf,
 }
 
+#[derive(clap::Args)]
+pub struct InitArguments {
+    /// The configuration file.
+    #[arg(long, value_name = "FILE")]
+    pub config: PathBuf,
+    /// Keep the existing store, which precedes release 0.5.0, or replaces one that is lost for good.
+    #[arg(long)]
+    pub adopt: bool,
+}
+
+impl InitArguments {
+    pub fn print_result(&self, console: Console, location: &str) -> CommandResult {
+        let verb = if self.adopt { "adopted" } else { "created" };
+        let result = json!({ "location": location, "is_adopted": self.adopt });
+        Ok(console.print_result(&result, format!("{verb} the store {location}"))?)
+    }
+}
+
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     match arguments {
+        Arguments::Init(arguments) => {
+            let config = Config::load(&arguments.config)?;
+            Runtime::new()?.block_on(initialize_store(&config, arguments.adopt))?;
+            arguments.print_result(console, &config.store.location)
+        }
         Arguments::Run(argument) => Ok(quorumpay_export::run(&Config::load(&argument.config)?)?),
         Arguments::Verify(argument) => {
             let summary = verify_export(&Config::load(&argument.config)?)?;

@@ -80,7 +80,7 @@ impl Command {
             Self::Relay(arguments) => relay::run(arguments),
             Self::Validator(arguments) => validator::run(arguments, console),
             Self::Gateway(arguments) => gateway::run(arguments),
-            Self::Indexer(arguments) => indexer::run(arguments),
+            Self::Indexer(arguments) => indexer::run(arguments, console),
             Self::Exporter(arguments) => exporter::run(arguments, console),
             Self::Wallet(arguments) => wallet::run(arguments, console),
             Self::Certificate(arguments) => certificate::run(arguments, console),

@@ -60,6 +60,7 @@ async fn merchant_guide_runs_with_a_private_indexer() {
     wait_until(async || fetch_status().await.is_none().then_some(())).await;
     let config = shell.read_file(path).replace("public = true", "public = false");
     shell.write_file(path, config.replace("\"data\"", "\"private-data\""));
+    shell.run_command(&format!("indexer init --config {path}"));
     let _indexer = shell.spawn_command(&format!("indexer --config {path}"));
     assert_eq!(wait_until(fetch_status).await, 401);
     run_page("guides/merchant.md", &shell);

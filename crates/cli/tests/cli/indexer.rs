@@ -96,6 +96,15 @@ pub async fn restart_indexer(indexer: &Process, configure: impl FnOnce(&mut Conf
     indexer.start().unwrap();
 }
 
+/// Restarts `indexer` with a new, empty store.
+pub async fn reset_indexer(indexer: &Process) {
+    restart_indexer(indexer, |config| {
+        fs::remove_dir_all(&config.data_directory).unwrap();
+        indexer.initialize_store().unwrap();
+    })
+    .await;
+}
+
 /// Has every sender pay the merchant twice in its transfer `sequence`, and returns those payments.
 async fn pay_merchant(test: &TestCluster, sequence: u64) -> Vec<([u8; 32], u16)> {
     let client = test.connect_client(Route::Gateways);

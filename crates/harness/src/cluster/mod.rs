@@ -160,6 +160,9 @@ impl LocalCluster {
             _ports: ports,
             _lock: lock,
         };
+        for index in 0..cluster.options.indexer_count {
+            cluster.get_process(ProcessId::indexer(index)).initialize_store()?;
+        }
         cluster.processes.iter().try_for_each(Process::start)?;
         cluster.wait_until_ready().await?;
         Ok(cluster)

@@ -87,6 +87,18 @@ impl Process {
         self.state.lock().child.as_ref().map(Child::id)
     }
 
+    /// Creates the store of an indexer that is down, or adopts the one of an earlier run.
+    pub fn initialize_store(&self) -> Result<()> {
+        let has_store = self.setup.directory.join(DATA_DIRECTORY_NAME).join("log/version").exists();
+        let mut command = Command::new(&self.executable);
+        command.args(["indexer", "init", "--config"]).arg(self.setup.get_config_path());
+        command.args(has_store.then_some("--adopt")).stdout(Stdio::null()).stderr(Stdio::piped());
+        let output = spawn_child(&mut command)?.wait_with_output()?;
+        let message = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success(), "cannot initialize {}: {message}", self.id);
+        Ok(())
+    }
+
     /// Starts the process, which must be down. It does not wait for readiness.
     pub fn start(&self) -> Result<()> {
         self.start_command(Command::new(&self.executable))

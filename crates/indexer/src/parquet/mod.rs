@@ -65,6 +65,9 @@ impl ParquetWriter {
         let (mut start, mut end) = self.load_progress().await?;
         let file_starts = self.scan_partitions(start).await?;
         loop {
+            if start > 0 && !self.store.get_log().load_has_parquet()? {
+                self.store.run_blocking(|store| store.get_log().save_has_parquet(true)).await?;
+            }
             self.written_count.send_replace(start);
             let log_end = self.store.run_blocking(HistoryStore::get_record_numbers).await?.end;
             let next_start = file_starts.range(start + 1..).next().filter(|next| **next <= log_end);
@@ -109,6 +112,11 @@ impl ParquetWriter {
                     "{location} has files in {partition}, and no {PROGRESS_NAME}; choose an empty `location`"
                 );
             }
+            ensure!(
+                !log.load_has_parquet()?,
+                "{location} lacks the earlier files and {PROGRESS_NAME}; mount its volume, or run \
+                 `quorumpay indexer init --adopt` to continue in an empty `location`"
+            );
             let progress = (log_start.get_record_count(), log_start);
             return self.save_progress(progress).await.map(|()| progress);
         };

@@ -30,35 +30,40 @@ pub enum StoreError {
     MissingPayment(Position),
     #[error(
         "the store is corrupt: {path} is damaged in the commit at byte {offset}; restore a copy of \
-         `data_directory`, or start with an empty one"
+         `data_directory`, or initialize an empty one"
     )]
     DamagedJournal { path: PathBuf, offset: usize },
     #[error(
         "the store is corrupt: the log has lost the synced record {0}; restore a copy of \
-         `data_directory`, or start with an empty one. If this is a copy of a running indexer, \
+         `data_directory`, or initialize an empty one. If this is a copy of a running indexer, \
          delete its `log/synced_end`"
     )]
     LostRecord(u64),
     #[error(
         "the store is corrupt: the log starts at record {start}, but {deleted_count} records are \
          deleted, as in a copy of a running indexer with `retention_s`; restore a copy of a stopped \
-         one, or start with an empty `data_directory`"
+         one, or initialize an empty `data_directory`"
     )]
     LostExpiry { deleted_count: u64, start: u64 },
-    #[error("{0} is absent or empty; mount its volume, or start with an empty `data_directory`")]
+    #[error(
+        "{0} is absent or empty; mount its volume, or run `quorumpay indexer init` with an empty \
+         `data_directory`"
+    )]
     AbsentLog(PathBuf),
     #[error(
-        "`log` is not the one that the previous start used; mount its volume, or delete `log_created` \
-         and `indexes` to continue with this log"
+        "`log` has no store id; mount its volume, or run `quorumpay indexer init --adopt` if it \
+         precedes release 0.5.0"
     )]
-    ReplacedLog,
+    Unidentified,
+    #[error("the store exists; add `--adopt` if it precedes release 0.5.0, or replaces another")]
+    Exists,
     #[error("{0} is neither a directory nor a link to one; mount its volume, or remove it")]
     NotDirectory(PathBuf),
     #[error("files in {0} have been deleted or replaced")]
     RemovedFiles(PathBuf),
     #[error(
         "the store is corrupt: {0} is missing, incomplete or damaged; restore a copy of \
-         `data_directory`, or start with an empty one"
+         `data_directory`, or initialize an empty one"
     )]
     DamagedFile(PathBuf),
     #[error("`indexes` is damaged, or has a format version before 4")]
@@ -66,7 +71,7 @@ pub enum StoreError {
     #[error("the store is corrupt: {0}")]
     Corrupt(String),
     #[error(
-        "the store has skipped the transfers of an account that `accounts` now includes; start with an \
+        "the store has skipped the transfers of an account that `accounts` now includes; initialize an \
          empty `data_directory`"
     )]
     WiderFilter,

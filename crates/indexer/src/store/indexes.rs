@@ -193,7 +193,7 @@ mod tests {
     use super::*;
     use crate::{
         Config,
-        store::{HistoryStore, RecordOrigin},
+        store::{RecordOrigin, tests::open_or_create_store},
     };
 
     fn copy_directory(source: &Path, destination: &Path) {
@@ -210,7 +210,7 @@ mod tests {
         let http = HttpConfig::new(([127, 0, 0, 1], 0).into());
         let mut config = Config::new("".into(), "".into(), data.clone(), http);
         config.buffered_payments = 1.try_into().ok();
-        let open_store = || HistoryStore::open(&config, *keys.network.get_id(), Default::default());
+        let open_store = || open_or_create_store(&config, *keys.network.get_id());
         let transfers = [0, 1].map(|sequence| keys.sign_transfer(0, sequence, &[(1, 1)]));
         for (transfer, copy) in transfers.iter().zip([&old, &new]) {
             let record = keys.certify_batch(std::slice::from_ref(transfer));

@@ -16,10 +16,10 @@ mod counts;
 mod cursor;
 mod error;
 mod filter;
+mod identity;
 mod indexes;
 mod journal;
 mod log;
-mod log_marker;
 mod lookups;
 mod manifests;
 mod options;
@@ -56,6 +56,7 @@ pub use self::{
     comparison::RecordOrigin,
     error::{CursorError, QueryError, StoreError},
     filter::AccountFilter,
+    identity::OpenMode,
     log::{AccountGap, Comparison, Payment},
     lookups::TransferView,
     options::count_store_descriptors,
@@ -65,7 +66,6 @@ use self::{
     error::Result,
     indexes::Indexes,
     log::{LogEntry, RecordLog},
-    log_marker::{LogMarker, check_log_presence},
     manifests::{has_database, list_database_entries},
     options::ExpiryFilter,
     position::Position,
@@ -134,20 +134,29 @@ impl Drop for Writer {
 }
 
 impl HistoryStore {
-    /// Opens or creates the store, and indexes the part of the log after the last checkpoint.
-    pub fn open(config: &Config, network_id: NetworkId, filter: AccountFilter) -> Result<Self> {
+    /// Opens the store, and indexes the part of the log after the last checkpoint.
+    pub fn open(
+        config: &Config,
+        network_id: NetworkId,
+        filter: AccountFilter,
+        mode: OpenMode,
+    ) -> Result<Self> {
         let directory = &config.data_directory;
+        if !has_database(&directory.join("log"))?
+            && (mode != OpenMode::Create || has_database(&directory.join("indexes"))?)
+        {
+            return Err(StoreError::AbsentLog(directory.join("log")));
+        }
         DirBuilder::new().recursive(true).mode(DIRECTORY_MODE).create(directory)?;
         let (disk, lock) = (OsDisk::open(directory)?, FileLock::acquire(directory)?);
-        check_log_presence(directory)?;
         // The indexes have four entries for each transfer, and the log one for each account.
         let (cache_bytes, expiry) = (config.get_cache_bytes() / 4, ExpiryFilter::default());
         let open_log = |path: &Path| RecordLog::open(path, network_id, cache_bytes, expiry.clone());
         let open_indexes = |path: &Path| Indexes::open(path, 3 * cache_bytes, &expiry);
         let log = open_database(&disk, directory, "log", open_log)?;
-        let marker = LogMarker::verify_log(&disk, &log)?;
-        // Releases before 0.4.0 write no marker, and the rebuild deletes their only reference to the log.
-        if marker.is_first_start()
+        let old_id = log.check_store_id(mode)?;
+        // The rebuild of outdated indexes deletes their only reference to the log.
+        if mode == OpenMode::Adopt
             && let Some(checkpoint) = Indexes::read_outdated_checkpoint(&directory.join("indexes"))
         {
             find_replay_start(&log, checkpoint)?;
@@ -170,7 +179,7 @@ impl HistoryStore {
         if !store.filter.is_subset(&store.log.load_metadata(FILTER_KEY)?) {
             return Err(StoreError::WiderFilter);
         }
-        store.log.save_metadata(FILTER_KEY, &store.filter)?;
+        store.log.save_gap_metadata(FILTER_KEY, &store.filter)?;
         let comparison = store.log.load_comparison()?;
         if store.filter.0.is_some() && comparison.incomplete_account_count > 0 {
             // A new source may bring missing payments that `find_gap_fill` cannot recognize.
@@ -192,7 +201,10 @@ impl HistoryStore {
             store.index_entries(&mut writer, &[entry], end)?;
         }
         store.log.confirm_end(writer.end)?;
-        marker.save_marker(&disk, &store.log)?;
+        if mode != OpenMode::Run {
+            store.log.assign_store_id(old_id, config.parquet.is_some())?;
+        }
+        store.log.flush_gaps()?;
         *store.writer.lock() = Some(writer);
         Ok(store)
     }
@@ -493,7 +505,15 @@ pub(crate) mod tests {
     pub fn open_network_store(directory: &Path, network_id: NetworkId) -> Arc<HistoryStore> {
         let http = HttpConfig::new(([127, 0, 0, 1], 0).into());
         let config = Config::new("".into(), "".into(), directory.into(), http);
-        HistoryStore::open(&config, network_id, AccountFilter(None)).unwrap().into()
+        open_or_create_store(&config, network_id).unwrap().into()
+    }
+
+    pub fn open_or_create_store(config: &Config, network_id: NetworkId) -> Result<HistoryStore> {
+        let open = |mode| HistoryStore::open(config, network_id, AccountFilter(None), mode);
+        match open(OpenMode::Run) {
+            Err(StoreError::AbsentLog(_) | StoreError::Unidentified) => open(OpenMode::Create),
+            result => result,
+        }
     }
 
     /// Commits a batch of 8 transfers, and then its 254 proper subsets. Returns the number of stored ids.

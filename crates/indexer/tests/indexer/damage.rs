@@ -4,7 +4,6 @@ use std::{
     fs,
     os::unix::fs::{PermissionsExt, symlink},
     path::{Path, PathBuf},
-    process::Command,
 };
 
 use itertools::Itertools;
@@ -32,7 +31,7 @@ async fn write_journal(fixture: &mut Fixture) -> (PathBuf, Vec<u8>, Vec<usize>) 
     (path, bytes, ends)
 }
 
-fn assert_is_refused(fixture: &Fixture, expected: &str) {
+pub fn assert_is_refused(fixture: &Fixture, expected: &str) {
     let message = format!("{:#}", fixture.open_indexer().err().expect("the store is refused"));
     assert!(message.contains(expected), "{message}");
 }
@@ -234,6 +233,7 @@ async fn databases_are_created_and_rebuilt_on_their_own_volumes() {
         fs::create_dir_all(volume.join("lost+found")).unwrap();
         symlink(volume, link).unwrap();
     }
+    fixture.initialize_store(false).unwrap();
     fixture.restart_indexer();
     fixture.publish_entries(0, [fixture.certify_payments([1])]).await;
     fixture.stop_indexer().await;
@@ -341,23 +341,6 @@ async fn lost_journal_with_the_only_copy_of_an_earlier_payroll_is_refused() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn start_without_the_volume_of_the_log_is_refused() {
-    let mut fixture = Fixture::start();
-    fixture.publish_entries(0, [fixture.certify_payments([1])]).await;
-    fixture.archives[0].lock().is_rejecting = true;
-    // The indexes may be unmounted too, and a store of an earlier release has no marker.
-    for name in ["indexes", "log_created"] {
-        fixture.stop_indexer().await;
-        fixture.swap_volume("data/log");
-        fs::rename(fixture.config.data_directory.join(name), fixture.get_path(name)).unwrap();
-        (0..2).for_each(|_| assert_is_refused(&fixture, "mount its volume"));
-        fixture.swap_volume("data/log");
-        fixture.restart_indexer();
-        assert_eq!(fixture.read_feed(None).await.0, [1]);
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "known issue: damage in the last commit is taken for a torn write")]
 async fn known_issue_damaged_last_commit_is_dropped_without_a_synced_end() {
     let mut fixture = Fixture::start();
@@ -399,103 +382,4 @@ async fn dangling_link_to_the_indexes_is_named_in_the_error() {
     fs::remove_dir_all(fixture.get_path("data/indexes")).unwrap();
     symlink(fixture.get_path("absent"), fixture.get_path("data/indexes")).unwrap();
     assert_is_refused(&fixture, "indexes is neither a directory nor a link to one");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn earlier_log_on_the_mount_point_is_refused() {
-    let mut fixture = Fixture::start();
-    // The earlier log has more starts than the one on the volume.
-    fixture.stop_indexer().await;
-    fixture.restart_indexer();
-    fixture.stop_indexer().await;
-    fixture.swap_volume("data/log");
-    fs::remove_dir_all(&fixture.config.data_directory).unwrap();
-    fixture.restart_indexer();
-    write_journal(&mut fixture).await;
-    fixture.swap_volume("data/log");
-    (0..2).for_each(|_| assert_is_refused(&fixture, "mount its volume"));
-    fixture.swap_volume("data/log");
-    fixture.restart_indexer();
-    assert_eq!(fixture.read_feed(None).await.0, [1, 2, 3]);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a start without a marker accepts any log")]
-async fn known_issue_first_start_after_an_upgrade_accepts_an_earlier_log() {
-    let mut fixture = Fixture::start();
-    fixture.stop_indexer().await;
-    fixture.swap_volume("data/log");
-    fs::remove_dir_all(&fixture.config.data_directory).unwrap();
-    fixture.restart_indexer();
-    write_journal(&mut fixture).await;
-    fixture.swap_volume("data/log");
-    // Releases before 0.4.0 write no marker.
-    fs::remove_file(fixture.get_path("data/log_created")).unwrap();
-    assert!(
-        fixture.open_indexer().is_err(),
-        "known issue: a start without a marker accepts any log"
-    );
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn copy_of_the_log_from_before_the_last_start_needs_the_deletion_of_the_marker() {
-    let mut fixture = Fixture::start();
-    write_journal(&mut fixture).await;
-    let paths = ["data/log", "hidden"].map(|name| fixture.get_path(name));
-    assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
-    // The second iteration refuses the log that the first one has replaced.
-    for _ in 0..2 {
-        fixture.restart_indexer();
-        assert_eq!(fixture.read_feed(None).await.0, [1, 2, 3]);
-        fixture.stop_indexer().await;
-        fixture.swap_volume("data/log");
-        (0..2).for_each(|_| assert_is_refused(&fixture, "delete `log_created`"));
-        fs::remove_file(fixture.get_path("data/log_created")).unwrap();
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn log_is_accepted_with_an_outdated_or_damaged_marker() {
-    let mut fixture = Fixture::start();
-    write_journal(&mut fixture).await;
-    let path = fixture.get_path("data/log_created");
-    let outdated = fs::read(&path).unwrap();
-    for contents in [&outdated[..], &outdated, &outdated, &outdated[1..], &[]] {
-        fs::write(&path, contents).unwrap();
-        fixture.restart_indexer();
-        assert_eq!(fixture.read_feed(None).await.0, [1, 2, 3]);
-        fixture.stop_indexer().await;
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn marker_is_updated_without_free_space_in_the_data_directory() {
-    let mut fixture = Fixture::start();
-    write_journal(&mut fixture).await;
-    let path = fixture.get_path("data/log_created");
-    let outdated = fs::read(&path).unwrap();
-    symlink("/dev/full", path.with_extension("tmp")).unwrap();
-    fixture.restart_indexer();
-    assert_eq!(fixture.read_feed(None).await.0, [1, 2, 3]);
-    assert_ne!(fs::read(&path).unwrap(), outdated);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn refusal_of_a_restored_log_names_each_file_to_delete() {
-    let mut fixture = Fixture::start();
-    fixture.stop_indexer().await;
-    let paths = ["data/log", "hidden"].map(|name| fixture.get_path(name));
-    assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
-    fixture.restart_indexer();
-    // This exceeds `buffered_payments`, so the indexes are flushed.
-    fixture.append_payments(0..20);
-    fixture.wait_for_credits(20, 0).await;
-    fixture.stop_indexer().await;
-    fixture.swap_volume("data/log");
-    assert_is_refused(&fixture, "delete `log_created` and `indexes`");
-    fs::remove_file(fixture.get_path("data/log_created")).unwrap();
-    assert_is_refused(&fixture, "delete `indexes`");
-    fs::remove_dir_all(fixture.get_path("data/indexes")).unwrap();
-    fixture.restart_indexer();
-    fixture.wait_for_credits(20, 0).await;
 }

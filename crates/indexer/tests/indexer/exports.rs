@@ -3,7 +3,7 @@
 use std::{fs, net::TcpListener, path::PathBuf};
 
 use futures::FutureExt;
-use quorumpay_export::{ExportSummary, StoreConfig, verify_export};
+use quorumpay_export::{ExportSummary, StoreConfig, initialize_store, run_export, verify_export};
 use quorumpay_protocol::{CheckpointRank, message::Rejection};
 use quorumpay_service::Readiness;
 use tokio::task::spawn_blocking;
@@ -96,15 +96,6 @@ async fn exporter_repeats_the_records_of_a_damaged_last_segment() {
     (0..4).for_each(|source| fixture.prune_archive(source, 10));
     fixture.restart_indexer();
     fixture.wait_for_credits(10, 0).await;
-}
-
-/// After a delegation, a validator takes an acknowledgment for that of an indexer with `accounts`.
-#[tokio::test(flavor = "multi_thread")]
-async fn exporter_presents_no_delegation_although_its_key_has_one() {
-    let fixture = export_payments().await;
-    fixture.archives[0].lock().delegation_expiry = 0;
-    fixture.export_archive().await;
-    assert_eq!(fixture.archives[0].lock().delegation_expiry, 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -236,6 +227,7 @@ async fn refused_checkpoint_repeats_no_chunk_and_is_replaced_by_the_next_one() {
     let get_path = |transfer_count: u64, name: &str| {
         fixture.get_path(&format!("export/checkpoints/{transfer_count:020}/{name}"))
     };
+    fixture.create_export().await;
     fs::create_dir_all(get_path(9, "certificate")).unwrap();
     fixture
         .run_exporter(async |readiness| {
@@ -291,11 +283,13 @@ async fn unmount_is_noticed_after_an_earlier_start_on_the_mount_point() {
             fixture.archives[0].lock().entries.extend(entries);
         };
         append_payments(0..early_count);
+        fixture.create_export().await;
         fixture
             .run_exporter(async |readiness| wait_for_export(&readiness, early_count).await)
             .await;
         fixture.swap_volume("export");
         append_payments(early_count..count);
+        fixture.create_export().await;
         fixture
             .run_exporter(async |readiness| {
                 wait_for_export(&readiness, count).await;
@@ -319,6 +313,7 @@ async fn export_continues_on_a_volume_that_is_mounted_before_the_first_segment()
     let fixture = export_payments().await;
     fixture.archives[0].lock().checkpoint = None;
     fixture.swap_volume("export");
+    fixture.create_export().await;
     fixture.archives[0].lock().is_rejecting = true;
     fixture
         .run_exporter(async |readiness| {
@@ -333,40 +328,30 @@ async fn export_continues_on_a_volume_that_is_mounted_before_the_first_segment()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn start_is_refused_without_a_volume_that_an_earlier_start_has_listed() {
-    let mut fixture = crate::parquet::configure_parquet().await;
+async fn exporter_without_its_volume_neither_starts_nor_adopts() {
+    let fixture = export_payments().await;
     let config = fixture.build_exporter_config();
-    fs::remove_dir_all(&fixture.config.data_directory).unwrap();
-    for (name, key) in
-        [("data", &fixture.config.key), ("parquet", &fixture.config.key), ("export", &config.key)]
-    {
-        fs::create_dir(fixture.get_path(name)).unwrap();
-        let mount_point = fixture.get_path(name).canonicalize().unwrap();
-        fs::write(key.with_added_extension("mounts"), mount_point.to_str().unwrap()).unwrap();
-        let error = match name {
-            "export" => quorumpay_export::run_export(&config, Readiness::new())
-                .now_or_never()
-                .and_then(Result::err),
-            _ => fixture.open_indexer().err(),
-        };
-        let message = format!("{:#}", error.expect("the start is refused"));
-        assert!(message.contains(&format!("{name} is no longer a mount point")), "{message}");
-        assert_eq!(fs::read_dir(mount_point).unwrap().count(), 0);
-        fs::remove_file(key.with_added_extension("mounts")).unwrap();
+    for name in ["export", "export/records"] {
+        fixture.swap_volume(name);
+        let Err(error) = run_export(&config, Readiness::new()).now_or_never().unwrap();
+        assert!(error.to_string().contains("mount its volume"), "{error:#}");
+        initialize_store(&config, true).await.unwrap_err();
+        assert_eq!(fs::read_dir(fixture.get_path(name)).unwrap().count(), 0);
+        fixture.swap_volume(name);
     }
-    fixture.restart_indexer();
 }
 
-/// No start has listed the mount point, as with a key in a read-only directory.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: an export starts on a mount point")]
-async fn known_issue_exporter_without_its_volume_acknowledges_records() {
+async fn export_of_release_0_4_needs_an_adoption_that_replaces_no_other_store() {
     let fixture = export_payments().await;
-    fixture.swap_volume("export");
+    let config = fixture.build_exporter_config();
+    let other = fixture.archives[0].lock().last_acknowledgment.unwrap().version;
+    fs::remove_file(fixture.get_path("export/records/_store")).unwrap();
+    let error = initialize_store(&config, false).await.unwrap_err();
+    assert!(error.to_string().contains("add `--adopt`"), "{error:#}");
+    initialize_store(&config, true).await.unwrap();
     fixture.append_payments(9..10);
     fixture.export_archive().await;
-    fixture.swap_volume("export");
-    assert!(get_segment_path(&fixture, 2).exists());
-    let is_on_volume = get_segment_path(&fixture, 3).exists();
-    assert!(is_on_volume, "known issue: an export starts on a mount point");
+    assert_eq!(read_summary(&fixture).await.transfer_count, 10);
+    assert!(!fixture.archives[0].lock().last_acknowledgment.unwrap().version.can_follow(other));
 }

@@ -6,6 +6,7 @@ mod clocks;
 mod damage;
 mod exports;
 mod gaps;
+mod identity;
 mod parquet;
 mod reference;
 mod restart;

@@ -58,6 +58,24 @@ async fn staged_file_of_an_interrupted_write_is_removed() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn empty_location_after_a_restart_gets_files_only_after_an_adoption() {
+    let mut fixture = configure_parquet().await;
+    write_payments(&mut fixture, 0..1).await;
+    // The second run ends after the first has stored that the location has files.
+    write_payments(&mut fixture, 1..2).await;
+    fixture.swap_volume("parquet");
+    fixture.config.retention_s = 1.try_into().ok();
+    fixture.append_payments(2..3);
+    fixture.restart_indexer();
+    fixture.wait_for_credits(3, 0).await;
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    assert!(!fixture.get_path("parquet/_progress").exists());
+    fixture.stop_indexer().await;
+    fixture.initialize_store(true).unwrap();
+    write_payments(&mut fixture, 3..4).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn delayed_write_of_an_old_progress_repeats_no_row() {
     let mut fixture = configure_parquet().await;
     write_payments(&mut fixture, 0..1).await;

@@ -37,7 +37,7 @@ async fn cursor_of_a_lost_history_is_refused() {
     fixture.stop_indexer().await;
     // The old indexes are put beside a new log.
     fixture.swap_volume("data/indexes");
-    fs::remove_dir_all(&fixture.config.data_directory).unwrap();
+    fixture.reset_store();
     fixture.archives[0].lock().entries.clear();
     fixture.restart_indexer();
     fixture.stop_indexer().await;
@@ -45,7 +45,7 @@ async fn cursor_of_a_lost_history_is_refused() {
     let message = format!("{:#}", fixture.open_indexer().err().unwrap());
     assert!(message.contains("delete `indexes`"), "{message}");
 
-    fs::remove_dir_all(&fixture.config.data_directory).unwrap();
+    fixture.reset_store();
     fixture.restart_indexer();
     fixture.publish_entries(0, [second, first]).await;
     let (client, address) = (fixture.create_client(), fixture.format_address(MERCHANT));

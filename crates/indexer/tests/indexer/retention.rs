@@ -141,7 +141,7 @@ async fn known_issue_expired_id_is_not_told_from_an_unknown_one() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn only_an_indexer_without_accounts_declares_itself_unfiltered() {
+async fn acknowledgment_states_whether_the_indexer_has_accounts() {
     for is_filtered in [false, true] {
         let mut fixture = Fixture::start();
         fixture.stop_indexer().await;
@@ -150,7 +150,7 @@ async fn only_an_indexer_without_accounts_declares_itself_unfiltered() {
         fixture.restart_indexer();
         for archive in &fixture.archives {
             wait_for_value(3, async || archive.lock().acknowledged_count).await;
-            assert_eq!(archive.lock().count_at_declaration, (!is_filtered).then_some(0));
+            assert_eq!(archive.lock().last_acknowledgment.unwrap().is_filtered, is_filtered);
         }
     }
 }

@@ -9,8 +9,8 @@ use quorumpay_export::StoreConfig;
 use quorumpay_http::HttpConfig;
 use quorumpay_indexer::{Config, Indexer, IndexerClient, http::schema::FeedPage};
 use quorumpay_protocol::{
-    AccountState, Address, ArchivePosition, CheckpointRank, EncodedRecord, RecordId,
-    SignedTransfer, ValidatorIndex, VoteBody,
+    AccountState, Acknowledgment, Address, ArchivePosition, CheckpointRank, EncodedRecord,
+    RecordId, SignedTransfer, StoreVersion, ValidatorIndex, VoteBody,
     checkpoint::{CheckpointCertificate, Chunk, EncodedRows, Row},
     message::{ApplyResult, Rejection, Request, Response},
     testing::TestNetwork,
@@ -50,8 +50,9 @@ pub struct Archive {
     pub is_rejecting: bool,
     pub unreadable_position: Option<u64>,
     pub acknowledged_count: u64,
-    /// The value of `acknowledged_count` at the first `DECLARE_UNFILTERED`.
-    pub count_at_declaration: Option<u64>,
+    /// If it is set, only a version that can follow it is accepted.
+    pub accepted_version: Option<StoreVersion>,
+    pub last_acknowledgment: Option<Acknowledgment>,
     pub delegation_expiry: u64,
     /// The records of all `Apply` requests.
     pub submitted: Vec<EncodedRecord>,
@@ -98,13 +99,19 @@ impl Archive {
                 self.chunk_request_count += 1;
                 Response::Chunk(chunk)
             }
-            Request::AcknowledgeRecords(end) => {
-                self.acknowledged_count = end.0;
+            Request::Acknowledge(acknowledgment) => {
+                let last = self.last_acknowledgment.replace(acknowledgment);
+                if self.accepted_version.is_some_and(|old| !acknowledgment.version.can_follow(old))
+                {
+                    return Some(Response::Rejected(Rejection::WrongStore));
+                }
+                if let Some(end) = acknowledgment.end {
+                    // An exporter and the indexer share the key, but do not run together.
+                    let (previous, next) = (last.unwrap().version, acknowledgment.version);
+                    assert!(previous.id != next.id || previous.create_next(next.nonce) == next);
+                    self.acknowledged_count = end.0;
+                }
                 response
-            }
-            _ if *request == Request::DECLARE_UNFILTERED => {
-                self.count_at_declaration.get_or_insert(self.acknowledged_count);
-                Response::Rejected(Rejection::Overloaded)
             }
             Request::Apply(ref records) => {
                 self.submitted.extend_from_slice(records);
@@ -169,8 +176,26 @@ impl Fixture {
         let readiness = Readiness::new();
         let mut fixture =
             Self { keys, archives, config, readiness, indexer: None, _servers: servers, directory };
-        fixture.indexer = Some(fixture.open_indexer().unwrap());
+        fixture.initialize_store(false).unwrap();
+        fixture.restart_indexer();
         fixture
+    }
+
+    pub fn initialize_store(&self, is_adoption: bool) -> anyhow::Result<()> {
+        quorumpay_indexer::initialize_store(&self.config, &self.keys.network, is_adoption)
+    }
+
+    /// Replaces the store of the stopped indexer with an empty one.
+    pub fn reset_store(&self) {
+        std::fs::remove_dir_all(&self.config.data_directory).unwrap();
+        self.initialize_store(false).unwrap();
+    }
+
+    /// Creates the export, unless there is one.
+    pub async fn create_export(&self) {
+        if !self.get_path("export/records/_store").exists() {
+            quorumpay_export::initialize_store(&self.build_exporter_config(), false).await.unwrap();
+        }
     }
 
     /// Starts an indexer, with a new delegation for the network of [`Self::keys`].
@@ -305,6 +330,7 @@ impl Fixture {
 
     /// Exports what archive 0 retains. The indexer must be stopped, because it acknowledges records too.
     pub async fn export_archive(&self) {
+        self.create_export().await;
         let length = self.archives[0].lock().entries.len() as u64;
         self.run_exporter(async |_| {
             wait_until(|| self.archives[0].lock().acknowledged_count == length).await

@@ -9,7 +9,10 @@ use quorumpay_protocol::{
     recovery::ArchiveCursor, testing::TestNetwork,
 };
 
-use crate::support::{Fixture, MERCHANT};
+use crate::{
+    damage::assert_is_refused,
+    support::{Fixture, MERCHANT},
+};
 
 /// 2020-09-13T12:26:40Z.
 const TIME_MS: u64 = 1_600_000_000_000;
@@ -134,6 +137,9 @@ async fn open_old_store(archive: &[u8]) -> Fixture {
     fixture.stop_indexer().await;
     fixture.config.data_directory.push("old");
     tar::Archive::new(GzDecoder::new(archive)).unpack(&fixture.config.data_directory).unwrap();
+    assert_is_refused(&fixture, "init --adopt");
+    fixture.initialize_store(false).unwrap_err();
+    fixture.initialize_store(true).unwrap();
     for sender in [100, 101] {
         fixture.restart_indexer();
         assert_serves_records(&fixture).await;
@@ -150,7 +156,7 @@ async fn open_old_store(archive: &[u8]) -> Fixture {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn first_start_refuses_a_log_that_lacks_the_records_of_flushed_old_indexes() {
+async fn adoption_refuses_a_log_that_lacks_the_records_of_flushed_old_indexes() {
     let mut fixture = Fixture::start();
     fixture.stop_indexer().await;
     fixture.swap_volume("data/log");
@@ -166,10 +172,11 @@ async fn first_start_refuses_a_log_that_lacks_the_records_of_flushed_old_indexes
 
     fixture.swap_volume("data/log");
     for _ in 0..2 {
-        let error = fixture.open_indexer().err().expect("the earlier log is refused");
+        let error = fixture.initialize_store(true).expect_err("the earlier log is refused");
         assert!(format!("{error:#}").contains("mount its volume"), "{error:#}");
     }
     fixture.swap_volume("data/log");
+    fixture.initialize_store(true).unwrap();
     fixture.restart_indexer();
     assert_serves_records(&fixture).await;
 }
@@ -211,6 +218,7 @@ async fn known_issue_log_of_release_0_2_pins_block_indexes_in_memory() {
     assert!(!is_pinning(&fixture));
     std::fs::remove_dir_all(&fixture.config.data_directory).unwrap();
     tar::Archive::new(GzDecoder::new(STORE_V2)).unpack(&fixture.config.data_directory).unwrap();
+    fixture.initialize_store(true).unwrap();
     fixture.restart_indexer();
     fixture.stop_indexer().await;
     assert!(!is_pinning(&fixture), "known issue: the log pins block indexes");
@@ -224,6 +232,7 @@ async fn old_store_opens_after_a_copy_that_has_written_the_log_before_the_indexe
     tar::Archive::new(GzDecoder::new(STORE_V2)).unpack(&fixture.config.data_directory).unwrap();
     let journal = std::fs::File::open(fixture.get_path("data/log/0.jnl")).unwrap();
     journal.set_modified(std::time::UNIX_EPOCH).unwrap();
+    fixture.initialize_store(true).unwrap();
     fixture.restart_indexer();
     assert_serves_records(&fixture).await;
 }

@@ -2,10 +2,7 @@
 
 use std::{ops::Range, time::Duration};
 
-use quorumpay_protocol::{
-    ArchivePosition,
-    message::{Rejection, Request, Response},
-};
+use quorumpay_protocol::message::{Rejection, Request, Response};
 use quorumpay_relay::CatchUpCursors;
 use quorumpay_storage::Disk;
 use quorumpay_testkit::Role;
@@ -66,7 +63,7 @@ fn assert_disk_is_freed(cluster: &mut Cluster, index: usize) {
 fn full_validator_downloads_two_checkpoints_and_prunes_what_its_consumer_has_stored() {
     let mut cluster = fill_disks(ACCOUNT_COUNT, 0..1, MIN_FREE_BYTES - 1);
     let retention = cluster.nodes[0].get_components().maintenance.get_retention();
-    retention.add_consumer("export").set(ArchivePosition(600));
+    crate::pruning::acknowledge_records(&retention.add_consumer("export").unwrap(), 600, false);
     cluster.start_relay(0, &CatchUpCursors::default());
     for transfer_count in RECORD_COUNT + 1..=RECORD_COUNT + 2 {
         prune_archive(&mut cluster, 0);

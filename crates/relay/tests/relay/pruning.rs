@@ -1,11 +1,11 @@
 //! Validators delete the records that checkpoints cover, and others install those checkpoints.
 
-use std::{ops::Range, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
-    AccountState, ArchivePosition, EquivocationProof, Record, Sequence, Signed, SignedTransfer,
-    ValidatorIndex,
-    access::{DelegationBody, SlotQuery},
+    AccountState, Acknowledgment, ArchivePosition, EquivocationProof, Record, Sequence,
+    SignedTransfer, StoreId, StoreVersion,
+    access::SlotQuery,
     checkpoint::{CHUNK_ROWS, Row, SyncInput},
     message::{ApplyResult, Envelope, Rejection, Request, Response, SlotStatus},
     recovery::{Phase, RecoveryInput},
@@ -18,7 +18,7 @@ use quorumpay_testkit::{
     run_until_idle,
 };
 use quorumpay_validator::{
-    Action, ConsumerPosition, Effect, Event, IncomingRequest, LedgerStore, LossPolicy, OpenError,
+    Action, Consumer, Effect, Event, IncomingRequest, LedgerStore, LossPolicy, OpenError,
     RequestSource, ValidatorComponents,
 };
 
@@ -146,9 +146,8 @@ fn pruning_ends_at_the_second_newest_checkpoint_and_needs_an_exceeded_limit() {
 #[test]
 fn records_that_a_consumer_lacks_stay_until_the_disk_is_nearly_full() {
     let mut cluster = start_cluster(4, ACCOUNT_COUNT);
-    let consumer =
-        cluster.nodes[0].get_components().maintenance.get_retention().add_consumer("export");
-    consumer.set(ArchivePosition(2));
+    let consumer = add_consumer(&mut cluster, "export");
+    acknowledge_records(&consumer, 2, false);
     add_checkpoints(&mut cluster, 0..4, 3);
     assert_eq!(get_archive_start(&mut cluster, 0), 2);
 
@@ -163,13 +162,12 @@ fn one_pruning_step_deletes_all_small_segments_above_the_limit() {
     let mut cluster = start_cluster(4, ACCOUNT_COUNT);
     cluster.nodes[0].settings.archive_limit_bytes = Some(10_000);
     restart_validator(&mut cluster, 0);
-    let consumer =
-        cluster.nodes[0].get_components().maintenance.get_retention().add_consumer("export");
+    let consumer = add_consumer(&mut cluster, "export");
     add_records(&mut cluster, 0..4, 60);
     add_checkpoints(&mut cluster, 0..4, 2);
     assert_eq!(get_archive_start(&mut cluster, 0), 0);
 
-    consumer.set(ArchivePosition(60));
+    acknowledge_records(&consumer, 60, false);
     let retention = cluster.nodes[0].get_components().maintenance.get_retention();
     assert_eq!([(); 2].map(|()| retention.prune_segment().unwrap()), [true, false]);
     assert!((30..60).contains(&get_archive_start(&mut cluster, 0)));
@@ -209,62 +207,35 @@ fn prune_and_check_disk(cluster: &mut Cluster) -> (bool, bool) {
 fn by_default_a_full_disk_keeps_all_records_until_a_consumer_acknowledges_them() {
     let mut cluster = fill_disk_with_history(1, None);
     assert_eq!(prune_and_check_disk(&mut cluster), (false, true));
-    let consumer =
-        cluster.nodes[0].get_components().maintenance.get_retention().add_consumer("export");
+    let consumer = add_consumer(&mut cluster, "export");
     assert_eq!(prune_and_check_disk(&mut cluster), (false, true));
 
-    consumer.set(ArchivePosition(20));
+    acknowledge_records(&consumer, 20, false);
     assert_eq!(prune_and_check_disk(&mut cluster), (true, false));
     assert!(get_archive_start(&mut cluster, 0) <= 20);
 }
 
-fn add_consumer(cluster: &mut Cluster, name: &str) -> ConsumerPosition {
-    cluster.nodes[0].get_components().maintenance.get_retention().add_consumer(name)
+fn add_consumer(cluster: &mut Cluster, name: &str) -> Arc<Consumer> {
+    cluster.nodes[0].get_components().maintenance.get_retention().add_consumer(name).unwrap()
 }
 
-/// Returns the clone of `consumer` for a new connection of an indexer.
-fn connect_indexer(test: &TestNetwork, consumer: &ConsumerPosition) -> ConsumerPosition {
-    let (committee, key) = (test.network.get_committee(), &test.validator_keys[0]);
-    let body = DelegationBody { public_key: [7; 32], expires_at: u64::MAX };
-    let delegation = Signed::sign(committee, ValidatorIndex(0), key, &(), body);
-    let mut connection = consumer.clone();
-    connection.handle_request(&Request::Authorize(delegation));
-    connection
+pub fn acknowledge_records(consumer: &Consumer, end: u64, is_filtered: bool) {
+    let (version, end) = (StoreVersion::new(StoreId::new([1; 16])), Some(ArchivePosition(end)));
+    consumer.handle_acknowledgment(Acknowledgment { version, end, is_filtered }).unwrap();
 }
 
 #[test]
 fn filtered_consumer_keeps_its_unread_records_and_alone_permits_no_pruning() {
     let mut cluster = fill_disk_with_history(1, None);
-    let consumer = add_consumer(&mut cluster, "indexer");
-    let mut indexer = connect_indexer(&cluster.test, &consumer);
-    indexer.handle_request(&Request::AcknowledgeRecords(ArchivePosition(20)));
+    let indexer = add_consumer(&mut cluster, "indexer");
+    acknowledge_records(&indexer, 20, true);
     assert_eq!(prune_and_check_disk(&mut cluster), (false, true));
 
-    indexer.handle_request(&Request::AcknowledgeRecords(ArchivePosition(0)));
-    let mut exporter = add_consumer(&mut cluster, "export");
-    exporter.handle_request(&Request::AcknowledgeRecords(ArchivePosition(1000)));
+    acknowledge_records(&indexer, 0, true);
+    acknowledge_records(&add_consumer(&mut cluster, "export"), 1000, false);
     assert_eq!(prune_and_check_disk(&mut cluster), (false, true));
 
-    indexer.handle_request(&Request::AcknowledgeRecords(ArchivePosition(20)));
-    assert_eq!(prune_and_check_disk(&mut cluster), (true, false));
-    assert!(get_archive_start(&mut cluster, 0) <= 20);
-}
-
-#[test]
-fn indexer_permits_pruning_only_on_a_connection_that_it_has_declared_unfiltered() {
-    let mut cluster = fill_disk_with_history(1, None);
-    let consumer = add_consumer(&mut cluster, "indexer");
-    let acknowledgment = Request::AcknowledgeRecords(ArchivePosition(20));
-    let [mut declared, mut undeclared] =
-        [(); 2].map(|()| connect_indexer(&cluster.test, &consumer));
-    declared.handle_request(&Request::DECLARE_UNFILTERED);
-
-    // An indexer of release 0.3.0 sends these requests with and without `accounts`.
-    undeclared.handle_request(&Request::FetchRecords(vec![ArchivePosition(19)]));
-    undeclared.handle_request(&acknowledgment);
-    assert_eq!(prune_and_check_disk(&mut cluster), (false, true));
-
-    declared.handle_request(&acknowledgment);
+    acknowledge_records(&indexer, 20, true);
     assert_eq!(prune_and_check_disk(&mut cluster), (true, false));
     assert!(get_archive_start(&mut cluster, 0) <= 20);
 }
@@ -275,7 +246,7 @@ fn explicit_limit_frees_a_disk_that_unacknowledged_records_have_filled() {
         // Pruning also needs a snapshot, and none is due.
         let mut cluster = fill_disk_with_history(1 << 30, Some(10_000));
         if has_consumer {
-            cluster.nodes[0].get_components().maintenance.get_retention().add_consumer("export");
+            add_consumer(&mut cluster, "export");
         }
         assert_eq!(prune_and_check_disk(&mut cluster), (true, false));
     }
@@ -310,7 +281,7 @@ fn pruning_on_a_nearly_full_disk_leaves_room_for_the_next_checkpoint() {
     cluster.nodes[0].settings.min_free_bytes = 100;
     cluster.stop_validator(0);
     cluster.start_validator(0);
-    cluster.nodes[0].get_components().maintenance.get_retention().add_consumer("export");
+    add_consumer(&mut cluster, "export");
     add_records(&mut cluster, 0..4, 200);
     add_checkpoints(&mut cluster, 0..4, 2);
 
@@ -328,7 +299,7 @@ fn start_without_checkpoint_space(archive_limit_bytes: u64) -> Cluster {
     let settings = &mut cluster.nodes[0].settings;
     (settings.min_free_bytes, settings.archive_limit_bytes) = (100, Some(archive_limit_bytes));
     restart_validator(&mut cluster, 0);
-    cluster.nodes[0].get_components().maintenance.get_retention().add_consumer("export");
+    add_consumer(&mut cluster, "export");
     add_records(&mut cluster, 0..4, 200);
     add_checkpoints(&mut cluster, 0..4, 2);
 
@@ -679,7 +650,7 @@ fn recovery_reads_only_the_records_after_the_checkpoint_even_if_nothing_is_prune
     for history_length in [100, 1000] {
         let mut cluster = start_cluster(4, ACCOUNT_COUNT);
         for node in &mut cluster.nodes {
-            node.get_components().maintenance.get_retention().add_consumer("export");
+            node.get_components().maintenance.get_retention().add_consumer("export").unwrap();
         }
         add_records(&mut cluster, 0..4, history_length);
         add_checkpoints(&mut cluster, 0..4, 4);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quorumpay_protocol::{
-    ArchivePosition, CheckpointRank,
+    CheckpointRank,
     checkpoint::{CHUNK_ROWS, SyncInput},
     message::{Request, Response},
 };
@@ -24,7 +24,7 @@ const SECOND: Duration = Duration::from_secs(1);
 fn start_cluster_with_history(account_count: usize) -> Cluster {
     let mut cluster = start_cluster(4, account_count);
     for node in &mut cluster.nodes {
-        node.get_components().maintenance.get_retention().add_consumer("export");
+        node.get_components().maintenance.get_retention().add_consumer("export").unwrap();
     }
     cluster
 }
@@ -72,7 +72,7 @@ fn checkpoint_that_one_peer_has_installed_is_downloaded_once_that_peer_is_requir
 fn report_with_a_false_checkpoint_does_not_cause_a_download_of_each_new_one() {
     let mut cluster = start_cluster(7, ACCOUNT_COUNT);
     for node in &mut cluster.nodes {
-        node.get_components().maintenance.get_retention().add_consumer("export");
+        node.get_components().maintenance.get_retention().add_consumer("export").unwrap();
     }
     cluster.nodes[1].interceptor = Some(Box::new(|_, mut response| {
         if let Response::Report(page) = &mut response {
@@ -117,7 +117,11 @@ fn start_slow_download(max_pruned_count: u64) -> Cluster {
     let mut cluster = start_cluster(4, 4 * CHUNK_ROWS);
     for node in &mut cluster.nodes {
         let retention = node.get_components().maintenance.get_retention();
-        retention.add_consumer("export").set(ArchivePosition(max_pruned_count));
+        crate::pruning::acknowledge_records(
+            &retention.add_consumer("export").unwrap(),
+            max_pruned_count,
+            false,
+        );
     }
     cluster.stop_validator(3);
     add_checkpoints(&mut cluster, 0..3, 2);

@@ -95,6 +95,7 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
         | Request::ListLocks { .. }
         | Request::Audit { .. }
         | Request::AcknowledgeRecords(_)
+        | Request::Acknowledge(_)
         | Request::Authorize(_) => (Delegates, Query, AnyPhase, Reads),
         Request::GetCheckpointProgress => (Delegates, Query, Active, Reads),
         Request::GetDelegation { .. } | Request::AdvanceCheckpoint(_) | Request::Repair(_) => {

@@ -333,7 +333,7 @@ impl Validator {
             // Their replies wait for no commit, so an exporter can still permit pruning.
             IncomingBody::Other(
                 request @ (Request::Authorize(_)
-                | Request::AcknowledgeRecords(_)
+                | Request::Acknowledge(_)
                 | Request::ListRecords { .. }
                 | Request::FetchRecords(_)
                 | Request::FetchCompactRecords(_)),
@@ -518,7 +518,7 @@ impl Validator {
             }
             Request::Recover(input) => recovery.handle_input(context, permit, input),
             // The connection's session has handled these.
-            Request::Authorize(_) | Request::AcknowledgeRecords(_) => {
+            Request::Authorize(_) | Request::Acknowledge(_) | Request::AcknowledgeRecords(_) => {
                 context.outbox.send_reply_immediately(permit, ImmediateResponse::Done)
             }
             Request::GetDelegation { public_key } => {

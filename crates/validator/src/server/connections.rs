@@ -1,6 +1,6 @@
 //! Accepts connections, decodes their requests, and routes replies back.
 
-use std::{sync::Arc, time::Instant};
+use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use anyhow::{Context, Result};
 use quorumpay_protocol::{
@@ -26,7 +26,7 @@ use super::{
     slot_requests::SlotRequests,
 };
 use crate::{
-    ClientId, Config, ConsumerPosition, Event, IncomingRequest, PublicKey, RequestSource, Role,
+    ClientId, Config, Consumer, Event, IncomingRequest, PublicKey, RequestSource, Role,
     RoutedResponse, SharedAccountFinder,
 };
 
@@ -37,8 +37,8 @@ pub struct Connections {
     network: Arc<Network>,
     /// A standby has none.
     account_finder: Option<SharedAccountFinder>,
-    /// The position of each of `history_keys`. A standby has none.
-    pub consumers: Vec<(PublicKey, ConsumerPosition)>,
+    /// One for each of `history_keys`. A standby has none.
+    pub consumers: BTreeMap<[u8; 32], Arc<Consumer>>,
     senders: Senders,
     /// Each listed connection has its own.
     public_frame_budget: FrameBudget,
@@ -54,7 +54,7 @@ impl Connections {
         Self {
             network,
             account_finder,
-            consumers: Vec::new(),
+            consumers: BTreeMap::new(),
             senders: Senders::default(),
             public_frame_budget: FrameBudget::default(),
             coalescer,
@@ -117,9 +117,7 @@ impl Connections {
                 (role == Role::Gateway).then(|| Arc::new(SlotRequests::new(sender.clone())));
             self.senders.insert_sender(connection, sender, slot_requests.clone());
             let mut session = Session::new(client, peer_key, pools.clone());
-            let consumers = self.consumers.iter().filter(|(listed, _)| Some(*listed) == key);
-            session.positions =
-                consumers.map(|(_, position)| position.clone_for_connection(connection)).collect();
+            session.consumer = peer_key.and_then(|key| self.consumers.get(&key).cloned());
             let thread = if let ClientId::Gateway(index) = client.client {
                 find_thread(index)
             } else {

@@ -27,7 +27,7 @@ mod start_up;
 mod state;
 mod threads;
 
-use std::{pin::pin, sync::Arc, thread};
+use std::{collections::BTreeSet, pin::pin, sync::Arc, thread};
 
 use anyhow::{Context, Result};
 use quorumpay_service::{
@@ -91,11 +91,9 @@ pub fn run(config: &Config) -> Result<()> {
     let account_finder = components.validator.get_account_finder().clone();
     let mut connections =
         Connections::new(start_up.network.clone(), coalescer, Some(account_finder));
-    for &key in &config.history_keys {
-        let name = format!("{} in `history_keys`", hex::encode(key.0));
-        connections
-            .consumers
-            .push((key, components.maintenance.get_retention().add_consumer(name)));
+    for key in BTreeSet::from_iter(config.history_keys.iter().map(|key| key.0)) {
+        let consumer = components.maintenance.get_retention().add_consumer(&hex::encode(key));
+        connections.consumers.insert(key, consumer.context("configuration key `history_keys`")?);
     }
     let connections = Arc::new(connections);
     // The locks outlive every thread.

@@ -10,7 +10,7 @@ use quorumpay_protocol::{
 };
 
 use super::delegate_pools::DelegatePools;
-use crate::{ClientId, ConsumerPosition, RequestSource, Role};
+use crate::{ClientId, Consumer, RequestSource, Role};
 
 /// A delegation is verified before admission, so each connection has its own limit. This is half of a
 /// relay's renewal interval. At 40 µs each, the 32,768 connections of a full pool take a quarter of a core.
@@ -29,8 +29,8 @@ pub struct Session {
     heartbeat_signer: Option<ValidatorIndex>,
     /// When the whole burst of verifications is available again.
     refill_time: Duration,
-    /// What the peer's acknowledgments move: one position for each time that `history_keys` lists it.
-    pub positions: Vec<ConsumerPosition>,
+    /// It takes the acknowledgments of a peer in `history_keys`.
+    pub consumer: Option<Arc<Consumer>>,
 }
 
 impl Session {
@@ -46,7 +46,7 @@ impl Session {
             delegation: None,
             heartbeat_signer: None,
             refill_time: Duration::ZERO,
-            positions: Vec::new(),
+            consumer: None,
         }
     }
 
@@ -63,7 +63,10 @@ impl Session {
         now: Duration,
         request: &Request,
     ) -> Result<RequestSource, Rejection> {
-        self.positions.iter_mut().for_each(|position| position.handle_request(request));
+        if let Request::Acknowledge(acknowledgment) = request {
+            let consumer = self.consumer.as_ref().ok_or(Rejection::Unauthorized)?;
+            consumer.handle_acknowledgment(*acknowledgment)?;
+        }
         if let Request::Authorize(delegation) = request
             && self.delegation.as_ref() != Some(delegation)
         {

@@ -1,8 +1,14 @@
 //! An exporter process for validator 0.
 
-use std::{fs, net::SocketAddr, path::PathBuf, process::Stdio};
+use std::{
+    fs,
+    net::SocketAddr,
+    path::PathBuf,
+    process::{Command, Stdio},
+};
 
 use quorumpay_harness::cluster::{Ports, fetch_page, spawn_child, sum_metric};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use crate::{
@@ -10,6 +16,7 @@ use crate::{
     shell::{Background, Shell},
 };
 
+pub const INIT_COMMAND: &str = "exporter init --config exporter.toml";
 pub const VERIFY_COMMAND: &str = "exporter verify --config exporter.toml";
 
 pub struct Exporter {
@@ -37,8 +44,22 @@ impl Exporter {
         toml::toml! { location = (self.shell.get_path(name).display().to_string()) }
     }
 
+    /// Creates the export in `store`, and starts the exporter.
+    pub fn initialize_and_start(&mut self, test: &TestCluster, store: &toml::Table) {
+        self.write_config(test, store);
+        self.shell.run_command(INIT_COMMAND);
+        self.start(test, store);
+    }
+
     pub fn start(&mut self, test: &TestCluster, store: &toml::Table) {
         self.kill();
+        self.write_config(test, store);
+        let mut command = self.shell.build_command("exporter run --config exporter.toml");
+        command.envs(self.preload_path.iter().map(|path| ("LD_PRELOAD", path)));
+        self.process = Some(Background(spawn_child(command.stderr(Stdio::null())).unwrap()));
+    }
+
+    fn write_config(&self, test: &TestCluster, store: &toml::Table) {
         fs::copy(test.cluster.get_network_path(), self.shell.get_path("network.toml")).unwrap();
         let config = toml::toml! {
             network = "network.toml"
@@ -50,9 +71,15 @@ impl Exporter {
             admin.listen = (self.admin_address.to_string())
         };
         self.shell.write_file("exporter.toml", config.to_string());
-        let mut command = self.shell.build_command("exporter run --config exporter.toml");
-        command.envs(self.preload_path.iter().map(|path| ("LD_PRELOAD", path)));
-        self.process = Some(Background(spawn_child(command.stderr(Stdio::null())).unwrap()));
+    }
+
+    /// Copies a directory as a snapshot of the file system does.
+    pub fn copy_while_paused(&self, source: &str, destination: &str) {
+        let pid = Pid::from_child(&self.process.as_ref().unwrap().0);
+        kill_process(pid, Signal::STOP).unwrap();
+        let paths = [source, destination].map(|name| self.shell.get_path(name));
+        assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
+        kill_process(pid, Signal::CONT).unwrap();
     }
 
     pub fn kill(&mut self) {

@@ -44,7 +44,7 @@ async fn add_history_key(test: &TestCluster, public_key: &str) {
 /// Exports 40 transfers to `store`, with a kill after every five.
 async fn export_across_kills(exporter: &mut Exporter, store: &toml::Table) -> TestCluster {
     let test = TestCluster::start(&[BALANCE]).await;
-    exporter.start(&test, store);
+    exporter.initialize_and_start(&test, store);
     exporter.wait_for_failure(&format!("`history_keys` lacks {}", exporter.public_key)).await;
     add_history_key(&test, &exporter.public_key).await;
     for start in (0..40).step_by(5) {
@@ -84,7 +84,7 @@ async fn directory_export_has_each_transfer_once_and_verifies_alone() {
 async fn export_has_no_hole_after_its_directory_was_empty_or_outdated() {
     let (test, mut exporter) = (TestCluster::start(&[BALANCE]).await, Exporter::new());
     add_history_key(&test, &exporter.public_key).await;
-    exporter.start(&test, &exporter.build_store_table("export"));
+    exporter.initialize_and_start(&test, &exporter.build_store_table("export"));
     exporter.wait_for_transfers(0).await;
     let [location, volume] = ["export", "volume"].map(|name| exporter.shell.get_path(name));
     for sequence in 0..2 {
@@ -113,7 +113,7 @@ async fn new_records_directory_is_durable_before_its_first_segment() {
     assert!(status.unwrap().success());
     // Creating this directory would sync the location too.
     fs::create_dir_all(exporter.shell.get_path("export/checkpoints")).unwrap();
-    exporter.start(&test, &exporter.build_store_table("export"));
+    exporter.initialize_and_start(&test, &exporter.build_store_table("export"));
     pay_merchant(&test, 0..1).await;
     exporter.wait_for_transfers(1).await;
     assert!(exporter.shell.get_path("synced").exists());

@@ -11,7 +11,7 @@ use quorumpay_storage::decode_envelope;
 
 use super::MERCHANT;
 use crate::{
-    indexer::restart_indexer,
+    indexer::{reset_indexer, restart_indexer},
     network::{TIMEOUT, TestCluster, wait_until},
     shell::Shell,
 };
@@ -98,7 +98,7 @@ async fn duckdb_statement_has_each_payment_once_after_a_failed_write_and_expiry(
     wait_for_credits((3, 3)).await;
 
     // An indexer that starts again would repeat the rows.
-    restart_indexer(indexer, |config| fs::remove_dir_all(&config.data_directory).unwrap()).await;
+    reset_indexer(indexer).await;
     wait_for_errors(1.0).await;
     let [payer, other] =
         [0, 2].map(|account| network.format_address(&TestNetwork::derive_address(account)));

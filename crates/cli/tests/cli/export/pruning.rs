@@ -17,13 +17,13 @@ use serde_json::json;
 
 use super::{
     BALANCE, MERCHANT, add_history_key,
-    exporter::{Exporter, VERIFY_COMMAND},
+    exporter::{Exporter, INIT_COMMAND, VERIFY_COMMAND},
     pay_merchant,
     s3_server::S3Server,
 };
 use crate::{
     history::create_wallets,
-    indexer::restart_indexer,
+    indexer::{reset_indexer, restart_indexer},
     network::{TIMEOUT, TestCluster, wait_until},
 };
 
@@ -97,7 +97,7 @@ async fn check_backfill(mut exporter: Exporter, store: toml::Table) {
     add_history_key(&cluster.test, &exporter.public_key).await;
     cluster.pay_until_pruned(&[1, 2, 3]).await;
     assert_eq!(cluster.count_pruned_records(0).await, 0);
-    exporter.start(&cluster.test, &store);
+    exporter.initialize_and_start(&cluster.test, &store);
     cluster.pay_until_pruned(&[0]).await;
     let summary = exporter.wait_for_transfers(cluster.transfer_count).await;
     assert_eq!(summary["discontinuities"], json!([]));
@@ -114,7 +114,7 @@ async fn check_backfill(mut exporter: Exporter, store: toml::Table) {
     let mut amounts = cluster.read_feed(|page| page.gap.is_none()).await;
     amounts.sort_unstable();
     assert_eq!(amounts, expected);
-    restart_indexer(indexer, |config| fs::remove_dir_all(&config.data_directory).unwrap()).await;
+    reset_indexer(indexer).await;
     assert_eq!(cluster.read_feed(|_| true).await, expected);
     cluster.test.cluster.stop().await.unwrap();
 }
@@ -137,7 +137,7 @@ async fn s3_export_fills_the_gap_of_an_indexer() {
 async fn export_continues_with_a_discontinuity_after_its_validator_is_wiped() {
     let (mut cluster, mut exporter) = (PruningCluster::start().await, Exporter::new());
     add_history_key(&cluster.test, &exporter.public_key).await;
-    exporter.start(&cluster.test, &exporter.build_store_table("export"));
+    exporter.initialize_and_start(&cluster.test, &exporter.build_store_table("export"));
     cluster.pay_until_pruned(&[0, 1, 2, 3]).await;
     let before = exporter.wait_for_transfers(cluster.transfer_count).await;
     let validator = cluster.test.get_validator(0);
@@ -162,6 +162,41 @@ async fn export_continues_with_a_discontinuity_after_its_validator_is_wiped() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn restarted_validator_refuses_a_second_store_and_an_outdated_copy_until_an_adoption() {
+    let (mut cluster, mut exporter) = (PruningCluster::start().await, Exporter::new());
+    let [original, copy, second] =
+        ["export", "copy", "second"].map(|name| exporter.build_store_table(name));
+    add_history_key(&cluster.test, &exporter.public_key).await;
+    exporter.initialize_and_start(&cluster.test, &original);
+    cluster.pay_until_pruned(&[0]).await;
+    exporter.wait_for_transfers(cluster.transfer_count).await;
+    // The original advances without a restart.
+    exporter.copy_while_paused("export", "copy");
+    cluster.pay_until_pruned(&[0]).await;
+    exporter.wait_for_transfers(cluster.transfer_count).await;
+    exporter.kill();
+    let exported_count = cluster.transfer_count;
+
+    add_history_key(&cluster.test, &exporter.public_key).await;
+    exporter.initialize_and_start(&cluster.test, &second);
+    for store in [&second, &copy] {
+        exporter.start(&cluster.test, store);
+        exporter.wait_for_failure("init --adopt").await;
+        cluster.pay_until_pruned(&[1, 2, 3]).await;
+        assert!(cluster.count_pruned_records(0).await <= exported_count);
+    }
+    exporter.start(&cluster.test, &original);
+    let summary = exporter.wait_for_transfers(cluster.transfer_count).await;
+    assert_eq!(summary["discontinuities"], json!([]));
+
+    exporter.start(&cluster.test, &copy);
+    exporter.shell.run_command(&format!("{INIT_COMMAND} --adopt"));
+    cluster.pay_until_pruned(&[0]).await;
+    exporter.start(&cluster.test, &original);
+    exporter.wait_for_failure("init --adopt").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn pruning_waits_for_a_listed_indexer() {
     let mut cluster = PruningCluster::start().await;
     let setup = cluster.test.cluster.get_process(ProcessId::indexer(0)).get_setup();
@@ -175,6 +210,22 @@ async fn pruning_waits_for_a_listed_indexer() {
         cluster.read_feed(|page| page.gap.is_none()).await.len() as u64,
         cluster.transfer_count
     );
+
+    // A new store has the same key.
+    let indexer = cluster.test.cluster.get_process(ProcessId::indexer(0));
+    reset_indexer(indexer).await;
+    let stored_count = cluster.transfer_count;
+    for _ in 0..2 {
+        cluster.pay_until_pruned(&[1, 2, 3]).await;
+    }
+    let indexer = cluster.test.cluster.get_process(ProcessId::indexer(0));
+    let has_refusal = || fs::read_to_string(indexer.get_log_path()).unwrap().contains("--adopt");
+    wait_until(async || has_refusal().then_some(())).await;
+    assert!(cluster.count_pruned_records(0).await <= stored_count);
+    indexer.kill().await.unwrap();
+    indexer.initialize_store().unwrap();
+    indexer.start().unwrap();
+    cluster.pay_until_pruned(&[0]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -36,8 +36,12 @@ fn find_table_names(page: &str, role: &str) -> BTreeSet<String> {
 #[tokio::test]
 async fn every_named_metric_is_exported_and_every_exported_one_is_documented() {
     let mut deployment = Deployment::install().install_exporter(0).start().await;
-    deployment.start_process(0, "exporter");
-    deployment.start_process(0, "indexer");
+    for role in ["exporter", "indexer"] {
+        deployment
+            .shell
+            .run_command(&format!("{role} init --config host0/etc/quorumpay/{role}.toml"));
+        deployment.start_process(0, role);
+    }
     Payments::start(&deployment).finish(&deployment).await;
     deployment.wait_for_metric(0, "indexer", "commit_seconds_count", |count| count > 0.0).await;
     wait_until(async || {

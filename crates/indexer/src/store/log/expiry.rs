@@ -155,7 +155,7 @@ mod tests {
     use super::START_KEY;
     use crate::{
         Config,
-        store::{HistoryStore, RecordOrigin, StoreError, tests::open_store},
+        store::{RecordOrigin, StoreError, tests::open_or_create_store, tests::open_store},
     };
 
     /// A copy of a running indexer can have the tables from before an expiry, and the journal from after it.
@@ -165,7 +165,7 @@ mod tests {
         let http = HttpConfig::new(([127, 0, 0, 1], 0).into());
         let mut config = Config::new("".into(), "".into(), directory.path().into(), http);
         config.buffered_payments = 1.try_into().ok();
-        let open_store = || HistoryStore::open(&config, *keys.network.get_id(), Default::default());
+        let open_store = || open_or_create_store(&config, *keys.network.get_id());
         for sequence in 0..3 {
             let record = keys.certify_batch(&[keys.sign_transfer(0, sequence, &[(1, 1)])]);
             let records = vec![record.verify(&keys.network).unwrap()];

@@ -302,6 +302,12 @@ impl RecordLog {
         self.check_files().map(|()| end)
     }
 
+    /// Makes all earlier writes durable.
+    pub(super) fn sync_journal(&self) -> Result<()> {
+        self.database.persist(PersistMode::SyncData)?;
+        self.check_files()
+    }
+
     /// Fails if the log's files have been deleted or replaced, which makes no write fail.
     pub fn check_files(&self) -> Result<()> {
         self.synced_end.check_files()

@@ -1,0 +1,85 @@
+//! The object that identifies an export to its validator. Only [`initialize_store`] creates it, so an
+//! empty mount point is no export.
+
+use anyhow::{Context, Result, ensure};
+use quorumpay_protocol::{ArchivePosition, StoreId, StoreVersion};
+use quorumpay_service::read_unix_time;
+use quorumpay_storage::{Magic, decode_envelope, encode_envelope};
+
+use crate::{
+    Config, ObjectStore, Source, StoreConfig,
+    segment::{DIRECTORY, LAYOUT},
+};
+
+/// It is beside the segments, because their directory may be a mount point.
+const VERSION_NAME: &str = "records/_store";
+const MAGIC: Magic = *b"QPXV";
+
+/// Creates an empty export. With `is_adoption`, it gives an existing export a new identity instead. That
+/// replaces any other at the validator, unless the export has had none, as before release 0.5.0.
+pub async fn initialize_store(config: &Config, is_adoption: bool) -> Result<()> {
+    let objects = match is_adoption {
+        true => ObjectStore::open(&config.store),
+        false => ObjectStore::open_or_create(&config.store, LAYOUT),
+    };
+    let objects = objects.context("configuration table `store`")?;
+    let location = objects.get_location();
+    let has_identity = objects.read_object(VERSION_NAME).await?.is_some();
+    let exists = has_identity || !objects.list_numbers(DIRECTORY).await?.is_empty();
+    ensure!(
+        exists || !is_adoption,
+        "{location} has no export to adopt; mount its volume, or create one without `--adopt`"
+    );
+    ensure!(
+        !exists || is_adoption,
+        "{location} already has an export; add `--adopt` if it precedes release 0.5.0, or replaces another"
+    );
+    let id = match has_identity {
+        true => StoreId::new_adopted(rand::random(), read_unix_time()),
+        false => StoreId::new(rand::random()),
+    };
+    save_version(&objects, StoreVersion::new(id)).await
+}
+
+/// Fails if `store` is a directory without an identity, so that nothing is written to a mount point.
+pub(crate) fn check_directory(store: &StoreConfig) -> Result<()> {
+    let Some(directory) = store.get_directory() else { return Ok(()) };
+    let path = directory.join(VERSION_NAME);
+    let exists = path.try_exists().with_context(|| format!("cannot read {}", path.display()))?;
+    ensure!(exists, describe_absence(&store.location));
+    Ok(())
+}
+
+pub(crate) async fn load_version(objects: &ObjectStore) -> Result<StoreVersion> {
+    let (bytes, location) = (objects.read_object(VERSION_NAME).await?, objects.get_location());
+    let bytes = bytes.with_context(|| describe_absence(location))?;
+    // A kill may have interrupted the write, and the validator must get no version that a power loss undoes.
+    objects.sync_object(VERSION_NAME).await?;
+    decode_envelope(MAGIC, VERSION_NAME, &bytes)
+        .with_context(|| format!("{location} needs `quorumpay exporter init --adopt`"))
+}
+
+/// Lets the validator prune the records before `end`, and advances `version`.
+pub(crate) async fn acknowledge_records(
+    source: &Source,
+    objects: &ObjectStore,
+    version: &mut StoreVersion,
+    end: ArchivePosition,
+) -> Result<()> {
+    source.send_acknowledgment(*version, None).await?;
+    *version = version.create_next(rand::random());
+    save_version(objects, *version).await?;
+    source.send_acknowledgment(*version, Some(end)).await
+}
+
+async fn save_version(objects: &ObjectStore, version: StoreVersion) -> Result<()> {
+    objects.write_object(VERSION_NAME, encode_envelope(MAGIC, &version)).await?;
+    objects.check_volume().await
+}
+
+fn describe_absence(location: &str) -> String {
+    format!(
+        "{location} lacks {VERSION_NAME}; mount its volume, or run `quorumpay exporter init`, with \
+         `--adopt` for an export that precedes release 0.5.0"
+    )
+}

@@ -1,0 +1,73 @@
+//! What identifies the store to the validators. Only [`OpenMode::Create`] creates a log, so an empty
+//! mount point is no store.
+
+use quorumpay_protocol::{StoreId, StoreVersion, ValidatorIndex};
+use quorumpay_service::read_unix_time;
+
+use super::{Result, StoreError, log::RecordLog};
+
+const ID_KEY: &str = "store_id";
+const HAS_PARQUET_KEY: &str = "has_parquet";
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum OpenMode {
+    /// The store must have an id.
+    Run,
+    /// Creates an empty store, or completes an interrupted creation.
+    Create,
+    /// Gives an existing store a new id. That replaces any other store at the validators, and permits a new
+    /// Parquet location, unless the store has had no id, as before release 0.5.0.
+    Adopt,
+}
+
+impl RecordLog {
+    /// Returns the stored id, or fails if that or the records do not fit `mode`.
+    pub(super) fn check_store_id(&self, mode: OpenMode) -> Result<Option<StoreId>> {
+        let id = self.load_store_id()?;
+        let has_records = self.read_chain(1)?.is_some() || self.lock_start().get_record_count() > 0;
+        match mode {
+            OpenMode::Run if id.is_none() => Err(StoreError::Unidentified),
+            OpenMode::Create if id.is_some() || has_records => Err(StoreError::Exists),
+            _ => Ok(id),
+        }
+    }
+
+    /// Replaces `old_id`. `has_parquet` tells whether the configuration has a Parquet location.
+    pub(super) fn assign_store_id(&self, old_id: Option<StoreId>, has_parquet: bool) -> Result<()> {
+        let id = match old_id {
+            Some(_) => StoreId::new_adopted(rand::random(), read_unix_time()),
+            None => StoreId::new(rand::random()),
+        };
+        let has_expired = self.lock_start().get_record_count() > 0;
+        self.save_has_parquet(old_id.is_none() && has_parquet && has_expired)?;
+        self.save_gap_metadata(ID_KEY, &Some(id))
+    }
+
+    fn load_store_id(&self) -> Result<Option<StoreId>> {
+        self.load_metadata(ID_KEY)
+    }
+
+    pub fn load_store_version(&self, source: ValidatorIndex) -> Result<StoreVersion> {
+        let id = self.load_store_id()?.ok_or(StoreError::Unidentified)?;
+        let stored: Option<StoreVersion> = self.load_metadata(&build_version_key(source))?;
+        Ok(stored.filter(|version| version.id == id).unwrap_or(StoreVersion::new(id)))
+    }
+
+    pub fn save_store_version(&self, source: ValidatorIndex, version: StoreVersion) -> Result<()> {
+        self.save_metadata(&build_version_key(source), &Some(version))?;
+        self.sync_journal()
+    }
+
+    /// Returns whether a Parquet location has files of this store, so that an empty one is not that location.
+    pub fn load_has_parquet(&self) -> Result<bool> {
+        self.load_metadata(HAS_PARQUET_KEY)
+    }
+
+    pub fn save_has_parquet(&self, has_parquet: bool) -> Result<()> {
+        self.save_gap_metadata(HAS_PARQUET_KEY, &has_parquet)
+    }
+}
+
+fn build_version_key(source: ValidatorIndex) -> String {
+    format!("store_version/{source}")
+}

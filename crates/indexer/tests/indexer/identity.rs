@@ -1,0 +1,92 @@
+//! Only `init` creates a store, and each acknowledgment identifies it.
+
+use std::{fs, process::Command};
+
+use quorumpay_protocol::StoreVersion;
+
+use crate::{
+    damage::assert_is_refused,
+    support::{Fixture, wait_for_value},
+};
+
+/// Runs the indexer until it has acknowledged the payments `sequences`, and returns the store's version.
+async fn index_payments(fixture: &mut Fixture, sequences: std::ops::Range<u64>) -> StoreVersion {
+    fixture.append_payments(sequences.clone());
+    fixture.restart_indexer();
+    wait_for_value(sequences.end, async || fixture.archives[0].lock().acknowledged_count).await;
+    fixture.stop_indexer().await;
+    fixture.archives[0].lock().last_acknowledgment.unwrap().version
+}
+
+fn copy_log(fixture: &Fixture) {
+    let paths = ["data/log", "hidden"].map(|name| fixture.get_path(name));
+    assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn start_or_adoption_without_a_volume_is_refused_and_writes_nothing() {
+    let mut fixture = Fixture::start();
+    fixture.stop_indexer().await;
+    index_payments(&mut fixture, 0..1).await;
+    fixture.archives.iter().for_each(|archive| archive.lock().is_rejecting = true);
+    for name in ["data", "data/log"] {
+        fixture.swap_volume(name);
+        assert_is_refused(&fixture, "mount its volume");
+        fixture.initialize_store(true).unwrap_err();
+        // The indexes show that there has been a log.
+        assert!(name == "data" || fixture.initialize_store(false).is_err());
+        assert_eq!(fs::read_dir(fixture.get_path(name)).unwrap().count(), 0);
+        fixture.swap_volume(name);
+    }
+    let error = fixture.initialize_store(false).unwrap_err();
+    assert!(format!("{error:#}").contains("the store exists"), "{error:#}");
+    fixture.restart_indexer();
+    assert_eq!(fixture.read_feed(None).await.0, [1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn version_of_a_copied_or_second_log_follows_the_original_only_after_its_adoption() {
+    for is_copy in [true, false] {
+        let mut fixture = Fixture::start();
+        fixture.stop_indexer().await;
+        if is_copy {
+            copy_log(&fixture);
+        } else {
+            fixture.swap_volume("data/log");
+            fixture.reset_store();
+        }
+        let first = index_payments(&mut fixture, 0..1).await;
+        let second = index_payments(&mut fixture, 1..2).await;
+        assert!(second.can_follow(first) && !first.can_follow(second));
+        fixture.swap_volume("data/log");
+        for is_adopted in [false, true] {
+            if is_adopted {
+                fixture.initialize_store(true).unwrap();
+            }
+            fixture.archives[0].lock().accepted_version = Some(second);
+            fixture.archives[0].lock().last_acknowledgment = None;
+            fixture.restart_indexer();
+            // The history is served either way.
+            fixture.wait_for_credits(2, 0).await;
+            wait_for_value(Some(is_adopted), async || {
+                Some(fixture.archives[0].lock().last_acknowledgment?.version.can_follow(second))
+            })
+            .await;
+            fixture.stop_indexer().await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_log_is_refused_while_the_indexes_cover_later_records() {
+    let mut fixture = Fixture::start();
+    fixture.stop_indexer().await;
+    copy_log(&fixture);
+    // This exceeds `buffered_payments`, so the indexes are flushed.
+    index_payments(&mut fixture, 0..20).await;
+    fixture.swap_volume("data/log");
+    assert_is_refused(&fixture, "delete `indexes`");
+    fs::remove_dir_all(fixture.get_path("data/indexes")).unwrap();
+    fixture.restart_indexer();
+    fixture.wait_for_credits(20, 0).await;
+}
