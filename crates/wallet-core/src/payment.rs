@@ -11,6 +11,7 @@ use crate::WalletError;
 
 /// Enough for a prefix and a hash in hexadecimal.
 pub(crate) const MAX_KEY_BYTES: usize = 128;
+const PAYROLL_KEY_PREFIX: &str = "payroll-";
 
 /// The caller's name for one payment, such as an order number. A wallet pays each key at most once,
 /// and remembers it for good.
@@ -28,6 +29,18 @@ impl IdempotencyKey {
     /// Returns whether [`Self::generate`] can have returned this key.
     pub fn has_generated_form(&self) -> bool {
         hex::decode_to_slice(&self.0, &mut [0; 16]).is_ok()
+    }
+
+    /// Returns the part of the key that is equal on all devices. The command line numbers a payroll's rows
+    /// as `payroll-RUN-INDEX` in each store's own order, so that of a row ends before the index.
+    pub(crate) fn get_shared_name(&self) -> &str {
+        let run = self.0.strip_prefix(PAYROLL_KEY_PREFIX).and_then(|rest| rest.split_once('-'));
+        match run {
+            Some((hash, _)) if hex::decode_to_slice(hash, &mut [0; 16]).is_ok() => {
+                &self.0[..PAYROLL_KEY_PREFIX.len() + hash.len()]
+            }
+            _ => &self.0,
+        }
     }
 
     pub fn as_str(&self) -> &str {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use quorumpay_crypto::{SignedDigest, verify_signature};
 use quorumpay_protocol::{
     Address, Hash, NetworkId, Signature, SigningKey,
     access::{AccountQuery, QueryScope},
@@ -45,9 +46,8 @@ pub async fn sign_account_query<F: Future<Output = Result<Signature, String>>>(
     sign_digest: impl FnOnce(Hash) -> F,
 ) -> Result<AccountQuery, RequestError> {
     let expires_at = now.saturating_add(AccountQuery::DEFAULT_LIFETIME).as_secs();
-    let signature =
-        sign_digest(AccountQuery::compute_digest(network_id, &address, scope, expires_at));
-    let signature = signature.await.map_err(|cause| RequestError::new("signer_failed", cause))?;
+    let digest = AccountQuery::compute_digest(network_id, &address, scope, expires_at);
+    let signature = check_signature(&address, digest, sign_digest(digest).await)?;
     Ok(AccountQuery { expires_at, signature })
 }
 
@@ -57,7 +57,25 @@ pub async fn sign_proposal<F: Future<Output = Result<Signature, String>>>(
     proposal: Proposal,
     sign_digest: impl FnOnce(Hash) -> F,
 ) -> Result<SignedProposal, RequestError> {
-    let signature = sign_digest(proposal.compute_digest(network_id)).await;
-    let signature = signature.map_err(|cause| RequestError::new("signer_failed", cause))?;
+    let digest = proposal.compute_digest(network_id);
+    let signature = check_signature(&proposal.slot.sender, digest, sign_digest(digest).await)?;
     Ok(SignedProposal { proposal, signature })
+}
+
+/// Returns a signer's signature of `digest`, or `signer_failed` unless it is valid for `address`.
+pub(crate) fn check_signature(
+    address: &Address,
+    digest: Hash,
+    result: Result<Signature, String>,
+) -> Result<Signature, RequestError> {
+    let cause = match result {
+        Ok(signature)
+            if verify_signature(&SignedDigest { public_key: address.0, digest, signature }) =>
+        {
+            return Ok(signature);
+        }
+        Ok(_) => "its signature is not valid for the account's key".into(),
+        Err(cause) => cause,
+    };
+    Err(RequestError::new("signer_failed", cause))
 }

@@ -162,12 +162,13 @@ def test_outdated_copy_signs_nothing_until_restored(devnet, open_wallet, payment
     devnet.wait_for_account(payment.recipient, qp.Account(200, 0, 2))
 
 
-def test_superseded_transfer_is_indeterminate(devnet, key, open_wallet, payment, proxy):
+def test_superseded_transfer_is_indeterminate(open_wallet, payment, proxy):
     proxy.drop_submissions(is_forwarded=False)
-    with open_wallet(urls=[proxy.url]) as wallet:
+    with open_wallet(urls=[proxy.url], exclusive=True) as wallet:
         [future] = wallet.enqueue([payment])
         wait_until(lambda: proxy.submissions)
-        devnet.client.submit_transfer(sign_payment(devnet, key, replace(payment, amount=7)))
+        with open_wallet("copy") as copy:
+            copy.pay(replace(payment, amount=7), TIMEOUT_S)
         proxy.intercept = lambda _, forward: forward()
         with expect_error("indeterminate"):
             future.result(TIMEOUT_S)
@@ -179,7 +180,7 @@ def test_transfer_with_an_unknown_outcome_is_indeterminate(
     proxy.intercept = lambda path, forward: (
         None if proxy.submissions or path == "/v1/transfers" else forward()
     )
-    with open_wallet(urls=[proxy.url]) as wallet:
+    with open_wallet(urls=[proxy.url], exclusive=True) as wallet:
         [future] = wallet.enqueue([payment])
         wait_until(lambda: proxy.submissions)
         with open_wallet("copy", urls=devnet.network.gateway_urls[1:]) as copy:
@@ -252,7 +253,7 @@ def test_equal_outputs_verify_with_their_own_indexes(devnet, open_wallet, paymen
 
 
 def test_two_open_wallets_never_share_a_receipt(devnet, open_wallet, payment):
-    with open_wallet("first") as first, open_wallet("second") as second:
+    with open_wallet("first") as first, open_wallet("second", exclusive=True) as second:
         second.synchronize(TIMEOUT_S)
         first.pay(payment, TIMEOUT_S)
         first.deliver_certificates(TIMEOUT_S)
@@ -373,13 +374,15 @@ def test_only_unsigned_payment_is_cancelled(open_wallet, payment, proxy):
 
 def test_simultaneous_devices_make_each_payment_once(devnet, open_wallet, payment):
     with (
-        open_wallet("phone", device=0) as phone,
-        open_wallet("laptop", device=1) as laptop,
+        open_wallet("phone") as phone,
+        open_wallet("laptop", origin="imported") as laptop,
         ThreadPoolExecutor() as pool,
     ):
-        for wallet in (phone, laptop):
-            wallet.synchronize(TIMEOUT_S)
-        calls = [pool.submit(wallet.pay, payment, TIMEOUT_S) for wallet in (phone, laptop)]
+        laptop.restore(timeout_s=TIMEOUT_S)
+        calls = [
+            pool.submit(wallet.pay, replace(payment, key=name), TIMEOUT_S)
+            for wallet, name in [(phone, "a"), (laptop, "b")]
+        ]
         assert {call.result().certificate.transfer.sequence for call in calls} == {0, 1}
     devnet.wait_for_account(payment.recipient, qp.Account(200, 0, 2))
 
@@ -389,8 +392,10 @@ def test_devices_follow_each_other_but_a_backup_stops(devnet, open_wallet, payme
         backup.synchronize(TIMEOUT_S)
     with open_wallet("phone", device=0) as phone, open_wallet("laptop", device=1) as laptop:
         laptop.synchronize(TIMEOUT_S)
-        for wallet, name in [(phone, "a"), (phone, "b"), (laptop, "a"), (phone, "c")]:
+        for wallet, name in [(phone, "a"), (phone, "b"), (laptop, "d"), (phone, "c")]:
             wallet.pay(replace(payment, key=name), TIMEOUT_S)
+        with expect_error("possible_repeat"):
+            laptop.pay(replace(payment, key="a"), TIMEOUT_S)
     with (
         open_wallet("backup", device=0) as backup,
         pytest.raises(qp.WalletError, match=r"^(indeterminate|needs_restore):"),
@@ -531,11 +536,11 @@ def test_backup_reports_no_paid_order_as_cancelled(
         assert [failed.error.code for failed in wallet.list_failed()] == ["indeterminate"]
 
 
-def test_device_cancels_no_key_that_an_unnumbered_wallet_has_paid(open_wallet, payment):
+def test_device_cancels_no_key_that_another_device_has_paid(open_wallet, payment):
     with open_wallet(device=0) as wallet:
         wallet.synchronize(TIMEOUT_S)
         wallet.cancel_payments([payment.key])
-    with open_wallet("unnumbered") as other:
+    with open_wallet("other", device=1) as other:
         other.pay(payment, TIMEOUT_S)
         other.deliver_certificates(TIMEOUT_S)
     for _ in range(2):

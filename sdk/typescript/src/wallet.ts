@@ -18,8 +18,13 @@ export interface WalletOptions {
    * "imported", the default, the wallet signs nothing until `restore` has succeeded.
    */
   readonly origin?: KeyOrigin;
-  /** If several stores pay from the account, give each its own permanent number, from 0 to 255. */
+  /** A number from 0 to 255 that replaces this store's automatic device number for good. */
   readonly device?: number;
+  /**
+   * Skips the agreement among the account's stores, which saves three round trips per transfer. If
+   * another store then pays at the same time, the account can be locked for good. Off by default.
+   */
+  readonly exclusive?: boolean;
 }
 
 export interface Payment extends Credit {
@@ -85,7 +90,7 @@ export class Wallet {
     client: Client,
     key: Signer,
     store: Store,
-    { origin, device }: WalletOptions = {},
+    { origin, device, exclusive = false }: WalletOptions = {},
   ): Promise<Wallet> {
     const hasFencing = store.commitFencedBatch !== undefined;
     if (ownedStores.has(store) && !hasFencing) {
@@ -97,6 +102,7 @@ export class Wallet {
       key: key instanceof SigningKey ? { seed: key.exportSeed() } : { signer: key.publicKey },
       isGenerated: origin === "generated",
       device,
+      isExclusive: exclusive,
       hasFencing,
     };
     try {

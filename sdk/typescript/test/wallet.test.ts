@@ -206,11 +206,12 @@ test("outdated copy signs nothing until it is restored", async (context) => {
 });
 
 test("superseded transfer is indeterminate", async (context) => {
-  const { key, payment, proxy, openWallet } = await createFixture(context);
+  const { payment, proxy, openWallet } = await createFixture(context);
   proxy.droppedPath = "/transfers";
-  const receipts = await (await openWallet()).enqueue([payment]);
+  const receipts = await (await openWallet({ exclusive: true })).enqueue([payment]);
   await waitUntil(() => proxy.submissions.length > 0);
-  await devnet.client.submitTransfer(signPayment(key, { ...payment, amount: 7n }));
+  const copy = await openWallet({ name: "copy", urls: [secondUrl] });
+  await copy.pay({ ...payment, amount: 7n }, WAIT);
   proxy.droppedPath = undefined;
   await assert.rejects(Promise.all(receipts), { code: "indeterminate" });
 });
@@ -218,7 +219,7 @@ test("superseded transfer is indeterminate", async (context) => {
 test("transfer with an unknown outcome is indeterminate", async (context) => {
   const { payment, proxy, openWallet } = await createFixture(context);
   proxy.droppedPath = "/transfers";
-  const receipts = await (await openWallet()).enqueue([payment]);
+  const receipts = await (await openWallet({ exclusive: true })).enqueue([payment]);
   await waitUntil(() => proxy.submissions.length > 0);
   proxy.droppedPath = "/";
   const copy = await openWallet({ name: "copy", urls: [secondUrl] });
@@ -282,7 +283,8 @@ test("equal outputs verify with their own indexes", async (context) => {
 
 test("two open wallets never share a receipt", async (context) => {
   const { payment, openWallet } = await createFixture(context);
-  const [first, second] = [await openWallet(), await openWallet({ name: "second" })];
+  const first = await openWallet();
+  const second = await openWallet({ name: "second", exclusive: true });
   await second.synchronize(WAIT);
   await first.pay(payment, WAIT);
   await first.deliverCertificates(WAIT);
@@ -404,12 +406,13 @@ test("only an unsigned payment is cancelled", async (context) => {
 
 test("simultaneous devices make each payment once", async (context) => {
   const { payment, openWallet } = await createFixture(context);
-  const wallets = [
-    await openWallet({ name: "phone", device: 0 }),
-    await openWallet({ name: "laptop", device: 1 }),
-  ];
-  await Promise.all(wallets.map((wallet) => wallet.synchronize(WAIT)));
-  const receipts = await Promise.all(wallets.map((wallet) => wallet.pay(payment, WAIT)));
+  const phone = await openWallet({ name: "phone" });
+  const laptop = await openWallet({ name: "laptop", isImported: true });
+  await laptop.restore(WAIT);
+  const receipts = await Promise.all([
+    phone.pay({ ...payment, key: "a" }, WAIT),
+    laptop.pay({ ...payment, key: "b" }, WAIT),
+  ]);
   const sequences = receipts.map(({ certificate }) => certificate.transfer.sequence);
   assert.deepEqual(new Set(sequences), new Set([0n, 1n]));
   await devnet.waitForCredits(payment.recipient, 200n, 2n);
@@ -428,7 +431,8 @@ test("devices follow each other, but a backup stops", async (context) => {
     await openDevice("laptop", 1),
   ];
   for (const key of ["a", "b"]) await phone.pay({ ...payment, key }, WAIT);
-  await laptop.pay({ ...payment, key: "a" }, WAIT);
+  await assert.rejects(laptop.pay({ ...payment, key: "a" }, WAIT), { code: "possible_repeat" });
+  await laptop.pay({ ...payment, key: "d" }, WAIT);
   await phone.pay({ ...payment, key: "c" }, WAIT);
   await assert.rejects(backup.pay({ ...payment, key: "a" }, WAIT), { code: "needs_restore" });
   await devnet.waitForCredits(payment.recipient, 400n, 4n);

@@ -1,6 +1,6 @@
 //! A wallet that reaches gateways but no validator, as when the validators' public ports are full.
 
-use quorumpay_protocol::testing::TestNetwork;
+use quorumpay_protocol::{Transfer, testing::TestNetwork};
 use quorumpay_wallet::{KeyOrigin, WalletDirectory};
 
 use crate::{network::TestCluster, shell::Shell};
@@ -25,18 +25,27 @@ async fn wallet_pays_through_a_gateway_alone_unless_another_copy_has_signed() {
         WalletDirectory::create(shell.get_path(&name), &key, KeyOrigin::Generated, None).unwrap();
         format!("wallet pay --network network.toml --wallet {name} --to {recipient} --amount")
     });
-    test.settle_transfer(test.keys.sign_transfer(2, 0, &[(3, 7)])).await;
+    // Its first random byte is the wallet's own device number.
+    let sign_as_copy = |account| {
+        let plain = test.keys.sign_transfer(account, 0, &[(3, 7)]).transfer;
+        let transfer =
+            Transfer::new_randomized(*plain.get_slot(), plain.get_outputs().to_vec(), [0; _]);
+        transfer
+            .unwrap()
+            .sign(test.get_network().get_id(), &TestNetwork::derive_account_key(account))
+    };
+    test.settle_transfer(sign_as_copy(2)).await;
     test.assert_converges(1).await;
     test.kill_relays().await;
     for validator in 0..2 {
-        test.request_vote(validator, &test.keys.sign_transfer(1, 0, &[(3, 7)])).await;
+        test.request_vote(validator, &sign_as_copy(1)).await;
     }
 
     assert_eq!(shell.run_command(&format!("{current} 0.000001"))["status"], "final");
     shell.expect_error(5, &format!("{current} 1"));
-    for pay in [locked, outdated] {
-        shell.expect_error(9, &format!("{pay} 0.000001"));
-    }
+    shell.expect_error(9, &format!("{locked} 0.000001"));
+    // No gateway serves the certificate, so the transfer may also be another device's.
+    assert!(shell.expect_error(11, &format!("{outdated} 0.000001")).contains("wallet restore"));
     for name in ["wallet-1", "wallet-2"] {
         let restored =
             shell.run_command(&format!("wallet restore --network network.toml --wallet {name}"));
@@ -59,7 +68,7 @@ async fn restore_imports_the_last_certificate_after_a_gateway_has_reported_its_s
     test.assert_converges(1).await;
     let recipient = test.get_network().format_address(&TestNetwork::derive_address(1));
     let pay = format!("wallet pay --wallet copy --to {recipient} --network");
-    shell.expect_error(9, &format!("{pay} unreachable.toml --amount 0.000001"));
+    shell.expect_error(11, &format!("{pay} unreachable.toml --amount 0.000001"));
 
     let restored = shell.run_command("wallet restore --wallet copy --network network.toml");
 

@@ -80,13 +80,13 @@ fn wallet_killed_at_any_point_pays_exactly_once() {
     assert_eq!(account["credit_count"], KILL_COUNT + 1);
 }
 
-/// Runs `pay` while no gateway answers, until it signs before its timeout. An attempt that does not
-/// sign pays nothing, so the result is the same on a slow machine.
+/// Runs `pay` exclusively while no gateway answers, until it signs before its timeout. An attempt that
+/// does not sign pays nothing, so the result is the same on a slow machine.
 fn leave_payment_pending(shell: &Shell, pay: &str) {
     const NOT_SENT_EXIT_CODE: i32 = 14;
     // After 5 s, the wallet would start moving to other routes.
     let mut outputs = [1, 2, 4, 4, 4, 4, 4, 4].into_iter().map(|timeout_s| {
-        shell.build_command(&format!("{pay} --timeout {timeout_s}")).output().unwrap()
+        shell.build_command(&format!("{pay} --exclusive --timeout {timeout_s}")).output().unwrap()
     });
     let output = outputs.find(|output| output.status.code() != Some(NOT_SENT_EXIT_CODE)).unwrap();
     assert_eq!(output.status.code(), Some(6), "{output:?}");
@@ -648,11 +648,12 @@ fn command_fails_once_if_the_wallet_refuses_an_earlier_payment() {
     assert_eq!(shell.run_command(payroll)["already_paid"]["row_count"], 1);
 }
 
-/// Returns the exit code of `cancel` in a copy of the wallet `alice`, after `payer` has paid the same row.
-fn cancel_in_backup(shell: &Shell, payer: &str, is_online: bool) -> Option<i32> {
+/// Returns the exit code of `cancel` in a copy of the wallet `alice`, after `payer` has paid the same row
+/// under `key`.
+fn cancel_in_backup(shell: &Shell, (payer, key): (&str, &str), is_online: bool) -> Option<i32> {
     let bob = shell.create_wallet("bob");
-    for wallet in ["alice", payer] {
-        enqueue_amounts(shell, wallet, &bob, [("a", Amount(1_000_000))]);
+    for (wallet, key) in [("alice", "a"), (payer, key)] {
+        enqueue_amounts(shell, wallet, &bob, [(key, Amount(1_000_000))]);
     }
     copy_wallet(shell, "alice", "backup");
     shell.run_command(&format!("wallet resume --wallet {payer}"));
@@ -668,9 +669,12 @@ fn cancel_in_backup(shell: &Shell, payer: &str, is_online: bool) -> Option<i32> 
 
 #[test]
 fn backup_reports_no_paid_row_as_cancelled() {
-    for (is_device, payer, expected) in
-        [(false, "alice", 9), (true, "alice", 9), (true, "other", 0)]
-    {
+    for (is_device, payer, expected) in [
+        (false, ("alice", "a"), 9),
+        (true, ("alice", "a"), 9),
+        (true, ("other", "a"), 9),
+        (true, ("other", "b"), 0),
+    ] {
         let shell = Shell::start_devnet();
         shell.create_funded_wallet("alice", 100);
         if is_device {
@@ -678,7 +682,7 @@ fn backup_reports_no_paid_row_as_cancelled() {
             shell.run_command("wallet restore --wallet alice --device 0 --yes");
             shell.run_command("wallet restore --wallet other --device 1 --yes");
         }
-        assert_eq!(cancel_in_backup(&shell, payer, true), Some(expected), "{is_device}, {payer}");
+        assert_eq!(cancel_in_backup(&shell, payer, true), Some(expected), "{is_device}, {payer:?}");
     }
 }
 
@@ -687,7 +691,7 @@ fn backup_reports_no_paid_row_as_cancelled() {
 fn known_issue_offline_backup_cancels_a_paid_row() {
     let shell = Shell::start_devnet();
     shell.create_funded_wallet("alice", 100);
-    let exit_code = cancel_in_backup(&shell, "alice", false);
+    let exit_code = cancel_in_backup(&shell, ("alice", "a"), false);
     assert_eq!(shell.run_command("wallet pending --wallet backup")["unfinished"], json!([]));
     assert!(matches!(exit_code, Some(0 | 9)), "exit_code = {exit_code:?}");
     assert_eq!(exit_code, Some(9), "known issue: an offline backup cancels a paid row");
@@ -841,5 +845,5 @@ fn device_reports_no_row_of_an_unnumbered_wallet_as_cancelled() {
     shell.create_funded_wallet("alice", 100);
     copy_wallet(&shell, "alice", "unnumbered");
     shell.run_command("wallet restore --wallet alice --device 0 --yes");
-    assert_eq!(cancel_in_backup(&shell, "unnumbered", true), Some(9));
+    assert_eq!(cancel_in_backup(&shell, ("unnumbered", "a"), true), Some(9));
 }

@@ -53,19 +53,21 @@ impl<S: Store> WalletMachine<S> {
         Ok(statuses.remove(0))
     }
 
-    /// Fails if another copy of the wallet may have made one of `new_payments`, whose keys are unused.
-    /// Its idempotency keys are unknown, so only the outputs can be compared.
+    /// Fails if another copy or device may have made one of `new_payments`, whose keys are unused. Of a copy,
+    /// it compares only the outputs, and of a device the key tags too.
     pub fn check_repeats<'a>(
         &self,
         new_payments: impl IntoIterator<Item = &'a Payment>,
     ) -> Result<(), WalletError> {
         let (missing_transfer_count, mut keys) = (self.state.count_missing_transfers(), Vec::new());
-        for Payment { key, output } in new_payments {
+        for payment @ Payment { key, output } in new_payments {
             if self.needs_restore() {
                 return Err(WalletError::NeedsRestore);
             }
             if !self.confirmed_keys.contains(key)
-                && (missing_transfer_count > 0 || self.state.is_foreign_output(output)?)
+                && (missing_transfer_count > 0
+                    || self.state.is_foreign_output(output)?
+                    || self.state.is_tagged_payment(payment)?)
             {
                 keys.push(key.clone());
             }
@@ -106,7 +108,7 @@ impl<S: Store> WalletMachine<S> {
                 self.state.resolve_transfer(transfer_id, certificate, is_from_other_device)?;
             let is_foreign = self.state.remove_missing_sequence(sequence) && !is_own;
             if is_foreign && is_from_other_device {
-                self.record_unnumbered_outputs(transfer);
+                self.record_followed_transfer(transfer);
             } else if is_foreign {
                 self.state.record_foreign_outputs(transfer);
                 if sequence >= self.state.restrictions.blocking_sequence {

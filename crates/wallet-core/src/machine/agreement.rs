@@ -115,18 +115,18 @@ impl<S: Store> WalletMachine<S> {
     /// So a device's restore completes it first. An account without a balance has none. Nor has a slot after
     /// one that the restore has found unlocked, because the lost store never saw that one's certificate.
     pub(super) fn needs_proposal_search(&self) -> bool {
-        self.is_device()
-            && matches!(self.restore, RestoreState::Running(_))
+        matches!(self.restore, RestoreState::Running(_))
             && self.state.header.proven_balance > Amount::ZERO
             && self.agreement.empty_reply_count.is_none()
             && (self.agreement.search_sequence)
                 .is_none_or(|sequence| sequence == self.state.header.next_sequence)
     }
 
-    /// A device's own pending transfer without a proposal was signed by 0.3.0, so no ballot chose it.
+    /// A device's own pending transfer without a proposal was signed exclusively or by 0.3.0, so no ballot chose it.
     /// While a quorum shows no lock, it becomes the device's proposal, and is sent only if it is chosen.
     pub(super) fn convert_unproposed_transfer(&mut self, verified: &VerifiedAccountState) {
         if self.is_following_devices()
+            && !self.is_exclusive
             && self.state.get_proposal().is_none()
             && verified.transfers.is_empty()
             && verified.disclosed_count >= self.network.get_committee().get_quorum()
@@ -174,7 +174,7 @@ impl<S: Store> WalletMachine<S> {
             Some(Step::Sign(transfer)) => {
                 let transfer = Transfer::clone(transfer);
                 self.agreement.next_step = None;
-                return Ok(self.sign_transfer(now, transfer, BTreeSet::new()));
+                return Ok(self.sign_transfer(transfer, BTreeSet::new()));
             }
             Some(Step::Accept(ballot, Some(accepted))) => (*ballot, accepted.clone()),
             &Some(Step::Accept(ballot, None)) => {
@@ -242,7 +242,11 @@ impl<S: Store> WalletMachine<S> {
     fn select_openings(&self, planned: &Transfer) -> Result<Option<Arc<Transfer>>, WalletError> {
         let (outputs, mut selected) = (planned.get_outputs(), Vec::new());
         for (index, output) in outputs.iter().enumerate() {
-            if index + 1 == outputs.len() || !self.state.is_existing_account(&output.recipient)? {
+            let is_existing = || match self.quoted_existence.get(&output.recipient) {
+                Some(exists) => Ok(*exists),
+                None => self.state.is_existing_account(&output.recipient),
+            };
+            if index + 1 == outputs.len() || !is_existing()? {
                 selected.push(Output { memo: Memo::default(), ..output.clone() });
             }
         }

@@ -116,12 +116,12 @@ impl<S: Store> WalletMachine<S> {
     }
 
     /// Takes the proof that a quorum is at the next slot, with `balance` and no unknown lock. A copy cannot
-    /// have proposed without a balance, nor replaced a device's signed transfer. That of a wallet without a
-    /// number is in no ballot.
+    /// have proposed without a balance, nor replaced a device's signed transfer. That of an exclusive wallet
+    /// is in no ballot.
     pub(super) fn record_open_slot(&mut self, balance: Amount) {
         let is_pending = self.state.get_pending().is_some();
         self.copy_check.pending_sequence = is_pending.then_some(self.state.header.next_sequence);
-        if balance == Amount::ZERO || (is_pending && self.state.get_device().is_some()) {
+        if balance == Amount::ZERO || (is_pending && self.state.get_proposal().is_some()) {
             self.copy_check.status = CopyStatus::Verified;
         } else if !self.is_device() || self.is_checking_copies() {
             self.copy_check.status = self.copy_check.status.max(CopyStatus::ProposalsUnread);

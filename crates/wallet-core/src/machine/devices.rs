@@ -1,33 +1,39 @@
-//! Wallets that are one of several devices of an account, each with its own idempotency keys.
+//! Every store is one of its account's devices, each with its own idempotency keys.
 //!
 //! A device's number is the first byte of the nonce or the seed of its transfers. So it can tell another
 //! device's transfer, which it follows, from one of a newer copy of its own store, which stops it.
-//! The second byte is [`DEVICE_MARKER`]. A transfer without it may be that of a replacement for this
-//! store, so the device repeats none of its outputs without a confirmation.
+//! The second byte is [`DEVICE_MARKER`], and a [`KeyTag`] follows.
 
 use std::collections::HashSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{Randomness, Seed, Sequence, Transfer, proposal::get_device_number};
-use rand::Rng;
+use rand::{Rng, seq::IteratorRandom};
 
-use super::{Obstacle, WalletMachine, state_query::VerifiedAccountState};
+use super::{
+    Obstacle, RestoreState, WalletMachine, key_tag::KeyTag, state_query::VerifiedAccountState,
+};
 use crate::{Payment, Store, WalletError, payment::FailureCause};
 
-/// A wallet without a device number never has this as the second byte of a nonce or seed.
+/// A store of release 0.4.0 without a device number never has this as the second byte of a nonce or seed.
+/// The other values are unassigned.
 const DEVICE_MARKER: u8 = 0xde;
+/// The number of a store until a restore or [`WalletMachine::set_device`] changes it. It is constant, so
+/// that a backup from before the first state query recognizes its newer copy.
+const INITIAL_NUMBER: u8 = 0;
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Device {
     pub number: u8,
-    /// This wallet's earlier transfers have no number.
+    /// This wallet's earlier transfers have another number, or none.
     pub first_sequence: Sequence,
 }
 
 impl<S: Store> WalletMachine<S> {
-    /// Makes the wallet the device `number` for good, once a state query shows that it is current.
+    /// Replaces the automatic device number by `number` for good, once a state query shows that the wallet
+    /// is current.
     pub fn set_device(&mut self, number: u8) -> Result<(), WalletError> {
-        match self.state.get_device() {
+        match self.state.get_device().filter(|_| !self.state.is_number_automatic()) {
             Some(Device { number: expected, .. }) if expected != number => {
                 return Err(WalletError::WrongDevice { expected, actual: number });
             }
@@ -37,12 +43,51 @@ impl<S: Store> WalletMachine<S> {
         Ok(())
     }
 
-    /// Takes the proof that the wallet knows every transfer of the account.
-    pub(super) fn activate_device(&mut self) {
-        if let Some(number) = self.requested_device.take() {
-            self.state
-                .set_device(Device { number, first_sequence: self.state.header.next_sequence });
+    /// Signs without an agreement until the wallet is closed, which saves a state query and two round trips
+    /// per transfer. It is off by default, because a copy or another device that pays at the same time can
+    /// then lock the account for good. Turn it on only if no other store of the key pays. See
+    /// `journal/every-store-is-a-device.md`.
+    pub fn set_exclusive(&mut self) {
+        self.is_exclusive = true;
+    }
+
+    /// A store of a generated key that holds no payment shares none with a copy, so it follows the other
+    /// devices from the first sequence.
+    pub(super) fn activate_unused_store(&mut self) {
+        if self.state.get_device().is_none()
+            && !self.state.header.needs_restore
+            && self.state.header.next_sequence == Sequence::ZERO
+            && self.state.get_loaded_count() == 0
+        {
+            self.activate_device(false);
         }
+    }
+
+    /// Takes the proof that the wallet knows every transfer of the account. If it `was_outdated`, another
+    /// store may have its automatic number, so it draws a new one.
+    pub(super) fn activate_device(&mut self, was_outdated: bool) {
+        // The number identifies the open transfer as this store's.
+        if self.state.get_open_transfer().is_some() {
+            return;
+        }
+        let (stored, requested) = (self.state.get_device(), self.requested_device.take());
+        let number = match (requested, stored) {
+            (Some(number), _) => number,
+            _ if was_outdated && self.state.is_number_automatic() => self.draw_device_number(),
+            (None, None) => INITIAL_NUMBER,
+            (None, Some(_)) => return,
+        };
+        let renumbered = Device { number, first_sequence: self.state.header.next_sequence };
+        let device = stored.filter(|device| device.number == number).unwrap_or(renumbered);
+        self.state.set_device(device, requested.is_none());
+    }
+
+    fn draw_device_number(&mut self) -> u8 {
+        let last = self.state.get_last_certificate();
+        let last_number = last.and_then(|last| get_device_number(&last.transfer));
+        let used = [Some(INITIAL_NUMBER), Some(self.get_own_number()), last_number];
+        let unused = (0..=u8::MAX).filter(|number| !used.contains(&Some(*number)));
+        unused.choose(&mut self.nonce_generator).expect("at most three numbers are excluded")
     }
 
     /// Returns whether the wallet has a device number, so that a later sequence need not outdate it.
@@ -50,14 +95,18 @@ impl<S: Store> WalletMachine<S> {
         self.state.get_device().is_some() && !self.state.header.needs_restore
     }
 
+    /// Returns whether the wallet agrees on the next transfer before it signs. An exclusive one does so only
+    /// to complete a proposal.
     pub(super) fn is_device(&self) -> bool {
-        self.state.get_device().is_some() || self.requested_device.is_some()
+        !self.is_exclusive
+            || self.state.get_proposal().is_some()
+            || self.has_agreement_step()
+            || matches!(self.restore, RestoreState::Running(_))
     }
 
-    /// Returns the number of a wallet that is a device.
     pub(super) fn get_own_number(&self) -> u8 {
         let stored = self.state.get_device().map(|device| device.number);
-        stored.or(self.requested_device).unwrap_or_default()
+        stored.or(self.requested_device).unwrap_or(INITIAL_NUMBER)
     }
 
     /// Another device may lock the slot at any time, so a device proposes only right after a state query.
@@ -108,17 +157,25 @@ impl<S: Store> WalletMachine<S> {
         })
     }
 
-    /// Takes a locked or certified `transfer` for which [`Self::is_from_other_device`] holds. If it lacks
-    /// [`DEVICE_MARKER`], records its outputs and ends the unsigned, unconfirmed payments that equal one.
-    pub(super) fn record_unnumbered_outputs(&mut self, transfer: &Transfer) {
-        if let Randomness::Nonce([_, DEVICE_MARKER, ..])
-        | Randomness::Seed([_, DEVICE_MARKER, ..]) = transfer.get_randomness()
-        {
-            return;
+    /// Takes a locked or certified `transfer` for which [`Self::is_from_other_device`] holds. Records its
+    /// payments, and ends the unsigned, unconfirmed ones that may repeat one. Without [`DEVICE_MARKER`], it
+    /// has no key tag, and any key may have paid an output.
+    pub(super) fn record_followed_transfer(&mut self, transfer: &Transfer) {
+        let tag = match &transfer.get_randomness() {
+            Randomness::Nonce([_, DEVICE_MARKER, bytes @ ..]) => Some(KeyTag::parse(bytes)),
+            Randomness::Seed([_, DEVICE_MARKER, bytes @ ..]) => Some(KeyTag::parse(bytes)),
+            _ => None,
+        };
+        match tag {
+            Some(tag) => self.state.record_tagged_outputs(transfer, tag),
+            None => self.state.record_foreign_outputs(transfer),
         }
-        self.state.record_foreign_outputs(transfer);
         let outputs: HashSet<_> = transfer.get_outputs().iter().collect();
-        let is_repeat = |payment: &Payment| outputs.contains(&payment.output);
+        let address = self.get_address();
+        let is_repeat = |payment: &Payment| {
+            outputs.contains(&payment.output)
+                && tag.is_none_or(|tag| tag.matches_key(&address, &payment.key))
+        };
         let keys = (self.iter_unfinished().skip(self.count_signed_payments()))
             .filter(|payment| is_repeat(payment) && !self.confirmed_keys.contains(&payment.key))
             .map(|payment| payment.key.clone());
@@ -127,13 +184,13 @@ impl<S: Store> WalletMachine<S> {
         self.unblock_payments();
     }
 
-    pub(super) fn draw_random_bytes(&mut self) -> Seed {
+    /// Returns the nonce or seed for a transfer of the first `payment_count` stored payments.
+    pub(super) fn draw_random_bytes(&mut self, payment_count: usize) -> Seed {
         let mut bytes: Seed = self.nonce_generator.random();
-        match self.state.get_device() {
-            Some(device) => (bytes[0], bytes[1]) = (device.number, DEVICE_MARKER),
-            None if bytes[1] == DEVICE_MARKER => return self.draw_random_bytes(),
-            None => {}
-        }
+        let keys = self.iter_unfinished().take(payment_count).map(|payment| &payment.key);
+        let [low, high, prefix_length] = KeyTag::from_keys(&self.get_address(), keys).to_bytes();
+        let header = [self.get_own_number(), DEVICE_MARKER, low, high, prefix_length];
+        bytes[..header.len()].copy_from_slice(&header);
         bytes
     }
 }

@@ -6,6 +6,7 @@
 //!   before anyone sees it, and it stays the pending transfer until its slot is provably used.
 //! - A transfer is signed only if a proven lower bound of the balance covers it, so the wallet never
 //!   has a reason to replace it.
+//! - The stores of an account agree on a slot's transfer before any signs it, unless one is exclusive.
 //! - After opening, the wallet signs nothing until a [`StateQuery`] of a quorum shows no transfer that
 //!   it does not know. Such a transfer proves that this is an outdated copy, which signs nothing
 //!   more until it is restored.
@@ -17,6 +18,7 @@ mod copy_check;
 mod devices;
 mod interface;
 mod invalid_recipients;
+mod key_tag;
 mod openings;
 mod pauses;
 mod provisional;
@@ -58,7 +60,7 @@ pub use state_query::{StateQuery, StateReply, verify_slot_report};
 use used_slots::CertificateSearch;
 
 use crate::{
-    AccountKey, IdempotencyKey, Payment, Receipt, SIGNER_TIMEOUT, Store, WalletError,
+    AccountKey, IdempotencyKey, Payment, Receipt, Store, WalletError,
     limits::MAX_RECEIVED_CERTIFICATES,
 };
 
@@ -78,7 +80,6 @@ enum InFlight {
     /// `provisional_keys` are those of the payments that were stored only for this request.
     Sign {
         transfer: Transfer,
-        deadline: Duration,
         provisional_keys: BTreeSet<IdempotencyKey>,
     },
     Submit,
@@ -118,11 +119,13 @@ pub struct WalletMachine<S> {
     nonce_generator: ChaCha20Rng,
     restore: RestoreState,
     in_flight: Option<InFlight>,
+    action_start_time: Duration,
     needs_state_query: bool,
     copy_check: CopyCheck,
     /// Whether a state query has found no lock since the last poll.
     is_slot_unlocked: bool,
     requested_device: Option<u8>,
+    is_exclusive: bool,
     agreement: Agreement,
     pauses: Pauses,
     /// The account has provably used every earlier sequence.
@@ -176,10 +179,12 @@ impl<S: Store> WalletMachine<S> {
             nonce_generator: ChaCha20Rng::from_seed(seed),
             restore: if needs_restore { RestoreState::Needed } else { RestoreState::NotNeeded },
             in_flight: None,
+            action_start_time: Duration::ZERO,
             needs_state_query: true,
             copy_check: CopyCheck::default(),
             is_slot_unlocked: false,
             requested_device: None,
+            is_exclusive: false,
             agreement: Agreement::default(),
             pauses: Pauses::default(),
             proven_sequence: Sequence::ZERO,
@@ -237,7 +242,7 @@ impl<S: Store> WalletMachine<S> {
     pub fn get_progress(&self) -> Progress {
         let header = &self.state.header;
         let is_querying_state = matches!(self.in_flight, Some(InFlight::QueryState { .. }))
-            || (self.is_device() && matches!(self.restore, RestoreState::Running(_)));
+            || matches!(self.restore, RestoreState::Running(_));
         Progress {
             next_sequence: header.next_sequence,
             proven_balance: header.proven_balance,
@@ -435,6 +440,7 @@ impl<S: Store> WalletMachine<S> {
     }
 
     fn start_action(&mut self, now: Duration) -> Result<Action, WalletError> {
+        self.action_start_time = now;
         // A delivery would outdate the state query that has just permitted a submission.
         let is_urgent = self.is_submission_due
             && self.state.get_pending().is_some()
@@ -467,7 +473,7 @@ impl<S: Store> WalletMachine<S> {
         } else if self.is_state_current()
             && let Some((transfer, provisional_keys)) = self.build_funded_transfer()?
         {
-            self.sign_transfer(now, transfer, BTreeSet::from_iter(provisional_keys))
+            self.sign_transfer(transfer, BTreeSet::from_iter(provisional_keys))
         } else {
             None
         };
@@ -492,13 +498,12 @@ impl<S: Store> WalletMachine<S> {
     /// Returns the action for an external signer. No other code has a transfer signed.
     fn sign_transfer(
         &mut self,
-        now: Duration,
         transfer: Transfer,
         provisional_keys: BTreeSet<IdempotencyKey>,
     ) -> Option<Action> {
         let AccountKey::Local(key) = &self.key else {
-            let (id, deadline) = (transfer.compute_id(self.network.get_id()), now + SIGNER_TIMEOUT);
-            self.in_flight = Some(InFlight::Sign { transfer, deadline, provisional_keys });
+            let id = transfer.compute_id(self.network.get_id());
+            self.in_flight = Some(InFlight::Sign { transfer, provisional_keys });
             return Some(Action::Sign(id));
         };
         self.state.set_pending(transfer.sign(self.network.get_id(), key));
@@ -514,10 +519,10 @@ impl<S: Store> WalletMachine<S> {
         let (mut outputs, fee) = self.select_funded_outputs()?;
         Ok((!outputs.is_empty()).then(|| {
             let provisional_keys = self.extend_durable_queue(outputs.len());
+            let random_bytes = self.draw_random_bytes(outputs.len());
             outputs.extend(fee);
-            let transfer =
-                Transfer::new_randomized(self.get_next_slot(), outputs, self.draw_random_bytes())
-                    .expect("queued amounts are positive, and their sum is at most the balance");
+            let transfer = Transfer::new_randomized(self.get_next_slot(), outputs, random_bytes)
+                .expect("queued amounts are positive, and their sum is at most the balance");
             (transfer, provisional_keys)
         }))
     }

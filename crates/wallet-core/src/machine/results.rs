@@ -15,8 +15,8 @@ use super::{
     WalletMachine, state::StoredStatus, state_query::VerifiedAccountState,
 };
 use crate::{
-    FailedPayment, IdempotencyKey, Payment, Receipt, RequestError, Store, WalletError,
-    payment::FailureCause,
+    FailedPayment, IdempotencyKey, Payment, Receipt, RequestError, SIGNER_TIMEOUT, Store,
+    WalletError, payment::FailureCause, signing::check_signature,
 };
 
 /// The first delay is about the time that validators need to apply a certificate.
@@ -38,10 +38,9 @@ impl<S: Store> WalletMachine<S> {
             (Some(InFlight::Propose { proposal, awaits_all }), ActionResult::Propose(report)) => {
                 self.handle_acceptor_report(proposal, awaits_all, report)
             }
-            (
-                Some(InFlight::Sign { deadline, provisional_keys, .. }),
-                ActionResult::Sign(Err(cause)),
-            ) if now >= deadline => {
+            (Some(InFlight::Sign { provisional_keys, .. }), ActionResult::Sign(Err(cause)))
+                if now >= self.action_start_time + SIGNER_TIMEOUT =>
+            {
                 // A timeout is no refusal, so the payments that never expire stay queued.
                 self.refuse_payments(provisional_keys, &FailureCause::SignerFailed(cause.clone()));
                 Err(Obstacle::Request(RequestError::new("signer_failed", cause)))
@@ -96,7 +95,9 @@ impl<S: Store> WalletMachine<S> {
             (Some(InFlight::Deliver { .. }), ActionResult::Failed(error)) => {
                 return self.delay_delivery(now, Obstacle::Request(error));
             }
-            (Some(action), ActionResult::Failed(error)) => Err(self.handle_failure(&action, error)),
+            (Some(action), ActionResult::Failed(error)) => {
+                Err(self.handle_failure(now, &action, error))
+            }
             (Some(InFlight::ReadRecipients(request)), ActionResult::ReadRecipients(replies)) => {
                 let result = self.handle_recipient_read(request, replies);
                 result.inspect_err(|_| self.route_failure_count += 1)
@@ -117,7 +118,15 @@ impl<S: Store> WalletMachine<S> {
         }
     }
 
-    fn handle_failure(&mut self, action: &InFlight, error: RequestError) -> Obstacle {
+    fn handle_failure(
+        &mut self,
+        now: Duration,
+        action: &InFlight,
+        error: RequestError,
+    ) -> Obstacle {
+        if error.code == "signer_failed" {
+            self.refuse_unproposed_payments(now, &error.detail);
+        }
         let is_submission = matches!(action, InFlight::Submit);
         if is_submission {
             self.record_failed_submission(error.is_outcome_unknown());
@@ -141,22 +150,43 @@ impl<S: Store> WalletMachine<S> {
         signature: Result<Signature, String>,
     ) -> Result<(), Obstacle> {
         let payment_count = self.count_payments(&transfer);
-        let cause = match signature.map(|signature| SignedTransfer { transfer, signature }) {
-            Ok(signed) if signed.verify(self.network.get_id()).is_some() => {
+        let id = transfer.compute_id(self.network.get_id());
+        let error = match check_signature(&self.get_address(), id.0, signature) {
+            Ok(signature) => {
                 self.is_submission_due = !self.is_device();
-                self.state.set_pending(signed);
+                self.state.set_pending(SignedTransfer { transfer, signature });
                 return Ok(());
             }
-            Ok(_) => "its signature is not valid for the account's key".into(),
-            Err(cause) => cause,
+            Err(error) => error,
         };
         let kept_count = if self.is_device() { usize::MAX } else { self.state.get_loaded_count() };
         let ended = self.iter_unfinished().take(payment_count).skip(kept_count);
         let keys = ended.map(|payment| payment.key.clone()).collect();
-        self.refuse_payments(keys, &FailureCause::SignerFailed(cause.clone()));
+        self.refuse_payments(keys, &FailureCause::SignerFailed(error.detail.clone()));
         match kept_count {
             0 => Ok(()),
-            _ => Err(Obstacle::Request(RequestError::new("signer_failed", cause))),
+            _ => Err(Obstacle::Request(error)),
+        }
+    }
+
+    /// The state query and the first phase before each proposal need the signer too. So its failure there
+    /// ends the same payments as for an exclusive wallet's transfer, if no other copy can have made them.
+    fn refuse_unproposed_payments(&mut self, now: Duration, cause: &str) {
+        if self.copy_check.first_sequence.is_none()
+            || self.is_next_slot_used()
+            || self.is_queue_blocked()
+            || self.is_checking_copies()
+            || self.state.get_open_transfer().is_some()
+        {
+            return;
+        }
+        let cause = FailureCause::SignerFailed(cause.into());
+        if now < self.action_start_time + SIGNER_TIMEOUT {
+            let ended = self.iter_unfinished().skip(self.state.get_loaded_count());
+            self.refuse_payments(ended.map(|payment| payment.key.clone()).collect(), &cause);
+        }
+        while let Some(payment) = self.provisional.pop_first_if(|_, _| true) {
+            self.fail_payment(payment, cause.clone(), false);
         }
     }
 
@@ -193,6 +223,7 @@ impl<S: Store> WalletMachine<S> {
         state_query: &StateQuery,
         queue_ends: QueueEnds,
     ) -> Result<(), Obstacle> {
+        self.activate_unused_store();
         let certificates = &mut verified.certificates;
         let certified_end = certificates.keys().last().map(|last| *last + 1).unwrap_or_default();
         self.proven_sequence =
@@ -206,7 +237,10 @@ impl<S: Store> WalletMachine<S> {
             if let Some((id, certificate)) = certificates.remove(&self.state.header.next_sequence) {
                 self.close_slot(now, id, certificate);
             }
-            if self.is_next_slot_used() && !self.needs_each_certificate() {
+            // An outdated copy needs only the certificate of its open transfer's slot.
+            let is_outdated = self.state.get_open_transfer().is_none()
+                && certificates.values().any(|(_, each)| self.is_from_other_copy(&each.transfer));
+            if self.is_next_slot_used() && (is_outdated || !self.needs_each_certificate()) {
                 self.mark_outdated();
                 std::mem::take(certificates)
                     .into_values()
@@ -257,7 +291,7 @@ impl<S: Store> WalletMachine<S> {
             return Ok(());
         }
         let reply_count = reply_count.min(self.agreement.empty_reply_count.unwrap_or(usize::MAX));
-        let previous_restore = self.restore;
+        let (previous_restore, was_outdated) = (self.restore, self.state.header.needs_restore);
         match self.restore {
             // A query that began before the restore has not waited for every validator.
             _ if state_query.grace_period < Duration::MAX => {}
@@ -279,7 +313,7 @@ impl<S: Store> WalletMachine<S> {
         }
         if self.restore == RestoreState::NotNeeded {
             self.is_slot_unlocked = true;
-            self.activate_device();
+            self.activate_device(was_outdated);
         }
         Ok(())
     }
@@ -293,7 +327,7 @@ impl<S: Store> WalletMachine<S> {
         } else if self.state.get_pending().is_none() && !transfers.is_empty() {
             self.state.set_pending(transfers[0].clone());
             if self.is_from_other_device(&transfers[0].transfer) {
-                self.record_unnumbered_outputs(&transfers[0].transfer);
+                self.record_followed_transfer(&transfers[0].transfer);
             }
         }
     }
@@ -352,7 +386,7 @@ impl<S: Store> WalletMachine<S> {
         // Another device has used the slot, but the user may have replaced these payments meanwhile.
         self.end_payments(self.state.restrictions.indeterminate_count, None);
         if is_from_other_device {
-            self.record_unnumbered_outputs(transfer);
+            self.record_followed_transfer(transfer);
         }
     }
 

@@ -32,9 +32,9 @@ fn interleaved_devices_pay_once_despite_liars_restarts_and_lost_messages() {
         let stores = [(); 3].map(|()| create_store(KeyOrigin::Generated));
         let mut devices =
             [0, 1, 2].map(|index| open_device(&mut model, stores[index].clone(), index as u8));
-        let payment = [build_payment("a", 1)];
-        for device in &mut devices {
-            device.enqueue(&payment).unwrap();
+        let payments = ["0", "1", "2"].map(|key| [build_equal_payment(key)]);
+        for (device, payment) in devices.iter_mut().zip(&payments) {
+            device.enqueue(payment).unwrap();
         }
         let mut actions = [None, None, None];
         for _ in 0..60 {
@@ -55,10 +55,10 @@ fn interleaved_devices_pay_once_despite_liars_restarts_and_lost_messages() {
         }
         model.set_down_count(0);
         model.apply_certificates();
-        let mut sequences = stores.map(|store| {
-            let mut device = model.open_machine(store).unwrap();
+        let mut sequences = [0, 1, 2].map(|index| {
+            let mut device = model.open_machine(stores[index].clone()).unwrap();
             model.run_actions(&mut device, 40).unwrap();
-            match device.read_statuses(&payment).unwrap().remove(0) {
+            match device.read_statuses(&payments[index]).unwrap().remove(0) {
                 PaymentStatus::Final(receipt) => receipt.certificate.transfer.get_slot().sequence.0,
                 status => panic!("seed {seed}: {status:?}"),
             }
@@ -74,7 +74,8 @@ fn proposed_payment_neither_expires_nor_is_cancelled_and_another_device_complete
     let payment = build_payment("a", 1);
     model.propose_payment(&mut first, &payment, 0..1);
     assert!(matches!(first.cancel_payments(&[payment.key]), Err(WalletError::AlreadySigned(_))));
-    let receipt = pay_key(&mut model, &mut second, "a").unwrap();
+    second.enqueue(&[build_equal_payment("b")]).unwrap();
+    let receipt = model.run_machine(&mut second).remove(0).1.unwrap();
     assert_eq!(*receipt.certificate, model.certified[&1]);
     model.now += Duration::from_hours(1);
     let receipt = model.run_machine(&mut first).remove(0).1.unwrap();

@@ -5,7 +5,7 @@ use std::{ops::Range, time::Duration};
 use quorumpay_wallet::*;
 
 use crate::{
-    devices::{Machine, open_device, pay_key},
+    devices::{Machine, open_device, pay_from_unnumbered_wallet, pay_key},
     model::*,
 };
 
@@ -337,39 +337,18 @@ fn backup_behind_its_own_pruned_transfer_cancels_no_payment_that_is_locked_in_th
     assert_eq!(model.get_paid_memos(), ["signed", "a"]);
 }
 
-/// Cancels "a" in a wallet without a device number. With `is_proposed`, its newer copy is a device that has
-/// proposed "a".
-fn cancel_without_device_number(is_proposed: bool, drops_proposals: bool) -> bool {
-    let mut model = Model::new(100);
-    let (mut newer, backup) = back_up_payment(&mut model, false, false);
-    if is_proposed {
-        newer.set_device(0).unwrap();
+#[test]
+fn backup_cancels_no_proposed_payment_whether_or_not_its_proposal_query_is_dropped() {
+    for drops_proposals in [false, true] {
+        let mut model = Model::new(100);
+        let (mut newer, backup) = back_up_payment(&mut model, false, false);
         model.propose_payment(&mut newer, &build_payment("a", 1), 0..VALIDATOR_COUNT);
+        let mut machine = model.open_machine(backup).unwrap();
+        assert!(!cancel_after_check(&mut model, &mut machine, |model, action| match action {
+            Action::Propose { .. } if drops_proposals => fail_action(model, action),
+            action => model.perform_action(action),
+        }));
     }
-    let mut machine = model.open_machine(backup).unwrap();
-    cancel_after_check(&mut model, &mut machine, |model, action| match action {
-        Action::Propose { .. } if drops_proposals => fail_action(model, action),
-        action => model.perform_action(action),
-    })
-}
-
-#[test]
-fn backup_without_a_device_number_finds_a_proposed_payment() {
-    assert!(!cancel_without_device_number(true, false));
-}
-
-#[test]
-fn wallet_without_a_device_number_cancels_if_validators_answer_no_proposal() {
-    assert!(cancel_without_device_number(false, true));
-}
-
-#[test]
-#[should_panic(expected = "known issue: a backup without a device number misses a proposal")]
-fn known_issue_backup_without_a_device_number_cancels_if_its_proposal_query_is_dropped() {
-    assert!(
-        !cancel_without_device_number(true, true),
-        "known issue: a backup without a device number misses a proposal"
-    );
 }
 
 /// Returns a backup from before the wallet received and made the payment "a".
@@ -510,12 +489,11 @@ fn upgraded_device_cancels_no_unused_key_if_it_has_followed_a_transfer() {
 fn cancellation_is_repeatable_until_the_next_transfer_of_an_unnumbered_wallet() {
     let mut model = Model::new(100);
     let (_, store) = back_up_payment(&mut model, true, false);
-    let mut unnumbered = model.open_machine(create_store(KeyOrigin::Generated)).unwrap();
-    pay_key(&mut model, &mut unnumbered, "b").unwrap();
+    pay_from_unnumbered_wallet(&mut model, "b");
     for _ in 0..2 {
         assert!(cancel_after_opening(&mut model, store.clone()));
     }
-    pay_key(&mut model, &mut unnumbered, "a").unwrap();
+    pay_from_unnumbered_wallet(&mut model, "a");
     assert!(!cancel_after_opening(&mut model, store));
 }
 
@@ -539,12 +517,12 @@ fn device_with_a_proposal_cancels_no_payment_that_its_newer_copy_has_proposed() 
 fn wallet_whose_signed_transfer_lost_its_slot_does_not_report_not_sent() {
     let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
     let mut newer = model.open_machine(store.copy_contents()).unwrap();
-    let mut older = model.open_machine(store.clone()).unwrap();
+    let mut older = model.open_exclusive(store.clone());
     model.sign_payments(&mut older, &[build_payment("signed", 2)]);
     pay_key(&mut model, &mut newer, "a").unwrap();
     assert_eq!(model.get_paid_memos(), ["a"]);
     (model.is_pruned, model.is_indexer_down) = (true, true);
-    let mut machine = model.open_machine(store).unwrap();
+    let mut machine = model.open_exclusive(store);
     let deadline = model.now + Duration::from_secs(5);
     machine.enqueue_with_deadline(&build_payment("a", 1), deadline).unwrap();
     let mut results = Vec::new();
@@ -567,12 +545,12 @@ fn wallet_with_a_signed_transfer_cancels_no_payment_that_a_device_has_proposed()
     for (is_proposed, action_count) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
         let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
         let mut newer = open_device(&mut model, store.copy_contents(), 0);
-        let mut older = model.open_machine(store.clone()).unwrap();
+        let mut older = model.open_exclusive(store.clone());
         model.sign_payments(&mut older, &[build_payment("signed", 2)]);
         if is_proposed {
             model.propose_payment(&mut newer, &build_payment("a", 1), 0..VALIDATOR_COUNT);
         }
-        let mut machine = model.open_machine(store).unwrap();
+        let mut machine = model.open_exclusive(store);
         model.run_actions(&mut machine, action_count).unwrap();
         assert_eq!(
             cancel_after_check(&mut model, &mut machine, Model::perform_action),
@@ -585,12 +563,12 @@ fn wallet_with_a_signed_transfer_cancels_no_payment_that_a_device_has_proposed()
 fn wallet_with_a_signed_transfer_cancels_and_queries_again_before_its_submission() {
     for (lock_count, drops_proposals) in [(0, false), (0, true), (3, false), (3, true)] {
         let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
-        let mut machine = model.open_machine(store.clone()).unwrap();
+        let mut machine = model.open_exclusive(store.clone());
         let signed = model.sign_payments(&mut machine, &[build_payment("signed", 2)]);
         model.reachable = 0..lock_count;
         model.submit_transfer(signed);
         model.set_down_count(0);
-        let mut machine = model.open_machine(store).unwrap();
+        let mut machine = model.open_exclusive(store);
         machine.enqueue(&[build_payment("a", 1)]).unwrap();
         assert!(cancel_after_check(&mut model, &mut machine, |model, action| match action {
             Action::Propose { .. } if drops_proposals => fail_action(model, action),

@@ -36,11 +36,11 @@ fn later_credit_funds_no_payment_that_timed_out_or_crashed_unsigned() {
 fn signed_and_enqueued_payments_never_expire() {
     let (mut model, store, mut machine) = open_wallet(100);
     model.run_machine(&mut machine);
-    model.set_down_count(VALIDATOR_COUNT);
     let keys = ["signed", "enqueued before", "enqueued after"];
     let payments = keys.map(|key| build_payment(key, 1));
     machine.enqueue_with_deadline(&payments[0], DEADLINE).unwrap();
-    model.run_actions(&mut machine, 1).unwrap();
+    model.sign_payments(&mut machine, &[]);
+    model.set_down_count(VALIDATOR_COUNT);
     machine.enqueue(&payments[1..2]).unwrap();
     for payment in &payments {
         machine.enqueue_with_deadline(payment, DEADLINE).unwrap();

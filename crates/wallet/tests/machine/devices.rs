@@ -32,12 +32,12 @@ pub fn pay_key(
     model.run_machine(machine).remove(0).1
 }
 
-/// Returns the payment "b" of device 1 for the first slot, as release 0.3.0 signs it.
-fn sign_without_agreement(machine: &Machine) -> SignedTransfer {
-    let slot = Slot { sender: machine.get_address(), sequence: Sequence::ZERO };
-    let outputs = vec![build_payment("b", 1).output];
-    let transfer = Transfer::new_randomized(slot, outputs, Seed::default().map(|_| 1)).unwrap();
-    transfer.sign(machine.get_network().get_id(), &TestNetwork::derive_account_key(0))
+/// Returns a transfer of the payment `key` for the next slot, which no ballot has chosen.
+pub fn sign_without_agreement(model: &Model, key: &str, random_bytes: Seed) -> SignedTransfer {
+    let sequence = Sequence(model.certified.len() as u64);
+    let slot = Slot { sender: TestNetwork::derive_address(0), sequence };
+    let transfer = Transfer::new_randomized(slot, vec![build_payment(key, 1).output], random_bytes);
+    transfer.unwrap().sign(model.cluster.test.network.get_id(), &TestNetwork::derive_account_key(0))
 }
 
 /// Returns device 0, whose unsent payment "a" is signed or only proposed for the slot that "b" has used.
@@ -45,7 +45,7 @@ fn create_superseded_device(is_signed: bool) -> (Model, Machine) {
     let (mut model, [mut first, mut second]) = create_devices();
     if is_signed {
         model.sign_payments(&mut first, &[build_payment("a", 1)]);
-        model.submit_transfer(sign_without_agreement(&second));
+        model.submit_transfer(sign_without_agreement(&model, "b", [1; _]));
         // Both devices have signed for the slot, which the model would refuse.
         model.sent.clear();
     } else {
@@ -56,12 +56,12 @@ fn create_superseded_device(is_signed: bool) -> (Model, Machine) {
 }
 
 #[test]
-fn devices_follow_each_other_and_have_their_own_keys() {
+fn devices_follow_each_other() {
     let (mut model, mut devices) = create_devices();
-    for (device, key) in [(0, "a"), (0, "b"), (0, "c"), (1, "a"), (0, "d")] {
+    for (device, key) in [(0, "a"), (0, "b"), (0, "c"), (1, "d"), (0, "e")] {
         pay_key(&mut model, &mut devices[device], key).unwrap();
     }
-    assert_eq!(model.get_paid_memos(), ["a", "b", "c", "a", "d"]);
+    assert_eq!(model.get_paid_memos(), ["a", "b", "c", "d", "e"]);
 }
 
 #[test]
@@ -214,7 +214,7 @@ fn unsent_transfer_stays_unsent_once_another_device_has_a_lock() {
     let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
     let mut first = open_device(&mut model, store.clone(), 0);
     model.sign_payments(&mut first, &[build_payment("a", 1)]);
-    let signed = sign_without_agreement(&first);
+    let signed = sign_without_agreement(&model, "b", [1; _]);
     model.reachable = 0..3;
     model.submit_transfer(signed);
     model.reachable = 3..VALIDATOR_COUNT;
@@ -242,8 +242,9 @@ fn balance_is_fresh_after_a_query_that_finds_the_lock_of_another_device() {
 #[test]
 fn simultaneous_devices_both_pay() {
     let (mut model, mut devices) = create_devices();
-    let transfers =
-        devices.each_mut().map(|device| model.sign_payments(device, &[build_payment("a", 1)]));
+    let transfers = [0, 1].map(|index| {
+        model.sign_payments(&mut devices[index], &[build_equal_payment(&index.to_string())])
+    });
     for (signed, reachable) in transfers.into_iter().zip([0..3, 3..VALIDATOR_COUNT]) {
         model.reachable = reachable;
         model.submit_transfer(signed);
@@ -316,12 +317,10 @@ fn lookup_requests_one_certificate_at_first_and_after_a_large_one() {
     assert_eq!(lookups, [0..1, 1..2, 2..6]);
 }
 
-/// Restores the key into a store without a device number, and pays `key` from it.
-fn pay_from_unnumbered_wallet(model: &mut Model, key: &str) {
-    let mut machine = model.open_machine(create_store(KeyOrigin::Imported)).unwrap();
-    machine.request_restore(RestorePolicy::AllValidators);
-    model.run_machine(&mut machine);
-    pay_key(model, &mut machine, key).unwrap();
+/// Pays `key` in the next slot, as a wallet of release 0.4.0 without a device number does.
+pub fn pay_from_unnumbered_wallet(model: &mut Model, key: &str) {
+    let signed = sign_without_agreement(model, key, [7; _]);
+    model.submit_transfer(signed);
 }
 
 #[test]
@@ -366,11 +365,7 @@ fn blocked_payment_is_not_made_if_the_missing_transfer_of_an_unnumbered_wallet_h
 #[should_panic(expected = "known issue: a random byte of 0.3.0 equals the marker of a device")]
 fn known_issue_device_repeats_one_in_256_transfers_of_an_unnumbered_wallet_of_0_3() {
     let (mut model, [mut device, _]) = create_devices();
-    let slot = Slot { sender: TestNetwork::derive_address(0), sequence: Sequence::ZERO };
-    let transfer = Transfer::new_randomized(slot, vec![build_payment("a", 1).output], [0xde; _]);
-    let (network_id, key) =
-        (model.cluster.test.network.get_id(), TestNetwork::derive_account_key(0));
-    model.submit_transfer(transfer.unwrap().sign(network_id, &key));
+    model.submit_transfer(sign_without_agreement(&model, "a", [0xde; _]));
     pay_key(&mut model, &mut device, "a").ok();
     assert!(
         model.get_paid_memos().len() < 2,

@@ -47,6 +47,11 @@ pub fn build_payment(key: &str, units: u64) -> Payment {
     Payment { key: key.parse().unwrap(), output: Output { recipient, amount: Amount(units), memo } }
 }
 
+/// Returns the output of the payment "a" of 1 unit under `key`.
+pub fn build_equal_payment(key: &str) -> Payment {
+    Payment { key: key.parse().unwrap(), ..build_payment("a", 1) }
+}
+
 pub fn create_store(origin: KeyOrigin) -> MemoryStore {
     let mut store = MemoryStore::default();
     initialize_store(&mut store, TestNetwork::derive_address(0), origin).unwrap();
@@ -90,6 +95,12 @@ impl Model {
         )
     }
 
+    pub fn open_exclusive<S: Store>(&self, store: S) -> WalletMachine<S> {
+        let mut machine = self.open_machine(store).unwrap();
+        machine.set_exclusive();
+        machine
+    }
+
     /// Makes the last `count` validators unreachable, and the others reachable.
     pub fn set_down_count(&mut self, count: usize) {
         self.reachable = 0..VALIDATOR_COUNT - count;
@@ -115,13 +126,20 @@ impl Model {
         payments: &[Payment],
     ) -> SignedTransfer {
         machine.enqueue(payments).unwrap();
+        let signed = self.run_until_submission(machine);
+        machine.handle_result(self.now, ActionResult::Submit(Outcome::Overloaded));
+        signed
+    }
+
+    /// Runs `machine` until a submission is in flight, and returns that transfer unsent.
+    pub fn run_until_submission(
+        &mut self,
+        machine: &mut WalletMachine<impl Store>,
+    ) -> SignedTransfer {
         loop {
             self.now = self.now.max(machine.get_next_timeout().unwrap());
             match machine.poll(self.now).unwrap().action.unwrap() {
-                Action::Submit(signed) => {
-                    machine.handle_result(self.now, ActionResult::Submit(Outcome::Overloaded));
-                    return signed;
-                }
+                Action::Submit(signed) => return signed,
                 action => {
                     let result = self.perform_action(action);
                     machine.handle_result(self.now, result);

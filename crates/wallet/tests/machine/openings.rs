@@ -122,8 +122,8 @@ fn each_new_recipient_costs_one_fee_and_one_read() {
 
     let mut machine = model.open_machine(store).unwrap();
     machine.enqueue(&build_payments("b")).unwrap();
-    // The state query and the submission.
-    model.run_actions(&mut machine, 2).unwrap();
+    // The state query, both phases and the submission.
+    model.run_actions(&mut machine, 4).unwrap();
     assert_eq!(list_transfers(&model), [(5, 20), (5, 0)]);
 }
 
@@ -131,7 +131,8 @@ fn each_new_recipient_costs_one_fee_and_one_read() {
 fn fee_output_is_not_the_receipt_of_a_later_payment() {
     let (mut model, store, mut machine) = open_wallet(100);
     machine.enqueue(&[build_payment_to(10, "first", 1)]).unwrap();
-    model.run_actions(&mut machine, 3).unwrap();
+    let signed = model.run_until_submission(&mut machine);
+    model.submit_transfer(signed);
     let mut machine = model.open_machine(store).unwrap();
     machine.enqueue(&[build_payment_to(FEE_ACCOUNT, "second", 10)]).unwrap();
     model.run_machine(&mut machine);
@@ -262,8 +263,8 @@ fn quoted_recipient_costs_one_lookup_and_no_second_read() {
         assert_eq!(quote_openings(&mut model, &mut machine, accounts.clone()), expected_openings);
         let build_row = |to| build_payment_to(to, &format!("{expected_openings}-{to}"), 1);
         machine.enqueue(&Vec::from_iter(accounts.clone().map(build_row))).unwrap();
-        // The state query and the submission.
-        model.run_actions(&mut machine, 2).unwrap();
+        // The state query, both phases and the submission.
+        model.run_actions(&mut machine, 4).unwrap();
         let expected = (accounts.len(), 10 * expected_openings as u64);
         assert_eq!(list_transfers(&model).last(), Some(&expected));
         model.run_machine(&mut machine);

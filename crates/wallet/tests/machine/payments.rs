@@ -23,7 +23,7 @@ fn payments_behind_a_pending_transfer_leave_together() {
     let (mut model, _, mut machine) = open_wallet(10_000);
     model.run_machine(&mut machine);
     machine.enqueue(&[build_payment("first", 1)]).unwrap();
-    let submission = machine.poll(model.now).unwrap().action.unwrap();
+    let submission = Action::Submit(model.run_until_submission(&mut machine));
     for index in 0..=MAX_OUTPUTS {
         machine.enqueue(&[build_payment(&index.to_string(), 1)]).unwrap();
         assert_eq!(machine.poll(model.now).unwrap().action, None);
@@ -66,12 +66,13 @@ fn unknown_outcome_is_not_a_receipt() {
     let (mut model, _, mut machine) = open_wallet(100);
     model.run_machine(&mut machine);
     machine.enqueue(&[build_payment("unpaid", 10)]).unwrap();
-    assert!(matches!(machine.poll(model.now).unwrap().action, Some(Action::Submit(_))));
+    model.run_until_submission(&mut machine);
     for sequence in 0..2 {
         model.submit_transfer(model.cluster.test.sign_transfer(0, sequence, &[(2, 1)]));
     }
     // The wallet resends its transfer, which the model would take for a second signature of one copy.
     model.sent.clear();
+    model.has_indexer = false;
     let outcome = Outcome::Pending(PendingReason::OutcomeUnknown);
     machine.handle_result(model.now, ActionResult::Submit(outcome));
     let results = model.run_machine(&mut machine);
@@ -110,7 +111,8 @@ fn liars_cannot_stop_a_funded_payment() {
         ReadMutation::ReplaceSlots(SlotStatus::Applied),
     ];
     model.cluster.set_mutation(1, (refusal, false_reads));
-    model.run_actions(&mut machine, 2).unwrap();
+    // The state query, both phases and the submission.
+    model.run_actions(&mut machine, 4).unwrap();
     assert_eq!(model.get_paid_memos(), ["a"]);
 }
 
@@ -171,7 +173,7 @@ fn gateway_cannot_end_a_transfer_without_its_certificate() {
     let (mut model, _, mut machine) = open_wallet(100);
     model.run_machine(&mut machine);
     machine.enqueue(&[build_payment("a", 1)]).unwrap();
-    let submission = machine.poll(model.now).unwrap().action.unwrap();
+    let submission = Action::Submit(model.run_until_submission(&mut machine));
     let Action::Submit(signed) = &submission else { panic!() };
     let mut forged = model.cluster.test.certify_transfer(signed);
     forged.proof.votes = forged.proof.votes[1..].into();
@@ -190,7 +192,7 @@ fn gateway_cannot_end_a_transfer_without_its_certificate() {
 fn certificates_are_kept_until_a_quorum_acknowledges_them() {
     let (mut model, store, mut machine) = open_wallet(100);
     machine.enqueue(&[build_payment("a", 1)]).unwrap();
-    model.run_actions(&mut machine, 2).unwrap();
+    model.run_actions(&mut machine, 4).unwrap();
     let incoming = model.cluster.test.certify_transfer(&model.cluster.test.sign_transfer(
         FUNDER,
         0,
@@ -251,7 +253,7 @@ fn only_a_fresh_quorum_beyond_its_slot_releases_a_certificate() {
 #[test]
 fn equal_payments_of_two_open_wallets_never_share_a_receipt() {
     let (mut model, store, mut first) = open_wallet(100);
-    let mut second = model.open_machine(store.copy_contents()).unwrap();
+    let mut second = model.open_exclusive(store.copy_contents());
     model.run_machine(&mut second);
     first.enqueue(&[build_payment("a", 5)]).unwrap();
     let receipt = model.run_machine(&mut first).remove(0).1.unwrap();

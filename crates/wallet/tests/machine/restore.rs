@@ -15,9 +15,9 @@ fn pay_each(model: &mut Model, machine: &mut WalletMachine<MemoryStore>, keys: &
     }
 }
 
-/// Leaves a transfer for the payment `key` locked at the last validator alone.
+/// Leaves an exclusive wallet's transfer for the payment `key` locked at the last validator alone.
 fn leave_pending_transfer(model: &mut Model, store: MemoryStore, key: &str) {
-    let mut machine = model.open_machine(store).unwrap();
+    let mut machine = model.open_exclusive(store);
     model.run_machine(&mut machine);
     machine.enqueue(&[build_payment(key, 1)]).unwrap();
     model.reachable = VALIDATOR_COUNT - 1..VALIDATOR_COUNT;
@@ -210,39 +210,44 @@ fn new_payments_of_an_outdated_copy_succeed_after_its_restore() {
     assert_eq!(model.get_paid_memos(), ["a", "b", "c"]);
 }
 
-#[test]
-#[should_panic(expected = "known issue: a quorum can miss a pending transfer")]
-fn known_issue_quorum_misses_the_pending_transfer_of_another_copy() {
-    let mut model = Model::new(100);
-    leave_pending_transfer(&mut model, create_store(KeyOrigin::Generated), "a");
-    let mut machine = model.open_machine(create_store(KeyOrigin::Imported)).unwrap();
+/// Leaves a default wallet's transfer for "a" locked at the last validator alone, which then goes down.
+fn hide_pending_transfer(model: &mut Model, store: MemoryStore) {
+    let mut machine = model.open_machine(store).unwrap();
+    let signed = model.sign_payments(&mut machine, &[build_payment("a", 1)]);
+    model.reachable = VALIDATOR_COUNT - 1..VALIDATOR_COUNT;
+    model.submit_transfer(signed);
     model.set_down_count(1);
-    machine.request_restore(RestorePolicy::Quorum);
-    model.run_machine(&mut machine);
-    let signed = model.sign_payments(&mut machine, &[build_payment("b", 1)]);
-    let sequence = signed.transfer.get_slot().sequence;
-    assert_eq!(sequence, Sequence(1), "known issue: a quorum can miss a pending transfer");
 }
 
 #[test]
-#[should_panic(expected = "known issue: a backup's quorum can miss a pending transfer")]
-fn known_issue_backup_that_hears_only_a_quorum_accepts_payments() {
+fn restore_by_a_quorum_completes_the_pending_transfer_of_another_copy() {
+    let mut model = Model::new(100);
+    hide_pending_transfer(&mut model, create_store(KeyOrigin::Generated));
+    let mut machine = model.open_machine(create_store(KeyOrigin::Imported)).unwrap();
+    machine.request_restore(RestorePolicy::Quorum);
+    model.run_machine(&mut machine);
+    pay_each(&mut model, &mut machine, &["b"]);
+    assert_eq!(model.get_paid_memos(), ["a", "b"]);
+}
+
+#[test]
+fn backup_that_hears_only_a_quorum_signs_no_second_transfer() {
     let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
     let mut backup = model.open_machine(store.copy_contents()).unwrap();
-    leave_pending_transfer(&mut model, store, "a");
-    model.set_down_count(1);
+    hide_pending_transfer(&mut model, store);
+    pay_each(&mut model, &mut backup, &["b"]);
+    assert_eq!(backup.get_progress().restore, RestoreState::Needed);
+    backup.request_restore(RestorePolicy::Quorum);
     model.run_machine(&mut backup);
-    assert!(
-        backup.enqueue(&[build_payment("b", 1)]).is_err(),
-        "known issue: a backup's quorum can miss a pending transfer"
-    );
+    pay_each(&mut model, &mut backup, &["b"]);
+    assert_eq!(model.get_paid_memos(), ["a", "b"]);
 }
 
 /// The model asserts that no slot gets two transfers.
 #[test]
 fn reopened_wallet_does_not_send_its_transfer_after_another_copy_has_a_lock() {
     let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
-    model.sign_payments(&mut model.open_machine(store.clone()).unwrap(), &[build_payment("a", 1)]);
+    model.sign_payments(&mut model.open_exclusive(store.clone()), &[build_payment("a", 1)]);
     leave_pending_transfer(&mut model, create_store(KeyOrigin::Generated), "b");
     let mut machine = model.open_machine(store).unwrap();
     model.run_machine(&mut machine);
@@ -266,7 +271,7 @@ fn payment_that_a_snapshot_of_the_open_store_has_made_is_indeterminate() {
 #[test]
 fn unsent_transfer_is_not_resubmitted_without_the_replies_of_a_quorum() {
     let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
-    let mut first = model.open_machine(store.clone()).unwrap();
+    let mut first = model.open_exclusive(store.clone());
     model.sign_payments(&mut first, &[build_payment("a", 1)]);
     let mut reopened = model.open_machine(store.copy_contents()).unwrap();
     leave_pending_transfer(&mut model, create_store(KeyOrigin::Generated), "b");

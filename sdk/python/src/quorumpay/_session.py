@@ -86,7 +86,7 @@ class Session:
         # Closing waits for opening, which uses the store.
         self._lock = asyncio.Lock()
 
-    async def open(self, origin: KeyOrigin, device: int | None) -> None:
+    async def open(self, origin: KeyOrigin, device: int | None, is_exclusive: bool) -> None:
         key = {"signer": self._signer.public_key}
         if isinstance(self._signer, SigningKey):
             key = {"seed": self._signer.seed}
@@ -94,6 +94,7 @@ class Session:
             "key": key,
             "is_generated": origin == "generated",
             "device": device,
+            "is_exclusive": is_exclusive,
             "has_fencing": hasattr(self._store, "commit_fenced_batch"),
         }
         async with self._lock:

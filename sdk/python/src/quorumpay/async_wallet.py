@@ -30,11 +30,12 @@ class AsyncWallet:
         *,
         origin: KeyOrigin = "imported",
         device: int | None = None,
+        exclusive: bool = False,
     ) -> Self:
         session = Session(client, key, store, asyncio.get_running_loop())
         wallet = cls(client.network.format_address(key.public_key), session)
         try:
-            await asyncio.shield(_start_call(session.open(origin, device)))
+            await asyncio.shield(_start_call(session.open(origin, device, exclusive)))
         except BaseException:
             await wallet.close()
             raise

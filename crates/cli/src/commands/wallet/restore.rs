@@ -42,7 +42,7 @@ pub struct Arguments {
     /// Forget the transfers that no indexer supplies. The wallet may then repeat their payments.
     #[arg(long)]
     accept_missing_history: bool,
-    /// Make this wallet one of several devices of the account, for good. Each needs its own number.
+    /// Give this wallet a permanent device number [default: a random one, if it needed the restore].
     #[arg(long, value_name = "0..255")]
     device: Option<u8>,
 }

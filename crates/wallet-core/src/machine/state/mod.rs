@@ -5,6 +5,7 @@
 //! and the failed payments, whatever the length of the history.
 
 mod failures;
+mod key_tags;
 mod upgrade;
 
 use std::{
@@ -21,7 +22,7 @@ use quorumpay_protocol::{
 };
 pub use upgrade::{StoreContents, StoreUpgrade, import_store};
 
-use super::devices::Device;
+use super::{devices::Device, key_tag::KeyTag};
 use crate::{
     Fence, IdempotencyKey, MAX_QUEUED_PAYMENTS, Payment, PaymentStatus, Receipt, Store,
     WalletError, WriteBatch,
@@ -77,6 +78,14 @@ enum StoreKey<'a> {
     ForeignRevision,
     /// The nonzero [`Self::ForeignRevision`] at which the payment with this key was cancelled.
     Cancellation(&'a IdempotencyKey),
+    /// Whether the wallet has chosen the number of the [`Device`]. Release 0.4.0 has only the user's.
+    IsNumberAutomatic,
+    /// The prefix lengths of all entries of [`Self::KeyTag`].
+    TagPrefixLengths,
+    /// Present if a transfer of another device has this tag.
+    KeyTag(KeyTag),
+    /// Present if such a transfer has this output.
+    TaggedOutput(KeyTag, &'a Output),
 }
 
 /// What keeps a wallet from signing although it has not proved to be outdated.
@@ -215,6 +224,8 @@ pub(crate) struct State<S> {
     /// `None` also if the last slot closed without one.
     last_certificate: Option<Arc<Certificate>>,
     device: Option<Device>,
+    is_number_automatic: bool,
+    tag_prefix_lengths: BTreeSet<u8>,
     min_pause_sequences: BTreeMap<u8, Sequence>,
     fencing_token: Option<u64>,
     received: Vec<CertificateFile>,
@@ -257,6 +268,10 @@ impl<S: Store> State<S> {
             proposal: staged.read(&store, StoreKey::Proposal)?,
             last_certificate: last.map(|(_, certificate)| certificate),
             device: staged.read(&store, StoreKey::Device)?,
+            is_number_automatic: staged.read(&store, StoreKey::IsNumberAutomatic)?.unwrap_or(false),
+            tag_prefix_lengths: staged
+                .read(&store, StoreKey::TagPrefixLengths)?
+                .unwrap_or_default(),
             min_pause_sequences: (staged.read(&store, StoreKey::MinPauseSequences)?)
                 .unwrap_or_default(),
             fencing_token: staged.read(&store, StoreKey::FencingToken)?,
@@ -291,9 +306,14 @@ impl<S: Store> State<S> {
     /// Stores `network_id` with the next commit, unless all of its changes hold on any network.
     pub fn bind_network(&mut self, network_id: NetworkId) {
         if self.header.network_id.is_none() {
-            let portable_keys =
-                [StoreKey::Version, StoreKey::MissingSequences, StoreKey::Unreported]
-                    .map(|key| codec::encode(&key));
+            let portable_keys = [
+                StoreKey::Version,
+                StoreKey::MissingSequences,
+                StoreKey::Unreported,
+                StoreKey::Device,
+                StoreKey::IsNumberAutomatic,
+            ]
+            .map(|key| codec::encode(&key));
             let has_changed = self.header != self.committed_header
                 || self.staged.0.keys().any(|key| !portable_keys.contains(key));
             self.header.network_id = has_changed.then_some(network_id);
@@ -427,6 +447,9 @@ impl<S: Store> State<S> {
     /// Reads or announces the entries that admitting `payment` needs, as far as the store has them.
     pub fn prefetch_payment(&self, payment: &Payment) {
         self.prefetch_value(StoreKey::ForeignOutput(&payment.output));
+        for tag in self.iter_tags(&payment.key) {
+            self.prefetch_value(StoreKey::TaggedOutput(tag, &payment.output));
+        }
         self.prefetch_account(&payment.output.recipient);
         if let Ok(Some(number)) = self.read_number(&payment.key)
             && let Ok((_, StoredStatus::Final { sequence, .. })) = self.read_payment(number)
@@ -443,6 +466,7 @@ impl<S: Store> State<S> {
     pub fn prefetch_number(&self, key: &IdempotencyKey) {
         self.prefetch_value(StoreKey::Number(key));
         self.prefetch_value(StoreKey::Cancellation(key));
+        self.iter_tags(key).for_each(|tag| self.prefetch_value(StoreKey::KeyTag(tag)));
     }
 
     pub fn prefetch_unresolved(&self, sequence: Sequence) {
@@ -603,9 +627,9 @@ impl<S: Store> State<S> {
         }
     }
 
-    /// Returns whether a missing or recorded transfer of another copy may have paid the unused `key`.
+    /// Returns whether a missing or recorded transfer of another copy or device may have paid the unused `key`.
     pub fn may_be_foreign_key(&self, key: &IdempotencyKey) -> Result<bool, WalletError> {
-        if self.count_missing_transfers() > 0 {
+        if self.count_missing_transfers() > 0 || self.is_tagged_key(key)? {
             return Ok(true);
         }
         let read_revision = || self.staged.read(&self.store, StoreKey::Cancellation(key));
@@ -710,8 +734,14 @@ impl<S: Store> State<S> {
         self.staged.write(StoreKey::MinPauseSequences, &self.min_pause_sequences);
     }
 
-    pub fn set_device(&mut self, device: Device) {
+    /// Returns whether the user has not chosen the device number.
+    pub fn is_number_automatic(&self) -> bool {
+        self.is_number_automatic || self.device.is_none()
+    }
+
+    pub fn set_device(&mut self, device: Device, is_number_automatic: bool) {
         self.staged.write(StoreKey::Device, &device);
-        self.device = Some(device);
+        self.staged.write(StoreKey::IsNumberAutomatic, &is_number_automatic);
+        (self.device, self.is_number_automatic) = (Some(device), is_number_automatic);
     }
 }

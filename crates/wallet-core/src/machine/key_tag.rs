@@ -1,0 +1,65 @@
+//! The short hash with which a transfer names the idempotency keys of its payments to the other devices.
+//!
+//! A nonce has room for 16 bits, and a seed must stay secret. So a transfer of several payments names only
+//! the common prefix of their keys. A tag can thus match a key that the transfer has not paid, but never
+//! misses one that it has.
+
+use borsh::BorshSerialize;
+use quorumpay_crypto::sha256;
+use quorumpay_protocol::Address;
+
+use crate::IdempotencyKey;
+
+/// The prefix length that stands for a whole key. No key is that long.
+const WHOLE_KEY: u8 = u8::MAX;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
+pub(crate) struct KeyTag {
+    hash: [u8; 2],
+    pub prefix_length: u8,
+}
+
+impl KeyTag {
+    /// Returns the tag of the first `prefix_length` bytes of `key`, unless it is shorter.
+    pub fn from_prefix(account: &Address, key: &IdempotencyKey, prefix_length: u8) -> Option<Self> {
+        let name = key.get_shared_name().as_bytes();
+        let prefix = match prefix_length {
+            WHOLE_KEY => name,
+            length => name.get(..length.into())?,
+        };
+        Some(Self::hash_prefix(account, prefix, prefix_length))
+    }
+
+    /// Returns the most selective tag that matches all of `keys`.
+    pub fn from_keys<'a>(
+        account: &Address,
+        keys: impl Iterator<Item = &'a IdempotencyKey>,
+    ) -> Self {
+        let mut names = keys.map(|key| key.get_shared_name().as_bytes());
+        let first = names.next().unwrap_or_default();
+        let count_common = |name: &[u8]| first.iter().zip(name).take_while(|(a, b)| a == b).count();
+        match names.filter(|name| *name != first).map(count_common).min() {
+            Some(length) => Self::hash_prefix(account, &first[..length], length as u8),
+            None => Self::hash_prefix(account, first, WHOLE_KEY),
+        }
+    }
+
+    fn hash_prefix(account: &Address, prefix: &[u8], prefix_length: u8) -> Self {
+        let [low, high, ..] = sha256(&[&account.0, prefix]);
+        Self { hash: [low, high], prefix_length }
+    }
+
+    /// Reverses [`Self::to_bytes`]. A nonce ends after the hash, because it has one payment.
+    pub fn parse(bytes: &[u8]) -> Self {
+        let prefix_length = bytes.get(2).copied().unwrap_or(WHOLE_KEY);
+        Self { hash: [bytes[0], bytes[1]], prefix_length }
+    }
+
+    pub fn to_bytes(self) -> [u8; 3] {
+        [self.hash[0], self.hash[1], self.prefix_length]
+    }
+
+    pub fn matches_key(self, account: &Address, key: &IdempotencyKey) -> bool {
+        Self::from_prefix(account, key, self.prefix_length) == Some(self)
+    }
+}
