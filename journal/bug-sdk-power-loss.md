@@ -24,7 +24,7 @@ address, and a `FileStore` whose creation was interrupted never opened. A simula
 ## Not fixed
 
 That old format has no checksum. A changed idempotency key or unsigned output gives exactly the store of a wallet that was asked for
-that payment, so no migration can detect it.
+that payment, so no migration can detect it. The migration [now asks for confirmation](unconfirmed-migrations.md).
 
 A table that is damaged while its store is open can abort Node.js, at an assertion in LevelDB. `classic-level` ignores
 `verifyChecksums` and `paranoidChecks`, and the abort ends the process from a worker thread too: we tried both. A check before each
@@ -44,8 +44,8 @@ The first covers only a program that overwrites the store's files, at a system c
 
 In `store.test.ts`, the two tests with "power loss" in their names and "example syncs its seed before it prints the address".
 `test_example_syncs_its_seed_before_it_prints_the_address`, `test_empty_path_is_no_temporary_store` and
-`test_damage_to_what_format_1_has_signed_is_an_error`. The expected failures are
-"known issue: table that is corrupted while its store is open aborts the process" and `test_known_issue_damaged_format_1_is_migrated`.
+`test_damage_to_what_format_1_has_signed_is_an_error`. The expected failure is
+"known issue: table that is corrupted while its store is open aborts the process".
 
 ## Cost
 

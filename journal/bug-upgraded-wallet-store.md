@@ -8,7 +8,7 @@
 | A queued payment to the all-zero address blocked the account. | Only admission checked recipients. | Check loaded payments before signing. A restore drops such a signed transfer if a quorum has no lock. |
 | A restored 0.2.0 backup repeated an order. | That release skipped sequences without a record. | The upgrade to format 3 marks each sequence without an own payment as missing. |
 
-If 0.3.0 has already signed the repeated payment, it is made: `known_issue_repeat_that_release_0_3_has_signed_is_made`.
+If 0.3.0 has already signed the repeated payment, it [waits for confirmation](unconfirmed-migrations.md).
 Any gateway that has seen that transfer can complete it, and signing another for its slot could freeze the account.
 
 Dropping the transfer is the one case in which a store signs twice for a sequence, and that promise cannot be restored. Validators refuse the first

@@ -143,7 +143,7 @@ fn classify_wallet_error(error: &WalletError) -> ErrorKind {
         InsufficientFunds { .. } => ErrorKind::InsufficientFunds,
         NotSent(_) | Cancelled(_) | SignerFailed(_) => ErrorKind::NotSent,
         Timeout(_) => ErrorKind::Unfinished,
-        PossibleRepeat { .. } => ErrorKind::NotConfirmed,
+        PossibleRepeat { .. } | Unconfirmed(_) => ErrorKind::NotConfirmed,
         HistoryUnavailable(_) => ErrorKind::Unavailable,
         InUse(_) | Fenced => ErrorKind::WalletInUse,
         Blocked(_)

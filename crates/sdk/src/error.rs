@@ -88,6 +88,11 @@ impl From<WalletError> for SdkError {
             RestoreUnconfirmed { .. } => "restore_unconfirmed",
             SignerFailed(_) => "signer_failed",
             Timeout(_) => "timeout",
+            Unconfirmed(_) => {
+                let name = select_name("confirm_repeats", "confirmRepeats");
+                let detail = format!("{error}. `{name}` with its key confirms it");
+                return Self::Wallet { code: "blocked", detail };
+            }
             UnsupportedVersion { .. } | WrongDevice { .. } | WrongKey | WrongNetwork { .. } => {
                 "wrong_store"
             }

@@ -6,7 +6,7 @@ use quorumpay_protocol::{Amount, CertificateError, NetworkId, OpeningFee};
 use serde::Serialize;
 
 use crate::{
-    IdempotencyKey, Obstacle,
+    IdempotencyKey, Obstacle, UnconfirmedPayment,
     limits::{MAX_QUEUED_PAYMENTS, MAX_RECEIVED_CERTIFICATES},
     payment::MAX_KEY_BYTES,
 };
@@ -89,6 +89,9 @@ pub enum WalletError {
          with an indexer, confirm the repeat, or cancel the payment"
     )]
     Blocked(IdempotencyKey),
+    /// The call has queued nothing. [`confirm_repeats`](crate::WalletHandle::confirm_repeats) confirms it.
+    #[error(transparent)]
+    Unconfirmed(UnconfirmedPayment),
     #[error("the wallet is an outdated copy or an imported key; restore it before it signs")]
     NeedsRestore,
     #[error(
@@ -160,7 +163,9 @@ pub fn describe_delay(obstacle: &Option<Obstacle>) -> String {
 
 fn describe_repeat(missing_transfer_count: u64) -> String {
     match missing_transfer_count {
-        0 => "it has paid the same recipient, amount and memo".into(),
+        0 => "it has paid the same recipient, amount and memo (an SDK store of a release before 0.3.0 \
+              counts as another copy)"
+            .into(),
         count => format!("{count} of its transfers are not imported from an indexer yet"),
     }
 }

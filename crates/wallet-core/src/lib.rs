@@ -22,8 +22,8 @@ pub use limits::{MAX_FETCHED_CERTIFICATES, MAX_QUEUED_PAYMENTS};
 pub use machine::{
     Action, ActionResult, CopyStatus, Effects, KeyOrigin, Obstacle, Progress, RestorePolicy,
     RestoreState, StateQuery, StateReply, StoreContents, StoreUpgrade, StoredStatus,
-    VerifiedExistence, WalletMachine, import_store, initialize_store, verify_existence,
-    verify_slot_report,
+    UnconfirmedPayment, VerifiedExistence, WalletMachine, import_store, initialize_store,
+    verify_existence, verify_slot_report,
 };
 pub use payment::{
     FailedPayment, IdempotencyKey, Payment, PaymentStatus, Receipt, UnfinishedPayment,

@@ -7,7 +7,6 @@ import shutil
 import subprocess
 import sys
 from base64 import b64decode
-from contextlib import suppress
 from dataclasses import replace
 from hashlib import sha256
 from pathlib import Path
@@ -163,16 +162,25 @@ def test_previous_writer_reports_no_paid_order_as_unpaid(devnet, key, payment, p
             stale.cancel_payments([payment.key]) if is_cancelled else stale.pay(payment, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="format 1 has no checksums")
-def test_known_issue_damaged_format_1_is_migrated(proxy, tmp_path):
+@pytest.mark.parametrize(("amount", "name"), [(1, "final"), (2, "signed"), (3, "queued")])
+def test_damaged_key_of_format_1_causes_no_second_payment(proxy, tmp_path, amount, name):
     directory = shutil.copytree(FORMAT_1_DIRECTORY, tmp_path / "store")
     network, key = qp.Network.load(directory / "network.toml"), qp.SigningKey(b"\1" * 32)
     store, proxy.intercept = qp.SqliteStore(directory / "wallet.sqlite"), lambda *_: None
-    for name in store.list_keys():
-        value = store.read_value(name).replace("queued", "queuee")
-        store.commit_batch({name: None} | {name.replace("queued", "queuee"): value})
-    with suppress(qp.WalletError), qp.Wallet(qp.Client(network, [proxy.url]), key, store) as wallet:
-        assert "queuee" not in [each.key for each in wallet.list_unfinished()]
+    for entry in store.list_keys():
+        value = store.read_value(entry)
+        if entry.startswith("queue/"):
+            value = value.replace(name, "damaged")
+        store.commit_batch({entry: None} | {entry.replace(f"/{name}", "/damaged"): value})
+    recipient = network.format_address(qp.SigningKey(b"\3" * 32).public_key)
+    payment = qp.Payment(key=name, recipient=recipient, amount=amount)
+    with qp.Wallet(qp.Client(network, [proxy.url]), key, store) as wallet:
+        if name == "queued":
+            with expect_error("blocked"):
+                wallet.enqueue([replace(payment, key="damaged")])
+        else:
+            with expect_error("possible_repeat"):
+                wallet.enqueue([payment])
 
 
 @pytest.mark.parametrize("name", ["payment/final", "payment/signed", "pending", "certificate/0"])
@@ -202,6 +210,10 @@ def test_format_1_is_migrated(proxy, tmp_path):
     store.close()
     with pytest.raises(qp.WalletError, match="needs `list_keys`"):
         qp.Wallet(client, key, entries)
+    with qp.Wallet(client, key, qp.SqliteStore(path)) as wallet:
+        with pytest.raises(qp.WalletError, match='"queued" stays queued.*`confirm_repeats`'):
+            wallet.enqueue(payments)
+        wallet.confirm_repeats(["queued"])
     for _ in range(2):
         with qp.Wallet(client, key, qp.SqliteStore(path)) as wallet:
             assert wallet.get_progress().unfinished_count == 2

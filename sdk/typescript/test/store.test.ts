@@ -286,6 +286,10 @@ test("format 1 is migrated", async (context) => {
     const wallet = await qp.Wallet.open(client, key, await openStore());
     context.after(() => wallet.close());
     assert.equal((await wallet.getProgress()).unfinishedCount, 2);
+    if (count === 0) {
+      await assert.rejects(wallet.enqueue(payments), { code: "blocked" });
+      await wallet.confirmRepeats(["queued"]);
+    }
     const receipt = await Promise.race(await wallet.enqueue(payments));
     assert.equal(qp.verifyCertificate(oldNetwork, receipt.certificate), receipt.transferId);
     assert.equal((await wallet.getProgress()).unfinishedCount, 2);

@@ -101,6 +101,7 @@ pub fn convert_entries<'a>(
         certificates: Vec::new(),
         finished: Vec::new(),
         queue: Vec::new(),
+        lacks_checksums: true,
     };
     let mut converter = Converter { contents, queue: BTreeMap::new(), unfinished: BTreeMap::new() };
     for (key, text) in entries {

@@ -91,9 +91,11 @@ impl<S: Store> WalletMachine<S> {
     }
 
     /// Exempts `keys` from [`Self::check_repeats`] until the wallet is closed. Payments that a missing
-    /// transfer blocks continue once all of their keys are exempt.
+    /// transfer blocks continue once all of their keys are exempt. An [`UnconfirmedPayment`](crate::UnconfirmedPayment)
+    /// is confirmed for good.
     pub fn confirm_repeats(&mut self, keys: impl IntoIterator<Item = IdempotencyKey>) {
         self.confirmed_keys.extend(keys);
+        self.state.retain_unconfirmed_keys(|key| !self.confirmed_keys.contains(key));
         self.unblock_payments();
     }
 
@@ -146,6 +148,7 @@ impl<S: Store> WalletMachine<S> {
                 _ => {}
             }
         }
+        self.check_confirmations(payments)?;
         let queue_length = self.get_unfinished_count() + new_payments.len();
         if queue_length > MAX_QUEUED_PAYMENTS {
             return Err(WalletError::QueueFull(queue_length));

@@ -127,6 +127,8 @@ pub enum Obstacle {
          accept the missing history"
     )]
     MissingHistory,
+    #[error(transparent)]
+    Unconfirmed(super::UnconfirmedPayment),
     #[error("the queued payments wait until the wallet is restored")]
     NeedsRestore,
     #[error(

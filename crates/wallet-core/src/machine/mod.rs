@@ -25,6 +25,7 @@ mod provisional;
 mod results;
 mod state;
 mod state_query;
+mod unconfirmed;
 mod unreported;
 mod used_slots;
 
@@ -57,6 +58,7 @@ pub use state::{
     KeyOrigin, StoreContents, StoreUpgrade, StoredStatus, import_store, initialize_store,
 };
 pub use state_query::{StateQuery, StateReply, verify_slot_report};
+pub use unconfirmed::UnconfirmedPayment;
 use used_slots::CertificateSearch;
 
 use crate::{
@@ -263,6 +265,9 @@ impl<S: Store> WalletMachine<S> {
         if self.needs_restore() && self.get_unfinished_count() > 0 {
             return Some(Obstacle::NeedsRestore);
         }
+        if let Some((0, key)) = self.find_unconfirmed_payment() {
+            return Some(Obstacle::Unconfirmed(self.describe_unconfirmed(key)));
+        }
         match (self.obstacle.clone(), self.state.get_pending()) {
             (None, _) => {
                 (self.state.restrictions.blocked_count > 0).then_some(Obstacle::MissingHistory)
@@ -459,6 +464,9 @@ impl<S: Store> WalletMachine<S> {
         }
         if self.is_checking_copies() {
             return Ok(self.start_copy_check_action(now));
+        }
+        if self.is_transfer_unconfirmed() {
+            return Ok(self.start_state_query());
         }
         if self.state.get_pending().is_none() && !self.needs_state_query {
             self.refuse_invalid_recipients();

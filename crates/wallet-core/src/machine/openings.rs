@@ -207,7 +207,8 @@ impl<S: Store> WalletMachine<S> {
 
     /// Returns the outputs that the next transfer may hold, which are none while the queue is blocked.
     pub(super) fn iter_next_outputs(&self) -> impl Iterator<Item = &Output> {
-        let count = if self.is_queue_blocked() { 0 } else { MAX_OUTPUTS };
+        let end = self.find_unconfirmed_payment().map_or(usize::MAX, |(index, _)| index);
+        let count = if self.is_queue_blocked() { 0 } else { end.min(MAX_OUTPUTS) };
         let payments = self.iter_unfinished().chain(self.provisional.iter_payments());
         payments.take(count).map(|payment| &payment.output)
     }

@@ -8,11 +8,18 @@ use quorumpay_wallet::*;
 
 use crate::model::*;
 
-/// Opens a store of format version 2, as release 0.3.0 leaves it after migrating an older one.
 fn open_old_store(
     model: &Model,
     update_contents: impl FnOnce(&mut StoreContents),
 ) -> WalletMachine<MemoryStore> {
+    model.open_machine(create_old_store(model, update_contents)).unwrap()
+}
+
+/// Returns a store of format version 2, as release 0.3.0 leaves it after migrating an older one.
+fn create_old_store(
+    model: &Model,
+    update_contents: impl FnOnce(&mut StoreContents),
+) -> MemoryStore {
     const VERSION_KEY: u8 = 0;
     let mut contents = StoreContents {
         address: TestNetwork::derive_address(0),
@@ -26,12 +33,13 @@ fn open_old_store(
         certificates: Vec::new(),
         finished: Vec::new(),
         queue: Vec::new(),
+        lacks_checksums: false,
     };
     update_contents(&mut contents);
     let mut store = MemoryStore::default();
     import_store(&mut store, contents).unwrap();
     assert_eq!(store.read_value(&[VERSION_KEY]).unwrap(), Some(codec::encode(&2u32)));
-    model.open_machine(store).unwrap()
+    store
 }
 
 fn sign_first_transfer(model: &Model, payments: &[Payment]) -> SignedTransfer {
@@ -65,14 +73,14 @@ fn payment_with_the_memo_of_the_fee_is_made_once() {
     }
 }
 
-/// Upgrades a store that has taken a final payment for the fee, and returns that payment's status.
-fn run_store_with_a_misread_fee(is_repeat_signed: bool) -> (Model, PaymentStatus) {
+/// Returns a store that has taken the second, final payment for the fee.
+fn create_store_with_a_misread_fee(is_repeat_signed: bool) -> (Model, MemoryStore, [Payment; 2]) {
     let (mut model, payments) =
         (Model::new(100), ["a", OpeningFee::MEMO].map(|key| build_payment(key, 1)));
     model.submit_transfer(sign_first_transfer(&model, &payments));
     let certificate = model.certified[&0].clone();
     let transfer_id = certificate.verify(&model.cluster.test.network).unwrap();
-    let mut machine = open_old_store(&model, |contents| {
+    let store = create_old_store(&model, |contents| {
         let status = StoredStatus::Final { sequence: Sequence::ZERO, output_index: 0 };
         contents.finished = vec![(payments[0].clone(), status)];
         contents.queue = vec![payments[1].clone()];
@@ -81,14 +89,15 @@ fn run_store_with_a_misread_fee(is_repeat_signed: bool) -> (Model, PaymentStatus
         contents.pending =
             is_repeat_signed.then(|| sign_transfer(&model, Sequence(1), &contents.queue));
     });
-    model.run_machine(&mut machine);
-    let status = machine.read_statuses(&payments).unwrap().remove(1);
-    (model, status)
+    (model, store, payments)
 }
 
 #[test]
 fn final_payment_that_was_taken_for_the_fee_is_not_made_again() {
-    let (model, status) = run_store_with_a_misread_fee(false);
+    let (mut model, store, payments) = create_store_with_a_misread_fee(false);
+    let mut machine = model.open_machine(store.clone()).unwrap();
+    model.run_machine(&mut machine);
+    let status = machine.read_statuses(&payments).unwrap().remove(1);
     assert_eq!(model.get_paid_memos(), ["a", OpeningFee::MEMO]);
     assert!(matches!(status, PaymentStatus::Final(Receipt { output_index: 1, .. })));
 }
@@ -118,13 +127,64 @@ fn queued_payment_that_equals_the_last_final_one_is_made() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a repeat that 0.3.0 has signed is made")]
-fn known_issue_repeat_that_release_0_3_has_signed_is_made() {
-    let (model, _) = run_store_with_a_misread_fee(true);
+fn repeat_that_release_0_3_has_signed_is_sent_only_after_confirmation() {
+    let (mut model, store, payments) = create_store_with_a_misread_fee(true);
+    let mut machine = model.open_machine(store.clone()).unwrap();
+    model.run_machine(&mut machine);
+    let expected = UnconfirmedPayment::SignedRepeat(payments[1].key.clone());
     assert!(
-        model.get_paid_memos().len() < 3,
-        "known issue: a repeat that 0.3.0 has signed is made"
+        matches!(machine.enqueue(&payments), Err(WalletError::Unconfirmed(actual)) if actual == expected)
     );
+    machine.enqueue(&[build_payment("b", 1)]).unwrap();
+    machine.request_state_query();
+    model.run_machine(&mut machine);
+    let mut machine = model.open_machine(store.clone()).unwrap();
+    model.run_machine(&mut machine);
+    assert_eq!(model.get_paid_memos(), ["a", OpeningFee::MEMO]);
+    assert_eq!(machine.get_progress().obstacle, Some(Obstacle::Unconfirmed(expected)));
+
+    machine.confirm_repeats([payments[1].key.clone()]);
+    machine.commit_changes().unwrap();
+    let mut machine = model.open_machine(store.clone()).unwrap();
+    model.run_machine(&mut machine);
+    assert_eq!(model.get_paid_memos(), ["a", OpeningFee::MEMO, OpeningFee::MEMO, "b"]);
+}
+
+#[test]
+fn signed_repeat_that_a_gateway_completes_needs_no_confirmation() {
+    let (mut model, store, payments) = create_store_with_a_misread_fee(true);
+    let mut machine = model.open_machine(store.clone()).unwrap();
+    model.run_machine(&mut machine);
+    model.submit_transfer(sign_transfer(&model, Sequence(1), &payments[1..]));
+    machine.enqueue(&[build_payment("b", 1)]).unwrap();
+    machine.request_state_query();
+    model.run_machine(&mut machine);
+    assert_eq!(model.get_paid_memos(), ["a", OpeningFee::MEMO, OpeningFee::MEMO, "b"]);
+}
+
+#[test]
+fn store_without_checksums_makes_only_signed_or_confirmed_payments() {
+    let mut model = Model::new(100);
+    let payments = ["signed", "cancelled", "confirmed"].map(|key| build_payment(key, 1));
+    let mut machine = open_old_store(&model, |contents| {
+        (contents.queue, contents.lacks_checksums) = (payments.to_vec(), true);
+        contents.pending = Some(sign_first_transfer(&model, &payments[..1]));
+    });
+    model.run_machine(&mut machine);
+    assert_eq!(model.get_paid_memos(), ["signed"]);
+    assert!(matches!(machine.enqueue(&payments), Err(WalletError::Unconfirmed(_))));
+    // The stored key of the signed payment may be damaged, and this one may be the original.
+    let repeat = Payment { key: "original".parse().unwrap(), ..payments[0].clone() };
+    assert!(matches!(machine.enqueue(&[repeat]), Err(WalletError::PossibleRepeat { .. })));
+
+    machine.confirm_repeats([payments[2].key.clone()]);
+    model.run_machine(&mut machine);
+    assert_eq!(model.get_paid_memos(), ["signed"]);
+    machine.cancel_payments(&[payments[1].key.clone()]).unwrap();
+    model.run_machine(&mut machine);
+    machine.enqueue(&payments[1..2]).unwrap();
+    model.run_machine(&mut machine);
+    assert_eq!(model.get_paid_memos(), ["signed", "confirmed", "cancelled"]);
 }
 
 #[test]

@@ -37,7 +37,7 @@ pub enum Arguments {
     /// Drop unfinished payments that are not signed yet.
     Cancel(pending::CancelArguments),
     /// Complete the payments that a crash or a timeout left unfinished.
-    Resume(session::SessionArguments),
+    Resume(resume::Arguments),
     /// Hand the certificate of an incoming transfer to the validators.
     Receive(receive::Arguments),
     /// Copy the private key to a file.

@@ -20,6 +20,15 @@ use crate::{console::Console, error::CommandResult, text::OutputView};
 /// An interrupted payroll leaves many payments; its own results file lists them all.
 const MAX_LISTED_PAYMENTS: usize = 20;
 
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    session: SessionArguments,
+    /// Also make the unfinished payments that wait because they may repeat an earlier payment.
+    #[arg(long)]
+    allow_repeat: bool,
+}
+
 pub type PaymentResult = Result<Receipt, WalletError>;
 
 /// A finished payment as commands print it.
@@ -208,9 +217,16 @@ pub fn list_printed_keys(views: &[PaymentView], console: Console) -> Vec<Idempot
     finals.map(|view| view.idempotency_key.clone()).collect()
 }
 
-pub fn run(arguments: SessionArguments, console: Console) -> CommandResult {
-    let session = Session::open(&arguments)?;
+pub fn run(arguments: Arguments, console: Console) -> CommandResult {
+    let session = Session::open(&arguments.session)?;
     let mut machine = session.open_machine()?;
+    if arguments.allow_repeat {
+        machine.confirm_repeats(Vec::from_iter(
+            machine.iter_unfinished().map(|each| each.key.clone()),
+        ));
+        // A restore waits for a signed repeat too.
+        machine.commit_changes()?;
+    }
     if machine.get_progress().restore != RestoreState::NotNeeded {
         return Err(WalletError::NeedsRestore.into());
     }

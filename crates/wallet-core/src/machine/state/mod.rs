@@ -86,6 +86,8 @@ enum StoreKey<'a> {
     KeyTag(KeyTag),
     /// Present if such a transfer has this output.
     TaggedOutput(KeyTag, &'a Output),
+    /// The keys of the queued payments that need confirmation. Absent unless there has been one.
+    UnconfirmedKeys,
 }
 
 /// What keeps a wallet from signing although it has not proved to be outdated.
@@ -218,6 +220,7 @@ pub(crate) struct State<S> {
     queue: VecDeque<Payment>,
     /// The keys of the queued payments with [`StoredStatus::Cancelling`].
     cancelling_keys: BTreeSet<IdempotencyKey>,
+    unconfirmed_keys: Option<BTreeSet<IdempotencyKey>>,
     pending: Option<SignedTransfer>,
     /// Its outputs are the first unfinished payments, even if `pending` is another device's transfer.
     proposal: Option<Transfer>,
@@ -264,6 +267,7 @@ impl<S: Store> State<S> {
             failures: Failures::default(),
             queue: VecDeque::new(),
             cancelling_keys: BTreeSet::new(),
+            unconfirmed_keys: staged.read(&store, StoreKey::UnconfirmedKeys)?,
             pending: staged.read(&store, StoreKey::Pending)?,
             proposal: staged.read(&store, StoreKey::Proposal)?,
             last_certificate: last.map(|(_, certificate)| certificate),
@@ -325,6 +329,7 @@ impl<S: Store> State<S> {
         if self.has_failed {
             return Err(WalletError::Stopped);
         }
+        self.remove_finished_unconfirmed_keys();
         if self.header != self.committed_header {
             self.staged.write(StoreKey::Header, &self.header);
             self.committed_header = self.header.clone();

@@ -11,7 +11,7 @@ use super::{
     Device, FORMAT_VERSION, Header, KeyOrigin, StagedValues, State, StoreKey, StoredStatus,
     initialize_store,
 };
-use crate::{Payment, Store, WalletError, WriteBatch};
+use crate::{IdempotencyKey, Payment, Store, WalletError, WriteBatch};
 
 /// The payments that a store fetches at once.
 const BATCH_LENGTH: u64 = 4096;
@@ -29,6 +29,9 @@ pub struct StoreContents {
     pub certificates: Vec<(TransferId, Certificate)>,
     pub finished: Vec<(Payment, StoredStatus)>,
     pub queue: Vec<Payment>,
+    /// Whether damage can have changed an idempotency key or an unsigned output. Unsigned payments then
+    /// need confirmation, and every other output counts as paid by another copy, whose keys are unknown.
+    pub lacks_checksums: bool,
 }
 
 /// Writes `contents` to an empty `store`, in two commits that the caller must make atomic.
@@ -38,6 +41,9 @@ pub fn import_store(
 ) -> Result<(), WalletError> {
     initialize_store(store, contents.address, KeyOrigin::Imported)?;
     let mut state = State::load(store.clone())?;
+    if contents.lacks_checksums {
+        state.record_unverified_payments(&contents);
+    }
     for (payment, status) in contents.finished {
         state.push_payment(payment);
         state.pop_payment(Some(status));
@@ -128,12 +134,50 @@ impl StoreUpgrade {
 }
 
 impl<S: Store> State<S> {
+    fn record_unverified_payments(&mut self, contents: &StoreContents) {
+        let pending = contents.pending.as_ref().map(|pending| &pending.transfer);
+        let certified = contents.certificates.iter().map(|(_, certificate)| &certificate.transfer);
+        certified.chain(pending).for_each(|transfer| self.record_foreign_outputs(transfer));
+        for (payment, status) in &contents.finished {
+            if matches!(status, StoredStatus::Indeterminate) {
+                self.staged
+                    .write(StoreKey::ForeignOutput(&payment.output), &contents.next_sequence);
+            }
+        }
+        let unsigned =
+            contents.queue.iter().skip(pending.map_or(0, |each| each.get_outputs().len()));
+        self.set_unconfirmed_keys(unsigned.map(|payment| payment.key.clone()).collect());
+    }
+
+    pub fn get_unconfirmed_keys(&self) -> &BTreeSet<IdempotencyKey> {
+        self.unconfirmed_keys.as_ref().unwrap_or(const { &BTreeSet::new() })
+    }
+
+    pub fn retain_unconfirmed_keys(&mut self, is_retained: impl Fn(&IdempotencyKey) -> bool) {
+        let keys = self.get_unconfirmed_keys();
+        if !keys.iter().all(&is_retained) {
+            self.set_unconfirmed_keys(
+                keys.iter().filter(|key| is_retained(key)).cloned().collect(),
+            );
+        }
+    }
+
+    pub(super) fn remove_finished_unconfirmed_keys(&mut self) {
+        if !self.get_unconfirmed_keys().is_empty() {
+            let queued = BTreeSet::from_iter(self.queue.iter().map(|payment| payment.key.clone()));
+            self.retain_unconfirmed_keys(|key| queued.contains(key));
+        }
+    }
+
+    fn set_unconfirmed_keys(&mut self, keys: BTreeSet<IdempotencyKey>) {
+        self.staged.write(StoreKey::UnconfirmedKeys, &keys);
+        self.unconfirmed_keys = Some(keys);
+    }
+
     /// Release 0.3.0 took a transfer's last payment for the opening fee if it had that memo, and left it
-    /// in the queue.
+    /// in the queue. If it has signed that payment again, the repeat needs confirmation.
     pub(super) fn finish_payment_taken_for_fee(&mut self) -> Result<(), WalletError> {
-        let (Some(last), Some(first), None) =
-            (&self.last_certificate, self.queue.front(), &self.pending)
-        else {
+        let (Some(last), Some(first)) = (&self.last_certificate, self.queue.front()) else {
             return Ok(());
         };
         let outputs = last.transfer.get_outputs();
@@ -146,10 +190,12 @@ impl<S: Store> State<S> {
             && usize::from(output_index) + 2 == outputs.len()
             && !self.has_final_payment(sequence, output_index + 1)?
         {
-            self.pop_payment(Some(StoredStatus::Final {
-                sequence,
-                output_index: output_index + 1,
-            }));
+            if self.get_open_transfer().is_none_or(|open| open.get_outputs()[0] != first.output) {
+                let output_index = output_index + 1;
+                self.pop_payment(Some(StoredStatus::Final { sequence, output_index }));
+            } else if self.unconfirmed_keys.is_none() {
+                self.set_unconfirmed_keys([first.key.clone()].into());
+            }
         }
         Ok(())
     }
