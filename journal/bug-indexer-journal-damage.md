@@ -26,13 +26,13 @@ store stops the indexer. The parser knows fjall's journal format, so those tests
 
 A model that reviewed the fix flipped one bit in a store of release 0.3.0, which has no synced end. The start cut all 10 credits, and was ready.
 The contents do tell one thing: a commit of records is synced before the next commit is written. So without a synced end, a start now refuses a journal in
-which such a commit begins at or after the damaged one, and an intact commit follows it. Damage with no such pair after it looks like a torn write, and is
-still left to fjall, which can drop the last commit of records: `known_issue_damaged_last_commit_is_dropped_without_a_synced_end`.
+which such a commit begins at or after the damaged one, and an intact commit follows it. Damage with no such pair after it looks like a torn write, and
+was left to fjall, which could drop the last commit of records. [The operator now decides](indexer-unconfirmed-tail.md).
 
 No rule can separate the two. A power loss before the sync can leave any bytes in that commit, including those that later damage leaves, and earlier releases
 record the sync nowhere else. Refusing both would refuse an intact store after a power loss, whose cursors must stay valid.
 
-Test: `damage_is_told_from_a_torn_write_without_a_synced_end`.
+Test: `damage_before_an_intact_commit_is_refused_without_a_synced_end`.
 
 **Cost: a copy of a running indexer is refused.** A model that tested the operator's tools showed that `tar` reads `synced_end`
 after the journal, so the copy names a commit that it lacks. Release 0.3.0 opened such a copy. Its files equal those of a log that

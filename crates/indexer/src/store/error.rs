@@ -34,6 +34,13 @@ pub enum StoreError {
     )]
     DamagedJournal { path: PathBuf, offset: usize },
     #[error(
+        "the last commit of {path} is incomplete or damaged, and without `synced_end`, as before release \
+         0.4.0, the store does not show whether clients have seen it. Restore a copy of \
+         `data_directory`, or drop that commit with `truncate --size {offset} {path}`; its payments are \
+         then fetched again from the validators and exports that still have them"
+    )]
+    UnconfirmedTornWrite { path: PathBuf, offset: usize },
+    #[error(
         "the store is corrupt: the log has lost the synced record {0}; restore a copy of \
          `data_directory`, or initialize an empty one. If this is a copy of a running indexer, \
          delete its `log/synced_end`"

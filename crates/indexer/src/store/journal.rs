@@ -96,7 +96,8 @@ fn list_journals(directory: &Path) -> Result<Vec<(u64, PathBuf)>> {
 }
 
 /// Removes a torn write after `synced_end` from the active journal in `directory`, and fails if an
-/// earlier commit is damaged. Without `synced_end`, a torn write is left to the database.
+/// earlier commit is damaged. Without `synced_end`, a torn write looks like damage in the last commit, so
+/// only the operator removes it.
 ///
 /// Returns the number of the first record in each journal that has one.
 pub fn recover_journals(directory: &Path, synced_end: Option<ArchiveCursor>) -> Result<Vec<u64>> {
@@ -130,11 +131,16 @@ pub fn recover_journals(directory: &Path, synced_end: Option<ArchiveCursor>) -> 
         };
         if is_sealed || is_synced {
             return Err(StoreError::DamagedJournal { path: path.clone(), offset });
-        } else if synced_end.is_some() {
-            let file = File::options().write(true).open(path)?;
-            file.set_len(offset as u64)?;
-            file.sync_all()?;
         }
+        // A new log has an empty file until its first start has ended.
+        let is_new =
+            *number == 0 && first_record.is_none() && directory.join(END_NAME).try_exists()?;
+        if synced_end.is_none() && !is_new {
+            return Err(StoreError::UnconfirmedTornWrite { path: path.clone(), offset });
+        }
+        let file = File::options().write(true).open(path)?;
+        file.set_len(offset as u64)?;
+        file.sync_all()?;
     }
     Ok(first_records)
 }

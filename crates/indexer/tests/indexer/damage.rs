@@ -123,7 +123,7 @@ async fn indexer_whose_files_are_removed_fails_and_acknowledges_nothing() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn damage_is_told_from_a_torn_write_without_a_synced_end() {
+async fn damage_before_an_intact_commit_is_refused_without_a_synced_end() {
     let mut fixture = Fixture::start();
     let (path, intact, ends) = write_journal(&mut fixture).await;
     fs::remove_file(path.with_file_name("synced_end")).unwrap();
@@ -134,9 +134,9 @@ async fn damage_is_told_from_a_torn_write_without_a_synced_end() {
         assert_is_refused(&fixture, "0.jnl is damaged");
         assert!(fs::read(&path).unwrap() == damaged, "offset {offset}");
     }
-    fs::write(&path, &intact[..ends[2] - 20]).unwrap();
+    fs::write(&path, &intact).unwrap();
     fixture.restart_indexer();
-    assert_eq!(fixture.read_feed(None).await.0, [1, 2]);
+    assert_eq!(fixture.read_feed(None).await.0, [1, 2, 3]);
 }
 
 /// The ways to damage the directory of a keyspace.
@@ -341,15 +341,22 @@ async fn lost_journal_with_the_only_copy_of_an_earlier_payroll_is_refused() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: damage in the last commit is taken for a torn write")]
-async fn known_issue_damaged_last_commit_is_dropped_without_a_synced_end() {
+async fn last_commit_without_a_synced_end_is_dropped_only_by_the_operator() {
     let mut fixture = Fixture::start();
-    let (path, mut bytes, ends) = write_journal(&mut fixture).await;
+    let (path, intact, ends) = write_journal(&mut fixture).await;
     fs::remove_file(path.with_file_name("synced_end")).unwrap();
-    bytes[ends[2] - 1] ^= 0x40;
-    fs::write(&path, &bytes[..ends[2]]).unwrap();
-    let is_refused = fixture.open_indexer().is_err();
-    assert!(is_refused, "known issue: damage in the last commit is taken for a torn write");
+    let mut damaged = intact[..ends[2]].to_vec();
+    damaged[ends[2] - 1] ^= 0x40;
+    for bytes in [&damaged, &intact[..ends[2] - 20]] {
+        fs::write(&path, bytes).unwrap();
+        assert_is_refused(&fixture, &format!("truncate --size {} {}", ends[1], path.display()));
+        assert!(fs::read(&path).unwrap() == bytes);
+    }
+    fs::write(&path, &intact[..ends[1]]).unwrap();
+    fixture.restart_indexer();
+    assert_eq!(fixture.read_feed(None).await.0, [1, 2]);
+    fixture.archives[0].lock().is_rejecting = false;
+    fixture.wait_for_credits(3, 0).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
