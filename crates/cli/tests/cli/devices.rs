@@ -9,7 +9,7 @@ use tokio::{
     runtime::Runtime,
 };
 
-use crate::shell::Shell;
+use crate::{shell::Shell, wallet::copy_wallet};
 
 const FAR_DELAY: Duration = Duration::from_millis(60);
 const ROUND_COUNT: u64 = 3;
@@ -45,16 +45,14 @@ async fn start_proxy(endpoint: String) -> String {
     address.to_string()
 }
 
-#[test]
-fn simultaneous_devices_make_each_payment_once() {
-    let (shell, runtime, names) =
-        (&Shell::start_devnet(), Runtime::new().unwrap(), ["phone", "laptop"]);
+const NAMES: [&str; 2] = ["phone", "laptop"];
+
+/// Returns a devnet with the funded wallet `phone`, the address of `shop`, and the proxies' runtime.
+fn start_distant_network() -> (Shell, String, Runtime) {
+    let (shell, runtime) = (Shell::start_devnet(), Runtime::new().unwrap());
     shell.create_funded_wallet("phone", 100);
-    let shop = &shell.create_funded_wallet("shop", 1);
-    shell.run_command("wallet export --wallet phone --key-file key.pem");
-    shell.run_command("wallet restore --wallet phone --device 0 --yes");
-    shell.run_command("wallet restore --wallet laptop --key-file key.pem --device 1 --yes");
-    for (index, name) in names.iter().enumerate() {
+    let shop = shell.create_funded_wallet("shop", 1);
+    for (index, name) in NAMES.iter().enumerate() {
         let mut file =
             Network::load(&shell.get_path("devnet/network.toml")).unwrap().get_file().clone();
         for validator in &mut file.validators[2 * index..][..2] {
@@ -62,16 +60,68 @@ fn simultaneous_devices_make_each_payment_once() {
         }
         shell.write_file(&format!("{name}.toml"), file.to_toml());
     }
+    (shell, shop, runtime)
+}
+
+fn restore_laptop(shell: &Shell) {
+    shell.run_command("wallet export --wallet phone --key-file key.pem");
+    shell.run_command("wallet restore --wallet laptop --key-file key.pem --yes");
+}
+
+/// Runs `command` in both wallets at once, and returns their exit codes.
+fn run_simultaneously(shell: &Shell, command: &str) -> [i32; 2] {
+    let run_command = |name| {
+        let options = format!("--wallet {name} --network {name}.toml --direct --timeout 90");
+        let output = shell.build_command(&format!("{command} {options}")).output().unwrap();
+        output.status.code().unwrap()
+    };
+    thread::scope(|scope| {
+        let threads = NAMES.map(|name| scope.spawn(move || run_command(name)));
+        threads.map(|thread| thread.join().unwrap())
+    })
+}
+
+#[test]
+fn simultaneous_devices_make_each_payment_once() {
+    let (shell, shop, _runtime) = start_distant_network();
+    restore_laptop(&shell);
     for _ in 0..ROUND_COUNT {
-        thread::scope(|scope| {
-            for name in names {
-                let options =
-                    format!("--wallet {name} --network {name}.toml --direct --timeout 90");
-                scope.spawn(move || {
-                    shell.run_command(&format!("wallet pay {options} --to {shop} --amount 1"))
-                });
-            }
-        });
+        assert_eq!(
+            run_simultaneously(&shell, &format!("wallet pay --to {shop} --amount 1")),
+            [0; 2]
+        );
     }
     shell.wait_for_balance("shop", 1 + 2 * ROUND_COUNT);
+}
+
+#[test]
+fn simultaneous_devices_pay_one_key_and_one_payroll_run_once() {
+    let (shell, shop, _runtime) = start_distant_network();
+    restore_laptop(&shell);
+    shell.write_file("may.csv", format!("address,amount\n{shop},10\n{shop},20\n"));
+    let payroll = "wallet payroll may.csv --run-id may --expected-total 30 --yes";
+    for command in
+        [&format!("wallet pay --to {shop} --amount 5 --idempotency-key order-7"), payroll]
+    {
+        let exit_codes = run_simultaneously(&shell, command);
+        let loser = NAMES[usize::from(exit_codes[0] == 0)];
+        assert!(matches!(exit_codes, [0, 9 | 11] | [9 | 11, 0]), "{command}: {exit_codes:?}");
+        shell.expect_error(11, &format!("{command} --wallet {loser}"));
+    }
+    shell.wait_for_balance("shop", 36);
+}
+
+#[test]
+fn simultaneous_copies_leave_the_account_unlocked() {
+    let (shell, shop, _runtime) = start_distant_network();
+    let pay = format!("wallet pay --to {shop} --amount 1");
+    shell.run_command(&format!("{pay} --wallet phone"));
+    copy_wallet(&shell, "phone", "laptop");
+    let exit_codes = run_simultaneously(&shell, &pay);
+    assert!(exit_codes.contains(&9), "{exit_codes:?}");
+    for name in NAMES {
+        shell.run_command(&format!("wallet restore --wallet {name}"));
+    }
+    assert_eq!(run_simultaneously(&shell, &format!("wallet pay --to {shop} --amount 2")), [0; 2]);
+    shell.wait_for_balance("shop", 1 + 2 + 4);
 }

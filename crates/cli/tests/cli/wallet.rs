@@ -25,7 +25,7 @@ use crate::{
     shell::{Shell, expect_exit_code},
 };
 
-fn copy_wallet(shell: &Shell, source: &str, destination: &str) {
+pub fn copy_wallet(shell: &Shell, source: &str, destination: &str) {
     fs::create_dir(shell.get_path(destination)).unwrap();
     for name in ["wallet.toml", "key.pem", "state.redb"] {
         fs::copy(shell.get_path(source).join(name), shell.get_path(destination).join(name))

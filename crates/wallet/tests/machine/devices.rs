@@ -1,5 +1,7 @@
 //! Several devices with one key.
 
+mod defaults;
+
 use std::time::Duration;
 
 use quorumpay_protocol::{Seed, Sequence, SignedTransfer, Slot, Transfer, testing::TestNetwork};
