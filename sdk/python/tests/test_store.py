@@ -211,7 +211,7 @@ def test_format_1_is_migrated(proxy, tmp_path):
     with pytest.raises(qp.WalletError, match="needs `list_keys`"):
         qp.Wallet(client, key, entries)
     with qp.Wallet(client, key, qp.SqliteStore(path)) as wallet:
-        with pytest.raises(qp.WalletError, match='"queued" stays queued.*`confirm_repeats`'):
+        with pytest.raises(qp.WalletError, match=r'"queued" stays queued.*`confirm_repeats`'):
             wallet.enqueue(payments)
         wallet.confirm_repeats(["queued"])
     for _ in range(2):
