@@ -18,6 +18,7 @@ use object_store::{
     prefix::PrefixStore,
 };
 use parking_lot::Mutex;
+use quorumpay_http::{ServerUrl, UrlError};
 use quorumpay_service::{read_file, resolve_path};
 use quorumpay_storage::OsDisk;
 use serde::{Deserialize, Serialize};
@@ -40,6 +41,9 @@ pub struct StoreConfig {
     pub location: String,
     /// The URL of an S3-compatible server: that of Amazon S3.
     pub endpoint: Option<String>,
+    /// Permits an `http://` endpoint outside loopback: false.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_plaintext: bool,
     /// The bucket's region: `us-east-1`.
     pub region: Option<String>,
     pub access_key_id: Option<String>,
@@ -82,11 +86,14 @@ impl StoreConfig {
             ),
         };
         if let Some(endpoint) = &self.endpoint {
-            let url = url::Url::parse(endpoint);
-            ensure!(
-                url.is_ok_and(|url| matches!(url.scheme(), "http" | "https")),
-                "`endpoint` is {endpoint:?}, expected an https:// or http:// URL"
-            );
+            match ServerUrl::parse(endpoint, self.allow_plaintext) {
+                Ok(_) => {}
+                Err(UrlError::Plaintext) => bail!(
+                    "`endpoint` is plain HTTP outside loopback, which exposes every payment; use \
+                     https://, or set `allow_plaintext = true` beside it"
+                ),
+                Err(error) => bail!("`endpoint`: {error}"),
+            }
             // This key has precedence over `Endpoint`, and the environment may have set either.
             builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint);
         } else if let Some(endpoint) = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint]
@@ -294,5 +301,24 @@ impl ObjectStore {
 
     fn describe_failure(&self, operation: &str, name: &str) -> String {
         format!("cannot {operation} {}/{name}", self.location)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn plain_endpoint_outside_loopback_needs_allow_plaintext() {
+        let secret_file = tempfile::NamedTempFile::new().unwrap();
+        let config = StoreConfig {
+            endpoint: Some("http://0.0.0.0:0".into()),
+            access_key_id: Some("dummy".into()),
+            secret_access_key_file: Some(secret_file.path().into()),
+            ..StoreConfig::default()
+        };
+        let message = config.build_s3_client("bucket").err().unwrap().to_string();
+        assert!(message.contains("`allow_plaintext = true`"), "{message}");
+        StoreConfig { allow_plaintext: true, ..config }.build_s3_client("bucket").unwrap();
     }
 }
