@@ -2,7 +2,7 @@
 //! responses it edits. Its own relay keeps that validator current, so its lies are plausible.
 
 use quorumpay_protocol::{
-    AccountState, Amount, RecordId, Sequence,
+    AccountState, Address, Amount, OpeningFee, RecordId, Sequence,
     limits::MAX_ARCHIVE_LENGTH,
     message::{ApplyResult, Rejection, Request, Response, SlotStatus},
 };
@@ -69,7 +69,7 @@ pub fn intercept_request(
 /// Returns the well-formed response that helps a double-spend most.
 fn collude(environment: &Environment, validator: usize, request: &Request) -> Option<Response> {
     // The real validator answers reads, because a false read does not help a double-spend.
-    if matches!(request, Request::Read(_) | Request::ReadUnsigned(_)) {
+    if matches!(request, Request::Read(_) | Request::ReadUnsigned(_) | Request::ReadRecipients(_)) {
         return None;
     }
     environment.scenario.create_mutator(validator).forge_response(request)
@@ -130,6 +130,10 @@ fn forge_response(
                 next_sequence: Sequence(value),
                 credit_count: value,
             }))
+        }
+        (Request::ReadRecipients(_), _) => {
+            let fee = OpeningFee { amount: Amount(u64::MAX), account: Some(Address([1; 32])) };
+            Box::new(ReadMutation::ReplaceRecipients(random.random(), fee))
         }
         (Request::QuerySlots(_), _) => {
             let status = random.draw_item(&[SlotStatus::Applied, SlotStatus::SequenceGap]);
