@@ -34,7 +34,8 @@ The two cache misses dominate, and the difference is below the noise. By the fir
 
 The table uses the standard library's hash, which needs no dependency. So do the maps whose keys are slots, prefixes, transfer ids or client
 addresses, those of record ids that a peer can invent, and every `lru` cache. A transfer id is a SHA-256 digest, but a sender can search for
-digests that share a bucket. foldhash remains for numbers that the process assigns, for the indexer's salted account hashes, and for the test tools.
+digests that share a bucket. foldhash remains for numbers that the process assigns, for the indexer's salted account hashes, for the test tools,
+and for two bounded sets of record ids: the follower's queued fetches, and the relay's window of applied records.
 
 The gateway's cache of final transfers still uses the id's own bits. Its buckets have a fixed size, so a collision only evicts an entry.
 

@@ -31,6 +31,7 @@ mod waiters;
 
 use std::{
     cmp::max_by_key,
+    collections::{HashMap, HashSet},
     fs::{self, DirBuilder, File, Permissions},
     ops::Range,
     os::unix::fs::{DirBuilderExt, PermissionsExt},
@@ -41,7 +42,6 @@ use std::{
     time::Instant,
 };
 
-use foldhash::{HashMap, HashSet};
 use metrics::{counter, histogram};
 use parking_lot::{Mutex, RwLock};
 use quorumpay_protocol::{
@@ -312,7 +312,7 @@ impl HistoryStore {
                 selected.iter().flat_map(|hashed| &hashed.record.transfers),
             )?;
         }
-        let (mut entries, mut unstored_ids) = (Vec::new(), HashSet::default());
+        let (mut entries, mut unstored_ids) = (Vec::new(), HashSet::new());
         for (id, entry) in selected_ids.into_iter().zip(self.mark_new_transfers(selected)?) {
             if !entry.new_transfers.is_empty() {
                 numbers.insert(*id, Some(writer.end.get_record_count() + entries.len() as u64));
@@ -361,7 +361,7 @@ impl HistoryStore {
                 .collect()
         };
         let new_keys: Vec<_> = records.par_iter().map(find_new_keys).collect::<Result<_>>()?;
-        let mut marked = HashSet::default();
+        let mut marked = HashSet::new();
         marked.reserve(new_keys.iter().map(Vec::len).sum());
         let entries = records.into_iter().zip(new_keys).map(|(record, keys)| {
             let indexes =
