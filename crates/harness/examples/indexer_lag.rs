@@ -22,7 +22,7 @@ use quorumpay_harness::{
     process_id::ProcessId,
     workload::Workload,
 };
-use quorumpay_indexer::{IndexerClient, http::schema::MAX_PAGE_LENGTH};
+use quorumpay_indexer_client::{IndexerClient, schema::MAX_PAGE_LENGTH};
 use quorumpay_protocol::Address;
 use rand::seq::SliceRandom;
 use tokio::{sync::watch, time::sleep};

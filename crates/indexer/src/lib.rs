@@ -12,7 +12,6 @@
 mod acknowledgment;
 mod backfill;
 mod checkpoint_download;
-mod client;
 mod config;
 mod follower;
 mod gaps;
@@ -28,8 +27,6 @@ mod sources;
 mod store;
 mod vote_time;
 
-pub use client::{ClientError, IndexerClient};
 pub use config::Config;
-pub use http::access::Credential;
 pub use server::{Indexer, initialize_store, run};
 pub use vote_time::compute_vote_time;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryFutureExt, stream::FuturesUnordered};
 use quorumpay_http::redact_url;
-use quorumpay_indexer::{ClientError, Credential, IndexerClient};
+use quorumpay_indexer_client::{ClientError, Credential, IndexerClient};
 use quorumpay_protocol::{Certificate, Network, Sequence, Slot, access::QueryScope};
 use quorumpay_service::Clock;
 use tokio::time::{Instant, sleep};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quorumpay_client::{Client, ClientConfig, Route};
-use quorumpay_indexer::{ClientError, IndexerClient};
+use quorumpay_indexer_client::{ClientError, IndexerClient};
 use quorumpay_protocol::testing::TestNetwork;
 use quorumpay_testkit::{Role, ServedCluster};
 use quorumpay_wallet::*;

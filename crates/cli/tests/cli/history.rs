@@ -7,7 +7,7 @@ use std::{
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use quorumpay_harness::{cluster::ClusterOptions, process_id::ProcessId};
-use quorumpay_indexer::{ClientError, IndexerClient};
+use quorumpay_indexer_client::{ClientError, IndexerClient};
 use quorumpay_protocol::{
     BatchTree, Certificate, CertificateFile, FinalityProof, NetworkFile, ValidatorIndex, VoteBody,
     testing::TestNetwork,

@@ -8,7 +8,8 @@ use quorumpay_harness::{
     cluster::{ClusterOptions, Process},
     process_id::ProcessId,
 };
-use quorumpay_indexer::{ClientError, Config, Credential, IndexerClient};
+use quorumpay_indexer::Config;
+use quorumpay_indexer_client::{ClientError, Credential, IndexerClient};
 use quorumpay_protocol::{Sequence, Slot, Transfer, ValidatorIndex, testing::TestNetwork};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;

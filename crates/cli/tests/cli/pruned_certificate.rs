@@ -2,7 +2,7 @@
 
 use quorumpay_client::Route;
 use quorumpay_harness::cluster::ClusterOptions;
-use quorumpay_indexer::IndexerClient;
+use quorumpay_indexer_client::IndexerClient;
 use quorumpay_protocol::{
     Amount, Memo, Output, SignedTransfer,
     access::SlotProof,

@@ -1,69 +1,25 @@
-//! Who may read what: the credentials in the `Authorization` header, and their checks.
+//! Who may read what: the checks of the credential in the `Authorization` header.
 
-use std::{fmt, path::Path, str::FromStr, time::UNIX_EPOCH};
+use std::{path::Path, time::UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
 use axum::http::{HeaderMap, header::AUTHORIZATION};
 use quorumpay_crypto::sha256;
 use quorumpay_http::{Problem, ProblemCode};
+use quorumpay_indexer_client::Credential;
 use quorumpay_protocol::{
     Address, Hash, NetworkId, Slot,
-    access::{AccountQuery, QueryScope, SlotProof, TransferProof},
-    codec,
+    access::{QueryScope, SlotProof},
 };
 use quorumpay_service::read_file;
 use subtle::ConstantTimeEq;
 
 use crate::Config;
 
-const TOKEN_SCHEME: &str = "Bearer";
-const TRANSFER_SCHEME: &str = "QuorumPay-Transfer";
 /// 128 bits in hexadecimal.
 const MIN_TOKEN_LENGTH: usize = 32;
 /// Far above any token, and well within the limit of a request's headers.
 const MAX_TOKEN_FILE_BYTES: usize = 4096;
-
-/// The value of an `Authorization` header.
-#[derive(Clone)]
-pub enum Credential {
-    /// The operator's token, which opens everything.
-    Token(String),
-    /// Opens the history or one slot of the account that has signed it.
-    Query(AccountQuery),
-    /// Opens the slot of a signed transfer.
-    Transfer(TransferProof),
-}
-
-impl fmt::Display for Credential {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Token(token) => write!(formatter, "{TOKEN_SCHEME} {token}"),
-            Self::Query(query) => write!(formatter, "{} {query}", AccountQuery::SCHEME),
-            Self::Transfer(proof) => {
-                write!(formatter, "{TRANSFER_SCHEME} {}", hex::encode(codec::encode(proof)))
-            }
-        }
-    }
-}
-
-impl FromStr for Credential {
-    type Err = anyhow::Error;
-
-    fn from_str(text: &str) -> anyhow::Result<Self> {
-        let (scheme, value) = text.split_once(' ').unwrap_or_default();
-        let value = value.trim_start();
-        if scheme.eq_ignore_ascii_case(TOKEN_SCHEME) {
-            Ok(Self::Token(value.into()))
-        } else if scheme.eq_ignore_ascii_case(AccountQuery::SCHEME) {
-            Ok(Self::Query(value.parse()?))
-        } else if scheme.eq_ignore_ascii_case(TRANSFER_SCHEME) {
-            Ok(Self::Transfer(codec::decode(&hex::decode(value)?)?))
-        } else {
-            let query_scheme = AccountQuery::SCHEME;
-            bail!("expected {query_scheme}, {TRANSFER_SCHEME} or {TOKEN_SCHEME}, and a value")
-        }
-    }
-}
 
 /// What a request reads.
 #[derive(Clone, Copy)]

@@ -15,6 +15,9 @@ use quorumpay_http::{
     EmptyQuery, Problem,
     schema::{FieldError, Integer},
 };
+use quorumpay_indexer_client::schema::{
+    AccountCounts, Direction, FeedPage, HistoryEntry, HistoryPage, MAX_PAGE_LENGTH,
+};
 use serde::Deserialize;
 use tokio::time::sleep;
 use utoipa::IntoParams;
@@ -22,10 +25,7 @@ use utoipa::IntoParams;
 use super::{
     access::Resource,
     api::{IndexerContext, OPERATIONS_PER_LOOKUP, OUTPUTS_PER_OPERATION},
-    schema::{
-        AccountCounts, Direction, FeedPage, Gap, HistoryEntry, HistoryPage, MAX_PAGE_LENGTH,
-        Payment,
-    },
+    conversion::{convert_gap, convert_payment},
 };
 
 const DEFAULT_PAGE_LENGTH: usize = 100;
@@ -92,14 +92,14 @@ pub async fn read_feed(
         let is_current = api.sources.is_current();
         api.store.run_query(move |store| {
             let feed = store.read_feed(&account, cursor.as_deref(), limit)?;
-            let payments = feed.payments.into_iter().map(|item| Payment::new(&network, item));
+            let payments = feed.payments.into_iter().map(|item| convert_payment(&network, item));
             let (credit_count, cursor) = (Integer(feed.credit_count), feed.cursor);
             Ok::<_, Problem>(FeedPage {
                 payments: payments.collect(),
                 credit_count,
                 cursor,
                 is_current,
-                gap: Gap::new(feed.gap),
+                gap: convert_gap(feed.gap),
             })
         })
     };
@@ -168,14 +168,14 @@ pub async fn read_history(
         let mut files = history.certificate_files.into_iter();
         let entries = history.entries.into_iter().map(|(payment, is_debit)| HistoryEntry {
             direction: if is_debit { Direction::Debit } else { Direction::Credit },
-            payment: Payment::new(&network, payment),
+            payment: convert_payment(&network, payment),
             certificate_file: files.next().flatten().map(|file| BASE64_STANDARD.encode(file)),
         });
         Ok::<_, Problem>(Some(HistoryPage {
             entries: entries.collect(),
             cursor: history.cursor,
             is_current,
-            gap: Gap::new(history.gap),
+            gap: convert_gap(history.gap),
         }))
     });
     Ok(Json(page.await?))
@@ -209,7 +209,7 @@ pub async fn read_counts(
     };
     let (sequence, gap) =
         api.store.run_query(move |store| store.find_next_sequence(&account)).await?;
-    Ok(Json(AccountCounts { next_sequence: sequence.into(), credit_count, gap: Gap::new(gap) }))
+    Ok(Json(AccountCounts { next_sequence: sequence.into(), credit_count, gap: convert_gap(gap) }))
 }
 
 /// Counts a page against the client's rate, and returns its length.

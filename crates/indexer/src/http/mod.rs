@@ -4,7 +4,7 @@
 pub(crate) mod access;
 mod accounts;
 mod api;
-pub mod schema;
+mod conversion;
 mod transfers;
 
 use std::sync::Arc;

@@ -14,6 +14,7 @@ use quorumpay_http::{
     EmptyQuery, Problem, ProblemCode,
     schema::{self, Bytes32, FieldError, Integer, VoteEncoding},
 };
+use quorumpay_indexer_client::schema::FinalTransfer;
 use quorumpay_protocol::{CertificateFile, Slot, TransferId};
 use serde::Deserialize;
 use tokio::time::{Instant, sleep_until};
@@ -22,7 +23,7 @@ use utoipa::IntoParams;
 use super::{
     access::Resource,
     api::{IndexerContext, OPERATIONS_PER_LOOKUP, OUTPUTS_PER_OPERATION},
-    schema::{FinalTransfer, Payment},
+    conversion::convert_payment,
 };
 use crate::store::{HistoryStore, TransferView};
 
@@ -190,7 +191,7 @@ async fn describe_transfer(
             (Some(schema::Certificate::with_encoding(&network, &certificate, encoding)), None)
         } else {
             let payments = store.read_received_payments(&view)?.into_iter();
-            (None, Some(payments.map(|payment| Payment::new(&network, payment)).collect()))
+            (None, Some(payments.map(|payment| convert_payment(&network, payment)).collect()))
         };
         Ok(Json(FinalTransfer { transfer_id: Bytes32(view.id.0), certificate, payments }))
     });

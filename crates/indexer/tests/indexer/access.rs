@@ -5,7 +5,8 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use quorumpay_indexer::{Config, Credential};
+use quorumpay_indexer::Config;
+use quorumpay_indexer_client::Credential;
 use quorumpay_protocol::{
     CertificateFile, Sequence, SignedTransfer, TransferId,
     access::{AccountQuery, QueryScope},

@@ -2,12 +2,10 @@
 
 use std::time::Duration;
 
-use quorumpay_indexer::{
+use quorumpay_indexer::http::build_openapi_document;
+use quorumpay_indexer_client::{
     ClientError,
-    http::{
-        build_openapi_document,
-        schema::{Direction, FinalTransfer},
-    },
+    schema::{Direction, FinalTransfer},
 };
 use quorumpay_protocol::{CertificateFile, TransferId};
 use serde_json::Value;

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fs, time::Duration};
 
 use itertools::Itertools;
 use parquet::record::{Row, RowAccessor};
-use quorumpay_indexer::http::schema::Direction;
+use quorumpay_indexer_client::schema::Direction;
 use quorumpay_protocol::TransferId;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;

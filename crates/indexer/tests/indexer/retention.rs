@@ -2,7 +2,7 @@
 
 use std::{fs, time::Duration};
 
-use quorumpay_indexer::ClientError;
+use quorumpay_indexer_client::ClientError;
 use quorumpay_protocol::CertificateFile;
 use serde_json::json;
 

@@ -7,7 +7,8 @@ use parking_lot::Mutex;
 use quorumpay_client::{get_delegation_path, sign_delegation, write_delegation_file};
 use quorumpay_export::StoreConfig;
 use quorumpay_http::HttpConfig;
-use quorumpay_indexer::{Config, Indexer, IndexerClient, http::schema::FeedPage};
+use quorumpay_indexer::{Config, Indexer};
+use quorumpay_indexer_client::{IndexerClient, schema::FeedPage};
 use quorumpay_protocol::{
     AccountState, Acknowledgment, Address, ArchivePosition, CheckpointRank, EncodedRecord,
     RecordId, SignedTransfer, StoreVersion, ValidatorIndex, VoteBody,

@@ -5,7 +5,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use quorumpay_indexer::Credential;
+use quorumpay_indexer_client::Credential;
 use quorumpay_protocol::{
     Network, SigningKey,
     access::{AccountQuery, QueryScope},

@@ -3,7 +3,7 @@
 use std::{fs, process::Command};
 
 use quorumpay_harness::{cluster::ClusterOptions, process_id::ProcessId};
-use quorumpay_indexer::IndexerClient;
+use quorumpay_indexer_client::IndexerClient;
 use quorumpay_protocol::{
     VoteBody, message::Request, recovery::ArchiveCursor, testing::TestNetwork,
 };

@@ -4,7 +4,7 @@ use std::{fs, time::Duration};
 
 use quorumpay_client::ValidatorConnection;
 use quorumpay_harness::{cluster::ClusterOptions, process_id::ProcessId};
-use quorumpay_indexer::{IndexerClient, http::schema::FeedPage};
+use quorumpay_indexer_client::{IndexerClient, schema::FeedPage};
 use quorumpay_protocol::{
     ArchivePosition, CheckpointRank, ValidatorIndex,
     message::{Request, Response},

@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::Context;
-use quorumpay_indexer::http::schema::{Gap, MAX_PAGE_LENGTH};
+use quorumpay_indexer_client::schema::{Gap, MAX_PAGE_LENGTH};
 use serde_json::{Value, json};
 
 use self::{

@@ -7,9 +7,9 @@ use std::{
 
 use anyhow::anyhow;
 use quorumpay_http::redact_url;
-use quorumpay_indexer::{
+use quorumpay_indexer_client::{
     ClientError, Credential, IndexerClient,
-    http::schema::{Gap, MAX_PAGE_LENGTH},
+    schema::{Gap, MAX_PAGE_LENGTH},
 };
 use quorumpay_protocol::{AccountState, SigningKey};
 use quorumpay_service::read_unix_time;

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use anyhow::{Result, ensure};
-use quorumpay_indexer::http::schema::{Direction, HistoryEntry};
+use quorumpay_indexer_client::schema::{Direction, HistoryEntry};
 use quorumpay_protocol::{Address, Amount, Memo, Network, Sequence, TransferId};
 use serde::Serialize;
 

@@ -4,10 +4,8 @@ use std::collections::HashSet;
 
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
-use quorumpay_indexer::{
-    compute_vote_time,
-    http::schema::{Direction, HistoryEntry},
-};
+use quorumpay_indexer::compute_vote_time;
+use quorumpay_indexer_client::schema::{Direction, HistoryEntry};
 use quorumpay_protocol::{
     BatchId, Certificate, CertificateFile, IndexSet, Network, Output, Slot, TransferHeader,
     TransferId, VoteList, verify_votes,

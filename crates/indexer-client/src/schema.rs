@@ -3,11 +3,9 @@
 use base64::{Engine, prelude::BASE64_STANDARD};
 use jiff::Timestamp;
 use quorumpay_http::schema::{Amount, Bytes32, Certificate, Integer};
-use quorumpay_protocol::{CertificateFile, Network};
+use quorumpay_protocol::CertificateFile;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-
-use crate::store;
 
 /// The most entries of one page, which then has about 400 KB.
 pub const MAX_PAGE_LENGTH: usize = 1000;
@@ -30,21 +28,6 @@ pub struct Payment {
     /// The payment's date: the median timestamp of the votes that accept its transfer.
     #[schema(value_type = String, format = DateTime)]
     pub indexed_at: Timestamp,
-}
-
-impl Payment {
-    pub(crate) fn new(network: &Network, payment: store::Payment) -> Self {
-        Self {
-            transfer_id: Bytes32(payment.transfer_id.0),
-            output_index: payment.output_index,
-            sender: network.format_address(&payment.slot.sender),
-            sequence: payment.slot.sequence.into(),
-            recipient: network.format_address(&payment.output.recipient),
-            amount: Amount(payment.output.amount),
-            memo_hex: payment.output.memo.as_bytes().into(),
-            indexed_at: payment.vote_time,
-        }
-    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -127,17 +110,6 @@ pub struct Gap {
     pub missing_transfer_count: Integer,
     /// The same for its credits. `credit_count` stays below the validators' by this number.
     pub missing_credit_count: Integer,
-}
-
-impl Gap {
-    pub(crate) fn new(gap: store::AccountGap) -> Option<Self> {
-        (gap != store::AccountGap::default()).then_some(Self {
-            expired_transfer_count: Integer(gap.count_expired_transfers()),
-            expired_credit_count: Integer(gap.expired_credit_count),
-            missing_transfer_count: Integer(gap.missing_transfer_count),
-            missing_credit_count: Integer(gap.missing_credit_count),
-        })
-    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     Credential,
-    http::schema::{AccountCounts, FeedPage, FinalTransfer, HistoryPage},
+    schema::{AccountCounts, FeedPage, FinalTransfer, HistoryPage},
 };
 
 /// Above the largest page with certificates.
