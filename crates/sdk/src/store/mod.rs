@@ -4,20 +4,19 @@
 //! repeats its reads until all succeed. A commit is buffered, and the step's outputs wait for
 //! [`HostStore::flush_changes`].
 
-mod format_1;
+mod migrations;
 mod trie;
 
 use std::{collections::BTreeSet, io, mem::take, sync::Arc};
 
 use parking_lot::Mutex;
 use quorumpay_protocol::{Network, codec};
-use quorumpay_wallet_core::{Fence, Store, StoreUpgrade, WalletError, WriteBatch, import_store};
+use quorumpay_wallet_core::{Fence, Store, WalletError, WriteBatch};
 use serde::{Deserialize, Serialize};
 use trie::{Checksum, Miss, ROOT_KEY, Trie, compute_checksum};
 
 use crate::{
     SdkError,
-    error::select_name,
     host::{Host, Id, Request, Response},
 };
 
@@ -105,19 +104,8 @@ impl HostStore {
             return Ok(false);
         };
         self.cache.lock().header = Some(text.clone());
-        if let Some(header) = format_1::parse_header(&text) {
-            let name = select_name("list_keys", "listKeys");
-            let detail = format!("migrating format 1 needs `{name}` in the `Store`");
-            let mut keys =
-                self.list_keys().await?.ok_or(SdkError::Wallet { code: "wrong_store", detail })?;
-            keys.retain(|key| key != HEADER_KEY);
-            let values = self.read_texts(keys.clone()).await?;
-            import_store(
-                self,
-                format_1::convert_entries(network, header, keys.iter().zip(values))?,
-            )?;
-            self.cache.lock().obsolete_keys = keys;
-            self.upgrade_contents().await?;
+        if let Some(header) = migrations::parse_header(&text) {
+            self.import_format_1(network, header).await?;
             return Ok(true);
         }
         let header = serde_json::from_str::<Header>(&text).ok();
@@ -129,17 +117,6 @@ impl HostStore {
         self.cache.lock().trie.root = Some(header.root);
         self.upgrade_contents().await?;
         Ok(true)
-    }
-
-    /// Runs the core's upgrade in batches, because the cache cannot hold the whole history.
-    async fn upgrade_contents(&mut self) -> Result<(), WalletError> {
-        if let Some(mut upgrade) = self.repeat_until_cached(|| StoreUpgrade::new(self)).await?? {
-            while self.repeat_until_cached(|| upgrade.read_batch(self)).await?? {
-                self.cache.lock().trie.evict_entries();
-            }
-            self.commit_batch(&upgrade.into_changes())?;
-        }
-        Ok(())
     }
 
     /// Repeats `read` until the cache has had every value that it reads, and returns that result.

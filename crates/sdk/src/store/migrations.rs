@@ -1,4 +1,6 @@
-//! Reads the stores of releases 0.1.0 and 0.2.0, which have JSON under these keys:
+//! The migrations of the host's entries, and of the core's contents in them.
+//!
+//! Format 1, of releases 0.1.0 and 0.2.0, has JSON under these keys:
 //!
 //! | key | value |
 //! | --- | --- |
@@ -17,9 +19,44 @@ use quorumpay_http::schema;
 use quorumpay_protocol::{
     Amount, Certificate, CertificateFile, Network, NetworkId, Sequence, Slot, TransferId, codec,
 };
-use quorumpay_wallet_core::{Payment, StoreContents, StoredStatus, WalletError};
+use quorumpay_wallet_core::{
+    Payment, Store, StoreContents, StoreUpgrade, StoredStatus, WalletError, import_store,
+};
 use serde::Deserialize;
 use serde_json::from_str;
+
+use super::{HEADER_KEY, HostStore};
+use crate::{SdkError, error::select_name};
+
+impl HostStore {
+    /// Buffers the converted entries. The next flush writes them, and removes those of format 1.
+    pub(super) async fn import_format_1(
+        &mut self,
+        network: &Network,
+        header: Header,
+    ) -> Result<(), SdkError> {
+        let name = select_name("list_keys", "listKeys");
+        let detail = format!("migrating format 1 needs `{name}` in the `Store`");
+        let mut keys =
+            self.list_keys().await?.ok_or(SdkError::Wallet { code: "wrong_store", detail })?;
+        keys.retain(|key| key != HEADER_KEY);
+        let values = self.read_texts(keys.clone()).await?;
+        import_store(self, convert_entries(network, header, keys.iter().zip(values))?)?;
+        self.cache.lock().obsolete_keys = keys;
+        Ok(self.upgrade_contents().await?)
+    }
+
+    /// Runs the core's upgrade in batches, because the cache cannot hold the whole history.
+    pub(super) async fn upgrade_contents(&mut self) -> Result<(), WalletError> {
+        if let Some(mut upgrade) = self.repeat_until_cached(|| StoreUpgrade::new(self)).await?? {
+            while self.repeat_until_cached(|| upgrade.read_batch(self)).await?? {
+                self.cache.lock().trie.evict_entries();
+            }
+            self.commit_batch(&upgrade.into_changes())?;
+        }
+        Ok(())
+    }
+}
 
 #[derive(Clone, Copy, Deserialize)]
 #[serde(untagged)]
@@ -79,7 +116,7 @@ pub fn parse_header(text: &str) -> Option<Header> {
 }
 
 /// Takes every entry but the header.
-pub fn convert_entries<'a>(
+fn convert_entries<'a>(
     network: &Network,
     header: Header,
     entries: impl Iterator<Item = (&'a String, Option<String>)>,
