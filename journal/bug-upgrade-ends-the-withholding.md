@@ -18,7 +18,7 @@
 
 **Cause.** Every lock of the snapshot was flagged, although 0.3.0 had already served the accounts with an equivocation proof.
 
-**Fix.** Those accounts stay readable, with the sequence that 0.3.0 has signed. Test: `unlisted_lock_is_not_withheld_beside_an_equivocation_proof`.
+**Fix.** Those accounts stay readable, with the sequence that 0.3.0 has signed. [That was later reversed](withholding-after-an-upgrade.md).
 
 ## The upgrade also starts withholding frozen accounts (open)
 
