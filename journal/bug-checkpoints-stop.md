@@ -63,7 +63,9 @@ The second only moves the limit, and would let each liar hold eight turns after 
 With f faulty validators, that signer is one fault more than the network tolerates. For the first, a liar can also give each half another valid cut, so any fixed order of
 publishers needs f + 1 turns.
 
-## Still open: liars that imitate a slow link
+## Liars that imitate a slow link
+
+Fixed since, by [probes of the link](bug-imitated-slow-link.md).
 
 **Found by** a model that checked the promises. Three liars of ten list a record first, and keep sending bytes without answering. The publisher's relay
 asks a fourth peer after 12.8 s, so the cut lacks a transfer that the signers had, and an honest publisher's turn fails too.

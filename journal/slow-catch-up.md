@@ -27,6 +27,8 @@ Fetches from peers that send nothing leave the window after 200 ms, so they cann
 
 The changes were not measured one by one, nor on a fast link, where the window opens in a few round trips.
 
+[Probes](bug-imitated-slow-link.md) have since replaced the factor of eight on a fast link.
+
 ## Clocks
 
 A validator read the system clock once, at its start. Letting that clock jump was rejected, because it drives every timer and must not

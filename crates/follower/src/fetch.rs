@@ -9,6 +9,7 @@ use std::time::Duration;
 use quorumpay_protocol::{
     ArchivePosition, RecordId, ValidatorIndex,
     limits::{MAX_LIST_LENGTH, TARGET_LIST_BYTES},
+    message::Request,
 };
 use quorumpay_sansio::Timer;
 
@@ -17,6 +18,7 @@ use crate::{
     downlink::Downlink,
     listing::Listing,
     missing::{BUFFER_BYTES, MissingRecord, MissingRecords, Stage},
+    probe::LinkProbe,
 };
 
 /// How long a request may block the head of a queue before that queue's source serves the records. The
@@ -40,12 +42,12 @@ const DUPLICATE_BURST: Duration = Duration::from_secs(8);
 /// How long a source is fetched without prefixes after one may have failed: twice the longest suspension.
 const UNTRUNCATED_DURATION: Duration = Duration::from_secs(120);
 
-/// Identifies the records of one `Effect::Fetch`.
+/// Identifies the records of one `Effect::Fetch`. That of a probe has none.
 pub struct Chunk {
     pub(crate) source: ValidatorIndex,
     pub(crate) ids: Vec<RecordId>,
     pub(crate) form: RecordForm,
-    send_time: Duration,
+    pub(crate) send_time: Duration,
 }
 
 pub(crate) struct Fetcher {
@@ -53,6 +55,7 @@ pub(crate) struct Fetcher {
     pub(crate) position: ArchivePosition,
     /// Whether the source also serves records beyond those that block the head of its queue.
     pub(crate) is_prefetch_enabled: bool,
+    pub(crate) probe: LinkProbe,
     preferred_form: RecordForm,
     untruncated_end_time: Duration,
     available_fetch_count: usize,
@@ -73,6 +76,7 @@ impl Fetcher {
         Self {
             position: ArchivePosition::ZERO,
             is_prefetch_enabled: true,
+            probe: LinkProbe::new(),
             preferred_form: config.record_form,
             untruncated_end_time: Duration::ZERO,
             available_fetch_count: config.max_fetches_per_source,
@@ -123,7 +127,7 @@ impl Fetcher {
         budget_time <= honest_refill_time || timer.poll_deadline(budget_time)
     }
 
-    /// Returns the next chunk and its positions, if one is due. `head_position` is the first of the
+    /// Returns the next chunk or probe and its request, if one is due. `head_position` is the first of the
     /// source's records that is neither sent nor applied, and `sync_time` is the sink's.
     pub(crate) fn poll_chunk(
         &mut self,
@@ -133,7 +137,7 @@ impl Fetcher {
         listing: &Listing,
         head_position: ArchivePosition,
         sync_time: Duration,
-    ) -> Option<(Chunk, Vec<ArchivePosition>)> {
+    ) -> Option<(Chunk, Request)> {
         let source = listing.source;
         if self.available_fetch_count == 0
             || !listing.is_connected
@@ -142,6 +146,7 @@ impl Fetcher {
             return None;
         }
         let is_overdue = |record: &MissingRecord| record.grace_end_time <= sync_time;
+        let mut foreign_request_time = None;
         // Whatever blocks the head is fetched even while this source's share of the buffer is full,
         // because the buffered records wait for the head.
         let blocking = listing.iter_from(head_position).take_while(|(_, id)| {
@@ -154,12 +159,23 @@ impl Fetcher {
                     // An earlier server whose request has failed may serve the record again.
                     let is_owed = servers.into_iter().any(|server| server == source)
                         && downlink.has_fetch(source);
-                    !is_owed && timer.poll_deadline(time + delay)
+                    let hedge_time = (self.probe)
+                        .get_hedge_time(timer.now, head_position, time + self.hedge_delay)
+                        .unwrap_or(time + delay);
+                    foreign_request_time = (!is_owed).then_some(time);
+                    !is_owed && timer.poll_deadline(hedge_time)
                 }
                 Stage::Fetched { .. } | Stage::Acknowledged => false,
             })
         });
         let mut chunk: Vec<_> = blocking.take(self.chunk_length).collect();
+        let (form, send_time) = (self.get_record_form(timer.now), timer.now);
+        if chunk.is_empty()
+            && let Some(time) = foreign_request_time
+            && let Some(request) = self.probe.poll_request(timer, head_position, time)
+        {
+            return Some((Chunk { source, form, send_time, ids: Vec::new() }, request));
+        }
         if chunk.is_empty()
             && self.is_prefetch_enabled
             && missing.has_buffer_space(source)
@@ -198,10 +214,7 @@ impl Fetcher {
         }
         downlink.start_fetch(timer.now, source);
         self.available_fetch_count -= 1;
-        Some((
-            Chunk { source, form: self.get_record_form(timer.now), send_time: timer.now, ids },
-            positions,
-        ))
+        Some((Chunk { source, form, send_time, ids }, form.build_request(positions)))
     }
 
     /// Buffers `records`, which answer a prefix of `chunk`. Returns whether some of the other

@@ -198,8 +198,7 @@ impl ArchiveFollower {
                 *head_position,
                 self.sink.sync_time,
             );
-            if let Some((chunk, positions)) = chunk {
-                let request = chunk.form.build_request(positions);
+            if let Some((chunk, request)) = chunk {
                 self.effects.push(Effect::Fetch { source: listing.source, request, chunk });
                 self.next_fetch_turn = turn + 1;
             }
@@ -271,6 +270,15 @@ impl ArchiveFollower {
     /// Buffers the records of `response`, which is `None` after a timeout or a disconnection.
     pub fn handle_records(&mut self, now: Duration, chunk: Chunk, response: Option<Response>) {
         let source = chunk.source;
+        if chunk.ids.is_empty() {
+            let Source { fetcher, listing, .. } = &mut self.sources[usize::from(source)];
+            return fetcher.probe.handle_response(
+                now,
+                chunk.send_time,
+                response,
+                listing.is_connected,
+            );
+        }
         let is_answered =
             matches!(response, Some(Response::Records(_) | Response::CompactRecords(_)));
         let mut records = chunk.form.extract_records(response);

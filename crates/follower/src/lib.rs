@@ -13,7 +13,7 @@
 //! | a source that | costs |
 //! | --- | --- |
 //! | stalls | a hedge delay for one chunk, and then pauses for twice the time of its fetch |
-//! | sends slowly | the same, and eight times as long for each further one that the hedge selects |
+//! | sends slowly | the same; several together cost up to about 4 s, on a link that probes show to be fast |
 //! | serves other bytes, or a non-causal order | one drain of the pipeline, and is then suspended |
 //! | lists endless unknown ids | one full queue |
 //! | lists endless known ids | one page in each of its turns, once it is past twice the sink's length |
@@ -31,6 +31,7 @@ mod follower;
 mod listing;
 mod missing;
 mod pipeline;
+mod probe;
 
 pub use config::{
     FollowerConfig, MAX_RESPONSE_DURATION, PAGE_INTERVAL, PAGE_LENGTH, RecordForm, SinkState,

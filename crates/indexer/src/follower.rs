@@ -480,7 +480,9 @@ mod tests {
             assert!(now < 14 * MAX_HEDGE_DELAY);
             archives.poll_records(&mut Timer::new(now));
             for effect in archives.take_effects() {
-                let Effect::Fetch { source, .. } = effect else { continue };
+                let Effect::Fetch { source, request: Request::FetchRecords(_), .. } = effect else {
+                    continue;
+                };
                 let is_honest = usize::from(source) >= committee.get_max_faulty();
                 honest_fetch_times.extend(is_honest.then_some(now));
             }

@@ -15,6 +15,9 @@ impl Generator<'_> {
     pub(super) fn generate_checkpoint_request(&mut self) -> Request {
         Request::AdvanceCheckpoint(match self.choose_index(8) {
             0 => return Request::ListCheckpoints,
+            1 if self.choose_rarely(2) => {
+                return Request::GetPadding { size_kib: self.generate_integer() as u8 };
+            }
             1 => return Request::GetCheckpointProgress,
             2 => {
                 return Request::FetchChunk {

@@ -139,6 +139,7 @@ fn list_requests(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Requ
         Request::PrefixedVote(truncate_sender(signed.clone())),
         Request::Propose(build_proposal(signed)),
         Request::ReadRecipients(ReadRequest { nonce: [3; 16], addresses: vec![slot.sender] }),
+        Request::GetPadding { size_kib: 8 },
     ]
 }
 
@@ -288,6 +289,7 @@ fn list_responses(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Res
         Response::Accounts(vec![STATE]),
         Response::Acceptor(build_acceptor_report(signed)),
         Response::Recipients(build_recipients_reply()),
+        Response::Padding(vec![0; 2]),
     ];
     rejections.map(Response::Rejected).into_iter().chain(others).collect()
 }

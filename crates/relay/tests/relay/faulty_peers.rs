@@ -12,7 +12,10 @@ use quorumpay_testkit::byzantine::{
     IdListMutation, Interceptor, Mutation, RecordMutation, ResponseMutator, serve_archive,
 };
 
-use crate::cluster::{ACCOUNT_COUNT, Cluster};
+use crate::{
+    cluster::{ACCOUNT_COUNT, Cluster},
+    slow_link::build_largest_record,
+};
 
 const SECOND: Duration = Duration::from_secs(1);
 const RECORD_COUNT: u64 = 400;
@@ -204,29 +207,48 @@ fn rebuilt_archive_of_the_same_length_is_followed_from_the_start() {
     cluster.wait_until_applied(2 * SECOND, 0..1, 10);
 }
 
-#[test]
-#[should_panic(expected = "known issue: peers that imitate a slow link delay a record")]
-fn known_issue_peers_that_list_a_record_first_and_imitate_a_slow_link_delay_it() {
-    let mut cluster = Cluster::start(10);
-    (1..10).for_each(|index| _ = cluster.stop_relay(index));
-    let records = cluster.build_records(1, 0..1, 1);
-    for node in &mut cluster.nodes[1..4] {
+/// Has f peers of validator 0 list the records 3 s before the others. They keep sending bytes, and never
+/// answer a fetch.
+fn check_imitated_slow_link(
+    validator_count: usize,
+    bytes_per_second: Option<usize>,
+    build_records: fn(&Cluster) -> Vec<Record>,
+) {
+    let mut cluster = Cluster::start(validator_count);
+    (1..validator_count).for_each(|index| _ = cluster.stop_relay(index));
+    cluster.bytes_per_second = bytes_per_second;
+    let records = build_records(&cluster);
+    let liars = 1..1 + cluster.test.network.get_committee().get_max_faulty();
+    for node in &mut cluster.nodes[liars.clone()] {
         node.interceptor = Some(Box::new(|_, response| {
             (!matches!(response, Response::CompactRecords(_))).then_some(response)
         }));
     }
     // A publisher has 10 s to fetch what any signer had at the start of the turn.
-    for (holders, duration_s) in [(1..4, 3), (4..10, 10)] {
+    for (holders, duration_s) in [(liars.clone(), 3), (liars.end..validator_count, 10)] {
         cluster.apply_records(holders, &records);
         for _ in 0..10 * duration_s {
             let (now, host) = (cluster.now, cluster.relays[0].as_mut().unwrap());
-            (1..4).for_each(|peer| host.relay.handle_progress(now, ValidatorIndex(peer)));
+            for peer in liars.clone() {
+                host.relay.handle_progress(now, ValidatorIndex(peer as u8));
+            }
             cluster.run_for(SECOND / 10);
         }
     }
-    assert_eq!(
-        cluster.get_status(0).applied_count,
-        1,
-        "known issue: peers that imitate a slow link delay a record"
-    );
+    let transfer_count: u64 = records.iter().map(|record| record.transfers.len() as u64).sum();
+    assert_eq!(cluster.get_status(0).applied_count, transfer_count);
+}
+
+#[test]
+fn peers_that_list_a_record_first_and_imitate_a_slow_link_do_not_delay_it_past_a_cut() {
+    for validator_count in [10, 40] {
+        check_imitated_slow_link(validator_count, None, |cluster| {
+            cluster.build_records(1, 0..1, 1)
+        });
+    }
+}
+
+#[test]
+fn peers_that_imitate_a_slow_link_do_not_delay_the_largest_record_past_a_cut_at_100_mbit() {
+    check_imitated_slow_link(40, Some(12_500_000), build_largest_record);
 }

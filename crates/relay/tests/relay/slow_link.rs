@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use quorumpay_protocol::{
-    Memo, Output, Record, SignedTransfer, Transfer,
+    Memo, Output, Record, SignedTransfer, Transfer, ValidatorIndex,
     limits::MAX_OUTPUTS,
-    message::{Rejection, Response},
+    message::{Rejection, Request, Response},
     recovery::Phase,
 };
 
@@ -36,21 +36,50 @@ fn check_catch_up(
     cluster.wait_until_applied(timeout, 0..1, transfer_count);
 }
 
+pub fn build_largest_record(cluster: &Cluster) -> Vec<Record> {
+    let transfers = [0, 1, 2, 3].map(|sender| {
+        let signed = cluster.test.sign_transfer(sender, 0, &[(ACCOUNT_COUNT, 1)]);
+        let memo = Memo::new(&[7; 64]).unwrap();
+        let output = Output { memo, ..signed.transfer.get_outputs()[0].clone() };
+        let transfer = Transfer::new(*signed.transfer.get_slot(), vec![output; MAX_OUTPUTS]);
+        SignedTransfer { transfer: transfer.unwrap(), ..signed }
+    });
+    vec![cluster.test.certify_batch(&transfers)]
+}
+
 #[test]
 fn largest_record_arrives_at_any_committee_size() {
     for validator_count in [4, 40] {
-        check_catch_up(validator_count, 4.0, |cluster| {
-            let transfers = [0, 1, 2, 3].map(|sender| {
-                let signed = cluster.test.sign_transfer(sender, 0, &[(ACCOUNT_COUNT, 1)]);
-                let memo = Memo::new(&[7; 64]).unwrap();
-                let output = Output { memo, ..signed.transfer.get_outputs()[0].clone() };
-                let transfer =
-                    Transfer::new(*signed.transfer.get_slot(), vec![output; MAX_OUTPUTS]);
-                SignedTransfer { transfer: transfer.unwrap(), ..signed }
-            });
-            vec![cluster.test.certify_batch(&transfers)]
-        });
+        check_catch_up(validator_count, 4.0, build_largest_record);
     }
+}
+
+#[test]
+fn peers_that_close_the_connection_on_a_probe_get_one_and_still_serve_records() {
+    let mut cluster = Cluster::start(10);
+    (1..10).for_each(|index| _ = cluster.stop_relay(index));
+    for node in &mut cluster.nodes[1..] {
+        node.interceptor = Some(Box::new(|_, response| {
+            (!matches!(response, Response::Padding(_))).then_some(response)
+        }));
+    }
+    cluster.bytes_per_second = Some(BYTES_PER_SECOND);
+    cluster.apply_records(1..10, &cluster.build_records_to(ACCOUNT_COUNT, 1, 0..3200, 400));
+    let mut probed_peers = Vec::new();
+    cluster.wait_until(120 * SECOND, |cluster| {
+        for sent in std::mem::take(&mut cluster.requests) {
+            if matches!(sent.request, Request::GetPadding { .. }) {
+                assert!(!probed_peers.contains(&sent.validator), "{}", sent.validator);
+                probed_peers.push(sent.validator);
+                let (now, peer) = (cluster.now, ValidatorIndex(sent.validator as u8));
+                let relay = &mut cluster.relays[0].as_mut().unwrap().relay;
+                relay.handle_disconnected(now, peer);
+                relay.handle_connected(now, peer);
+            }
+        }
+        cluster.get_status(0).applied_count == 3200
+    });
+    assert!(!probed_peers.is_empty());
 }
 
 #[test]
