@@ -26,7 +26,7 @@ No relay can avoid this. The locks equal those of an honest sender whose certifi
 Remembering shed requests was rejected: their signatures are unverified, so anyone could stop the completion of another's transfer.
 
 The generator now resends a shed request with the wallet's backoff. With 10,000 payments/s, 0 of 165,190 slots were certified, but only 168 had a shed request.
-Test: `shed_equivocations_are_resent_until_every_slot_is_split`; without the fix, 1,468 of its 7,975 slots reached a quorum of validators.
+Test: `shed_equivocations_are_resent_until_every_slot_is_split`; without the fix, only 1,468 of the 7,975 slots of that workload reached a quorum of validators.
 
 ## Cause 2: a query did not wait for the only holder
 

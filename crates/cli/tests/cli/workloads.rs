@@ -86,6 +86,16 @@ fn equivocations_are_locked_and_never_certified() {
 }
 
 #[test]
+fn shed_equivocations_are_resent_until_every_slot_is_split() {
+    // Each validator resumes with several times the requests that it admits at once.
+    let traffic = "{ name = 'equivocation', kind = 'equivocation', rate = [[0, 1], [0.1, 4_000]] }";
+    let faults = "{ kind = 'pause', at_s = 0, duration_s = 2, count = 4 }";
+    let report = run_workload(4, 2, &[traffic], faults);
+    assert_all_completed(&report, "equivocation");
+    assert_eq!(report["equivocation"]["certified_once"], 0, "{}", report["equivocation"]);
+}
+
+#[test]
 fn slots_that_reach_a_quorum_of_locks_in_a_recovery_after_the_drain_are_resolved() {
     // The first group is empty, so the four running validators lock the second transfer.
     // Validator 1 adopts the fifth lock when it recovers.
