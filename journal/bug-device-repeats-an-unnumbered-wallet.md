@@ -1,5 +1,7 @@
 # A device repeated the payroll of a wallet without a number
 
+Devices now compare [key tags](bug-two-devices-pay-one-key.md) too, and no new store lacks a number.
+
 **Found by** a model that tested the clients.
 
 **Symptom.** A payroll was paid from a wallet made with `wallet restore --key-file` without `--device`. The backup of a numbered device then

@@ -1,5 +1,7 @@
 # An honest wallet sent a second transfer for a slot
 
+A quorum no longer misses a pending transfer by default: [every store is a device](every-store-is-a-device.md).
+
 **Found by** the models that tested the SDKs and the wallet. Two of the cases locked the account.
 
 | trigger | cause | fix | test |

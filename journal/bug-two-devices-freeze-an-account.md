@@ -1,5 +1,7 @@
 # Two honest devices froze their account
 
+The agreement is now the default: [every store is a device](every-store-is-a-device.md).
+
 **Found by** the models that reviewed the journal, the docs and the protocol.
 
 **Symptom.** Two numbered devices that paid within one round trip both saw an unlocked slot, and signed different transfers. Each

@@ -292,17 +292,17 @@ async fn runs_of_the_first_release_are_not_paid_again() {
 }
 
 #[test]
-fn device_does_not_repeat_the_payroll_of_an_unnumbered_wallet() {
+fn device_does_not_repeat_the_payroll_of_a_restored_wallet() {
     let shell = Shell::start_devnet();
     shell.create_funded_wallet("device", 100);
     let [first, second] = ["first", "second"].map(|name| shell.create_funded_wallet(name, 1));
     shell.write_file("rows.csv", format!("address,amount\n{first},10\n{second},20\n"));
     shell.run_command("wallet restore --wallet device --device 1 --yes");
     shell.run_command("wallet export --wallet device --key-file key.pem");
-    shell.run_command("wallet restore --wallet unnumbered --key-file key.pem --yes");
+    shell.run_command("wallet restore --wallet other --key-file key.pem --yes");
     let command = "wallet payroll rows.csv --run-id 2027-01 --expected-total 30 --yes --wallet";
-    shell.run_command(&format!("{command} unnumbered"));
-    // In one of 256 runs, the seed starts with the device's number, which outdates the device.
+    shell.run_command(&format!("{command} other"));
+    // In one of 255 runs, the restore draws the device's number, which outdates the device.
     let output = shell.build_command(&format!("{command} device")).output().unwrap();
     let message = String::from_utf8(output.stdout).unwrap();
     assert!(message.contains("--allow-repeat") || message.contains("outdated copy"), "{message}");

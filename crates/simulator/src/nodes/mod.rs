@@ -1,6 +1,5 @@
 //! Hosts for the real state machines. Each does what the product's process does around one of them.
 
-mod device_setup;
 mod disks;
 mod gateway;
 mod host;

@@ -15,7 +15,7 @@ use quorumpay_wallet::{
 };
 use rand::Rng;
 
-use super::{Tag, device_setup::set_up_device, gateway::REPEATED_QUERY_ITEM};
+use super::{Tag, gateway::REPEATED_QUERY_ITEM};
 use crate::{
     Counter,
     checker::{Checked, require},
@@ -132,10 +132,7 @@ impl WalletNode {
         let mut contents = MemoryStore::default();
         initialize_store(&mut contents, scenario.addresses[account], KeyOrigin::Generated)
             .expect("a memory store has no fault");
-        if let Some(number) = device {
-            set_up_device(scenario, account, number, contents.clone());
-        }
-        let (machine, clock) = open_machine(environment, index, account, &contents);
+        let (machine, clock) = open_machine(environment, index, account, device, &contents);
         Self {
             index,
             account,
@@ -160,7 +157,7 @@ impl WalletNode {
         trace!(environment.scheduler, "wallet {} restarts", self.index);
         environment.scheduler.coverage.increment(Counter::WalletCrashes);
         (self.machine, self.clock) =
-            open_machine(environment, self.index, self.account, &self.contents);
+            open_machine(environment, self.index, self.account, self.device, &self.contents);
         (self.action, self.enqueued_count) = (None, 0);
     }
 
@@ -536,6 +533,7 @@ fn open_machine(
     environment: &mut Environment,
     index: usize,
     account: usize,
+    device: Option<u8>,
     contents: &MemoryStore,
 ) -> (WalletMachine<FailingStore>, Clock) {
     let is_fault_period = environment.is_fault_period();
@@ -553,5 +551,12 @@ fn open_machine(
         false => AccountKey::External(scenario.addresses[account]),
     };
     let machine = WalletMachine::open(scenario.network.clone(), key, store, random.random());
-    (machine.expect("the store's contents are intact"), Clock::draw(random))
+    let mut machine = machine.expect("the store's contents are intact");
+    match device {
+        Some(number) => machine.set_device(number).expect("the store has no other device number"),
+        // An account's only store may change its mode at each opening.
+        None if random.random() => machine.set_exclusive(),
+        None => {}
+    }
+    (machine, Clock::draw(random))
 }

@@ -51,8 +51,8 @@ impl<S: Store> WalletMachine<S> {
         self.is_exclusive = true;
     }
 
-    /// A store of a generated key that holds no payment shares none with a copy, so it follows the other
-    /// devices from the first sequence.
+    /// A store of a generated key that was opened without a payment shares none with a copy, so it follows
+    /// the other devices from the first sequence. This precedes the commit of its first payment.
     pub(super) fn activate_unused_store(&mut self) {
         if self.state.get_device().is_none()
             && !self.state.header.needs_restore

@@ -332,6 +332,9 @@ impl<S: Store> WalletMachine<S> {
 
     /// Makes all changes durable, without starting an action.
     pub fn commit_changes(&mut self) -> Result<(), WalletError> {
+        if !self.state.get_queue().is_empty() {
+            self.activate_unused_store();
+        }
         self.state.bind_network(*self.network.get_id());
         self.state.commit()
     }

@@ -104,6 +104,18 @@ fn key_of_another_phone_needs_a_confirmation_after_a_restart_too() {
 }
 
 #[test]
+fn payment_that_was_stored_before_the_first_state_query_follows_another_phone() {
+    let (mut model, [first, second]) = create_phones();
+    let mut phone = model.open_machine(first.clone()).unwrap();
+    phone.enqueue(&[build_payment("a", 1)]).unwrap();
+    phone.commit_changes().unwrap();
+    let mut other = model.open_machine(second).unwrap();
+    pay_key(&mut model, &mut other, "b").unwrap();
+    model.run_machine(&mut model.open_machine(first).unwrap());
+    assert_eq!(model.get_paid_memos(), ["b", "a"]);
+}
+
+#[test]
 fn copy_stops_once_and_has_its_own_number_after_its_restore() {
     let (mut model, [store, _]) = create_phones();
     let mut original = model.open_machine(store.clone()).unwrap();

@@ -1,0 +1,39 @@
+# Two devices both paid one key
+
+**Symptom.** Two devices got the same payroll and run id, and the same order with one idempotency key. A salary of 4,200 was paid as 8,400, and the order of 20 as 40, with exit code 0.
+
+**Cause.** Keys are local to a store, and no transfer named them.
+
+## Options
+
+| option | why not |
+| --- | --- |
+| Confirm every payment that equals an output of another device | Two phones could not buy the same item. |
+| Only those with a memo and payroll rows, for 20 days | One key without a memo is still paid twice, and two orders with one memo need a confirmation. The wallet's rules also have no Unix time. |
+| A Bloom filter of the keys in the seed | The seed has 16 bytes, which must stay secret, for up to 4,096 payments. |
+| A new transfer kind with a hash per output | Every validator, gateway, indexer and payee would have to upgrade first, and each output would grow. |
+
+## Fix
+
+The nonce or seed carries 16 bits of a hash of the key or, for several payments, of their keys' common prefix ([layout](../docs/wallet.md#one-key-on-two-devices)).
+A device stores each output that it follows under that tag. An equal payment whose key matches needs a confirmation. A device proposes a payment only after it has the
+certificates of all earlier slots, so of two simultaneous ones the second sees the first.
+
+A match is not a receipt: with 16 bits, that would confirm an unpaid order once in 65,536 equal payments.
+
+A payroll's keys end with an index in each store's own order, so a file with reordered rows would have escaped. All rows of a run therefore have one name.
+
+The scenario above now pays 4,200 and 20, and the second device exits with code 11.
+
+## Cost
+
+- Distinct keys collide with a probability of 2^-16 for each earlier equal payment of another device, which costs a confirmation.
+- A transfer of several keys matches every key with their prefix, which is empty for random keys. An equal output then needs a confirmation. The alternative, ignoring such
+  transfers, pays a retried order twice in silence.
+- A nonce has no random bits left, and a seed 88 instead of 112. Whoever guesses a transfer's contents and key can confirm that from its id.
+- A device stores one entry for each output of the others.
+
+## Not fixed
+
+The bytes of a numbered device of 0.4.0, and of one in 256 transfers of 0.3.0, look like the tag of another key. Any nonce is possible in 0.3.0, so only confirming all equal outputs would cover
+them: `known_issue_device_repeats_one_in_256_transfers_of_an_unnumbered_wallet_of_0_3`.
