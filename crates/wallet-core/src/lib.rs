@@ -19,6 +19,8 @@ pub use dispatcher::{Dispatcher, Step, StepInput};
 pub use error::{RequestError, WalletError, describe_delay};
 pub use handle::WalletHandle;
 pub use limits::{MAX_FETCHED_CERTIFICATES, MAX_QUEUED_PAYMENTS};
+#[cfg(feature = "benchmark")]
+pub use machine::benchmark;
 pub use machine::{
     Action, ActionResult, CopyStatus, Effects, KeyOrigin, Obstacle, Progress, RestorePolicy,
     RestoreState, StateQuery, StateReply, StoreContents, StoreUpgrade, StoredStatus,

@@ -51,3 +51,5 @@ pub use quorumpay_wallet_core::*;
 pub use routes::RouteRotation;
 pub use signer::{Signer, SignerError};
 pub use wallet::Wallet;
+#[doc(hidden)]
+pub use worker::perform_action_with_key;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future::{Fuse, FutureExt, join_all};
 use quorumpay_client::{Client, Failure};
-use quorumpay_protocol::{CertificateFile, Network, Signed, Slot, message::ReadReply};
+use quorumpay_protocol::{CertificateFile, Network, Signed, SigningKey, Slot, message::ReadReply};
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
@@ -42,6 +42,19 @@ pub(crate) async fn run_worker(
             in_flight.set(perform_action(network, &signer, client, action, signed_count).fuse());
         }
     }
+}
+
+/// Performs `action` as a wallet with the local `key` does, for a caller that runs the machine itself.
+/// `signed_count` is the number of payments in the wallet's open transfer.
+pub async fn perform_action_with_key(
+    client: Client,
+    key: Arc<SigningKey>,
+    action: Action,
+    signed_count: usize,
+) -> ActionResult {
+    let (network, address) = (client.get_network().clone(), key.as_ref().into());
+    let signer = AccountSigner { network_id: *network.get_id(), address, signer: key };
+    perform_action(network, &signer, client, action, signed_count).await
 }
 
 pub(crate) async fn perform_action(

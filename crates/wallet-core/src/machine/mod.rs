@@ -13,6 +13,8 @@
 
 mod admission;
 mod agreement;
+#[cfg(feature = "benchmark")]
+pub mod benchmark;
 mod cancellation;
 mod copy_check;
 mod devices;

@@ -20,10 +20,10 @@ use crate::{
 };
 
 /// The first delay is about the time that validators need to apply a certificate.
-const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(2));
+pub const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(2));
 /// The gateway distributes each certificate with its batch, and the certificate of the next transfer
 /// implies the acknowledgment. So a busy wallet, which pays again within this time, delivers none.
-const DELIVERY_DELAY: Duration = Duration::from_secs(1);
+pub const DELIVERY_DELAY: Duration = Duration::from_secs(1);
 
 impl<S: Store> WalletMachine<S> {
     /// Takes the result of the action in flight.
