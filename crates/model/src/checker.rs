@@ -6,7 +6,7 @@ use stateright::{Model, Property};
 
 use crate::action::Action;
 use crate::invariant;
-use crate::operation::{Operation, SlotStatus};
+use crate::operation::Operation;
 use crate::protocol::Protocol;
 use crate::scenario::Request;
 use crate::search::{Outcome, Search, search_model};
@@ -86,7 +86,7 @@ impl Model for ProtocolModel {
 
     fn init_states(&self) -> Vec<SymmetricState> {
         let has_equal_transfers = match self.0.get_locking_requests() {
-            [first, second] => first.operation == second.operation,
+            [first, second] => first.operation == second.operation && !self.0.models_lock_votes(),
             _ => false,
         };
         let honest_count = self.0.honest_count;
@@ -160,11 +160,8 @@ fn is_transfer_available(model: &ProtocolModel, current: &SymmetricState) -> boo
     let validators = &current.state.validators;
     !model.0.scenario.checks_availability
         || validators.iter().any(|validator| validator.phase != Phase::Active)
-        || model.list_certified_transfers(&current.state).all(|transfer| {
-            validators.iter().any(|Validator { slot, .. }| {
-                slot.locks.contains(transfer.index) || slot.status == SlotStatus::Closed
-            })
-        })
+        || (model.list_certified_transfers(&current.state))
+            .all(|transfer| model.0.is_transfer_retained(&current.state, transfer.index))
 }
 
 fn can_make_progress(model: &ProtocolModel, current: &SymmetricState) -> bool {

@@ -51,6 +51,12 @@ pub enum Rule {
     ReportsAfterRange,
     /// The watermark does not record the start of a new range before that recovery completes.
     RecordOnlyOwnRange,
+    /// A validator with one lock reports it with a lock vote, which the recovering validator stores.
+    ReportLockVote,
+    /// A report includes the lock votes that the reporter has stored.
+    ForwardLockVotes,
+    /// Of two lock votes of one validator, that of the higher incarnation is stored.
+    KeepLatestLockVote,
     /// A release is accepted only if its reserve covers every locked or inherited transfer.
     ReserveCoversLocks,
     /// The reserve must cover the locks even if the validator already stores that release.

@@ -33,7 +33,8 @@
 //!    certificate or a higher entry for another validator in a view never enables a step. Deleting
 //!    the actions that only add those leaves a valid execution with the same certificates, so they
 //!    are omitted. The exception is a third lock, which displaces one from an abstaining
-//!    validator's pair: with three transfers, every recovery may inherit any of them.
+//!    validator's pair: with three transfers, every recovery may inherit any of them. The
+//!    availability invariant needs every lock, because a lock vote displaces its signer's earlier one.
 //!
 //! # Assumptions
 //!

@@ -22,6 +22,15 @@ pub struct Slot {
     pub lowest_reserve: Option<u8>,
     /// Whether the late certificate of the previous slot, whose refund funds this one, is applied.
     pub has_refund: bool,
+    /// The latest reported lock vote of each validator.
+    pub lock_votes: PerValidator<Option<LockVote>>,
+}
+
+/// A validator's signature of its only lock, in a report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LockVote {
+    pub incarnation: u8,
+    pub request_index: u8,
 }
 
 impl Slot {
@@ -178,6 +187,8 @@ pub struct Validator {
     pub attested_vote: u8,
     /// The adversary holds all of them, and an old watermark may have recorded any.
     pub announcements: IncarnationSet,
+    /// By request index, the highest incarnation of a lock vote that the adversary could have obtained.
+    pub lock_vote_incarnations: [Option<u8>; MAX_REQUEST_COUNT],
 }
 
 /// A state of the whole system.

@@ -17,7 +17,8 @@ use crate::state::{Log, MessageSet, PerValidator, Slot, State, Validator, View};
 pub struct SymmetricState {
     pub state: State,
     pub honest_count: usize,
-    /// Whether requests 0 and 1 are transfers of equal amounts, and no other request takes a lock.
+    /// Whether requests 0 and 1 are transfers of equal amounts, no other request takes a lock, and
+    /// the state has no lock votes.
     pub has_equal_transfers: bool,
 }
 
@@ -87,11 +88,17 @@ fn permute_validators(state: &State, order: &PerValidator<usize>) -> State {
         signers: order.map(|index| messages.signers[index]),
         view: permute_view(messages.view),
     };
+    let permute_slot =
+        |slot: Slot| Slot { lock_votes: order.map(|index| slot.lock_votes[index]), ..slot };
     State {
         validators: order.map(|index| {
             let mut validator = state.validators[index];
-            visit_unused_logs(&mut validator, |log| log.view = permute_view(log.view));
+            visit_unused_logs(&mut validator, |log| {
+                *log = Log { slot: permute_slot(log.slot), view: permute_view(log.view) }
+            });
             Validator {
+                slot: permute_slot(validator.slot),
+                reported_slot: permute_slot(validator.reported_slot),
                 view: permute_view(validator.view),
                 replies: permute_messages(validator.replies),
                 watermark_view: permute_view(validator.watermark_view),

@@ -163,12 +163,22 @@ fn recovery_must_inherit_the_locks_of_a_held_slot() {
     assert_rule_is_needed(Rule::InheritHeldLocks, AVAILABILITY, TWO_LOSSES, scenario);
 }
 
-/// A known limit of the design: a pair cannot store three transfers.
 #[test]
-fn third_transfer_is_unavailable_only_after_all_its_honest_voters_lose_their_disks() {
+fn lock_votes_keep_a_third_transfer_after_all_its_honest_voters_lose_their_disks() {
+    assert_safe(TWO_LOSSES, build_availability_scenario(&[1, 2, 3], &[]));
+}
+
+#[test]
+fn report_must_have_a_lock_vote() {
     let scenario = build_availability_scenario(&[1, 2, 3], &[]);
-    assert_safe(ONE_LOSS, scenario.clone());
-    assert_eq!(check_scenario(TWO_LOSSES, scenario).violated_invariant, Some(AVAILABILITY));
+    assert_rule_is_needed(Rule::ReportLockVote, AVAILABILITY, TWO_LOSSES, scenario);
+}
+
+#[test]
+fn report_must_forward_lock_votes() {
+    let config = Config { max_loss_count: 3, ..ONE_LOSS };
+    let scenario = build_availability_scenario(&[1, 2], &[]);
+    assert_rule_is_needed(Rule::ForwardLockVotes, AVAILABILITY, config, scenario);
 }
 
 #[test]

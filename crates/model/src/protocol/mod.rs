@@ -1,5 +1,6 @@
 //! The specification: when each action is enabled, and what it changes.
 
+mod lock_votes;
 mod progress;
 mod resumption;
 mod slot;
@@ -225,13 +226,15 @@ impl Protocol {
     }
 
     /// A lock or a reserve only makes `validator` refuse more, unless it displaces another lock
-    /// from the pair. That needs three locks, and happens at the end of a recovery.
+    /// from the pair. That needs three locks, and happens at the end of a recovery. The lock of an
+    /// active validator can also displace its earlier lock vote.
     fn list_lock_steps(&self, state: &State, validator: usize, actions: &mut Vec<Action>) {
         let Validator { phase, slot, replies, .. } = state.validators[validator];
         let requests = if self.config.all_actions {
             &self.requests
         } else if replies.count_signers() == self.honest_quorum
-            && self.get_locking_requests().len() > 2
+            && (self.get_locking_requests().len() > 2 || self.models_lock_votes())
+            || phase == Phase::Active && self.models_lock_votes()
         {
             self.get_locking_requests()
         } else {
@@ -288,14 +291,20 @@ impl Protocol {
             }
             Action::LoseDisk { validator } => {
                 state.loss_count += 1;
-                let Validator { stopped_host, attested_vote, announcements, .. } =
-                    validators[validator];
+                let Validator {
+                    stopped_host,
+                    attested_vote,
+                    announcements,
+                    lock_vote_incarnations,
+                    ..
+                } = validators[validator];
                 validators[validator] = Validator {
                     phase: Phase::Polling,
                     host: if self.models_resumption() { Host::EMPTY } else { Host::default() },
                     stopped_host,
                     attested_vote,
                     announcements,
+                    lock_vote_incarnations,
                     ..Validator::default()
                 };
             }
@@ -331,7 +340,8 @@ impl Protocol {
             Action::Report { validator, reporter } | Action::ReportPage { validator, reporter } => {
                 let incarnation = validators[validator].view.0[validator];
                 validators[reporter].view.record_incarnation(validator, incarnation);
-                let Validator { slot, view, .. } = validators[reporter];
+                let Validator { mut slot, view, .. } = validators[reporter];
+                slot.lock_votes = self.list_reported_lock_votes(&validators[reporter], reporter);
                 let covers_slot = matches!(action, Action::Report { .. });
                 let recovering = &mut validators[validator];
                 recovering.replies.add_message(reporter, view);
@@ -394,6 +404,7 @@ impl Protocol {
                 self.start_attempt(&mut validators[validator], validator);
             }
         }
+        self.record_obtainable_lock_votes(state);
     }
 
     fn announce_incarnation(&self, state: &mut State, validator: usize, incarnation: u8) {

@@ -86,6 +86,9 @@ impl Protocol {
         if covers_slot && (!slot.has_conflict() || self.has_rule(Rule::ReportConflicts)) {
             learned.locks = slot.locks;
         }
+        if covers_slot {
+            learned.lock_votes = slot.lock_votes;
+        }
         if covers_slot && self.has_rule(Rule::ReportReleases) {
             learned.lowest_reserve = slot.lowest_reserve;
         }
@@ -97,6 +100,7 @@ impl Protocol {
         slot.status = slot.status.merge_status(reported.status);
         slot.has_refund |= reported.has_refund;
         slot.locks = slot.locks.union(reported.locks);
+        self.merge_lock_votes(&mut slot.lock_votes, reported.lock_votes);
         if !self.has_rule(Rule::AdoptLowestReserve) {
             slot.lowest_reserve = slot.lowest_reserve.max(reported.lowest_reserve);
         } else if let Some(reserve) = reported.lowest_reserve {
@@ -142,6 +146,9 @@ impl Protocol {
         slot.locks = slot.locks.iter().filter(is_funded).collect();
         if slot.status != SlotStatus::Open {
             slot.lowest_reserve = None;
+        }
+        if slot.locks.len() == 0 {
+            slot.lock_votes = Default::default();
         }
     }
 }
