@@ -7,6 +7,7 @@ use quorumpay_protocol::{
     Announcement, BatchId, NetworkId, Record, Signature, SignedTransfer, Transfer, codec,
     compact::{AccountIndex, RecordHeader},
     proposal::ProposalHeader,
+    recovery::TransferEntries,
 };
 
 use crate::{error::LoadError, local::checkpoints::CheckpointTable};
@@ -15,7 +16,7 @@ use crate::{error::LoadError, local::checkpoints::CheckpointTable};
 /// of kind 1 and shared refused sets, and its decoders read version 1 too.
 pub const FORMAT_VERSION: u8 = 2;
 
-/// A log payload is the version byte and then any number of these.
+/// A log payload is the version byte and then any number of these. Variants are only appended.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum LogEntry<'a> {
     Lock(LoggedLocks),
@@ -42,6 +43,7 @@ pub enum LogEntry<'a> {
         header: ProposalHeader,
         transfer: Option<Arc<Transfer>>,
     },
+    SlotEntries(Box<TransferEntries>),
 }
 
 /// New locks: compact transfers, and the signature of each.
@@ -67,6 +69,17 @@ pub fn strip_version(bytes: &[u8]) -> Result<&[u8], LoadError> {
         [actual, ..] => Err(LoadError::UnsupportedVersion { expected: FORMAT_VERSION, actual }),
         [] => Err(io::Error::other("the version byte is missing").into()),
     }
+}
+
+/// Consumes the variant of `T` with which `bytes` start. An error has `type_name` and the variant's tag.
+pub fn read_variant<T: BorshDeserialize>(type_name: &str, bytes: &mut &[u8]) -> io::Result<T> {
+    let tag = bytes.first().copied();
+    T::deserialize(bytes).map_err(|error| match tag {
+        Some(tag) => codec::build_decode_error(format!(
+            "the {type_name} of kind {tag} is malformed, or unknown to this release: {error}"
+        )),
+        None => error,
+    })
 }
 
 /// Encodes the payload of an entry of the record archive.

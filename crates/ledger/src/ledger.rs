@@ -7,6 +7,7 @@ use quorumpay_protocol::{
     LockPosition, Network, PrefixedBatch, SignedTransfer, Transfer, TransferId, VoteList,
     compact::AccountIndex,
     message::{ApplyResult, RefusalReason},
+    recovery::TransferEntries,
 };
 
 use crate::{
@@ -143,6 +144,29 @@ impl Ledger {
         let LocalState { locks, log, .. } = &mut self.local;
         let fee = self.network.get_opening_fee();
         voting::store_proof(&mut self.accounts, locks, log, fee, transfers);
+    }
+
+    /// Stores `offered`, if its slot is next and locked, and has the transfer or gets a funded one. The caller
+    /// has verified the signatures, and that `offered.transfer` has that slot and id.
+    pub fn store_entries(&mut self, mut offered: TransferEntries) {
+        if self.get_locks().has_transfer(&offered.slot, &offered.transfer_id) {
+            offered.transfer = None;
+        }
+        let LocalState { locks, log, .. } = &mut self.local;
+        if locks.insert_entries(&mut self.accounts, log, &offered) {
+            log.append_entry(&LogEntry::SlotEntries(offered.into()));
+        }
+    }
+
+    /// Moves the transfer at `position`, which entries of `account` belong to, to the end of the lock
+    /// archive. Unless `copy` is that transfer, it drops them.
+    pub fn relocate_entry_transfer(
+        &mut self,
+        account: AccountIndex,
+        position: LockPosition,
+        copy: Option<&(TransferId, SignedTransfer)>,
+    ) {
+        self.local.locks.entries.relocate_transfer(&mut self.local.log, account, position, copy);
     }
 
     /// Completes the fingerprints of the locks of release 0.3.0. `read_id` reads the lock archive's index.

@@ -55,7 +55,7 @@ pub use crate::{
         incarnations::IncarnationTable,
         locks::{
             ArchivedTransfer, LockIdentity, LockReader, LockedId, MAX_RECENT_LOCK_AGE, RecentLock,
-            SlotLocation, TransferLocation,
+            SlotEntries, SlotLocation, StoredEntries, TransferLocation,
         },
         openings::OpeningAllowance,
     },

@@ -6,14 +6,16 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use borsh::BorshDeserialize;
 use quorumpay_protocol::{
     Address, ArchivePosition, Batch, BatchId, LogPosition, NetworkId, Record, SignedTransfer,
-    ValidatorIndex, codec::get_encoded_length, compact::AccountIndex,
+    ValidatorIndex, codec::get_encoded_length, compact::AccountIndex, recovery::TransferEntries,
 };
 
 use crate::{
     batch::HashedBatch,
     converter::expand_transfers,
     error::{Inconsistency, LoadError},
-    format::{ConflictKind, LogEntry, LoggedLocks, split_record_entry, strip_version},
+    format::{
+        ConflictKind, LogEntry, LoggedLocks, read_variant, split_record_entry, strip_version,
+    },
     ledger::Ledger,
     local::{
         change_log::{ChangeLog, Changes},
@@ -34,10 +36,11 @@ const MIN_POSTPONED_ENTRY_BYTES: usize = 2 << 10;
 /// At 200,000 per second, a counter takes a million years to reach this, and as long to overflow.
 const MAX_COUNTER: u64 = 1 << 63;
 
-/// A conflict depends on the locks before it, so both wait in one queue.
+/// Conflicts and slot entries depend on the locks before them, so all wait in one queue.
 enum PostponedEntry {
     Locks(LoggedLocks),
     Conflict(Vec<SignedTransfer>, ConflictKind),
+    SlotEntries(Box<TransferEntries>),
 }
 
 impl PostponedEntry {
@@ -45,6 +48,7 @@ impl PostponedEntry {
         MIN_POSTPONED_ENTRY_BYTES.max(match self {
             Self::Locks(locks) => locks.transfers.len() + size_of_val(&locks.signatures[..]),
             Self::Conflict(transfers, _) => get_encoded_length(transfers),
+            Self::SlotEntries(entries) => get_encoded_length(entries),
         })
     }
 }
@@ -121,7 +125,7 @@ impl LedgerLoader {
     ) -> Result<(), LoadError> {
         let mut bytes = first_chunk.map(strip_version).transpose()?.unwrap_or_default();
         while !bytes.is_empty() {
-            if let SnapshotItem::Checkpoints(table) = SnapshotItem::deserialize(&mut bytes)? {
+            if let SnapshotItem::Checkpoints(table) = read_variant("snapshot item", &mut bytes)? {
                 return compare_installations(&table, logged_table);
             }
         }
@@ -140,7 +144,7 @@ impl LedgerLoader {
                 true => Ok(account),
                 false => Err(Inconsistency::AccountOutOfRange { account, account_count }),
             };
-            match SnapshotItem::deserialize(&mut bytes)? {
+            match read_variant("snapshot item", &mut bytes)? {
                 SnapshotItem::Header(header) => self.load_header(*header)?,
                 SnapshotItem::Account(row) => {
                     row_index = row_index.wrapping_add(row.index_delta);
@@ -163,6 +167,11 @@ impl LedgerLoader {
                 }
                 SnapshotItem::ArchivedSlot(account, slot) => {
                     local.locks.set_archived_slot(accounts, check_index(account)?, slot);
+                }
+                SnapshotItem::SlotEntries(account, entries) => {
+                    let slot = local.locks.get_archived_slot(accounts, check_index(account)?);
+                    slot.ok_or(Inconsistency::InvalidArchivedSlot(account))?;
+                    local.locks.entries.set_slot(account, entries);
                 }
                 SnapshotItem::Withheld(account) => {
                     accounts.get_annotations_mut(check_index(account)?).set_flag(Flag::MayBeStale);
@@ -225,7 +234,7 @@ impl LedgerLoader {
     pub fn replay_payload(&mut self, payload: &[u8]) -> Result<Changes, LoadError> {
         let mut bytes = strip_version(payload)?;
         while !bytes.is_empty() {
-            self.replay_entry(LogEntry::deserialize(&mut bytes)?)?;
+            self.replay_entry(read_variant("log entry", &mut bytes)?)?;
         }
         Ok(Changes { log: Vec::new(), ..self.ledger.take_changes() })
     }
@@ -278,6 +287,9 @@ impl LedgerLoader {
             LogEntry::Defer(record) => self.restore_deferred_record(record)?,
             LogEntry::Conflict { transfers, kind } => {
                 self.postpone_entry(PostponedEntry::Conflict(transfers, kind))?
+            }
+            LogEntry::SlotEntries(entries) => {
+                self.postpone_entry(PostponedEntry::SlotEntries(entries))?
             }
             LogEntry::Announcement(announcement) => self.ledger.record_announcement(announcement),
             LogEntry::Recovering(is_recovering) => {
@@ -343,6 +355,9 @@ impl LedgerLoader {
                 PostponedEntry::Locks(logged) => self.restore_logged_locks(logged)?,
                 PostponedEntry::Conflict(transfers, kind) => {
                     local.locks.restore_conflict(accounts, &mut local.log, &transfers, kind);
+                }
+                PostponedEntry::SlotEntries(entries) => {
+                    local.locks.insert_entries(accounts, &mut local.log, &entries);
                 }
             }
         }

@@ -21,7 +21,10 @@ use crate::{
         change_log::EndPositions,
         checkpoints::CheckpointTable,
         incarnations::IncarnationTable,
-        locks::{FingerprintKey, Format1Slot, LockTable, PackedSlot, RecentLock, TruncatedSlot},
+        locks::{
+            FingerprintKey, Format1Slot, LockTable, PackedSlot, RecentLock, SlotEntries,
+            TruncatedSlot,
+        },
         proposals::AcceptorEntry,
     },
     replicated::{AccountStore, ROWS_PER_STEP, ScanProgress},
@@ -33,7 +36,8 @@ const CHUNK_BYTES: usize = 256 << 10;
 /// An address and a balance.
 const BASE_ROW_BYTES: usize = 40;
 
-/// A chunk is the version byte and then any number of these. The header comes first.
+/// A chunk is the version byte and then any number of these. The header comes first. Variants are only
+/// appended.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum SnapshotItem {
     Header(Box<Header>),
@@ -60,6 +64,8 @@ pub enum SnapshotItem {
     ListsUnprovenWithheldAccounts,
     /// The snapshot has every [`Self::Withheld`].
     ListsWithheldAccounts,
+    /// It follows the account's [`Self::ArchivedSlot`].
+    SlotEntries(AccountIndex, SlotEntries),
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -108,6 +114,7 @@ pub struct SnapshotWriter {
     recent_locks: Vec<RecentLock>,
     deferred_records: Vec<Arc<HashedRecord>>,
     acceptor_entries: Vec<(AccountIndex, Arc<AcceptorEntry>)>,
+    slot_entries: Vec<(AccountIndex, SlotEntries)>,
     unwritten_base: Range<u32>,
 }
 
@@ -128,6 +135,7 @@ impl SnapshotWriter {
             recent_locks: local.locks.iter_recent_locks().map(RecentLock::into_owned).collect(),
             deferred_records: local.deferred.iter_records().cloned().collect(),
             acceptor_entries: local.proposals.list_entries(),
+            slot_entries: local.locks.entries.list_slots(),
             unwritten_base: accounts.get_genesis_count()..accounts.get_table().len(),
         }
     }
@@ -179,6 +187,9 @@ impl SnapshotWriter {
     fn take_local_item(&mut self) -> Option<SnapshotItem> {
         if let Some((account, entry)) = self.acceptor_entries.pop() {
             return Some(SnapshotItem::Acceptor(account, entry));
+        }
+        if let Some((account, entries)) = self.slot_entries.pop() {
+            return Some(SnapshotItem::SlotEntries(account, entries));
         }
         Some(match self.recent_locks.pop() {
             Some(lock) => {

@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_crypto::HashBatch;
 
 use crate::{
-    BatchTree, CertificateError, Domain, Hash, IndexSet, Network, Output, RecordId, Salt, Slot,
-    Transfer, TransferHeader, TransferId, TransferKind, VoteList,
+    BatchTree, CertificateError, Domain, Hash, IndexSet, Network, Output, Randomness, RecordId,
+    Salt, Slot, Transfer, TransferHeader, TransferId, TransferKind, VoteList,
     codec::{self, DecodeError, read_list},
     limits::MAX_BATCH_TRANSFERS,
     merkle::MerkleTree,
@@ -117,6 +117,16 @@ impl PaymentCertificate {
     /// Returns the transfer id if the output belongs to a transfer that is final on `network`.
     pub fn verify(&self, network: &Network) -> Result<TransferId, CertificateError> {
         self.proof.verify(network, self.compute_id(network)?)
+    }
+
+    /// Returns the whole transfer, if the disclosed output is its only one.
+    pub fn to_transfer(&self) -> Option<Transfer> {
+        let randomness = match (self.header.output_count, self.header.kind) {
+            (1, TransferKind::Plain) => Randomness::None,
+            (1, TransferKind::Nonce(nonce)) => Randomness::Nonce(nonce),
+            _ => return None,
+        };
+        Transfer::from_parts(self.header.slot, [self.output.clone()], randomness).ok()
     }
 
     /// Returns the id of the transfer that the output claims to belong to.

@@ -58,6 +58,7 @@ impl Request {
             | Self::Announce(_)
             | Self::Attest(_)
             | Self::Report { .. }
+            | Self::ReportEntries { .. }
             | Self::Recover(_)
             | Self::GetStatus
             | Self::Audit { .. }
@@ -108,7 +109,9 @@ fn estimate_reply_cost(request: &Request) -> usize {
         }
         Request::ListRecords { limit, .. } => usize::from(*limit) * 4,
         Request::Audit { .. } | Request::ListLocks { .. } => RECORD_BYTES,
-        Request::Report { .. } | Request::Recover(RecoveryInput::Page(_)) => 4 * RECORD_BYTES,
+        Request::Report { .. }
+        | Request::ReportEntries { .. }
+        | Request::Recover(RecoveryInput::Page(_) | RecoveryInput::Entries(_)) => 4 * RECORD_BYTES,
         Request::Vote(_)
         | Request::HintedVote(_)
         | Request::PartialVote(_)

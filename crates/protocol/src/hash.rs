@@ -40,6 +40,8 @@ pub enum Domain {
     Proposal = 29,
     AcceptorState = 30,
     RecipientsReply = 31,
+    LockVote = 32,
+    EntryPage = 33,
 }
 
 impl Domain {

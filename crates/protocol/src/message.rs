@@ -23,7 +23,8 @@ use crate::{
     evidence::{Accusation, DoubleSigningRequest, Evidence, Heartbeat},
     proposal::{AcceptorReport, SignedProposal},
     recovery::{
-        ArchiveCursor, Attestation, Challenge, Phase, RecoveryInput, RecoveryTask, ReportPage,
+        ArchiveCursor, Attestation, Challenge, EntryPage, EntryQuery, Phase, RecoveryInput,
+        RecoveryTask, ReportPage,
     },
     repair::{Damage, Replacement},
 };
@@ -120,8 +121,8 @@ pub enum Request {
     /// [`Request::QuerySlots`] for a wallet that receives the response through a gateway. Answered by
     /// [`Response::SignedSlot`].
     QuerySignedSlot { query: SlotQuery, nonce: [u8; 16] },
-    /// Applies the certified transfer if the validator holds it as a lock or in an equivocation proof, and
-    /// otherwise declines. Answered by [`Response::Applied`] with one result.
+    /// Applies the certified transfer if it has one output, or if the validator stores it for the open slot,
+    /// and otherwise declines. Answered by [`Response::Applied`] with one result.
     ApplyPayment(Box<PaymentCertificate>),
     /// [`Request::Read`] for a client that has authenticated the validator's connection, and shows the
     /// response to nobody else. Answered by [`Response::Accounts`].
@@ -152,6 +153,14 @@ pub enum Request {
     GetPadding { size_kib: u8 },
     /// Accepted from the validator's `history_keys` only. Answered by [`Response::Done`].
     Acknowledge(Acknowledgment),
+    /// Records announcements, and then answers with [`Response::ReportEntries`]. A relay sends it only to a
+    /// validator whose report has named [`ReportPage::AFTER_ENTRIES_START`].
+    ReportEntries {
+        challenge: Challenge,
+        #[borsh(deserialize_with = "read_validator_list")]
+        announcements: Vec<Announcement>,
+        query: EntryQuery,
+    },
 }
 
 impl Request {
@@ -239,6 +248,7 @@ pub enum Response {
     Recipients(Signed<RecipientsReply>),
     /// Bytes without a meaning, all 0.
     Padding(Vec<u8>),
+    ReportEntries(Box<Signed<EntryPage>>),
 }
 
 impl CutQuery {

@@ -6,8 +6,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Announcement, ArchivePosition, BatchId, ChainHash, CheckpointRank, Domain, IndexSet, RecordId,
-    Signed, SignedTransfer, Statement, ValidatorIndex, Vote,
+    Announcement, ArchivePosition, BatchId, ChainHash, CheckpointRank, Domain, Incarnation,
+    IncarnationVector, IndexSet, RecordId, Signed, SignedTransfer, Slot, Statement, Transfer,
+    TransferId, ValidatorIndex, Vote,
     codec::{read_list, read_position, read_validator_list},
 };
 
@@ -99,10 +100,102 @@ pub struct ReportPage {
 impl ReportPage {
     /// No account has this index, so its page lists no lock, and only confirms the announcements.
     pub const CONFIRMATION_START: u32 = u32::MAX;
+    /// As `next`, it says that the reporter's [`EntryPage`]s follow, and then the page with this `start`,
+    /// which lists no lock. A subject that does not decode entry pages requests only that page.
+    pub const AFTER_ENTRIES_START: u32 = u32::MAX - 1;
 }
 
 impl Statement for ReportPage {
     const DOMAIN: Domain = Domain::Report;
+    type Context = Challenge;
+}
+
+/// States that a transfer is the signer's only lock for its slot in `incarnation`. It counts in no
+/// certificate. It entitles the transfer to storage at recovering validators, one for each signer and slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LockVote {
+    pub incarnation: Incarnation,
+}
+
+impl LockVote {
+    /// Returns whether reports have lock votes for `transfer`. The payee of a transfer's only output needs
+    /// no validator's copy: see [`crate::PaymentCertificate::to_transfer`].
+    pub fn is_needed(transfer: &Transfer) -> bool {
+        transfer.get_outputs().len() > 1
+    }
+}
+
+impl Statement for LockVote {
+    const DOMAIN: Domain = Domain::LockVote;
+    type Context = TransferId;
+}
+
+/// The kinds of facts that an open slot stores about a signed transfer, apart from its lock and its proof.
+/// The log, snapshots and reports share this encoding, so variants are only appended.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SlotEntry {
+    LockVote(Signed<LockVote>),
+}
+
+/// Entries of one transfer.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TransferEntries {
+    pub slot: Slot,
+    pub transfer_id: TransferId,
+    /// It is omitted where the receiver may have it already.
+    pub transfer: Option<SignedTransfer>,
+    #[borsh(deserialize_with = "read_list")]
+    pub entries: Vec<SlotEntry>,
+}
+
+/// The kinds of state that a report has apart from its locks. Variants are only appended.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ReportEntry {
+    Slot(TransferEntries),
+}
+
+/// The sort key of a [`ReportEntry`]. The transfers of one slot can exceed a frame, so a page may end inside it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum EntryCursor {
+    /// `account` is the reporter's local index.
+    Slot { account: u32, transfer_id: TransferId },
+}
+
+impl EntryCursor {
+    /// Returns the cursor before all entries of `account`.
+    pub const fn from_account(account: u32) -> Self {
+        Self::Slot { account, transfer_id: TransferId([0; 32]) }
+    }
+}
+
+/// Selects an [`EntryPage`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EntryQuery {
+    pub start: EntryCursor,
+    /// Most entries belong to a lock that the subject has adopted, so it asks for transfers only if it lacks one.
+    pub includes_transfers: bool,
+}
+
+impl EntryQuery {
+    pub const FIRST: Self = Self { start: EntryCursor::from_account(0), includes_transfers: false };
+}
+
+/// Some of the reporter's entries, for the slots that its [`ReportPage`]s list.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EntryPage {
+    pub query: EntryQuery,
+    /// The start of the next page, or `None` on the last.
+    pub next: Option<EntryCursor>,
+    pub view: IncarnationVector,
+    /// The end of the reporter's archive when it read the entries.
+    #[borsh(deserialize_with = "read_position")]
+    pub archive_end: ArchivePosition,
+    #[borsh(deserialize_with = "read_list")]
+    pub entries: Vec<ReportEntry>,
+}
+
+impl Statement for EntryPage {
+    const DOMAIN: Domain = Domain::EntryPage;
     type Context = Challenge;
 }
 
@@ -138,7 +231,9 @@ pub enum RecoveryTask {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ReportStep {
     /// The page that begins at `start`.
-    Page { start: u32 },
+    Page {
+        start: u32,
+    },
     /// The reporter's record ids from position `start`, up to `end`.
     Chain {
         #[borsh(deserialize_with = "read_position")]
@@ -149,6 +244,7 @@ pub enum ReportStep {
         /// not applied in full. Hand those over, and then submit the ids again.
         missing: IndexSet,
     },
+    Entries(EntryQuery),
 }
 
 /// What a relay hands to its validator. The answer is always the current [`RecoveryTask`].
@@ -164,4 +260,5 @@ pub enum RecoveryInput {
         #[borsh(deserialize_with = "read_list")]
         ids: Vec<RecordId>,
     },
+    Entries(Box<Signed<EntryPage>>),
 }

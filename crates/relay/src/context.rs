@@ -153,6 +153,7 @@ impl<K> Context<K> {
                 | Request::FetchCompactRecords(_)
                 | Request::FetchChunk { .. }
                 | Request::Report { .. }
+                | Request::ReportEntries { .. }
         );
         let state = RequestState { kind: kind.into(), send_time: now, has_large_response };
         self.requests.insert_request(id, validator, deadline, state);

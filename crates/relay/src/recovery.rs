@@ -18,7 +18,7 @@ use quorumpay_protocol::{
     codec::get_encoded_length,
     limits::{MAX_LIST_LENGTH, TARGET_LIST_BYTES},
     message::{ApplyResult, RecordIds, Rejection, Request, Response},
-    recovery::{ArchiveCursor, RecoveryInput, RecoveryTask, ReportStep},
+    recovery::{ArchiveCursor, EntryQuery, RecoveryInput, RecoveryTask, ReportStep},
 };
 use quorumpay_sansio::{Backoff, BackoffTimer};
 use rand::seq::SliceRandom;
@@ -53,6 +53,7 @@ pub(crate) enum RequestKind {
 pub(crate) enum Step {
     Attestation,
     Page { start: u32 },
+    Entries(EntryQuery),
     Chain { start: ArchivePosition, end: ArchivePosition },
 }
 
@@ -140,7 +141,7 @@ impl RecoveryClient {
                 Some(Step::Page { .. }) if self.needs_checkpoint(context) => {
                     "a report or its checkpoint"
                 }
-                Some(Step::Page { .. }) => "a report",
+                Some(Step::Page { .. } | Step::Entries(_)) => "a report",
                 Some(Step::Chain { .. }) => "reported records",
             };
             peers_by_subject.entry(subject).or_default().push(peer.0);
@@ -192,7 +193,7 @@ impl RecoveryClient {
                     !(is_downloading
                         && self.lacks_checkpoint(self.jobs[usize::from(peer)].checkpoint))
                 }
-                Step::Attestation => true,
+                Step::Attestation | Step::Entries(_) => true,
             };
             match self.find_step(peer).filter(is_ready) {
                 Some(step) => steps.push((peer, step)),
@@ -234,7 +235,7 @@ impl RecoveryClient {
     fn find_window(&mut self, step: Step) -> Option<&mut Downlink> {
         match step {
             Step::Attestation => None,
-            Step::Page { .. } => Some(&mut self.page_window),
+            Step::Page { .. } | Step::Entries(_) => Some(&mut self.page_window),
             Step::Chain { .. } => Some(&mut self.list_window),
         }
     }
@@ -260,6 +261,7 @@ impl RecoveryClient {
             }
             RecoveryTask::Report { .. } => Some(match *self.find_report_step(peer)? {
                 ReportStep::Page { start } => Step::Page { start },
+                ReportStep::Entries(query) => Step::Entries(query),
                 ReportStep::Chain { start, end, .. } => Step::Chain { start, end },
             }),
         }
@@ -279,6 +281,10 @@ impl RecoveryClient {
             ) => {
                 let (challenge, announcements) = (*challenge, announcements.clone());
                 Request::Report { challenge, announcements, start, checkpoint: *checkpoint }
+            }
+            (RecoveryTask::Report { challenge, announcements, .. }, Step::Entries(query)) => {
+                let (challenge, announcements) = (*challenge, announcements.clone());
+                Request::ReportEntries { challenge, announcements, query }
             }
             (_, Step::Chain { start, end }) => Request::ListRecords {
                 start,
@@ -335,6 +341,8 @@ impl RecoveryClient {
                 let mut measures_link = matches!(response, Some(Response::RecordIds(_)));
                 if let Some(Response::Report(page)) = &response {
                     self.jobs[usize::from(peer)].checkpoint = page.body.checkpoint;
+                }
+                if let Some(page @ (Response::Report(_) | Response::ReportEntries(_))) = &response {
                     let byte_count = get_encoded_length(page).min(TARGET_LIST_BYTES);
                     self.max_page_bytes = self.max_page_bytes.max(byte_count);
                     measures_link = 2 * byte_count >= self.max_page_bytes;
@@ -446,6 +454,9 @@ fn build_input(peer: ValidatorIndex, step: Step, response: Response) -> Option<R
         }
         (Step::Page { .. }, Response::Report(page)) if page.signer == peer => {
             Some(RecoveryInput::Page(page))
+        }
+        (Step::Entries(_), Response::ReportEntries(page)) if page.signer == peer => {
+            Some(RecoveryInput::Entries(page))
         }
         (Step::Chain { start, end }, Response::RecordIds(list))
             if list.start.position == start

@@ -39,6 +39,8 @@ pub enum Counter {
     OverlappingRecoveries,
     ReportedLocks,
     Abstentions,
+    /// Recoveries that have kept a certifiable transfer only through its lock votes.
+    TransfersKeptByLockVotes,
     CertifiedTransfers,
     CertifiedCheckpoints,
     /// Signatures for a cut that lacks transfers which the signer has applied.

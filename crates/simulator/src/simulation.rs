@@ -215,6 +215,10 @@ impl Simulation {
         let verdict =
             if self.attacks.iter().any(|attack| attack.is_blocking(validator, &request.body)) {
                 Verdict::Respond(Response::Rejected(Rejection::Overloaded))
+            } else if let Some(report) = (self.attacks.iter())
+                .find_map(|attack| attack.forge_report(scenario, validator, &request.body))
+            {
+                Verdict::Respond(report)
             } else if scenario.is_honest(validator) || client.role == Role::Relay {
                 Verdict::Forward
             } else {

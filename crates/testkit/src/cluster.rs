@@ -150,6 +150,9 @@ impl Cluster {
                     (reporter, ReportStep::Page { start }) => {
                         (reporter, Request::Report { challenge, announcements, start, checkpoint })
                     }
+                    (reporter, ReportStep::Entries(query)) => {
+                        (reporter, Request::ReportEntries { challenge, announcements, query })
+                    }
                     (reporter, ReportStep::Chain { start, .. }) => {
                         input = RecoveryInput::Chain { reporter, start, ids: ids.clone() };
                         continue;
@@ -160,6 +163,7 @@ impl Cluster {
             input = match send_request(peer.into(), request) {
                 Response::Attestation(attestation) => RecoveryInput::Attestation(attestation),
                 Response::Report(page) => RecoveryInput::Page(page),
+                Response::ReportEntries(page) => RecoveryInput::Entries(page),
                 response => panic!("expected an attestation or a page, got {response:?}"),
             };
         }

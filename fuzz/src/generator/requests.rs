@@ -2,13 +2,16 @@
 
 use quorumpay_client::Operation;
 use quorumpay_protocol::{
-    Address, Announcement, BatchCertificate, CheckpointRank, HintedBatch, LockPosition,
-    PartialBatch, PrefixedBatch, Signed, Slot, ValidatorIndex,
+    Address, Announcement, BatchCertificate, CheckpointRank, HintedBatch, Incarnation,
+    LockPosition, PartialBatch, PrefixedBatch, Signed, Slot, ValidatorIndex,
     access::{AccountQuery, DelegationBody, SlotProof, SlotQuery, TransferProof},
     limits::MAX_LIST_LENGTH,
     message::{ReadRequest, Request},
     proposal::{Ballot, Proposal, ProposalTerms, SignedProposal},
-    recovery::{Attestation, Challenge, Phase, RecoveryInput, ReportPage},
+    recovery::{
+        Attestation, Challenge, EntryCursor, EntryPage, EntryQuery, LockVote, Phase, RecoveryInput,
+        ReportEntry, ReportPage, SlotEntry, TransferEntries,
+    },
 };
 
 use super::{ACCOUNT_KEYS, Generator, TEST, build_tree};
@@ -91,6 +94,11 @@ impl Generator<'_> {
             },
             15 => Request::Announce(self.generate_list(Self::generate_announcement)),
             16 => Request::Attest(self.generate_challenge()),
+            17 if self.choose_rarely(2) => Request::ReportEntries {
+                challenge: self.generate_challenge(),
+                announcements: self.generate_list(Self::generate_announcement),
+                query: self.generate_entry_query(),
+            },
             17 => Request::Report {
                 challenge: self.generate_challenge(),
                 announcements: self.generate_list(Self::generate_announcement),
@@ -230,7 +238,10 @@ impl Generator<'_> {
         }
         let page = ReportPage {
             start: self.generate_integer() as u32,
-            next: self.choose_rarely(4).then(|| self.generate_integer() as u32),
+            next: self.choose_rarely(4).then(|| match self.choose_rarely(2) {
+                true => ReportPage::AFTER_ENTRIES_START,
+                false => self.generate_integer() as u32,
+            }),
             announcements,
             locks: self.generate_list(Self::generate_transfer),
             archive: self.generate_cursor(),
@@ -240,12 +251,47 @@ impl Generator<'_> {
         Self::sign_statement(signer, challenge, page).into()
     }
 
+    pub(super) fn generate_entry_query(&mut self) -> EntryQuery {
+        let start = EntryCursor::from_account(self.generate_integer() as u32);
+        EntryQuery { start, includes_transfers: self.choose_rarely(2) }
+    }
+
+    pub(super) fn generate_entry_page(
+        &mut self,
+        signer: ValidatorIndex,
+        challenge: &Challenge,
+    ) -> Box<Signed<EntryPage>> {
+        let generate_entry = |this: &mut Self| {
+            let signed = this.generate_transfer();
+            let transfer_id = signed.transfer.compute_id(TEST.network.get_id());
+            let entries = this.generate_list(|this| {
+                let vote = LockVote { incarnation: Incarnation(this.generate_integer() as u32) };
+                SlotEntry::LockVote(Self::sign_statement(
+                    this.generate_validator(),
+                    &transfer_id,
+                    vote,
+                ))
+            });
+            let (slot, transfer) = (*signed.transfer.get_slot(), this.generate_option(|_| signed));
+            ReportEntry::Slot(TransferEntries { slot, transfer_id, transfer, entries })
+        };
+        let page = EntryPage {
+            query: self.generate_entry_query(),
+            next: self.choose_rarely(4).then(|| self.generate_entry_query().start),
+            view: self.announcements.iter().map(|each| (each.signer, each.body)).collect(),
+            archive_end: self.generate_position(),
+            entries: self.generate_list(generate_entry),
+        };
+        Self::sign_statement(signer, challenge, page).into()
+    }
+
     fn generate_recovery_input(&mut self) -> RecoveryInput {
         let (signer, challenge) = (self.generate_validator(), self.challenge);
         match self.choose_index(8) {
             0 => RecoveryInput::Poll,
             1..3 => RecoveryInput::Attestation(self.generate_attestation(signer, &challenge)),
-            3..6 => {
+            3 => RecoveryInput::Entries(self.generate_entry_page(signer, &challenge)),
+            4..6 => {
                 let announcements = self.announcements.clone();
                 RecoveryInput::Page(self.generate_page(signer, &challenge, announcements))
             }

@@ -130,6 +130,9 @@ impl Generator<'_> {
             Request::Report { challenge, announcements, .. } => {
                 Response::Report(self.generate_page(signer, challenge, announcements.clone()))
             }
+            Request::ReportEntries { challenge, .. } => {
+                Response::ReportEntries(self.generate_entry_page(signer, challenge))
+            }
             Request::GetCheckpointProgress => self.generate_checkpoint_progress(signer),
             Request::AdvanceCheckpoint(_) => self.generate_checkpoint_task(),
             Request::Recover(_) => Response::Task(self.generate_task()),
@@ -239,6 +242,9 @@ impl Generator<'_> {
         let start = self.generate_integer();
         if self.choose_rarely(2) {
             return ReportStep::Page { start: start as u32 };
+        }
+        if self.choose_rarely(4) {
+            return ReportStep::Entries(self.generate_entry_query());
         }
         ReportStep::Chain {
             start: ArchivePosition(start),

@@ -285,6 +285,18 @@ fn foreign_genesis_and_unknown_version_are_errors() {
     ));
 }
 
+#[test]
+fn unknown_kind_of_log_entry_or_snapshot_item_is_named_in_the_error() {
+    let mut loader = create_loader(&TestNetwork::new(4, &[100]));
+    let errors =
+        [loader.replay_payload(&[2, 99]).err(), loader.load_snapshot_chunk(&[2, 99]).err()];
+    for (error, type_name) in errors.into_iter().zip(["log entry", "snapshot item"]) {
+        let expected =
+            format!("the {type_name} of kind 99 is malformed, or unknown to this release");
+        assert!(error.unwrap().to_string().contains(&expected));
+    }
+}
+
 /// Returns the chunk of a snapshot after a payment of 5 to a new account, and the chunk of its inherited base.
 fn build_chunks_with_new_account(network: &TestNetwork) -> [Vec<u8>; 2] {
     let mut source = create_ledger(network);

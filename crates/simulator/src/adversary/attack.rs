@@ -24,7 +24,7 @@ use crate::{
     faults::Fault,
     network::{ClientId, ClientInput},
     nodes::{Host, Tag},
-    scenario::to_validator_index,
+    scenario::{Scenario, to_validator_index},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -74,6 +74,8 @@ pub enum Step {
 pub struct Script {
     pub batches: Vec<Arc<Batch>>,
     pub steps: VecDeque<Step>,
+    /// The locks in the reports of Byzantine validators, once the script restricts the reporters.
+    pub decoy_locks: Vec<SignedTransfer>,
 }
 
 pub struct Attack {
@@ -121,6 +123,27 @@ impl Attack {
         }
         let allowed = self.allowed_reporters.get(&challenge.subject.into());
         !self.is_finished() && allowed.is_some_and(|reporters| !reporters.contains(&validator))
+    }
+
+    /// Returns the report with the script's decoys, if `validator` answers `request` with that.
+    pub fn forge_report(
+        &self,
+        scenario: &Scenario,
+        validator: usize,
+        request: &Request,
+    ) -> Option<Response> {
+        let Request::Report { challenge, start: 0, .. } = request else { return None };
+        if self.script.decoy_locks.is_empty()
+            || self.is_finished()
+            || scenario.is_honest(validator)
+            || !self.allowed_reporters.contains_key(&challenge.subject.into())
+        {
+            return None;
+        }
+        let mutator = scenario.create_mutator(validator);
+        let Response::Report(page) = mutator.forge_response(request)? else { return None };
+        let page = ReportPage { locks: self.script.decoy_locks.clone(), ..page.body };
+        Some(Response::Report(mutator.sign_statement(challenge, page).into()))
     }
 
     pub fn handle_input(

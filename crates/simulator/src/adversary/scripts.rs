@@ -18,6 +18,8 @@ use crate::{
 const A: usize = 0;
 const B: usize = 1;
 const ACCOUNTS_PER_SCRIPT: usize = 4;
+/// All honest voters of a certificate among 7 validators.
+const MAX_WIPED_VOTER_COUNT: usize = 3;
 
 /// `directed_damage` is the first disk loss of a directed attack.
 pub fn draw_scripts(environment: &mut Environment, directed_damage: Damage) -> Vec<Script> {
@@ -32,7 +34,7 @@ pub fn draw_scripts(environment: &mut Environment, directed_damage: Damage) -> V
             .mul_f64(environment.scheduler.random.random_range(0.1..0.7));
         let mut builder = Builder { environment, account, script: Script::default() };
         builder.push_step(Step::Sleep(start));
-        match builder.get_random().random_range(0..8) {
+        match builder.get_random().random_range(0..9) {
             _ if is_directed => builder.overlap_recoveries(directed_damage),
             0 | 1 => builder.retry_after_faults(),
             2 => builder.hide_conflict(),
@@ -40,6 +42,7 @@ pub fn draw_scripts(environment: &mut Environment, directed_damage: Damage) -> V
             4 => builder.abandon_transfer(),
             5 => builder.equivocate_at_gateways(),
             6 => builder.submit_invalid_transfers(),
+            7 => builder.displace_transfer(),
             _ => builder.replay_requests(),
         }
         builder.script
@@ -116,6 +119,27 @@ impl Builder<'_> {
         self.wipe_and_recover(voters[1]);
         self.request_votes(B, &voters[..2]);
         self.certify_both();
+    }
+
+    /// Collects a certificate's votes for a transfer with two outputs, and wipes the voters one after the
+    /// other. Each then adopts two other transfers of that slot from the Byzantine validators first.
+    fn displace_transfer(&mut self) {
+        let [paid, decoys @ ..] = [1, 2, 3].map(|amount| self.sign_outputs(0, 0, &[amount, 1]));
+        let honest = self.shuffle_honest();
+        let (voters, others) = honest.split_at(self.environment.scenario.get_honest_quorum());
+        self.add_batch(vec![paid]);
+        self.add_batch(vec![decoys[0].clone()]);
+        self.submit_proof(decoys.clone(), &honest);
+        self.script.decoy_locks = decoys.into();
+        self.request_votes(A, voters);
+        self.request_votes(B, others);
+        for &subject in voters.iter().take(MAX_WIPED_VOTER_COUNT) {
+            self.push_step(Step::RestrictReports { subject, reporters: Vec::new() });
+            self.push_step(Step::Inject(Fault::Damage(subject, Damage::WipeData)));
+            self.push_step(Step::Sleep(Duration::from_millis(500)));
+            self.push_step(Step::RestrictReports { subject, reporters: honest.clone() });
+            self.push_step(Step::WaitUntilRecovered(subject));
+        }
     }
 
     /// Lets `second` report to `first`, lose its disk, and recover from validators that have not seen
@@ -227,10 +251,16 @@ impl Builder<'_> {
 
     /// Signs for the script's account at `offset`. No two calls return the same transfer.
     fn sign_transfer(&mut self, offset: usize, sequence: u64, amount: u64) -> SignedTransfer {
+        self.sign_outputs(offset, sequence, &[amount])
+    }
+
+    fn sign_outputs(&mut self, offset: usize, sequence: u64, amounts: &[u64]) -> SignedTransfer {
         let Environment { scheduler, scenario, checker, .. } = self.environment;
         let recipient = scheduler.random.random_range(0..ACCOUNT_COUNT);
-        let memo = format!("{:x}", scheduler.random.random::<u64>());
-        let outputs = vec![scenario.build_output(recipient, amount, &memo)];
+        let outputs = Vec::from_iter(amounts.iter().map(|amount| {
+            let memo = format!("{:x}", scheduler.random.random::<u64>());
+            scenario.build_output(recipient, *amount, &memo)
+        }));
         let transfer = scenario.sign_transfer(self.account + offset, sequence, outputs);
         checker.record_signature(&transfer);
         transfer

@@ -85,6 +85,8 @@ pub(crate) use require;
 struct SlotState {
     /// Everything that the owner has signed. More than one entry is an equivocation.
     signed: Vec<(TransferId, Signature)>,
+    /// Those of `signed` with several outputs, which a payee's certificate does not contain.
+    multi_output_ids: BTreeSet<TransferId>,
     /// Each validator's `loss_count` when a device first sent a proposal for the slot.
     initial_loss_counts: Vec<u32>,
     votes: SlotVotes,
@@ -170,6 +172,9 @@ impl Checker {
         let state = self.slots.entry(*signed.transfer.get_slot()).or_default();
         if !state.signed.contains(&entry) {
             state.signed.push(entry);
+        }
+        if signed.transfer.get_outputs().len() > 1 {
+            state.multi_output_ids.insert(entry.0);
         }
         state.signed.len()
     }
@@ -451,6 +456,19 @@ impl Checker {
                 CompleteReports,
                 "validator {validator} recovered without {unfenced:?} for {slot:?}"
             );
+            let locks = ledger.get_locks();
+            if let Some(id) = unfenced.filter(|id| state.multi_output_ids.contains(id))
+                && matches!(locks.locate_slots(&[*slot])[0], SlotLocation::Open { .. })
+            {
+                require!(
+                    locks.has_transfer(slot, &id),
+                    CompleteReports,
+                    "validator {validator} recovered without a copy of {id} for {slot:?}"
+                );
+                let copies = locks.locate_entry_transfers(&slot.sender);
+                let is_copied = copies.iter().any(|(copied_id, _)| *copied_id == id);
+                self.coverage.add(Counter::TransfersKeptByLockVotes, is_copied.into());
+            }
         }
         // A report lists two transfers for a slot on which the validator abstains.
         let (accounts, _) =

@@ -95,9 +95,9 @@ impl ResponseMutator {
                 SigningContext::Read(read.compute_hash())
             }
             Request::QuerySignedSlot { query, nonce } => SigningContext::Slot((*nonce, query.slot)),
-            Request::Attest(challenge) | Request::Report { challenge, .. } => {
-                SigningContext::Challenge(*challenge)
-            }
+            Request::Attest(challenge)
+            | Request::Report { challenge, .. }
+            | Request::ReportEntries { challenge, .. } => SigningContext::Challenge(*challenge),
             _ => SigningContext::Unsigned,
         }
     }
@@ -126,6 +126,9 @@ impl ResponseMutator {
                 self.sign_again(challenge, &mut **attestation)
             }
             (SigningContext::Challenge(challenge), Response::Report(page)) => {
+                self.sign_again(challenge, page)
+            }
+            (SigningContext::Challenge(challenge), Response::ReportEntries(page)) => {
                 self.sign_again(challenge, page)
             }
             _ => {}

@@ -1,12 +1,13 @@
 //! Frees the lock archive of the entries of settled slots.
 //!
 //! A pass copies the entries of open slots from the older segments to the archive's end. Those segments
-//! are pruned once a later snapshot is durable. That also deletes damaged entries to which no slot refers.
+//! are pruned once a later snapshot is durable. That also deletes damaged entries to which no lock or proof
+//! refers.
 
 use std::time::Duration;
 
 use anyhow::Context as _;
-use quorumpay_ledger::{AccountIndex, Ledger, decode_lock_entry};
+use quorumpay_ledger::{AccountIndex, ArchivedTransfer, Ledger, SlotEntries, decode_lock_entry};
 use quorumpay_protocol::{LockPosition, SignedTransfer, TransferId, codec::get_encoded_length};
 use quorumpay_storage::ArchiveReader;
 
@@ -14,6 +15,7 @@ use crate::machine::{
     client::TrafficClass,
     context::Context,
     job::{Job, JobResult},
+    work::archives::skip_data_loss,
 };
 
 /// A step copies about 256 payments, like the archiving of old locks.
@@ -23,8 +25,16 @@ const USUAL_ENTRY_BYTES: u64 = 512;
 /// The pause after a failed read, in which the scrub may repair the entry.
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
-pub(crate) type SlotTransfers =
-    Vec<(AccountIndex, Vec<(LockPosition, TransferId, SignedTransfer)>)>;
+pub(crate) type SlotTransfers = Vec<SlotCopy>;
+
+/// What the lock archive holds for the next slot of `account`.
+pub(crate) struct SlotCopy {
+    account: AccountIndex,
+    /// The lock and the proof.
+    transfers: Vec<ArchivedTransfer>,
+    /// The transfers of the slot's entries. A damaged one is `None`.
+    entry_transfers: Vec<(LockPosition, Option<(TransferId, SignedTransfer)>)>,
+}
 
 struct Pass {
     /// The first entry of the last segment, when the pass started.
@@ -86,7 +96,11 @@ impl LockCompactor {
         };
         self.pass = Some(Pass { boundary, next_account });
         if !slots.is_empty() {
-            let archive = self.archive.clone();
+            let (archive, locks) = (self.archive.clone(), context.ledger.get_locks());
+            let slots = Vec::from_iter(
+                (slots.into_iter())
+                    .map(|(account, positions)| (account, positions, locks.get_entries(account))),
+            );
             let work = move || JobResult::ArchivedSlots(read_slots(&archive, slots));
             context.outbox.queue_job_after_commit(Job::new(TrafficClass::Relay, work));
             self.step_time = None;
@@ -98,9 +112,15 @@ impl LockCompactor {
         self.step_time = Some(context.now);
         match result {
             Ok(slots) => {
-                for (account, transfers) in &slots {
+                for SlotCopy { account, transfers, entry_transfers } in &slots {
                     context.ledger.relocate_slot(*account, transfers);
-                    let lengths = transfers.iter().map(|(.., signed)| get_encoded_length(signed));
+                    for (position, copy) in entry_transfers {
+                        context.ledger.relocate_entry_transfer(*account, *position, copy.as_ref());
+                    }
+                    let copies = entry_transfers.iter().flat_map(|(_, copy)| copy);
+                    let lengths = (transfers.iter().map(|(.., signed)| signed))
+                        .chain(copies.map(|(_, signed)| signed))
+                        .map(get_encoded_length);
                     self.copied_byte_count += lengths.sum::<usize>() as u64;
                 }
             }
@@ -119,7 +139,8 @@ impl LockCompactor {
         let start =
             ledger.get_locks().get_unreferenced_end().0.max(self.archive.get_start().number);
         let counts = ledger.get_counts();
-        let max_copied_count = counts.locks + 2 * counts.proofs;
+        let max_copied_count =
+            counts.locks + 2 * counts.proofs + ledger.get_locks().get_entry_transfer_count();
         if release_target >= Some(boundary) {
             if self.ended_segment.replace(boundary) != Some(boundary) {
                 self.archive.request_segment();
@@ -144,21 +165,25 @@ impl LockCompactor {
 /// Reads a prefix of `slots`.
 fn read_slots(
     archive: &ArchiveReader,
-    slots: Vec<(AccountIndex, Vec<LockPosition>)>,
+    slots: Vec<(AccountIndex, Vec<LockPosition>, SlotEntries)>,
 ) -> anyhow::Result<SlotTransfers> {
     let (mut result, mut byte_count) = (Vec::new(), 0);
-    for (account, positions) in slots {
-        let read_transfer = |position: LockPosition| {
+    for (account, positions, entries) in slots {
+        let mut read_transfer = |position: LockPosition| {
             let entry = archive.read_entry(position.0)?;
             let entry = entry.with_context(|| format!("lock {} is not written", position.0))?;
             byte_count += entry.payload.len();
             let signed = decode_lock_entry(&entry.payload)?;
             Ok((position, TransferId(entry.id), signed))
         };
-        result.push((
-            account,
-            positions.into_iter().map(read_transfer).collect::<anyhow::Result<_>>()?,
-        ));
+        let transfers = positions.into_iter().map(&mut read_transfer);
+        let transfers = transfers.collect::<anyhow::Result<_>>()?;
+        let mut entry_transfers = Vec::new();
+        for position in entries.iter().filter_map(|stored| stored.position) {
+            let copy = skip_data_loss(read_transfer(position))?;
+            entry_transfers.push((position, copy.map(|(_, id, signed)| (id, signed))));
+        }
+        result.push(SlotCopy { account, transfers, entry_transfers });
         if byte_count >= STEP_BYTES {
             break;
         }

@@ -86,7 +86,9 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
             (Anyone, Query, AnyPhase, Writes)
         }
         Request::Attest(_) | Request::ListCheckpoints => (Anyone, Query, AnyPhase, Reads),
-        Request::Report { .. } => (Delegates, Query, Active, Reports),
+        Request::Report { .. } | Request::ReportEntries { .. } => {
+            (Delegates, Query, Active, Reports)
+        }
         Request::ListRecords { .. }
         | Request::FetchRecords(_)
         | Request::FetchCompactRecords(_)
@@ -106,7 +108,7 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
             RecoveryInput::Poll | RecoveryInput::Attestation(_) => {
                 (OwnRelay, Query, AnyPhase, Reads)
             }
-            RecoveryInput::Page(_) | RecoveryInput::Chain { .. } => {
+            RecoveryInput::Page(_) | RecoveryInput::Entries(_) | RecoveryInput::Chain { .. } => {
                 (OwnRelay, Query, AnyPhase, Writes)
             }
         },

@@ -516,6 +516,14 @@ impl Validator {
                     Err(rejection) => context.outbox.reject_request(context.now, permit, rejection),
                 }
             }
+            Request::ReportEntries { challenge, announcements, query } => {
+                match record_request_view(context, recovery, challenge, announcements) {
+                    Ok(()) => self
+                        .report_server
+                        .send_entry_page(context, server, permit, challenge, query),
+                    Err(rejection) => context.outbox.reject_request(context.now, permit, rejection),
+                }
+            }
             Request::Recover(input) => recovery.handle_input(context, permit, input),
             // The connection's session has handled these.
             Request::Authorize(_) | Request::Acknowledge(_) | Request::AcknowledgeRecords(_) => {
@@ -620,7 +628,7 @@ impl Validator {
                 context.outbox.send_reply_immediately(permit, response)
             }
             // A recovery may have started while the job signed the report.
-            JobResult::Committed(permit, _, Response::Report(_))
+            JobResult::Committed(permit, _, Response::Report(_) | Response::ReportEntries(_))
                 if availability.phase != Phase::Active =>
             {
                 context.outbox.reject_request(context.now, permit, Rejection::NotActive);

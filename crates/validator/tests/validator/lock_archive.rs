@@ -20,14 +20,18 @@ use crate::{
 /// Accounts 0 to 2 have open slots.
 const BUSY_SENDER: usize = 3;
 
-/// Gives validator 0 small segments, frequent snapshots, and three open slots: a lock with a proof, a
-/// lock, and a proof with a later lock.
-fn start_with_open_slots() -> Cluster {
-    let mut cluster = Cluster::start(4, BUSY_SENDER + 1);
+/// Gives validator 0 small segments and frequent snapshots.
+pub fn enable_compaction(cluster: &mut Cluster) {
     let settings = &mut cluster.nodes[0].settings;
     (settings.archive_limit_bytes, settings.snapshot_interval_bytes) = (Some(16 << 10), 1);
     cluster.restart_node(0);
     cluster.pass_start_up_check(0);
+}
+
+/// Gives validator 0 compaction and three open slots: a lock with a proof, a lock, and a proof with a later lock.
+fn start_with_open_slots() -> Cluster {
+    let mut cluster = Cluster::start(4, BUSY_SENDER + 1);
+    enable_compaction(&mut cluster);
     cluster.submit_proof(0, [2, 3].map(|amount| cluster.sign_transfer(2, amount)));
     cluster
         .sign_transfers(0..BUSY_SENDER)
@@ -38,7 +42,7 @@ fn start_with_open_slots() -> Cluster {
 }
 
 /// Applies `count` transfers, each after its lock was archived.
-fn settle_late_transfers(cluster: &mut Cluster, count: u64) {
+pub fn settle_late_transfers(cluster: &mut Cluster, count: u64) {
     for _ in 0..count {
         let sequence = cluster.get_status(0).applied_count;
         let transfer = cluster.test.sign_transfer(BUSY_SENDER, sequence, &[(BUSY_SENDER, 1)]);
@@ -99,10 +103,7 @@ fn settled_locks_are_deleted_and_open_slots_survive_power_losses() {
 fn few_large_settled_locks_are_deleted_beside_many_small_open_ones() {
     const OPEN_COUNT: usize = 30;
     let mut cluster = Cluster::start(4, OPEN_COUNT + 1);
-    let settings = &mut cluster.nodes[0].settings;
-    (settings.archive_limit_bytes, settings.snapshot_interval_bytes) = (Some(16 << 10), 1);
-    cluster.restart_node(0);
-    cluster.pass_start_up_check(0);
+    enable_compaction(&mut cluster);
     for transfer in cluster.sign_transfers(0..OPEN_COUNT) {
         cluster.collect_votes(&[0], &transfer);
     }

@@ -9,7 +9,10 @@ use quorumpay_protocol::{
     Announcement, ArchivePosition, BatchId, BatchTree, CheckpointRank, EquivocationProof,
     Incarnation, Signed, SignedTransfer, Statement, ValidatorIndex, Vote, VoteBody,
     message::{Request, Response},
-    recovery::{Challenge, Phase, RecoveryInput, RecoveryTask, ReportPage, ReportStep},
+    recovery::{
+        Challenge, EntryPage, EntryQuery, Phase, RecoveryInput, RecoveryTask, ReportPage,
+        ReportStep,
+    },
     testing::TestNetwork,
     verify_votes,
 };
@@ -49,7 +52,10 @@ impl Cluster {
     /// Starts a committee whose honest validators have passed their start-up check with each
     /// other's attestations.
     pub fn start(validator_count: usize, account_count: usize) -> Self {
-        let test = TestNetwork::new(validator_count, &vec![BALANCE; account_count]);
+        Self::start_network(TestNetwork::new(validator_count, &vec![BALANCE; account_count]))
+    }
+
+    pub fn start_network(test: TestNetwork) -> Self {
         let quorum = test.network.get_committee().get_quorum();
         let mut honest = testkit::Cluster::create(test);
         honest.nodes.truncate(quorum);
@@ -329,6 +335,21 @@ impl Cluster {
         }
     }
 
+    pub fn fetch_entry_page(
+        &mut self,
+        subject: usize,
+        reporter: usize,
+        query: EntryQuery,
+    ) -> Box<Signed<EntryPage>> {
+        let (challenge, announcements) = self.get_challenge(subject);
+        match self
+            .send_request(reporter, Request::ReportEntries { challenge, announcements, query })
+        {
+            Response::ReportEntries(page) => page,
+            response => panic!("expected an entry page, got {response:?}"),
+        }
+    }
+
     /// Returns what `subject` needs next from `reporter`.
     pub fn find_step(&mut self, subject: usize, reporter: usize) -> Option<ReportStep> {
         let RecoveryTask::Report { steps, .. } = self.get_task(subject) else { return None };
@@ -342,6 +363,9 @@ impl Cluster {
                 let input = match step {
                     ReportStep::Page { start } => {
                         RecoveryInput::Page(self.fetch_page(subject, reporter, start))
+                    }
+                    ReportStep::Entries(query) => {
+                        RecoveryInput::Entries(self.fetch_entry_page(subject, reporter, query))
                     }
                     ReportStep::Chain { start, end, .. } => {
                         self.copy_records(subject, reporter, start.0..end.0)

@@ -4,8 +4,10 @@
 //! Nearly every lock ends within milliseconds, so a **recent** lock only points into its batch. One
 //! that gets old, or meets a conflict, is **archived**: its transfer moves to the lock archive on
 //! disk, and memory keeps 48 bytes: a fingerprint of the transfer id, and the archive positions.
+//! Whatever else an archived slot stores is a typed entry, which ordinary payments never touch.
 
 mod archived;
+mod entries;
 mod packed;
 mod reader;
 mod recent;
@@ -14,6 +16,7 @@ mod slot;
 mod table;
 
 pub use self::{
+    entries::{SlotEntries, StoredEntries},
     packed::{Format1Slot, PackedSlot, TruncatedSlot},
     reader::{LockIdentity, LockReader, SlotLocation},
     recent::MAX_RECENT_LOCK_AGE,

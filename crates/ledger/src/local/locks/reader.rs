@@ -4,10 +4,13 @@ use std::cmp::Ordering;
 
 use quorumpay_protocol::{
     AccountState, Address, Amount, EquivocationProof, LockPosition, LogPosition, NetworkId,
-    Sequence, SignedTransfer, Slot, compact::AccountIndex,
+    Sequence, SignedTransfer, Slot, TransferId,
+    compact::AccountIndex,
+    recovery::{LockVote, TransferEntries},
 };
 
 use super::{
+    entries::SlotEntries,
     slot::{LockedId, TransferLocation},
     table::LockTable,
 };
@@ -99,6 +102,44 @@ impl LockReader<'_> {
         let identity = self.identify_lock(account);
         (identity.slot == *slot && archived.is_locked())
             .then(|| (identity, archived.locate_reported_transfers()))
+    }
+
+    pub fn get_entries(&self, account: AccountIndex) -> SlotEntries {
+        self.locks.entries.get_slot(account)
+    }
+
+    /// Returns the number of transfers with entries, in all slots.
+    pub fn get_entry_transfer_count(&self) -> u64 {
+        self.locks.entries.get_transfer_count()
+    }
+
+    /// Returns false if a report has no entry. Whether an archived lock needs a vote is unknown in memory.
+    pub fn may_report_entries(&self) -> bool {
+        self.locks.iter_archived_accounts(AccountIndex(0)).next().is_some()
+            || (self.locks.iter_recent_locks())
+                .any(|lock| LockVote::is_needed(&lock.get_transfer().transfer))
+    }
+
+    /// Removes the entries of `offered` that [`crate::Ledger::store_entries`] would ignore.
+    pub fn retain_new_entries(&self, offered: &mut TransferEntries) {
+        let account = self.locks.find_locked_account(self.accounts, &offered.slot);
+        (offered.entries).retain(|entry| {
+            account.is_some_and(|account| self.locks.entries.is_new(account, entry))
+        });
+    }
+
+    /// Returns whether `slot` is open, and can store entries of the transfer `id` without a copy of it.
+    pub fn has_transfer(&self, slot: &Slot, id: &TransferId) -> bool {
+        let account = self.locks.find_locked_account(self.accounts, slot);
+        account.is_some_and(|account| self.locks.has_transfer(self.accounts, account, id))
+    }
+
+    /// Lists the transfers that the next slot of `sender` stores only for their entries.
+    pub fn locate_entry_transfers(&self, sender: &Address) -> Vec<(TransferId, TransferLocation)> {
+        let account = self.accounts.get_table().find(sender);
+        (account.into_iter().flat_map(|account| self.locks.entries.iter_transfers(account)))
+            .filter_map(|stored| Some((stored.id, TransferLocation::Archive(stored.position?))))
+            .collect()
     }
 
     pub fn locate_slots(&self, slots: &[Slot]) -> Vec<SlotLocation> {

@@ -42,8 +42,8 @@ impl ArchivedSlot {
 }
 
 impl LockReader<'_> {
-    /// Scans one page of the accounts from `start`, and returns those with an entry before `boundary`,
-    /// each with all its positions. Also returns the `start` of the next page.
+    /// Scans one page of the accounts from `start`, and returns those with a transfer before `boundary`,
+    /// each with the positions of its lock and its proof. Also returns the `start` of the next page.
     pub fn list_slots_before(
         &self,
         boundary: LockPosition,
@@ -52,7 +52,10 @@ impl LockReader<'_> {
         let mut accounts = self.locks.iter_archived_accounts(start);
         let slots = accounts.by_ref().take(MAX_SCANNED_SLOTS).filter_map(|account| {
             let positions = self.locks.get_archived_slot(self.accounts, account)?.list_positions();
-            (*positions.first()? < boundary).then_some((account, positions))
+            let others =
+                self.locks.entries.iter_transfers(account).filter_map(|stored| stored.position);
+            (others.chain(positions.first().copied()).min()? < boundary)
+                .then_some((account, positions))
         });
         (slots.collect(), accounts.next())
     }

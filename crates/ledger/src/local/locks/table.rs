@@ -3,12 +3,13 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use quorumpay_protocol::{
-    LockPosition, LogPosition, NetworkId, SignedTransfer, TransferId, compact::AccountIndex,
-    compute_transfer_ids,
+    LockPosition, LogPosition, NetworkId, SignedTransfer, Slot, TransferId, compact::AccountIndex,
+    compute_transfer_ids, recovery::TransferEntries,
 };
 
 use super::{
     archived::{AccountSet, ArchivedSlots},
+    entries::EntryTable,
     packed::PackedSlot,
     recent::RecentLocks,
     slot::{ABSENT_FINGERPRINT_HALF, ArchivedSlot, BorrowedLock, FingerprintKey, LockedId},
@@ -30,6 +31,8 @@ pub struct LockTable {
     pub(super) recent: RecentLocks,
     pub fingerprint_key: FingerprintKey,
     archived: ArchivedSlots,
+    /// Only an archived slot has entries.
+    pub entries: EntryTable,
     /// The accounts with an archived slot, so that listing them scans no rows.
     archived_accounts: AccountSet,
     /// The keys of the recent locks that were taken after their slot's proof, whose key the row holds.
@@ -50,6 +53,7 @@ impl LockTable {
             recent: RecentLocks::default(),
             fingerprint_key: FingerprintKey::generate(),
             archived: ArchivedSlots::default(),
+            entries: EntryTable::default(),
             archived_accounts: AccountSet::default(),
             displaced_keys: BTreeMap::new(),
             snapshot_copies: BTreeMap::new(),
@@ -160,7 +164,7 @@ impl LockTable {
         }
     }
 
-    /// Removes the lock, proof and abstention of the slot of `account` that is being applied.
+    /// Removes the lock, proof, abstention and entries of the slot of `account` that is being applied.
     #[inline]
     pub fn clear_slot(&mut self, accounts: &mut AccountStore, account: AccountIndex) {
         self.remove_recent_lock(accounts, account);
@@ -171,6 +175,7 @@ impl LockTable {
         }
         if accounts.get_annotations(account).has_flag(Flag::HasArchivedSlot) {
             self.remove_archived_slot(accounts, account);
+            self.entries.take_slot(account);
         }
     }
 
@@ -283,6 +288,56 @@ impl LockTable {
         archived.proof = entries.try_into().ok();
         archived.is_abstaining |= kind == ConflictKind::Abstention;
         self.set_archived_slot(accounts, account, pack_slot(&archived));
+        true
+    }
+
+    /// Returns the sender's account, if `slot` is next and locked.
+    pub fn find_locked_account(
+        &self,
+        accounts: &AccountStore,
+        slot: &Slot,
+    ) -> Option<AccountIndex> {
+        accounts.get_table().find(&slot.sender).filter(|account| {
+            accounts.get_table()[*account].get_next_sequence() == slot.sequence
+                && self.is_locked(accounts, *account)
+        })
+    }
+
+    /// Returns whether the slot of `account` was locked on the transfer `id`, or has entries of it.
+    pub fn has_transfer(
+        &self,
+        accounts: &AccountStore,
+        account: AccountIndex,
+        id: &TransferId,
+    ) -> bool {
+        let has_fingerprint = |slot: ArchivedSlot| {
+            slot.entry.is_some() && slot.fingerprint == self.fingerprint_key.compute_fingerprint(id)
+        };
+        self.get_recent_lock(accounts, account).is_some_and(|lock| lock.get_id() == *id)
+            || self.get_archived_slot(accounts, account).is_some_and(has_fingerprint)
+            || self.entries.iter_transfers(account).any(|stored| stored.id == *id)
+    }
+
+    /// Adds `offered` to its slot, if that is next and locked, and if the slot has the transfer or `offered`
+    /// has a funded one. Returns whether it did. The caller logs the change.
+    pub fn insert_entries(
+        &mut self,
+        accounts: &mut AccountStore,
+        log: &mut ChangeLog,
+        offered: &TransferEntries,
+    ) -> bool {
+        let TransferEntries { slot, transfer_id, transfer, entries } = offered;
+        let Some(account) = self.find_locked_account(accounts, slot) else { return false };
+        let balance = accounts.get_table()[account].get_state().balance;
+        let position = match transfer {
+            _ if self.has_transfer(accounts, account, transfer_id) => None,
+            Some(signed) if signed.transfer.get_total() <= balance => {
+                Some(log.archive_transfer(*transfer_id, signed))
+            }
+            _ => return false,
+        };
+        self.archive_recent_lock(accounts, log, account);
+        self.entries.insert_entries(account, *transfer_id, position, entries);
         true
     }
 

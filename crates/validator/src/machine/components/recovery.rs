@@ -219,6 +219,14 @@ impl Recovery {
                     }));
                 }
             }
+            RecoveryInput::Entries(page) => {
+                if let Stage::Reporting { challenge, reports } = &mut self.stage
+                    && let Some(report) = reports.get_mut(&page.signer)
+                    && page.verify(context.signer.network.get_committee(), challenge)
+                {
+                    report.adopt_entry_page(context, *page);
+                }
+            }
             RecoveryInput::Chain { reporter, start, ids } => {
                 if let Some((report, applied_ids)) = self.find_report(reporter) {
                     report.extend_chain(context, applied_ids, start, &ids);

@@ -2,20 +2,24 @@
 //!
 //! A report is complete when all its pages come from one incarnation of the reporter, the state here
 //! includes the checkpoint that they name and every record of the reporter's archive after it, and every
-//! reported lock is adopted. Adopting a validly signed lock early, or from a report that never completes,
+//! reported lock and entry is adopted. Adopting a validly signed lock early, or from a report that never completes,
 //! is as safe as voting for it.
 
 use std::{collections::HashSet, mem, sync::Arc, time::Duration};
 
 use quorumpay_ledger::HashedBatch;
 use quorumpay_protocol::{
-    ArchivePosition, Batch, Incarnation, IndexSet, RecordId, SenderSignatures, SignedTransfer,
-    recovery::{ArchiveCursor, ReportStep},
+    ArchivePosition, Batch, Incarnation, IncarnationVector, IndexSet, RecordId, SenderSignatures,
+    Signed, SignedTransfer,
+    recovery::{ArchiveCursor, EntryPage, EntryQuery, ReportEntry, ReportPage, ReportStep},
 };
 
 use crate::machine::{
     context::Context,
-    work::pages::{VerifiedPage, build_view},
+    work::{
+        entry_pages::verify_slot_entries,
+        pages::{VerifiedPage, build_view},
+    },
 };
 
 /// Three of the relay's request timeouts. A needless restart costs only the report's pages.
@@ -26,6 +30,8 @@ pub(super) struct Report {
     incarnation: Option<Incarnation>,
     /// The start of the next page, or `None` after the last.
     next_page: Option<u32>,
+    /// The next entry page, which precedes `next_page`.
+    next_entry_page: Option<EntryQuery>,
     /// The end of the reporter's archive on the previous page.
     reported_end: ArchivePosition,
     /// The end of the prefix of the reporter's archive that is applied here.
@@ -33,8 +39,8 @@ pub(super) struct Report {
     catch_up: Option<CatchUp>,
 }
 
-/// A page that needs the reporter's archive: the last one, or one with locks that are not yet
-/// next or funded here.
+/// A page that needs the reporter's archive: the last one, the one before the entry pages, or one with locks
+/// that are not yet next or funded here.
 struct CatchUp {
     page_start: u32,
     /// `reported_end` before this page.
@@ -51,6 +57,7 @@ impl Default for Report {
         Self {
             incarnation: None,
             next_page: Some(0),
+            next_entry_page: None,
             reported_end: ArchivePosition::ZERO,
             applied_prefix: ArchiveCursor::default(),
             catch_up: None,
@@ -67,7 +74,8 @@ impl Report {
                 end: target.position,
                 missing: missing.clone(),
             }),
-            None => self.next_page.map(|start| ReportStep::Page { start }),
+            None => (self.next_entry_page.map(ReportStep::Entries))
+                .or(self.next_page.map(|start| ReportStep::Page { start })),
         }
     }
 
@@ -84,8 +92,8 @@ impl Report {
         if let Some(CatchUp { page_start, previous_end, progress_time, .. }) = self.catch_up
             && now.abs_diff(progress_time) >= CATCH_UP_TIMEOUT
         {
-            (self.next_page, self.reported_end, self.catch_up) =
-                (Some(page_start), previous_end, None);
+            (self.next_page, self.next_entry_page) = (Some(page_start), None);
+            (self.reported_end, self.catch_up) = (previous_end, None);
         }
     }
 
@@ -97,12 +105,11 @@ impl Report {
         verified: &VerifiedPage,
     ) {
         let VerifiedPage { reporter, page, locks, .. } = verified;
-        let (view, own_index) = (build_view(&page.announcements), context.signer.index);
+        let view = build_view(&page.announcements);
         if self.get_step() != Some(ReportStep::Page { start: page.start })
             || page.next.is_some_and(|next| next <= page.start)
             || page.checkpoint > context.ledger.get_checkpoints().get_newest()
-            || view.get_incarnation(own_index)
-                != context.ledger.get_incarnations().get_incarnation(own_index)
+            || !has_own_incarnation(context, &view)
         {
             return;
         }
@@ -112,14 +119,8 @@ impl Report {
         if !SenderSignatures::from_iter(locks.batch.transfers.iter().zip(&locks.ids)).verify_all() {
             return;
         }
-        let incarnation = view.get_incarnation(*reporter);
-        // The relay chooses the order in which pages are signed. The last page's archive position
-        // must follow every page's locks, or a slot that was applied in between would be missed.
-        let previous_end = mem::replace(&mut self.reported_end, page.archive.position);
-        if *self.incarnation.get_or_insert(incarnation) != incarnation
-            || page.archive.position < previous_end
-        {
-            *self = Self::default();
+        let previous_end = self.reported_end;
+        if !self.check_page_order(view.get_incarnation(*reporter), page.archive.position) {
             return;
         }
         if page.suffix_start.position > self.applied_prefix.position {
@@ -127,7 +128,9 @@ impl Report {
         }
         let locks = context.ledger.adopt_locks(&locks, context.now);
         self.next_page = page.next;
-        if page.next.is_none() || !locks.is_empty() {
+        self.next_entry_page =
+            (page.next == Some(ReportPage::AFTER_ENTRIES_START)).then_some(EntryQuery::FIRST);
+        if page.next.is_none() || self.next_entry_page.is_some() || !locks.is_empty() {
             self.catch_up = Some(CatchUp {
                 page_start: page.start,
                 previous_end,
@@ -138,6 +141,54 @@ impl Report {
             });
             self.extend_chain(context, applied_ids, self.applied_prefix.position, &[]);
         }
+    }
+
+    /// Stores the entries of a page of the current attempt, whose own signature is verified.
+    pub fn adopt_entry_page(&mut self, context: &mut Context, signed: Signed<EntryPage>) {
+        let Signed { signer: reporter, body: page, .. } = signed;
+        if self.get_step() != Some(ReportStep::Entries(page.query))
+            || page.next.is_some_and(|next| next <= page.query.start)
+            || !has_own_incarnation(context, &page.view)
+        {
+            return;
+        }
+        let mut slot_entries = Vec::new();
+        for entry in page.entries {
+            match entry {
+                ReportEntry::Slot(mut offered) => {
+                    context.ledger.get_locks().retain_new_entries(&mut offered);
+                    slot_entries.extend((!offered.entries.is_empty()).then_some(offered));
+                }
+            }
+        }
+        if !verify_slot_entries(&context.signer.network, &slot_entries)
+            || !self.check_page_order(page.view.get_incarnation(reporter), page.archive_end)
+        {
+            return;
+        }
+        let mut includes_transfers = false;
+        for offered in slot_entries {
+            includes_transfers |=
+                !context.ledger.get_locks().has_transfer(&offered.slot, &offered.transfer_id);
+            context.ledger.store_entries(offered);
+        }
+        let is_repeated = includes_transfers && !page.query.includes_transfers;
+        let start = if is_repeated { Some(page.query.start) } else { page.next };
+        self.next_entry_page = start.map(|start| EntryQuery { start, includes_transfers });
+    }
+
+    /// Starts the report again, and returns false, unless a page with the reporter's `incarnation` and
+    /// `archive_end` can follow the previous one.
+    ///
+    /// The relay chooses the order in which pages are signed. The last page's archive position must follow
+    /// every page's locks, or a slot that was applied in between would be missed.
+    fn check_page_order(&mut self, incarnation: Incarnation, archive_end: ArchivePosition) -> bool {
+        let is_ordered = *self.incarnation.get_or_insert(incarnation) == incarnation
+            && archive_end >= mem::replace(&mut self.reported_end, archive_end);
+        if !is_ordered {
+            *self = Self::default();
+        }
+        is_ordered
     }
 
     /// Advances along the reporter's archive for as long as its records are in `applied_ids`. The `ids`
@@ -174,4 +225,9 @@ impl Report {
             *self = Self::default();
         }
     }
+}
+
+/// Returns whether a reporter with `view` has recorded the incarnation of the current attempt.
+fn has_own_incarnation(Context { ledger, signer, .. }: &Context, view: &IncarnationVector) -> bool {
+    view.get_incarnation(signer.index) == ledger.get_incarnations().get_incarnation(signer.index)
 }

@@ -1,4 +1,4 @@
-//! Reports this validator's locks and archive position to one that recovers.
+//! Reports this validator's locks, entries and archive position to one that recovers.
 
 use std::collections::BTreeMap;
 
@@ -8,12 +8,18 @@ use quorumpay_protocol::{
     codec::get_encoded_length,
     limits::{MAX_LIST_LENGTH, TARGET_LIST_BYTES},
     message::{Rejection, Response},
-    recovery::{Challenge, Phase, ReportPage},
+    recovery::{Challenge, EntryCursor, EntryPage, EntryQuery, Phase, ReportPage},
 };
 
 use super::{archive_server::ArchiveServer, recovery::Recovery};
 use crate::machine::{
-    admission::AdmissionPermit, client::ConnectionId, context::Context, work::pages::build_view,
+    admission::AdmissionPermit,
+    client::ConnectionId,
+    context::Context,
+    work::{
+        entry_pages::{ReportedSlot, fill_entry_page},
+        pages::build_view,
+    },
 };
 
 /// The log position whose locks all pages of one report list. A later lock was voted for with the
@@ -79,6 +85,10 @@ impl ReportServer {
             (self.choose_cutoff(context, permit.connection, challenge), &context.ledger);
         let (accounts, next) =
             ledger.get_locks().list_locks(AccountIndex(start), self.page_length, cutoff);
+        let has_entries =
+            || start < ReportPage::AFTER_ENTRIES_START && ledger.get_locks().may_report_entries();
+        let next = (next.map(|account| account.0))
+            .or_else(|| has_entries().then_some(ReportPage::AFTER_ENTRIES_START));
         let identities = Vec::from_iter(
             accounts.iter().map(|(account, _)| ledger.get_locks().identify_lock(*account)),
         );
@@ -105,7 +115,7 @@ impl ReportServer {
             let (suffix_start, checkpoint) = archives.read_suffix_start(prefix)?;
             let mut page = ReportPage {
                 start,
-                next: next.map(|account| account.0),
+                next,
                 announcements,
                 locks: Vec::new(),
                 archive,
@@ -125,6 +135,43 @@ impl ReportServer {
                 page.locks.extend(transfers);
             }
             Ok(Response::Report(signer.sign_statement(&challenge, page).into()))
+        });
+    }
+
+    /// Sends the entry page for `query`, after [`record_request_view`] has succeeded.
+    pub fn send_entry_page(
+        &mut self,
+        context: &Context,
+        server: &mut ArchiveServer,
+        permit: AdmissionPermit,
+        challenge: Challenge,
+        query: EntryQuery,
+    ) {
+        let (cutoff, ledger) =
+            (self.choose_cutoff(context, permit.connection, challenge), &context.ledger);
+        let (locks, EntryCursor::Slot { account, .. }) = (ledger.get_locks(), query.start);
+        let (accounts, next) = locks.list_locks(AccountIndex(account), self.page_length, cutoff);
+        let slots = Vec::from_iter(accounts.into_iter().map(|(account, locations)| ReportedSlot {
+            account,
+            identity: locks.identify_lock(account),
+            locations,
+            entries: locks.get_entries(account),
+        }));
+        let mut page = EntryPage {
+            query,
+            next: next.map(|account| EntryCursor::from_account(account.0)),
+            view: build_view(&ledger.get_incarnations().get_announcements()),
+            archive_end: ledger.get_log().get_archive_cursor().position,
+            entries: Vec::new(),
+        };
+        let signer = context.signer.clone();
+        let store_status = server.get_archives().store_status.clone();
+        server.queue_query_after_commit(context, permit, move |archives| {
+            if !store_status.can_sign_reports() {
+                return Ok(Response::Rejected(Rejection::NotActive));
+            }
+            fill_entry_page(archives, &signer, slots, &mut page)?;
+            Ok(Response::ReportEntries(signer.sign_statement(&challenge, page).into()))
         });
     }
 

@@ -84,6 +84,18 @@ pub(crate) fn report_read_error(error: &anyhow::Error) {
     metrics::counter!("quorumpay_validator_archive_read_errors_total").increment(1);
 }
 
+/// Returns `None` for data that no retry can read. No vote depends on the transfer of a lock vote, so its
+/// loss blocks neither reports nor compaction.
+pub(crate) fn skip_data_loss<T>(result: anyhow::Result<T>) -> anyhow::Result<Option<T>> {
+    match result {
+        Err(error) if error.downcast_ref().is_some_and(StorageError::is_data_loss) => {
+            report_read_error(&error);
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
+}
+
 /// The archives for one job, with the number of payload bytes that it has read.
 pub(crate) struct MeteredArchives {
     archives: Archives,

@@ -8,5 +8,6 @@ mod cut_reader;
 pub(super) mod damage;
 pub(super) mod damaged_slot;
 pub(super) mod download;
+pub(super) mod entry_pages;
 pub(super) mod pages;
 pub(super) mod proofs;
