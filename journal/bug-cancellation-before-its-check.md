@@ -47,3 +47,5 @@ Two tests asserted the deleted state: that a key is free during its cancellation
   cannot be in that slot, but the store does not record that order, and we did not add it.
   That order is not enough either, because a newer copy may have locked the payment in the following slot, which the wallet does not query. An attempt that trusted
   its own used slot reported such a payment as `cancelled`: `backup_behind_its_own_pruned_transfer_cancels_no_payment_that_is_locked_in_the_next_slot`.
+
+Offline results now [need evidence](results-need-evidence.md).

@@ -25,3 +25,5 @@ A device whose check reads a quorum's state now has the status `ProposalsUnread`
 **Refuted.** A resumed cancellation is absent from `list_failed` only if it ends as `cancelled`, like any other: `cancellation_that_a_crash_interrupts_can_be_repeated`.
 
 **Tests.** `known_issue_offline_backup_cancels_a_payment_of_an_earlier_opening` keeps the assertion that the first row's test replaced.
+
+Offline results now [need evidence](results-need-evidence.md).

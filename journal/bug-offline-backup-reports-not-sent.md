@@ -12,3 +12,5 @@ an only copy that was opened during an outage then asked for a restore after eac
 [undone for cancellations](bug-cancelled-order-is-paid.md).
 
 **Test.** `known_issue_offline_backup_reports_a_paid_key_as_not_sent`.
+
+Offline results now [need evidence](results-need-evidence.md).

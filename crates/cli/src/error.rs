@@ -36,7 +36,7 @@ pub enum ErrorKind {
     InsufficientFunds = 5,
     /// The wallet holds a payment that is not final yet, and makes it when it is resumed.
     Unfinished = 6,
-    /// Too few validators answered, and no payment is unfinished; or no indexer answered.
+    /// Too few validators answered, and the wallet will not make the command's payment; or no indexer answered.
     Unavailable = 7,
     /// Another process has the wallet open.
     WalletInUse = 8,
@@ -50,6 +50,8 @@ pub enum ErrorKind {
     Passphrase = 12,
     /// The payment was not signed before the timeout, and will not be made.
     NotSent = 14,
+    /// The key has signed two transfers for one sequence, and neither gets a quorum.
+    AccountLocked = 15,
 }
 
 /// The result of a command. `?` converts any error, and infers its kind from its type.
@@ -144,11 +146,13 @@ fn classify_wallet_error(error: &WalletError) -> ErrorKind {
         NotSent(_) | Cancelled(_) | SignerFailed(_) => ErrorKind::NotSent,
         Timeout(_) => ErrorKind::Unfinished,
         PossibleRepeat { .. } | Unconfirmed(_) => ErrorKind::NotConfirmed,
-        HistoryUnavailable(_) => ErrorKind::Unavailable,
+        CancellationUnconfirmed(_) | HistoryUnavailable(_) | Unavailable(_) => {
+            ErrorKind::Unavailable
+        }
+        AccountLocked { .. } => ErrorKind::AccountLocked,
         InUse(_) | Fenced => ErrorKind::WalletInUse,
         Blocked(_)
         | Indeterminate(_)
-        | UnfetchedTransfers(_)
         | UnknownKey(_)
         | NeedsRestore
         | RestoreUnconfirmed { .. } => ErrorKind::NeedsRestore,

@@ -44,9 +44,14 @@ pub fn read_new_passphrase() -> CommandResult<Passphrase> {
     read_secret(prompt.with_confirmation("Repeat it", "The passphrases differ"))
 }
 
+/// Returns the passphrase of the environment, without a prompt.
+pub fn read_passphrase_variable() -> Passphrase {
+    std::env::var(PASSPHRASE_VARIABLE).ok().filter(|passphrase| !passphrase.is_empty()).into()
+}
+
 fn read_secret(prompt: Password) -> CommandResult<Passphrase> {
-    match std::env::var(PASSPHRASE_VARIABLE) {
-        Ok(passphrase) if !passphrase.is_empty() => Ok(Some(passphrase).into()),
+    match read_passphrase_variable() {
+        passphrase if passphrase.is_some() => Ok(passphrase),
         _ if is_interactive() => Ok(Some(prompt.interact()?).into()),
         _ => Err(CommandError::new(
             ErrorKind::Passphrase,

@@ -67,12 +67,13 @@ impl From<WalletError> for SdkError {
                 return Self::report_malformed(error);
             }
             InvalidCertificate(error) => return error.into(),
+            AccountLocked { .. } => "account_locked",
             AlreadySigned(_) => "already_signed",
             Blocked(_) => "blocked",
             Cancelled(_) => "cancelled",
             Corrupt(_) => "corrupt_store",
             Fenced | InUse(_) => "in_use",
-            Indeterminate(_) | UnfetchedTransfers(_) | UnknownKey(_) => "indeterminate",
+            Indeterminate(_) | UnknownKey(_) => "indeterminate",
             InsufficientFunds { .. } => "insufficient_funds",
             InvalidRecipient => "invalid_recipient",
             KeyConflict(_) => "key_conflict",
@@ -93,6 +94,7 @@ impl From<WalletError> for SdkError {
                 let detail = format!("{error}. `{name}` with its key confirms it");
                 return Self::Wallet { code: "blocked", detail };
             }
+            CancellationUnconfirmed(_) | Unavailable(_) => "unavailable",
             UnsupportedVersion { .. } | WrongDevice { .. } | WrongKey | WrongNetwork { .. } => {
                 "wrong_store"
             }

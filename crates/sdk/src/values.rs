@@ -336,6 +336,7 @@ impl From<core::Progress> for Progress {
     fn from(progress: core::Progress) -> Self {
         let obstacle = progress.obstacle.map(|obstacle| match obstacle {
             Obstacle::Request(error) => error,
+            Obstacle::AccountLocked(_) => RequestError::new("account_locked", obstacle),
             Obstacle::InvalidReply => RequestError::new("invalid_reply", obstacle),
             Obstacle::Pending(_) => RequestError::new("outcome_unknown", obstacle),
             _ => RequestError::new("sequence_not_reached", obstacle),

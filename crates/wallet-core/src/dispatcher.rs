@@ -236,7 +236,9 @@ impl<S: Store> Dispatcher<S> {
         let (waiter, result) = oneshot::channel();
         match status {
             PaymentStatus::Final(receipt) => drop(waiter.send(Ok(receipt))),
-            PaymentStatus::Indeterminate => drop(waiter.send(Err(WalletError::Indeterminate(key)))),
+            PaymentStatus::Indeterminate => {
+                drop(waiter.send(Err(self.machine.explain_error(WalletError::Indeterminate(key)))))
+            }
             PaymentStatus::Blocked => drop(waiter.send(Err(WalletError::Blocked(key)))),
             PaymentStatus::Absent | PaymentStatus::Unfinished => {
                 let waiters = self.waiters.entry(key).or_default();

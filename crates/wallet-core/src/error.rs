@@ -6,7 +6,7 @@ use quorumpay_protocol::{Amount, CertificateError, NetworkId, OpeningFee};
 use serde::Serialize;
 
 use crate::{
-    IdempotencyKey, Obstacle, UnconfirmedPayment,
+    Conflict, CopyStatus, IdempotencyKey, Obstacle, UnconfirmedPayment,
     limits::{MAX_QUEUED_PAYMENTS, MAX_RECEIVED_CERTIFICATES},
     payment::MAX_KEY_BYTES,
 };
@@ -34,19 +34,26 @@ pub enum WalletError {
     /// The wallet has forgotten the payment, so its idempotency key can be used again.
     #[error("the payment was not signed before its timeout, and will not be made: {}", describe_delay(.0))]
     NotSent(Option<Obstacle>),
-    /// Replaces [`Self::NotSent`] while [`Progress::has_unfetched_transfers`](crate::Progress) is set.
+    /// Replaces [`Self::NotSent`] without [`CopyStatus::Verified`].
     #[error(
-        "the payment was not signed before its timeout, but another copy of this wallet may have \
-         made it in a transfer that is not fetched yet: {}. Repeat it under the same idempotency key",
+        "the payment was not signed before its timeout, and this store will not make it, but cannot \
+         check whether another copy of the wallet has: {}. Repeat it under the same idempotency key",
         describe_delay(.0)
     )]
-    UnfetchedTransfers(Option<Obstacle>),
+    Unavailable(Option<Obstacle>),
     /// The wallet holds the payment, and makes it exactly once, after a restart too.
     #[error("the payment is not final at its timeout, and the wallet keeps it: {}", describe_delay(.0))]
     Timeout(Option<Obstacle>),
     /// The wallet has forgotten the payment, so its idempotency key can be used again.
     #[error("payment {0:?} was cancelled before it was signed")]
     Cancelled(IdempotencyKey),
+    /// The payments stay in the store and are never signed. They end when a quorum has answered.
+    #[error(
+        "this store will not make the payments, but cannot check whether another copy of the wallet \
+         has made them: {}. The cancellation ends once a quorum answers; repeat it for its result",
+        describe_delay(.0)
+    )]
+    CancellationUnconfirmed(Option<Obstacle>),
     #[error("payment {0:?} is signed or finished, so nothing was cancelled")]
     AlreadySigned(IdempotencyKey),
     /// The wallet has forgotten the payment, so its idempotency key can be used again.
@@ -94,6 +101,10 @@ pub enum WalletError {
     Unconfirmed(UnconfirmedPayment),
     #[error("the wallet is an outdated copy or an imported key; restore it before it signs")]
     NeedsRestore,
+    /// The wallet signs nothing until a restore finds the slot used. The payment with `indeterminate_key`
+    /// may be in one of the transfers, or be [`Self::Indeterminate`] for another reason.
+    #[error("{}{}", describe_lock(.conflict), describe_indeterminate(.indeterminate_key))]
+    AccountLocked { conflict: Box<Conflict>, indeterminate_key: Option<IdempotencyKey> },
     #[error(
         "only {reply_count} of {validator_count} validators answered; one of the others may hold \
          a pending transfer of this account, which a new transfer would conflict with"
@@ -161,6 +172,20 @@ pub fn describe_delay(obstacle: &Option<Obstacle>) -> String {
     obstacle.as_ref().map_or("the network has not answered".into(), Obstacle::to_string)
 }
 
+pub(crate) fn describe_lock(conflict: &Conflict) -> String {
+    format!(
+        "the account is locked: {conflict}, and neither gets a quorum. Its balance and later credits \
+         cannot be spent, so pay nothing more to it. No command unlocks it: the lock is permanent unless \
+         one of the transfers gets a certificate after all, which is all that a restore can check"
+    )
+}
+
+fn describe_indeterminate(key: &Option<IdempotencyKey>) -> String {
+    let describe =
+        |key| format!(". Payment {key:?} may be in one of them, or in an earlier transfer");
+    key.as_ref().map(describe).unwrap_or_default()
+}
+
 fn describe_repeat(missing_transfer_count: u64) -> String {
     match missing_transfer_count {
         0 => "it has paid the same recipient, amount and memo (an SDK store of a release before 0.3.0 \
@@ -181,11 +206,22 @@ impl From<io::Error> for WalletError {
 
 impl WalletError {
     /// Returns the error of a payment that is dropped unsigned at its timeout.
-    pub fn new_expired(obstacle: Option<Obstacle>, has_unfetched_transfers: bool) -> Self {
-        match has_unfetched_transfers {
-            true => Self::UnfetchedTransfers(obstacle),
-            false => Self::NotSent(obstacle),
+    pub fn new_expired(obstacle: Option<Obstacle>, copy_status: CopyStatus) -> Self {
+        match copy_status {
+            CopyStatus::Verified => Self::NotSent(obstacle),
+            CopyStatus::Unchecked | CopyStatus::UnknownTransfer => Self::Unavailable(obstacle),
         }
+    }
+
+    /// Replaces an error that advises a restore if `lock` is present, because a restore cannot help then.
+    pub fn with_account_lock(self, lock: Option<&Conflict>) -> Self {
+        let Some(conflict) = lock else { return self };
+        let indeterminate_key = match self {
+            Self::NeedsRestore => None,
+            Self::Indeterminate(key) => Some(key),
+            error => return error,
+        };
+        Self::AccountLocked { conflict: conflict.clone().into(), indeterminate_key }
     }
 
     pub fn check_version(expected: u32, actual: u32) -> Result<(), Self> {

@@ -27,7 +27,8 @@ impl WalletHandle {
     }
 
     /// Like [`Self::pay`], but returns after `timer`, which must end when the machine's time has
-    /// reached `deadline`: with [`WalletError::NotSent`] or [`WalletError::Timeout`].
+    /// reached `deadline`: with [`WalletError::NotSent`], [`WalletError::Unavailable`] or
+    /// [`WalletError::Timeout`].
     #[doc(hidden)]
     pub async fn pay_with_deadline(
         &self,
@@ -90,7 +91,9 @@ impl WalletHandle {
     /// have paid, it fails with [`WalletError::UnknownKey`].
     ///
     /// It first waits for a check for such transfers, unless one has succeeded since the opening. The
-    /// payments stay queued until then. If the wallet stops, its next opening completes the cancellation.
+    /// payments stay queued until then. If no quorum answers, it fails with
+    /// [`WalletError::CancellationUnconfirmed`], and the wallet completes the cancellation later, after a
+    /// restart too.
     pub async fn cancel_payments(&self, keys: Vec<IdempotencyKey>) -> Result<(), WalletError> {
         self.send_command(Command::Cancel(keys)).await.map(drop)
     }
@@ -103,7 +106,10 @@ impl WalletHandle {
         .await?;
         self.send_command(Command::QueryState).await?;
         let progress = self.wait_for_state_query().await?;
-        (!progress.restore.is_stopped()).then_some(progress).ok_or(WalletError::NeedsRestore)
+        match progress.restore.is_stopped() {
+            true => Err(progress.get_restore_error()),
+            false => Ok(progress),
+        }
     }
 
     /// Durably records that the application has reported the results of the payments with `keys`.
@@ -135,6 +141,9 @@ impl WalletHandle {
                 RestoreState::Unconfirmed { reply_count } => {
                     let validator_count = self.validator_count;
                     return Err(WalletError::RestoreUnconfirmed { reply_count, validator_count });
+                }
+                RestoreState::Needed if progress.account_lock.is_some() => {
+                    return Err(progress.get_restore_error());
                 }
                 // The state query has only just shown that this copy is outdated.
                 RestoreState::Needed | RestoreState::Running(_) => {}

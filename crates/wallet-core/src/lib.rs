@@ -22,10 +22,10 @@ pub use limits::{MAX_FETCHED_CERTIFICATES, MAX_QUEUED_PAYMENTS};
 #[cfg(feature = "benchmark")]
 pub use machine::benchmark;
 pub use machine::{
-    Action, ActionResult, CopyStatus, Effects, KeyOrigin, Obstacle, Progress, RestorePolicy,
-    RestoreState, StateQuery, StateReply, StoreContents, StoreUpgrade, StoredStatus,
-    UnconfirmedPayment, VerifiedExistence, WalletMachine, import_store, initialize_store,
-    verify_existence, verify_slot_report,
+    Action, ActionResult, CREDIT_TIMEOUT, Conflict, CopyStatus, Effects, KeyOrigin, LockStatus,
+    Obstacle, Progress, RestorePolicy, RestoreState, StateQuery, StateReply, StoreContents,
+    StoreUpgrade, StoredStatus, UnconfirmedPayment, VerifiedExistence, WalletMachine, import_store,
+    initialize_store, verify_existence, verify_slot_report,
 };
 pub use payment::{
     FailedPayment, IdempotencyKey, Payment, PaymentStatus, Receipt, UnfinishedPayment,

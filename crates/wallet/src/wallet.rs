@@ -68,7 +68,8 @@ impl Wallet {
     }
 
     /// Like [`WalletHandle::pay`], but returns after `timeout`: with [`WalletError::NotSent`] if the payment
-    /// will not be made, or with [`WalletError::Timeout`] if it is signed or was durably queued before.
+    /// will not be made, with [`WalletError::Unavailable`] if only this store is known not to make it, or with
+    /// [`WalletError::Timeout`] if it is signed or was durably queued before.
     pub async fn pay_with_timeout(
         &self,
         payment: Payment,

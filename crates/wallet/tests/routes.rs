@@ -134,7 +134,7 @@ async fn timeout_says_whether_the_wallet_keeps_the_payment() {
     wallet.enqueue(vec![build_payment("signed")]).await.unwrap();
     let pay = |key| wallet.pay_with_timeout(build_payment(key), Duration::from_millis(20));
     assert!(matches!(pay("signed").await, Err(WalletError::Timeout(_))));
-    assert!(matches!(pay("unsigned").await, Err(WalletError::NotSent(_))));
+    assert!(matches!(pay("unsigned").await, Err(WalletError::Unavailable(_))));
 
     // Callers resume while the worker is still in the step that ends their payments.
     let wallet = Arc::new(wallet);
@@ -143,7 +143,7 @@ async fn timeout_says_whether_the_wallet_keeps_the_payment() {
         async move { wallet.pay_with_timeout(payment, Duration::from_millis(200)).await }
     });
     for result in tokio::task::JoinSet::from_iter(callers).join_all().await {
-        assert!(matches!(result, Err(WalletError::NotSent(_))), "{result:?}");
+        assert!(matches!(result, Err(WalletError::Unavailable(_))), "{result:?}");
     }
     assert_eq!(wallet.get_progress().unwrap().unfinished_count, 1);
 }
@@ -183,6 +183,7 @@ async fn signer_error_fails_that_payment_alone() {
 #[tokio::test]
 async fn cancellation_ends_the_waiting_call() {
     let (cluster, _, wallet) = start_wallet(Outcome::Overloaded);
+    wallet.cancel_payments(vec!["unused".parse().unwrap()]).await.unwrap();
     drop(cluster);
     let payment = build_payment("a");
     let pending = wallet.enqueue(vec![payment.clone()]).await.unwrap().remove(0);
@@ -190,4 +191,16 @@ async fn cancellation_ends_the_waiting_call() {
     assert_eq!(wallet.list_unfinished().await.unwrap(), [expected]);
     wallet.cancel_payments(vec![payment.key]).await.unwrap();
     assert!(matches!(pending.wait_for_receipt().await, Err(WalletError::Cancelled(_))));
+}
+
+#[tokio::test]
+async fn cancellation_without_a_quorum_keeps_the_payment_unsigned() {
+    let (cluster, _, wallet) = start_wallet(Outcome::Overloaded);
+    drop(cluster);
+    let payment = build_payment("a");
+    wallet.enqueue(vec![payment.clone()]).await.unwrap();
+    let result = wallet.cancel_payments(vec![payment.key.clone()]).await;
+    assert!(matches!(result, Err(WalletError::CancellationUnconfirmed(_))), "{result:?}");
+    let expected = UnfinishedPayment { payment, is_signed: false };
+    assert_eq!(wallet.list_unfinished().await.unwrap(), [expected]);
 }

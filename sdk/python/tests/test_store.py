@@ -153,9 +153,9 @@ def test_second_writer_sends_no_transfer(devnet, key, payment, proxy, wrap_store
 @pytest.mark.parametrize("is_cancelled", [True, False])
 def test_previous_writer_reports_no_paid_order_as_unpaid(devnet, key, payment, proxy, is_cancelled):
     store, client = MemoryStore(), qp.Client(devnet.network, [proxy.url])
-    proxy.intercept = lambda *_: None
     with qp.Wallet(client, key, connect_store(store), origin="generated") as stale:
         stale.cancel_payments([payment.key])
+        proxy.intercept = lambda *_: None
         with qp.Wallet(devnet.client, key, connect_store(store)) as current:
             current.pay(payment, TIMEOUT_S)
         with expect_error("in_use"):

@@ -278,7 +278,7 @@ def test_unsigned_payment_ends_at_its_timeout(devnet, open_wallet, payment, prox
     proxy.intercept = lambda *_: None
     with open_wallet(urls=[proxy.url]) as wallet:
         wait_until(lambda: wallet.get_progress().obstacle)
-        with pytest.raises(qp.WalletError, match=r"^not_sent: .* unreachable"):
+        with pytest.raises(qp.WalletError, match=r"^unavailable: .* unreachable"):
             wallet.pay(replace(payment, amount=500), timeout_s=0.01)
         assert wallet.get_progress().unfinished_count == 0
     with open_wallet() as wallet:

@@ -41,6 +41,7 @@ export class GatewayError extends QuorumPayError {
 }
 
 export type WalletErrorCode =
+  | "account_locked"
   | "already_signed"
   | "blocked"
   | "cancelled"
@@ -59,6 +60,7 @@ export type WalletErrorCode =
   | "signer_failed"
   | "stopped"
   | "timeout"
+  | "unavailable"
   | "wrong_store";
 
 /** A failed wallet operation. */

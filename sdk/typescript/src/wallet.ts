@@ -116,7 +116,8 @@ export class Wallet {
 
   /**
    * Makes `payment` unless its key is used, and returns its receipt once it is final. A new payment
-   * that is still unsigned after `timeoutMs` is dropped, with the code `not_sent`.
+   * that is still unsigned after `timeoutMs` is dropped, with the code `not_sent`. The code is
+   * `unavailable` if the wallet could not check for a newer copy of its store.
    */
   async pay(payment: Payment, { timeoutMs }: WaitOptions = {}): Promise<Receipt> {
     const receipt = new Deferred<Receipt>();
@@ -142,7 +143,8 @@ export class Wallet {
   /**
    * Drops these payments and frees their keys, or throws `already_signed` and drops none. After
    * dropping one that an unknown transfer may have made, it throws `indeterminate`. So it does for
-   * an unused key that another copy of the wallet may have paid.
+   * an unused key that another copy of the wallet may have paid. Without a quorum it throws
+   * `unavailable`, and completes the cancellation later.
    */
   cancelPayments(keys: readonly string[]): Promise<void> {
     return this.sendKeys("cancel_payments", keys);

@@ -316,7 +316,7 @@ test("unsigned payment ends at its timeout", async (context) => {
   const first = await openWallet();
   await waitUntil(async () => (await first.getProgress()).obstacle !== undefined);
   await assert.rejects(first.pay({ ...payment, amount: 500n }, { timeoutMs: 10 }), {
-    code: "not_sent",
+    code: "unavailable",
     message: /unreachable/,
   });
   assert.equal((await first.getProgress()).unfinishedCount, 0);

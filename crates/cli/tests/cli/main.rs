@@ -15,6 +15,7 @@ mod guides;
 mod history;
 mod indexer;
 mod key_files;
+mod locked_account;
 mod network;
 mod opening_fee;
 mod operations;

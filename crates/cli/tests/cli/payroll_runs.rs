@@ -180,7 +180,7 @@ fn payroll_behind_an_unfinished_payment_is_not_sent() {
     let command = prepare_payroll(&shell, &[(&ana, "100,May")], "may");
     let output = shell.build_command(&format!("{command} --timeout 1")).output().unwrap();
     shell.signal_processes("validator", Signal::CONT);
-    assert_eq!(output.status.code(), Some(14), "{output:?}");
+    assert_eq!(output.status.code(), Some(7), "{output:?}");
     assert_eq!(shell.run_command(&command)["paid"]["row_count"], 1);
 }
 

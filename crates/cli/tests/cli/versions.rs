@@ -27,9 +27,8 @@ async fn status_and_wallet_commands_name_the_version_mismatch() {
         "pay --to {} --amount 1",
         test.network.format_address(&TestNetwork::derive_address(1))
     );
-    for (exit_code, command) in [(7, "balance"), (7, "restore"), (14, &pay)] {
-        let error =
-            shell.expect_error(exit_code, &format!("wallet {command} {options} --timeout 1"));
+    for command in ["balance", "restore", &pay] {
+        let error = shell.expect_error(7, &format!("wallet {command} {options} --timeout 1"));
         assert!(error.contains("servers speak another protocol version"), "{error}");
     }
 }

@@ -221,8 +221,8 @@ fn payment_that_timed_out_unsigned_is_not_made_later() {
         shell.create_wallet("bob")
     );
     shell.signal_processes("validator", Signal::STOP);
-    let message = shell.expect_error(14, &format!("{pay} --amount 500 --timeout 1"));
-    assert!(message.contains("will not be made"), "{message}");
+    let message = shell.expect_error(7, &format!("{pay} --amount 500 --timeout 1"));
+    assert!(message.contains("will not make it"), "{message}");
     shell.signal_processes("validator", Signal::CONT);
     shell.run_command(&format!(
         "wallet pay --wallet devnet/wallets/treasury --to {alice} --amount 1000"
@@ -687,14 +687,25 @@ fn backup_reports_no_paid_row_as_cancelled() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an offline backup cancels a paid row")]
-fn known_issue_offline_backup_cancels_a_paid_row() {
+fn offline_backup_does_not_report_a_paid_row_as_cancelled() {
     let shell = Shell::start_devnet();
     shell.create_funded_wallet("alice", 100);
-    let exit_code = cancel_in_backup(&shell, ("alice", "a"), false);
-    assert_eq!(shell.run_command("wallet pending --wallet backup")["unfinished"], json!([]));
-    assert!(matches!(exit_code, Some(0 | 9)), "exit_code = {exit_code:?}");
-    assert_eq!(exit_code, Some(9), "known issue: an offline backup cancels a paid row");
+    assert_eq!(cancel_in_backup(&shell, ("alice", "a"), false), Some(7));
+    let unfinished = &shell.run_command("wallet pending --wallet backup")["unfinished"];
+    assert_eq!(unfinished[0]["is_cancelling"], true);
+}
+
+#[test]
+fn next_command_completes_an_offline_cancellation() {
+    let mut shell = Shell::start_devnet();
+    let alice = shell.create_funded_wallet("alice", 100);
+    enqueue_payments(&shell, "alice", &alice, &["a"]);
+    shell.stop_devnet(Signal::TERM);
+    shell.expect_error(7, "wallet cancel --wallet alice a");
+    shell.run_devnet();
+    let report = shell.run_command("wallet resume --wallet alice");
+    assert!(report["resumed"][0]["reason"].as_str().unwrap().contains("was cancelled"), "{report}");
+    assert_eq!(report["next_sequence"], 0);
 }
 
 #[test]
@@ -820,12 +831,11 @@ fn final_payment_is_repeated_although_another_is_unfinished() {
     let repeat = shell.run_command(&format!("{pay} a --timeout 1"));
     assert_eq!(repeat["transfer_id"], expected["transfer_id"]);
     shell.expect_error(6, &format!("{pay} b --timeout 1"));
-    shell.expect_error(14, &format!("{pay} d --timeout 1"));
+    shell.expect_error(7, &format!("{pay} d --timeout 1"));
 }
 
 #[test]
-#[should_panic(expected = "known issue: an offline backup reports a paid key as not sent")]
-fn known_issue_offline_backup_reports_a_paid_key_as_not_sent() {
+fn offline_backup_does_not_report_a_paid_key_as_not_sent() {
     let shell = Shell::start_devnet();
     shell.create_funded_wallet("alice", 100);
     copy_wallet(&shell, "alice", "backup");
@@ -833,10 +843,9 @@ fn known_issue_offline_backup_reports_a_paid_key_as_not_sent() {
     let pay = format!("wallet pay --to {bob} --amount 1 --idempotency-key a --wallet");
     shell.run_command(&format!("{pay} alice"));
     shell.signal_processes("validator", Signal::STOP);
-    let output = shell.build_command(&format!("{pay} backup --timeout 1")).output().unwrap();
-    let exit_code = output.status.code();
-    assert!(matches!(exit_code, Some(9 | 14)), "{output:?}");
-    assert_eq!(exit_code, Some(9), "known issue: an offline backup reports a paid key as not sent");
+    shell.expect_error(7, &format!("{pay} backup --timeout 1"));
+    shell.signal_processes("validator", Signal::CONT);
+    shell.expect_error(9, &format!("{pay} backup"));
 }
 
 #[test]

@@ -243,7 +243,7 @@ impl WalletNode {
                     .add(Counter::DevicePayments, (self.device.is_some() && !*is_finished).into());
                 Counter::WalletPayments
             }
-            Err(WalletError::NotSent(_) | WalletError::UnfetchedTransfers(_)) => {
+            Err(WalletError::NotSent(_) | WalletError::Unavailable(_)) => {
                 let statuses = self.machine.enqueue(std::slice::from_ref(payment));
                 let is_unused = matches!(statuses.as_deref(), Ok([PaymentStatus::Absent]));
                 require!(is_unused, ExactlyOnce, "the unsent {:?} has {statuses:?}", payment.key);

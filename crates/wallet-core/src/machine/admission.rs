@@ -62,7 +62,7 @@ impl<S: Store> WalletMachine<S> {
         let (missing_transfer_count, mut keys) = (self.state.count_missing_transfers(), Vec::new());
         for payment @ Payment { key, output } in new_payments {
             if self.needs_restore() {
-                return Err(WalletError::NeedsRestore);
+                return Err(self.explain_error(WalletError::NeedsRestore));
             }
             if !self.confirmed_keys.contains(key)
                 && (missing_transfer_count > 0

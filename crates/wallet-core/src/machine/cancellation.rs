@@ -23,6 +23,11 @@ impl<S: Store> WalletMachine<S> {
         self.state.iter_failures().cloned().collect()
     }
 
+    /// Returns whether the payment with `key` is never signed, and awaits the end of its cancellation.
+    pub fn is_cancelling(&self, key: &IdempotencyKey) -> bool {
+        self.state.get_cancelling_keys().contains(key)
+    }
+
     /// Removes the payments with `keys` from [`Self::list_failed`].
     pub fn forget_failed(&mut self, keys: &[IdempotencyKey]) {
         keys.iter().for_each(|key| self.state.remove_failure(key));
@@ -32,7 +37,16 @@ impl<S: Store> WalletMachine<S> {
     /// [`Self::is_checking_copies`] is false, and before the next poll. It fails if a payment is signed.
     /// From the next commit on, the stored payments are never signed, even after a restart.
     pub fn prepare_cancellation(&mut self, keys: &[IdempotencyKey]) -> Result<(), WalletError> {
-        let stored_keys = self.select_unsigned_keys(&BTreeSet::from_iter(keys))?;
+        let mut stored_keys = self.select_unsigned_keys(&BTreeSet::from_iter(keys))?;
+        // The check may outlast a deadline, and the retry of an expired payment would be made.
+        if self.get_copy_status() == CopyStatus::Unchecked {
+            for key in keys {
+                if let Some(payment) = self.provisional.remove_payment(key) {
+                    self.state.push_payment(payment);
+                    stored_keys.insert(key);
+                }
+            }
+        }
         // A newer copy may also have used a key that this store lacks.
         if !stored_keys.is_empty() || (!keys.is_empty() && !self.is_newest_copy()) {
             self.start_copy_check();
@@ -41,13 +55,14 @@ impl<S: Store> WalletMachine<S> {
         Ok(())
     }
 
-    /// Completes the prepared cancellations whose check has ended, and that no caller has completed.
+    /// Completes the prepared cancellations whose check has ended, and that no caller has completed. It
+    /// repeats a check that got no answer.
     pub(super) fn finish_cancellations(&mut self) -> Result<(), WalletError> {
         if self.is_checking_copies() || self.state.get_cancelling_keys().is_empty() {
             return Ok(());
         }
         match self.cancel_payments(&Vec::from_iter(self.state.get_cancelling_keys().clone())) {
-            Err(WalletError::Indeterminate(_)) => Ok(()),
+            Err(WalletError::Indeterminate(_) | WalletError::CancellationUnconfirmed(_)) => Ok(()),
             result => result,
         }
     }
@@ -57,15 +72,20 @@ impl<S: Store> WalletMachine<S> {
     /// have made, by [`Self::get_copy_status`], ends as [`WalletError::Indeterminate`], which is then the
     /// result too. So it is for any key of a copy that is outdated, or may be by that status. Otherwise an
     /// unused key that a transfer of another copy may have paid gives [`WalletError::UnknownKey`].
+    ///
+    /// With [`CopyStatus::Unchecked`], it only prepares the cancellation, and fails with
+    /// [`WalletError::CancellationUnconfirmed`].
     pub fn cancel_payments(&mut self, keys: &[IdempotencyKey]) -> Result<(), WalletError> {
+        if self.get_copy_status() == CopyStatus::Unchecked && !keys.is_empty() {
+            self.prepare_cancellation(keys)?;
+            return Err(WalletError::CancellationUnconfirmed(self.get_obstacle()));
+        }
         let keys = BTreeSet::from_iter(keys);
         let (durable, status) = (self.select_unsigned_keys(&keys)?, self.get_copy_status());
-        let indeterminate_count = self.state.restrictions.blocked_count.max(match status {
-            CopyStatus::UnknownTransfer => usize::MAX,
-            // A wallet without a device number must also cancel with validators of 0.3.0, which have no proposals.
-            CopyStatus::ProposalsUnread if self.is_device() => self.state.get_loaded_count(),
-            CopyStatus::Unchecked | CopyStatus::ProposalsUnread | CopyStatus::Verified => 0,
-        });
+        let indeterminate_count = match status {
+            CopyStatus::Verified => self.state.restrictions.blocked_count,
+            _ => usize::MAX,
+        };
         let stored =
             self.iter_unfinished().enumerate().filter(|(_, each)| durable.contains(&each.key));
         let mut dropped =

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use quorumpay_driver::Failure;
 use quorumpay_protocol::{
-    Amount, Sequence,
+    Amount, Sequence, Transfer,
     proposal::{AcceptorReport, Ballot, Proposal, ProposalTerms},
 };
 use rand::Rng;
@@ -21,13 +21,11 @@ const MAX_ATTEMPTS: u32 = 4;
 const RETRY_TIMEOUT: Duration = Duration::from_secs(18);
 
 /// What a wallet has learned about other copies of its store since its opening.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum CopyStatus {
-    /// No quorum has answered.
+    /// No quorum has shown its certificates, locks and proposals.
     #[default]
     Unchecked,
-    /// Like [`Self::Verified`], but the wallet has not read the proposals. For a device, only a check sets it.
-    ProposalsUnread,
     /// A certificate, lock or proposal is another copy's, or may be.
     UnknownTransfer,
     /// A quorum holds no certificate, lock or proposal of another copy.
@@ -123,8 +121,16 @@ impl<S: Store> WalletMachine<S> {
         self.copy_check.pending_sequence = is_pending.then_some(self.state.header.next_sequence);
         if balance == Amount::ZERO || (is_pending && self.state.get_proposal().is_some()) {
             self.copy_check.status = CopyStatus::Verified;
-        } else if !self.is_device() || self.is_checking_copies() {
-            self.copy_check.status = self.copy_check.status.max(CopyStatus::ProposalsUnread);
+        }
+    }
+
+    /// Takes the certified `transfer` of the next slot. If the wallet has built it since its opening, no
+    /// earlier copy has got past that slot.
+    pub(super) fn record_certified_transfer(&mut self, transfer: &Transfer) {
+        if self.state.get_open_transfer() == Some(transfer)
+            && self.count_payments(transfer) > self.state.get_loaded_count()
+        {
+            self.copy_check.status = CopyStatus::Verified;
         }
     }
 

@@ -10,8 +10,11 @@ use quorumpay_protocol::{
     proposal::{AcceptorReport, Proposal},
 };
 
-use super::{StateQuery, StateReply};
-use crate::{IdempotencyKey, MAX_FETCHED_CERTIFICATES, Receipt, RequestError, WalletError};
+use super::{Conflict, CopyStatus, StateQuery, StateReply};
+use crate::{
+    IdempotencyKey, MAX_FETCHED_CERTIFICATES, Receipt, RequestError, WalletError,
+    error::describe_lock,
+};
 
 /// Network I/O for the caller to perform. At most one action is in flight, and each gets one
 /// [`ActionResult`] of the same name, after a timeout if necessary.
@@ -144,6 +147,8 @@ pub enum Obstacle {
     UnansweredProposal(String),
     #[error("another device of the account is paying")]
     CompetingDevice,
+    #[error("{}", describe_lock(.0))]
+    AccountLocked(Box<Conflict>),
 }
 
 /// A summary of a wallet's state.
@@ -166,11 +171,19 @@ pub struct Progress {
     pub is_state_queried: bool,
     /// Whether the wallet has yet to fetch a transfer from before its opening, which may be a newer copy's.
     pub has_unfetched_transfers: bool,
+    pub copy_status: CopyStatus,
+    /// The conflict that has locked the account. Only a restore checks it again.
+    pub account_lock: Option<Conflict>,
     pub restore: RestoreState,
     pub obstacle: Option<Obstacle>,
 }
 
 impl Progress {
+    /// Returns the error of a wallet that signs nothing until it is restored.
+    pub fn get_restore_error(&self) -> WalletError {
+        WalletError::NeedsRestore.with_account_lock(self.account_lock.as_ref())
+    }
+
     /// Divides the missing sequences into ascending batches of [`MAX_FETCHED_CERTIFICATES`].
     pub fn into_missing_batches(self) -> impl Iterator<Item = Vec<u64>> {
         let mut sequences = self.missing_sequences.into_iter().flatten();

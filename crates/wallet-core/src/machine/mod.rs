@@ -11,6 +11,7 @@
 //!   it does not know. Such a transfer proves that this is an outdated copy, which signs nothing
 //!   more until it is restored.
 
+mod account_lock;
 mod admission;
 mod agreement;
 #[cfg(feature = "benchmark")]
@@ -18,6 +19,7 @@ pub mod benchmark;
 mod cancellation;
 mod copy_check;
 mod devices;
+mod funds;
 mod interface;
 mod invalid_recipients;
 mod key_tag;
@@ -38,9 +40,13 @@ use std::{
     time::Duration,
 };
 
+use account_lock::ConflictCheck;
+pub use account_lock::{Conflict, LockStatus};
 use agreement::Agreement;
 use copy_check::CopyCheck;
 pub use copy_check::CopyStatus;
+pub use funds::CREDIT_TIMEOUT;
+use funds::CreditWait;
 pub use interface::{
     Action, ActionResult, Effects, Obstacle, Progress, RestorePolicy, RestoreState,
 };
@@ -126,6 +132,8 @@ pub struct WalletMachine<S> {
     action_start_time: Duration,
     needs_state_query: bool,
     copy_check: CopyCheck,
+    conflict_check: ConflictCheck,
+    credit_wait: Option<CreditWait>,
     /// Whether a state query has found no lock since the last poll.
     is_slot_unlocked: bool,
     requested_device: Option<u8>,
@@ -186,6 +194,8 @@ impl<S: Store> WalletMachine<S> {
             action_start_time: Duration::ZERO,
             needs_state_query: true,
             copy_check: CopyCheck::default(),
+            conflict_check: ConflictCheck::default(),
+            credit_wait: None,
             is_slot_unlocked: false,
             requested_device: None,
             is_exclusive: false,
@@ -257,6 +267,8 @@ impl<S: Store> WalletMachine<S> {
             undelivered_slots: self.list_undelivered_slots(),
             is_state_queried: !self.needs_state_query && !is_querying_state,
             has_unfetched_transfers: self.has_unfetched_transfers(),
+            copy_status: self.get_copy_status(),
+            account_lock: self.get_account_lock().cloned(),
             restore: self.restore,
             obstacle: self.get_obstacle(),
         }
@@ -264,6 +276,9 @@ impl<S: Store> WalletMachine<S> {
 
     /// Prefers a cause that the user must remove to that of the last failure.
     fn get_obstacle(&self) -> Option<Obstacle> {
+        if let Some(conflict) = self.get_account_lock().filter(|_| self.restore.is_stopped()) {
+            return Some(Obstacle::AccountLocked(conflict.clone().into()));
+        }
         if self.needs_restore() && self.get_unfinished_count() > 0 {
             return Some(Obstacle::NeedsRestore);
         }
@@ -344,11 +359,7 @@ impl<S: Store> WalletMachine<S> {
     /// Chooses the next action, commits all changes, and only then returns the outputs. After an
     /// error, the caller drops the machine and opens the store again.
     pub fn poll(&mut self, now: Duration) -> Result<Effects, WalletError> {
-        while let Some(payment) = self.provisional.pop_expired(now) {
-            let error =
-                WalletError::new_expired(self.get_obstacle(), self.has_unfetched_transfers());
-            self.results.push((payment.key, Err(error)));
-        }
+        self.end_expired_payments(now);
         self.finish_cancellations()?;
         self.refresh_pauses(now);
         self.refresh_agreement();
@@ -364,7 +375,9 @@ impl<S: Store> WalletMachine<S> {
         }
         self.is_slot_unlocked = false;
         self.commit_changes()?;
-        Ok(Effects { action, results: std::mem::take(&mut self.results) })
+        let results = (std::mem::take(&mut self.results).into_iter())
+            .map(|(key, result)| (key, result.map_err(|error| self.explain_error(error))));
+        Ok(Effects { action, results: results.collect() })
     }
 
     /// Returns the time at which [`Self::poll`] will have an effect without further input.
@@ -472,6 +485,10 @@ impl<S: Store> WalletMachine<S> {
         }
         if self.is_transfer_unconfirmed() {
             return Ok(self.start_state_query());
+        }
+        if let Some(signed) = self.take_contested_transfer() {
+            self.in_flight = Some(InFlight::Submit);
+            return Ok(Action::Submit(signed));
         }
         if self.state.get_pending().is_none() && !self.needs_state_query {
             self.refuse_invalid_recipients();

@@ -26,6 +26,10 @@ impl ProvisionalQueue {
         Some(&self.payments[self.numbers.get(key)?].0)
     }
 
+    pub fn get_first_number(&self) -> Option<u64> {
+        self.payments.keys().next().copied()
+    }
+
     pub fn get_next_number(&self) -> u64 {
         self.next_number
     }
@@ -53,8 +57,10 @@ impl ProvisionalQueue {
         self.remove_number(predicate(number, payment).then_some(number)?)
     }
 
-    pub fn pop_expired(&mut self, now: Duration) -> Option<Payment> {
-        self.remove_number(self.deadlines.first().filter(|(deadline, _)| *deadline <= now)?.1)
+    /// Removes a payment whose deadline has passed, and returns it with its number.
+    pub fn pop_expired(&mut self, now: Duration) -> Option<(u64, Payment)> {
+        let number = self.deadlines.first().filter(|(deadline, _)| *deadline <= now)?.1;
+        Some((number, self.remove_number(number)?))
     }
 
     pub fn remove_payment(&mut self, key: &IdempotencyKey) -> Option<Payment> {

@@ -34,6 +34,7 @@ impl<S: Store> WalletMachine<S> {
         let is_ballot = self.is_device()
             && matches!(self.in_flight, Some(InFlight::Propose { .. } | InFlight::Sign { .. }));
         self.retry_shed_proposal(&result);
+        self.record_contested_result(&result);
         let result = match (self.in_flight.take(), result) {
             (Some(InFlight::Propose { proposal, awaits_all }), ActionResult::Propose(report)) => {
                 self.handle_acceptor_report(proposal, awaits_all, report)
@@ -253,6 +254,9 @@ impl<S: Store> WalletMachine<S> {
             return Ok(());
         }
         self.drop_refused_transfers(&mut verified);
+        if self.handle_conflict(&verified) {
+            return Ok(());
+        }
         self.adopt_unknown_transfer(&verified.transfers);
         self.convert_unproposed_transfer(&verified);
         // The balance is unknown until the slot is closed.
@@ -280,7 +284,7 @@ impl<S: Store> WalletMachine<S> {
         let balance = balances[max_faulty].max(self.state.header.proven_balance);
         self.state.header.proven_balance = balance;
         if !is_cancelling {
-            self.refuse_unfunded_payments(balance, queue_ends);
+            self.refuse_unfunded_payments(now, balance, queue_ends);
         }
         self.failure_count = 0;
         if !self.is_retrying_ballot() {
@@ -332,33 +336,12 @@ impl<S: Store> WalletMachine<S> {
         }
     }
 
-    /// Refuses the leading payments that exceed `balance` with their fee. A payment that arrived
-    /// during the state query may rely on a later credit, so it waits for the next one.
-    fn refuse_unfunded_payments(&mut self, balance: Amount, queue_ends: QueueEnds) {
-        while !self.is_queue_blocked() && self.state.get_proposal().is_none() {
-            let opening_fee = self.get_next_opening_fee();
-            let is_unfunded =
-                |payment: &Payment| Some(payment.output.amount) > balance.checked_sub(opening_fee);
-            let is_earlier = self.state.get_queue_numbers().start < queue_ends.durable;
-            let is_stored = !self.state.get_queue().is_empty();
-            let refused = match self.state.get_queue().front() {
-                Some(first) if is_earlier && is_unfunded(first) => self.state.pop_payment(None),
-                Some(_) => None,
-                None => self.provisional.pop_first_if(|number, first| {
-                    number < queue_ends.provisional && is_unfunded(first)
-                }),
-            };
-            let Some(payment) = refused else { return };
-            let cause = FailureCause::InsufficientFunds { opening_fee, balance };
-            self.fail_payment(payment, cause, is_stored);
-        }
-    }
-
     /// Takes a verified certificate of this account for the next slot or a later one.
     fn close_slot(&mut self, now: Duration, transfer_id: TransferId, certificate: Certificate) {
         let certificate = Arc::new(certificate);
         let transfer = &certificate.transfer;
         let is_from_other_device = self.is_from_other_device(transfer);
+        self.record_certified_transfer(transfer);
         if self.is_from_other_copy(transfer) {
             self.release_superseded_payments();
             self.mark_outdated();
@@ -435,12 +418,18 @@ impl<S: Store> WalletMachine<S> {
         refused.into_iter().for_each(|payment| self.fail_payment(payment, cause.clone(), true));
     }
 
-    /// Removes unsigned payments. That renumbers the later ones, also for a state query in flight.
+    /// Removes unsigned payments. That renumbers the later ones, also for a state query in flight and the
+    /// wait for a credit.
     pub(super) fn remove_stored_payments(&mut self, is_removed: impl Fn(&Payment) -> bool) {
         let previous_end = self.state.get_queue_numbers().end;
         self.state.remove_payments(is_removed);
-        if let Some(InFlight::QueryState { queue_ends, .. }) = &mut self.in_flight {
-            let removed_count = previous_end - self.state.get_queue_numbers().end;
+        let removed_count = previous_end - self.state.get_queue_numbers().end;
+        let queried_ends = match &mut self.in_flight {
+            Some(InFlight::QueryState { queue_ends, .. }) => Some(queue_ends),
+            _ => None,
+        };
+        let waiting_ends = self.credit_wait.as_mut().map(|wait| &mut wait.queue_ends);
+        for queue_ends in queried_ends.into_iter().chain(waiting_ends) {
             queue_ends.durable = queue_ends.durable.saturating_sub(removed_count);
         }
     }

@@ -13,6 +13,8 @@ use quorumpay_protocol::{
     message::{ReadReply, ReadRequest, SlotState, SlotStatus},
 };
 
+use super::{ActionResult, LockStatus};
+
 /// Queries to send to every validator.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StateQuery {
@@ -41,6 +43,8 @@ pub(super) struct VerifiedAccountState {
     pub certificates: BTreeMap<Sequence, (TransferId, Certificate)>,
     /// The distinct, validly signed transfers for the slot, the one with the most locks first.
     pub transfers: Vec<SignedTransfer>,
+    /// How many validators have reported a lock on each of `transfers`. It is empty for a gateway's replies.
+    pub lock_counts: Vec<usize>,
     /// Validators that are at the slot or before it.
     pub reply_count: usize,
     /// The signed balance of each validator that is exactly at the slot, descending.
@@ -51,6 +55,8 @@ pub(super) struct VerifiedAccountState {
     pub disclosed_count: usize,
     /// Validators that are at the slot and have no lock.
     pub unlocked_count: usize,
+    /// Validators that are at the slot and have a lock or an equivocation proof.
+    pub locked_count: usize,
     /// Validators that have signed a read, at any sequence.
     pub read_count: usize,
 }
@@ -79,6 +85,18 @@ impl StateQuery {
         (sequence >= self.slot.sequence).then_some(Slot { sequence, ..self.slot })
     }
 
+    /// Returns what the `result` of this query shows about a locked account.
+    pub fn verify_lock_status(&self, network: &Network, result: ActionResult) -> LockStatus {
+        let verified = match result {
+            ActionResult::QueryState(replies) => self.verify_replies(network, replies),
+            ActionResult::QueryGateway { reads, report } => {
+                self.verify_gateway_replies(network, reads, report)
+            }
+            _ => VerifiedAccountState::default(),
+        };
+        verified.get_lock_status(network)
+    }
+
     pub(super) fn verify_replies(
         &self,
         network: &Network,
@@ -100,6 +118,7 @@ impl StateQuery {
                 verified.read_count += 1;
                 verified.unlocked_count +=
                     usize::from(SlotState::from(&status) == SlotState::Unlocked);
+                verified.locked_count += usize::from(SlotState::from(&status) == SlotState::Locked);
                 if account.next_sequence <= self.slot.sequence && status != SlotStatus::Applied {
                     verified.reply_count += 1;
                     if account.next_sequence == self.slot.sequence {
@@ -111,10 +130,11 @@ impl StateQuery {
         }
         evidence.transfers.sort_by_cached_key(|known| {
             (
-                Reverse(known.lock_count + known.proof_count),
+                Reverse((known.lock_count, known.proof_count)),
                 known.signed.transfer.compute_id(network.get_id()),
             )
         });
+        verified.lock_counts = evidence.transfers.iter().map(|known| known.lock_count).collect();
         verified.transfers = evidence.transfers.into_iter().map(|known| known.signed).collect();
         verified.balances.sort_by_key(|balance| Reverse(*balance));
         verified.signed_sequence = select_signed_sequence(network, sequences);
@@ -130,8 +150,9 @@ impl StateQuery {
     ) -> VerifiedAccountState {
         remove_forged_reads(network, &self.read, &mut reads);
         let report = verify_slot_report(network, self.slot, self.read.nonce, report);
-        let unlocked_count =
-            report.states.iter().filter(|state| state.body == SlotState::Unlocked).count();
+        let count_states = |state| report.states.iter().filter(|each| each.body == state).count();
+        let [unlocked_count, locked_count] =
+            [SlotState::Unlocked, SlotState::Locked].map(count_states);
         let accounts = reads.iter().map(|read| read.body.accounts[0]);
         let at_slot =
             accounts.clone().filter(|account| account.next_sequence == self.slot.sequence);
@@ -142,10 +163,12 @@ impl StateQuery {
             certificates: BTreeMap::new(),
             reply_count: unlocked_count + usize::from(report.gap_count),
             transfers: report.transfers,
+            lock_counts: Vec::new(),
             balances,
             signed_sequence: select_signed_sequence(network, sequences),
             disclosed_count: unlocked_count,
             unlocked_count,
+            locked_count,
             read_count: reads.len(),
         }
     }

@@ -91,7 +91,7 @@ fn payment_is_not_sent_while_too_few_validators_answer_proposals() {
         .enqueue_with_deadline(&build_payment("a", 1), model.now + Duration::from_secs(1))
         .unwrap();
     let results = model.run_actions(&mut device, 100).unwrap();
-    assert!(matches!(results[..], [(_, Err(WalletError::NotSent(Some(_))))]), "{results:?}");
+    assert!(matches!(results[..], [(_, Err(WalletError::Unavailable(Some(_))))]), "{results:?}");
     assert!(model.sent.is_empty());
 }
 
@@ -319,6 +319,7 @@ fn payment_that_arrives_during_the_first_phase_is_not_proposed_without_its_fee()
     for is_replacement in [false, true] {
         let mut model = start_with_allowances(1, &[100, 1]);
         let mut device = open_device_without_fee();
+        model.check_copies(&mut device);
         let first = build_payment("a", 1);
         device.enqueue(std::slice::from_ref(&first)).unwrap();
         let first_phase = loop {

@@ -17,6 +17,7 @@ fn cancel_keys(machine: &mut WalletMachine<MemoryStore>, keys: &[&str]) -> Resul
 fn only_unsigned_payments_are_cancelled_and_their_keys_are_free_after_a_restart() {
     let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
     let mut machine = model.open_machine(store.clone()).unwrap();
+    model.check_copies(&mut machine);
     model.sign_payments(&mut machine, &[build_payment("signed", 1)]);
     machine.enqueue(&["a", "b", "c"].map(|key| build_payment(key, 1))).unwrap();
     machine.enqueue_with_deadline(&build_payment("d", 1), Duration::MAX).unwrap();
@@ -43,6 +44,7 @@ fn only_unsigned_payments_are_cancelled_and_their_keys_are_free_after_a_restart(
 fn cancellation_exposes_no_later_payment_to_an_old_balance() {
     let mut model = Model::new(100);
     let mut machine = model.open_machine(create_store(KeyOrigin::Generated)).unwrap();
+    model.check_copies(&mut machine);
     machine.enqueue(&[build_payment("cancelled", 500)]).unwrap();
     let old_replies = model.perform_action(machine.poll(model.now).unwrap().action.unwrap());
     model.credit_wallet(1000);
@@ -72,12 +74,12 @@ fn fail_action(_: &mut Model, _: Action) -> ActionResult {
     ActionResult::Failed(RequestError::new("unreachable", "the gateway is down"))
 }
 
-/// Runs the check for a newer copy with `perform_action`, and returns whether "a" is then reported as cancelled.
-fn cancel_after_check(
+/// Runs the check for a newer copy with `perform_action`, and returns the result of cancelling "a".
+fn run_cancellation(
     model: &mut Model,
     machine: &mut Machine,
     mut perform_action: impl FnMut(&mut Model, Action) -> ActionResult,
-) -> bool {
+) -> Result<(), WalletError> {
     machine.prepare_cancellation(&["a".parse().unwrap()]).unwrap();
     let certified_count = model.certified.len();
     while let Some(action) = machine.poll_copy_check(model.now).unwrap() {
@@ -85,20 +87,51 @@ fn cancel_after_check(
     }
     assert_eq!(model.certified.len(), certified_count);
     let result = cancel_keys(machine, &["a"]);
+    machine.commit_changes().unwrap();
+    result
+}
+
+/// Asserts that the cancellation of "a" ends, and returns whether "a" is reported as cancelled.
+fn cancel_after_check(
+    model: &mut Model,
+    machine: &mut Machine,
+    perform_action: impl FnMut(&mut Model, Action) -> ActionResult,
+) -> bool {
+    let result = run_cancellation(model, machine, perform_action);
     assert!(
         matches!(result, Ok(()) | Err(WalletError::Indeterminate(_) | WalletError::UnknownKey(_))),
         "{result:?}"
     );
     assert!(machine.iter_unfinished().all(|payment| payment.key.as_str() != "a"));
-    machine.commit_changes().unwrap();
     result.is_ok()
+}
+
+/// Asserts that the cancellation of "a" gets no answer with `perform_action`, and holds its key.
+fn assert_unconfirmed(
+    model: &mut Model,
+    machine: &mut Machine,
+    perform_action: impl FnMut(&mut Model, Action) -> ActionResult,
+) {
+    let result = run_cancellation(model, machine, perform_action);
+    assert!(matches!(result, Err(WalletError::CancellationUnconfirmed(Some(_)))), "{result:?}");
+    assert!(machine.is_cancelling(&"a".parse().unwrap()));
+    assert_eq!(machine.enqueue(&[build_payment("a", 1)]).unwrap(), [PaymentStatus::Unfinished]);
+}
+
+fn drop_proposal(model: &mut Model, action: Action) -> ActionResult {
+    match action {
+        Action::Propose { .. } => fail_action(model, action),
+        action => model.perform_action(action),
+    }
 }
 
 /// Cancels "a" just after the opening, and asserts that a repeat after a restart has the same result.
 fn cancel_after_opening(model: &mut Model, store: MemoryStore) -> bool {
-    let mut machine = model.open_machine(store.clone()).unwrap();
-    let is_cancelled = cancel_after_check(model, &mut machine, Model::perform_action);
-    assert_eq!(cancel_keys(&mut model.open_machine(store).unwrap(), &["a"]).is_ok(), is_cancelled);
+    let [is_cancelled, is_repeated] = [store.clone(), store].map(|store| {
+        let mut machine = model.open_machine(store).unwrap();
+        cancel_after_check(model, &mut machine, Model::perform_action)
+    });
+    assert_eq!(is_repeated, is_cancelled);
     is_cancelled
 }
 
@@ -222,58 +255,68 @@ fn failures_before_a_cancellation_do_not_end_its_check() {
 }
 
 #[test]
-fn only_copy_cancels_offline_before_and_after_a_restart() {
-    for is_device in [false, true] {
-        let mut model = Model::new(100);
-        let (original, store) = back_up_payment(&mut model, is_device, false);
-        for mut machine in [original, model.open_machine(store).unwrap()] {
-            assert!(cancel_after_check(&mut model, &mut machine, fail_action));
-            assert!(machine.list_failed().is_empty());
-            model.run_machine(&mut machine);
-            assert!(model.sent.is_empty());
+fn offline_cancellation_pays_nothing_and_ends_once_a_quorum_answers() {
+    for index in 0..16 {
+        let [is_paid, is_exclusive, is_reopened, is_stored] =
+            [1, 2, 4, 8].map(|flag| index & flag != 0);
+        let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+        let open_machine = |model: &Model, store| match is_exclusive {
+            true => model.open_exclusive(store),
+            false => model.open_machine(store).unwrap(),
+        };
+        if is_paid {
+            let mut newer = open_machine(&model, store.copy_contents());
+            pay_key(&mut model, &mut newer, "a").unwrap();
         }
+        let (mut machine, payment) = (open_machine(&model, store.clone()), build_payment("a", 1));
+        match is_stored {
+            true => drop(machine.enqueue(&[payment]).unwrap()),
+            false => drop(machine.enqueue_with_deadline(&payment, model.now).unwrap()),
+        }
+        assert_unconfirmed(&mut model, &mut machine, fail_action);
+        if is_reopened {
+            machine = open_machine(&model, store);
+        }
+        model.set_down_count(VALIDATOR_COUNT);
+        assert!(model.run_machine(&mut machine).is_empty());
+        model.set_down_count(0);
+        let results = model.run_machine(&mut machine);
+        match is_paid {
+            true => assert!(matches!(results[..], [(_, Err(WalletError::Indeterminate(_)))])),
+            false => assert!(matches!(results[..], [(_, Err(WalletError::Cancelled(_)))])),
+        }
+        assert_eq!([model.sent.len(), machine.list_failed().len()], [usize::from(is_paid); 2]);
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue: an offline backup cancels a stored payment")]
-fn known_issue_offline_backup_cancels_a_payment_of_an_earlier_opening() {
-    let mut model = Model::new(100);
-    let (mut newer, store) = back_up_payment(&mut model, false, false);
-    model.run_machine(&mut newer);
-    assert_eq!(model.get_paid_memos(), ["a"]);
-    let mut backup = model.open_machine(store).unwrap();
-    assert!(
-        !cancel_after_check(&mut model, &mut backup, fail_action),
-        "known issue: an offline backup cancels a stored payment"
-    );
+fn wallet_that_has_paid_since_its_opening_has_definite_results_offline() {
+    for is_exclusive in [false, true] {
+        let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+        let mut machine = model.open_machine(store).unwrap();
+        if is_exclusive {
+            machine.set_exclusive();
+        }
+        pay_key(&mut model, &mut machine, "first").unwrap();
+        machine.enqueue_with_deadline(&build_payment("b", 1), model.now).unwrap();
+        let results = machine.poll(model.now).unwrap().results;
+        assert!(matches!(results[..], [(_, Err(WalletError::NotSent(_)))]), "{results:?}");
+        machine.enqueue(&[build_payment("a", 1)]).unwrap();
+        assert!(cancel_after_check(&mut model, &mut machine, fail_action));
+    }
 }
 
 #[test]
-fn numbered_backup_that_cannot_read_proposals_reports_indeterminate() {
+fn certificate_of_a_stored_transfer_is_no_evidence() {
     let mut model = Model::new(100);
-    let (mut newer, store) = back_up_payment(&mut model, true, false);
-    model.propose_payment(&mut newer, &build_payment("a", 1), 0..VALIDATOR_COUNT);
-    let mut backup = model.open_machine(store).unwrap();
-    assert!(!cancel_after_check(&mut model, &mut backup, |model, action| match action {
-        Action::Propose { .. } => fail_action(model, action),
-        action => model.perform_action(action),
-    }));
-    assert_eq!(backup.list_failed().len(), 1);
-}
-
-#[test]
-#[should_panic(expected = "known issue: an offline backup cancels a repeated payment")]
-fn known_issue_offline_backup_cancels_a_paid_order_that_it_has_just_stored() {
-    let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
-    let mut backup = model.open_machine(store.copy_contents()).unwrap();
-    let mut newer = model.open_machine(store).unwrap();
-    pay_key(&mut model, &mut newer, "a").unwrap();
-    backup.enqueue(&[build_payment("a", 1)]).unwrap();
-    assert!(
-        !cancel_after_check(&mut model, &mut backup, fail_action),
-        "known issue: an offline backup cancels a repeated payment"
-    );
+    let (mut newer, backup) = back_up_payment(&mut model, false, true);
+    while model.certified.is_empty() {
+        model.run_actions(&mut newer, 1).unwrap();
+    }
+    let mut machine = model.open_machine(backup).unwrap();
+    model.run_actions(&mut machine, 1).unwrap();
+    assert_eq!(machine.get_progress().next_sequence.0, 1);
+    assert_unconfirmed(&mut model, &mut machine, fail_action);
 }
 
 #[test]
@@ -339,15 +382,17 @@ fn backup_behind_its_own_pruned_transfer_cancels_no_payment_that_is_locked_in_th
 
 #[test]
 fn backup_cancels_no_proposed_payment_whether_or_not_its_proposal_query_is_dropped() {
-    for drops_proposals in [false, true] {
+    for (is_device, is_exclusive) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut model = Model::new(100);
-        let (mut newer, backup) = back_up_payment(&mut model, false, false);
+        let (mut newer, backup) = back_up_payment(&mut model, is_device, false);
         model.propose_payment(&mut newer, &build_payment("a", 1), 0..VALIDATOR_COUNT);
         let mut machine = model.open_machine(backup).unwrap();
-        assert!(!cancel_after_check(&mut model, &mut machine, |model, action| match action {
-            Action::Propose { .. } if drops_proposals => fail_action(model, action),
-            action => model.perform_action(action),
-        }));
+        if is_exclusive {
+            machine.set_exclusive();
+        }
+        assert_unconfirmed(&mut model, &mut machine, drop_proposal);
+        assert!(!cancel_after_check(&mut model, &mut machine, Model::perform_action));
+        assert_eq!(machine.list_failed().len(), 1);
     }
 }
 
@@ -440,7 +485,7 @@ fn device_whose_proposal_lost_its_slot_does_not_report_not_sent() {
     let deadline = model.now + Duration::from_secs(5);
     machine.enqueue_with_deadline(&build_payment("a", 1), deadline).unwrap();
     let results = model.run_machine(&mut machine);
-    assert!(matches!(results[..], [(_, Err(WalletError::UnfetchedTransfers(_)))]), "{results:?}");
+    assert!(matches!(results[..], [(_, Err(WalletError::Unavailable(_)))]), "{results:?}");
 }
 
 #[test]
@@ -537,7 +582,7 @@ fn wallet_whose_signed_transfer_lost_its_slot_does_not_report_not_sent() {
         };
         machine.handle_result(model.now, result);
     }
-    assert!(matches!(results[..], [(_, Err(WalletError::UnfetchedTransfers(_)))]), "{results:?}");
+    assert!(matches!(results[..], [(_, Err(WalletError::Unavailable(_)))]), "{results:?}");
 }
 
 #[test]
@@ -570,11 +615,10 @@ fn wallet_with_a_signed_transfer_cancels_and_queries_again_before_its_submission
         model.set_down_count(0);
         let mut machine = model.open_exclusive(store);
         machine.enqueue(&[build_payment("a", 1)]).unwrap();
-        assert!(cancel_after_check(&mut model, &mut machine, |model, action| match action {
-            Action::Propose { .. } if drops_proposals => fail_action(model, action),
-            action => model.perform_action(action),
-        }));
-        assert_eq!(machine.get_copy_status() == CopyStatus::Verified, !drops_proposals);
+        if drops_proposals {
+            assert_unconfirmed(&mut model, &mut machine, drop_proposal);
+        }
+        assert!(cancel_after_check(&mut model, &mut machine, Model::perform_action));
         model.now = model.now.max(machine.get_next_timeout().unwrap());
         let action = machine.poll(model.now).unwrap().action.unwrap();
         assert!(matches!(action, Action::QueryState(_)), "{action:?}");

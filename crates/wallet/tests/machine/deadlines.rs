@@ -19,7 +19,7 @@ fn later_credit_funds_no_payment_that_timed_out_or_crashed_unsigned() {
             machine = model.open_machine(store).unwrap();
         } else {
             let results = model.run_machine(&mut machine);
-            let [(_, Err(WalletError::NotSent(cause)))] = &results[..] else {
+            let [(_, Err(WalletError::Unavailable(cause)))] = &results[..] else {
                 panic!("{results:?}")
             };
             assert_eq!(*cause, Some(Obstacle::TooFewReplies { reply_count: 0, quorum: 5 }));
@@ -65,6 +65,6 @@ fn deadline_passes_while_an_action_is_in_flight() {
     assert_eq!(machine.get_next_timeout(), Some(DEADLINE));
     model.now = DEADLINE;
     machine.handle_result(DEADLINE, model.perform_action(state_query));
-    assert!(matches!(model.run_machine(&mut machine)[..], [(_, Err(WalletError::NotSent(_)))]));
+    assert!(matches!(model.run_machine(&mut machine)[..], [(_, Err(WalletError::Unavailable(_)))]));
     assert!(model.sent.is_empty());
 }

@@ -157,7 +157,7 @@ fn device_needs_no_restore_after_an_indexer_outage() {
     let deadline = model.now + Duration::from_secs(5);
     second.enqueue_with_deadline(&build_payment("d", 1), deadline).unwrap();
     let results = model.run_machine(&mut second);
-    assert!(matches!(results[..], [(_, Err(WalletError::NotSent(_)))]), "{results:?}");
+    assert!(matches!(results[..], [(_, Err(WalletError::Unavailable(_)))]), "{results:?}");
     model.is_indexer_down = false;
     pay_key(&mut model, &mut second, "d").unwrap();
 }

@@ -1,5 +1,6 @@
 //! The wallet's rules, against a model of the validators.
 
+mod account_lock;
 mod agreement;
 mod cancellation;
 mod crashes;
@@ -7,6 +8,7 @@ mod deadlines;
 mod deliveries;
 mod devices;
 mod format;
+mod funds;
 mod model;
 mod openings;
 mod payments;

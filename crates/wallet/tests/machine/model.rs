@@ -148,6 +148,14 @@ impl Model {
         }
     }
 
+    /// Runs the check for a newer copy, after which a cancellation has its result at once.
+    pub fn check_copies(&mut self, machine: &mut WalletMachine<impl Store>) {
+        machine.start_copy_check();
+        while let Some(action) = machine.poll_copy_check(self.now).unwrap() {
+            machine.handle_result(self.now, self.perform_action(action));
+        }
+    }
+
     /// Runs `machine` until it is idle or has performed 20 actions.
     pub fn run_machine(&mut self, machine: &mut WalletMachine<impl Store>) -> PaymentResults {
         self.run_actions(machine, 20).unwrap()

@@ -197,6 +197,7 @@ fn cancellation_fails_if_an_unknown_transfer_may_have_made_the_payment() {
         let (mut model, _, mut machine) = store_payment_behind_other_device(false);
         model.is_indexer_down = is_indexer_down;
         model.run_machine(&mut machine);
+        model.check_copies(&mut machine);
         let result = machine.cancel_payments(&["a".parse().unwrap()]);
         assert!(matches!(result, Err(WalletError::Indeterminate(_))));
         assert_eq!(machine.list_unfinished(), []);

@@ -180,6 +180,7 @@ fn store_without_checksums_makes_only_signed_or_confirmed_payments() {
     machine.confirm_repeats([payments[2].key.clone()]);
     model.run_machine(&mut machine);
     assert_eq!(model.get_paid_memos(), ["signed"]);
+    model.check_copies(&mut machine);
     machine.cancel_payments(&[payments[1].key.clone()]).unwrap();
     model.run_machine(&mut machine);
     machine.enqueue(&payments[1..2]).unwrap();

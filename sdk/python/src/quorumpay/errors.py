@@ -3,6 +3,7 @@
 from typing import Any, Literal
 
 WalletErrorCode = Literal[
+    "account_locked",
     "already_signed",
     "blocked",
     "cancelled",
@@ -21,6 +22,7 @@ WalletErrorCode = Literal[
     "signer_failed",
     "stopped",
     "timeout",
+    "unavailable",
     "wrong_store",
 ]
 

@@ -58,6 +58,7 @@ class Wallet:
         """Makes `payment` unless its key is used, and returns its receipt once it is final.
 
         A new payment that is still unsigned after `timeout_s` is dropped, with the code `not_sent`.
+        The code is `unavailable` if the wallet could not check for a newer copy of its store.
         """
         return start_coroutine(self._session.pay(payment, timeout_s)).result()
 
@@ -76,6 +77,7 @@ class Wallet:
 
         After dropping one that an unknown transfer may have made, it raises `indeterminate`.
         So it does for an unused key that another copy of the wallet may have paid.
+        Without a quorum it raises `unavailable`, and completes the cancellation later.
         """
         start_coroutine(self._session.send_keys("cancel_payments", keys)).result()
 

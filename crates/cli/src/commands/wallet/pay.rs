@@ -109,7 +109,7 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
             Err(error) if error.get_kind() == ErrorKind::Unfinished && !is_repeat => {
                 print_warning();
                 let progress = wallet.get_progress()?;
-                Err(WalletError::new_expired(progress.obstacle, progress.has_unfetched_transfers))?
+                Err(WalletError::new_expired(progress.obstacle, progress.copy_status))?
             }
             // The payment may be finished although another is not.
             Err(error) if is_repeat => {
@@ -134,7 +134,7 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
                     format!("{error}; {RESUME_ADVICE}"),
                 ));
             }
-            Err(error @ (WalletError::NotSent(_) | WalletError::UnfetchedTransfers(_))) => {
+            Err(error @ (WalletError::NotSent(_) | WalletError::Unavailable(_))) => {
                 return Err(error.into());
             }
             result => result,

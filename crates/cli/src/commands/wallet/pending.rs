@@ -5,13 +5,16 @@ use std::{collections::HashSet, fmt::Write, path::PathBuf, sync::Arc};
 use quorumpay_client::{Client, ClientConfig, Route};
 use quorumpay_protocol::Network;
 use quorumpay_wallet::{
-    CopyStatus, FileStore, IdempotencyKey, UnfinishedPayment, WalletDirectory, WalletError,
-    WalletMachine, run_copy_check,
+    FileStore, IdempotencyKey, UnfinishedPayment, WalletDirectory, WalletError, WalletMachine,
+    run_copy_check,
 };
 use serde::Serialize;
 use serde_json::json;
 
-use super::{resume::PaymentView, session::CLIENT_TIMEOUT};
+use super::{
+    resume::{PaymentView, convert_failures},
+    session::CLIENT_TIMEOUT,
+};
 use crate::{
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},
@@ -47,6 +50,7 @@ struct UnfinishedView {
     #[serde(flatten)]
     output: OutputView,
     is_signed: bool,
+    is_cancelling: bool,
 }
 
 impl WalletArguments {
@@ -60,12 +64,11 @@ impl WalletArguments {
 
 pub fn list_payments(arguments: WalletArguments, console: Console) -> CommandResult {
     let machine = arguments.open_machine()?;
-    for failed in machine.list_failed() {
-        let view =
-            PaymentView::new(machine.get_network(), &failed.payment, &Err(failed.to_error()));
-        console.print_notice(format_args!("{:?}, {view}", failed.payment.key));
+    for (payment, result) in convert_failures(machine.list_failed(), machine.get_account_lock()) {
+        let view = PaymentView::new(machine.get_network(), &payment, &result);
+        console.print_notice(format_args!("{:?}, {view}", payment.key));
     }
-    print_payments(machine.get_network(), "unfinished", machine.list_unfinished(), console)
+    print_payments(&machine, "unfinished", machine.list_unfinished(), console)
 }
 
 pub fn cancel_payments(arguments: CancelArguments, console: Console) -> CommandResult {
@@ -88,11 +91,12 @@ pub fn cancel_payments(arguments: CancelArguments, console: Console) -> CommandR
     let result = machine.cancel_payments(&keys);
     machine.forget_failed(&keys);
     machine.commit_changes()?;
+    for UnfinishedPayment { payment, .. } in payments.iter().filter(|_| result.is_err()) {
+        let output = OutputView::new(machine.get_network(), &payment.output);
+        let state = if machine.is_cancelling(&payment.key) { "being cancelled" } else { "dropped" };
+        console.print_notice(format_args!("{:?}, {state}: {output}", payment.key));
+    }
     if let Err(WalletError::Indeterminate(_)) = result {
-        for UnfinishedPayment { payment, .. } in &payments {
-            let output = OutputView::new(machine.get_network(), &payment.output);
-            console.print_notice(format_args!("{:?}, dropped: {output}", payment.key));
-        }
         let message = format!(
             "this wallet will not make the {} payment(s), but a missing transfer of another copy may have made some of them; check the account's history",
             payments.len()
@@ -100,12 +104,7 @@ pub fn cancel_payments(arguments: CancelArguments, console: Console) -> CommandR
         return Err(CommandError::new(ErrorKind::NeedsRestore, message));
     }
     result?;
-    if machine.get_copy_status() == CopyStatus::Unchecked && !payments.is_empty() {
-        console.print_notice(
-            "warning: no quorum has answered; if this wallet is a backup, a newer copy may have made the payments",
-        );
-    }
-    print_payments(machine.get_network(), "cancelled", payments, console)
+    print_payments(&machine, "cancelled", payments, console)
 }
 
 fn check_other_copies(
@@ -121,17 +120,28 @@ fn check_other_copies(
 }
 
 fn print_payments(
-    network: &Network,
+    machine: &WalletMachine<FileStore>,
     status: &str,
     payments: Vec<UnfinishedPayment>,
     console: Console,
 ) -> CommandResult {
     let (mut text, mut views) = (format!("{} payment(s) {status}", payments.len()), Vec::new());
     for UnfinishedPayment { payment, is_signed } in payments {
-        let (idempotency_key, output) = (payment.key, OutputView::new(network, &payment.output));
-        let state = if is_signed { "signed" } else { "not signed" };
+        let output = OutputView::new(machine.get_network(), &payment.output);
+        let (is_cancelling, idempotency_key) = (machine.is_cancelling(&payment.key), payment.key);
+        let state = match (is_signed, is_cancelling) {
+            (true, _) => "signed",
+            (false, true) => "being cancelled",
+            (false, false) => "not signed",
+        };
         write!(text, "\n{idempotency_key:?}, {state}: {output}")?;
-        views.push(UnfinishedView { idempotency_key, output, is_signed });
+        views.push(UnfinishedView { idempotency_key, output, is_signed, is_cancelling });
     }
-    Ok(console.print_result(&json!({ status: views }), text)?)
+    let mut document = json!({ status: views });
+    if machine.get_account_lock().is_some() {
+        let error = machine.explain_error(WalletError::NeedsRestore);
+        console.print_notice(format_args!("warning: {error}"));
+        document["is_locked"] = true.into();
+    }
+    Ok(console.print_result(&document, text)?)
 }

@@ -5,8 +5,8 @@ use std::fmt;
 use anyhow::anyhow;
 use quorumpay_protocol::{Amount, Network, Sequence, TransferId};
 use quorumpay_wallet::{
-    FailedPayment, FileStore, IdempotencyKey, Payment, PaymentStatus, Receipt, RestoreState,
-    Wallet, WalletError, WalletMachine,
+    Conflict, FailedPayment, FileStore, IdempotencyKey, Payment, PaymentStatus, Receipt,
+    RestoreState, Wallet, WalletError, WalletMachine,
 };
 use serde::Serialize;
 use serde_json::json;
@@ -104,7 +104,7 @@ pub fn run_after_payments(
     payments: Vec<Payment>,
     operation: impl AsyncFnOnce(&Wallet, CommandResult<&[(Payment, PaymentResult)]>) -> CommandResult,
 ) -> CommandResult {
-    let mut results = convert_failures(machine.list_failed());
+    let mut results = convert_failures(machine.list_failed(), machine.get_account_lock());
     session.run_wallet(machine, async |wallet| {
         for (pending, payment) in wallet.enqueue(payments.clone()).await?.into_iter().zip(payments)
         {
@@ -125,8 +125,16 @@ pub fn run_after_payments(
     })
 }
 
-fn convert_failures(failures: Vec<FailedPayment>) -> Vec<(Payment, PaymentResult)> {
-    failures.iter().map(|failed| (failed.payment.clone(), Err(failed.to_error()))).collect()
+/// Returns the results of `failures`, which name the account's `lock` if there is one.
+pub fn convert_failures(
+    failures: Vec<FailedPayment>,
+    lock: Option<&Conflict>,
+) -> Vec<(Payment, PaymentResult)> {
+    let convert = |failed: FailedPayment| {
+        let error = failed.to_error().with_account_lock(lock);
+        (failed.payment, Err(error))
+    };
+    failures.into_iter().map(convert).collect()
 }
 
 /// Takes the `results` that this command reports. After an error here, the next command prints their
@@ -187,13 +195,16 @@ async fn report_failures<T>(
     result: CommandResult<T>,
 ) -> CommandResult<T> {
     // A wallet that has stopped keeps them for the next command.
-    let failures = convert_failures(wallet.list_failed().await.unwrap_or_default());
+    let lock = wallet.get_progress().ok().and_then(|progress| progress.account_lock);
+    let failures = convert_failures(wallet.list_failed().await.unwrap_or_default(), lock.as_ref());
     if failures.is_empty() {
         return result;
     }
     console.print_notice(describe_resumed_payments(&session.network, &failures).1);
     let refused_count = (failures.iter())
-        .filter(|(_, error)| !matches!(error, Err(WalletError::Indeterminate(_))))
+        .filter(|(_, error)| {
+            !matches!(error, Err(WalletError::Indeterminate(_) | WalletError::AccountLocked { .. }))
+        })
         .count();
     forget_failures(wallet, failures).await;
     let message = format!(
@@ -228,7 +239,7 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
         machine.commit_changes()?;
     }
     if machine.get_progress().restore != RestoreState::NotNeeded {
-        return Err(WalletError::NeedsRestore.into());
+        return Err(machine.explain_error(WalletError::NeedsRestore).into());
     }
     let unreported = machine.read_unreported()?;
     let finals = (unreported.iter().zip(machine.read_statuses(&unreported)?)).filter_map(
@@ -240,7 +251,8 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
         let results = results?;
         session.deliver_certificates(wallet, console).await;
         let (views, mut text) = describe_resumed_payments(&session.network, results);
-        if let Some(error) = results.iter().find_map(|(_, result)| result.as_ref().err()) {
+        let mut errors = results.iter().filter_map(|(_, result)| result.as_ref().err());
+        if let Some(error) = errors.find(|error| !matches!(error, WalletError::Cancelled(_))) {
             console.print_notice(text);
             return Err(error.clone().into());
         }

@@ -299,7 +299,7 @@ async fn more_than_f_lost_disks_stop_payments_until_one_original_disk_returns() 
     deployment.run_script(STATE_DIRECTORY, "rm -r data archive");
     deployment.start_host(0);
     deployment.wait_for_reason(0, "validator", "recovering").await;
-    deployment.shell.expect_error(14, &format!("{pay} --timeout 3"));
+    deployment.shell.expect_error(7, &format!("{pay} --timeout 3"));
     assert_eq!(deployment.fetch_status()["tolerated_failures"], -1);
 
     deployment.start_host(1);

@@ -24,7 +24,7 @@ pub use upgrade::{StoreContents, StoreUpgrade, import_store};
 
 use super::{devices::Device, key_tag::KeyTag};
 use crate::{
-    Fence, IdempotencyKey, MAX_QUEUED_PAYMENTS, Payment, PaymentStatus, Receipt, Store,
+    Conflict, Fence, IdempotencyKey, MAX_QUEUED_PAYMENTS, Payment, PaymentStatus, Receipt, Store,
     WalletError, WriteBatch,
 };
 
@@ -88,6 +88,8 @@ enum StoreKey<'a> {
     TaggedOutput(KeyTag, &'a Output),
     /// The keys of the queued payments that need confirmation. Absent unless there has been one.
     UnconfirmedKeys,
+    /// The last [`Conflict`] that has locked the account.
+    AccountLock,
 }
 
 /// What keeps a wallet from signing although it has not proved to be outdated.
@@ -230,6 +232,7 @@ pub(crate) struct State<S> {
     is_number_automatic: bool,
     tag_prefix_lengths: BTreeSet<u8>,
     min_pause_sequences: BTreeMap<u8, Sequence>,
+    account_lock: Option<Conflict>,
     fencing_token: Option<u64>,
     received: Vec<CertificateFile>,
     missing_sequences: Vec<Range<u64>>,
@@ -278,6 +281,7 @@ impl<S: Store> State<S> {
                 .unwrap_or_default(),
             min_pause_sequences: (staged.read(&store, StoreKey::MinPauseSequences)?)
                 .unwrap_or_default(),
+            account_lock: staged.read(&store, StoreKey::AccountLock)?,
             fencing_token: staged.read(&store, StoreKey::FencingToken)?,
             received: transfers.chain(payments.into_iter().map(CertificateFile::Payment)).collect(),
             missing_sequences: staged.read(&store, StoreKey::MissingSequences)?.unwrap_or_default(),
@@ -675,6 +679,16 @@ impl<S: Store> State<S> {
             missing.splice(index..=index, parts.into_iter().filter(|part| !part.is_empty()));
         });
         true
+    }
+
+    /// Returns the conflict that has locked the next slot.
+    pub fn get_account_lock(&self) -> Option<&Conflict> {
+        self.account_lock.as_ref().filter(|conflict| conflict.sequence == self.header.next_sequence)
+    }
+
+    pub fn set_account_lock(&mut self, conflict: Conflict) {
+        self.staged.write(StoreKey::AccountLock, &conflict);
+        self.account_lock = Some(conflict);
     }
 
     pub fn get_pending(&self) -> Option<&SignedTransfer> {

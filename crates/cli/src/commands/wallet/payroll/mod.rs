@@ -16,6 +16,7 @@ use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     fmt, fs,
     path::PathBuf,
+    time::Duration,
 };
 
 use anyhow::Context;
@@ -26,7 +27,8 @@ use keys::{StoredRun, parse_run_id};
 use openings::{FeeQuote, quote_opening_fees};
 use quorumpay_protocol::{Address, Amount};
 use quorumpay_wallet::{
-    FileStore, Payment, PendingPayment, Wallet, WalletError, WalletMachine, describe_delay,
+    CREDIT_TIMEOUT, CopyStatus, FileStore, Payment, PendingPayment, Wallet, WalletError,
+    WalletMachine, describe_delay,
 };
 use repeats::EqualPayments;
 use results::{RowResult, RowStatus, write_certificates, write_results};
@@ -46,6 +48,9 @@ use crate::{
     prompt::require_confirmation_with_advice,
     table::{TableOptions, TableSummary},
 };
+
+/// The delay before each further read of a balance that is too low, and may lack a final credit.
+const CREDIT_READ_DELAYS: [Duration; 5] = [CREDIT_TIMEOUT.checked_div(5).unwrap(); 5];
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -142,7 +147,15 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let mut run = Run::new(&arguments, &session, &mut machine, payroll, console)?;
 
     let outcome = if arguments.dry_run {
-        run.check_account(&mut machine)
+        let mut outcome = run.check_account(&mut machine);
+        for delay in CREDIT_READ_DELAYS {
+            if outcome.as_ref().is_err_and(|error| error.get_kind() == ErrorKind::InsufficientFunds)
+            {
+                std::thread::sleep(delay);
+                outcome = run.check_account(&mut machine);
+            }
+        }
+        outcome
     } else {
         run_with_earlier_payments(&session, machine, console, async |wallet| {
             let outcome = run.pay_rows(wallet, console).await;
@@ -281,9 +294,15 @@ impl<'a> Run<'a> {
                     "resuming {unfinished_count} payment(s) that an earlier command left unfinished"
                 ));
             }
-            let balance = self.synchronize_balance(wallet).await?;
+            let mut balance = self.synchronize_balance(wallet).await?;
             // No payment is unfinished now, so each handle has its result.
             self.record_available_results();
+            for delay in CREDIT_READ_DELAYS {
+                if self.check_funds(balance).is_err() {
+                    tokio::time::sleep(delay).await;
+                    balance = self.synchronize_balance(wallet).await?;
+                }
+            }
             let failed = wallet.list_failed().await?;
             let failed_keys = BTreeSet::from_iter(failed.iter().map(|each| &each.payment.key));
             self.earlier_payments.retain(|payment| !failed_keys.contains(&payment.key));
@@ -331,10 +350,10 @@ impl<'a> Run<'a> {
                     self.compute_subtotal(RowStatus::Unpaid).row_count,
                     describe_delay(&wallet.get_progress()?.obstacle),
                 );
-                Err(match wallet.get_progress()?.has_unfetched_transfers {
-                    true => CommandError::new(ErrorKind::NeedsRestore, message)
+                Err(match wallet.get_progress()?.copy_status {
+                    CopyStatus::Verified => CommandError::new(ErrorKind::NotSent, message),
+                    _ => CommandError::new(ErrorKind::Unavailable, message)
                         .with_note("Another copy of this wallet may have paid them"),
-                    false => CommandError::new(ErrorKind::NotSent, message),
                 })
             }
             result => Ok(result??.proven_balance),
@@ -406,7 +425,10 @@ impl<'a> Run<'a> {
             Ok(receipt) => *row = RowResult { status: RowStatus::Paid, receipt: Some(receipt) },
             Err(error) => {
                 row.status = match error {
-                    WalletError::Indeterminate(_) => RowStatus::Indeterminate,
+                    WalletError::Indeterminate(_)
+                    | WalletError::AccountLocked { indeterminate_key: Some(_), .. } => {
+                        RowStatus::Indeterminate
+                    }
                     WalletError::Blocked(_) => RowStatus::Unfinished,
                     _ if is_store_failure(&error) => RowStatus::Unfinished,
                     _ => RowStatus::Unpaid,

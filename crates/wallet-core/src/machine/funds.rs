@@ -1,0 +1,109 @@
+//! Refuses the payments that the balance does not cover.
+//!
+//! A payee can hold the certificate of a credit before the validators have applied it. So the wallet reads
+//! the balance again for [`CREDIT_TIMEOUT`] before it refuses a payment.
+
+use std::time::Duration;
+
+use quorumpay_protocol::Amount;
+
+use super::{QueueEnds, WalletMachine};
+use crate::{FailedPayment, Payment, Store, WalletError, payment::FailureCause};
+
+/// Covers the payer's gateway delivering a certificate, and a relay delivering one that it has missed.
+pub const CREDIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The delay before the second read. Each later one is twice the last.
+const FIRST_READ_DELAY: Duration = Duration::from_millis(50);
+
+/// One wait serves every payment that was queued at its start.
+#[derive(Clone, Copy)]
+pub(super) struct CreditWait {
+    start_time: Duration,
+    pub queue_ends: QueueEnds,
+    /// Present while the last read of the balance delays a refusal.
+    shortfall: Option<Shortfall>,
+}
+
+#[derive(Clone, Copy)]
+struct Shortfall {
+    balance: Amount,
+    /// The fee of the first payment, and its number if it is provisional.
+    opening_fee: Amount,
+    first_number: Option<u64>,
+    /// The number of the first provisional payment that arrived after the read began.
+    provisional_end: u64,
+}
+
+impl<S: Store> WalletMachine<S> {
+    /// Refuses the leading payments that exceed `balance`, or schedules the next read. A payment that arrived
+    /// during the state query may rely on a later credit, so it waits for the next one.
+    pub(super) fn refuse_unfunded_payments(
+        &mut self,
+        now: Duration,
+        balance: Amount,
+        queue_ends: QueueEnds,
+    ) {
+        self.credit_wait.iter_mut().for_each(|wait| wait.shortfall = None);
+        while !self.is_queue_blocked()
+            && self.state.get_proposal().is_none()
+            && self.is_first_payment_before(queue_ends)
+        {
+            let opening_fee = self.get_next_opening_fee();
+            let Some(output) = self.iter_next_outputs().next() else { return };
+            let is_stored = !self.state.get_queue().is_empty();
+            if Some(output.amount) <= balance.checked_sub(opening_fee) {
+                return;
+            }
+            let mut wait = (self.credit_wait)
+                .filter(|wait| self.is_first_payment_before(wait.queue_ends))
+                .unwrap_or(CreditWait { start_time: now, queue_ends, shortfall: None });
+            let elapsed = now.saturating_sub(wait.start_time);
+            if elapsed < CREDIT_TIMEOUT {
+                let first_number = self.provisional.get_first_number().filter(|_| !is_stored);
+                let provisional_end = queue_ends.provisional;
+                wait.shortfall =
+                    Some(Shortfall { balance, opening_fee, first_number, provisional_end });
+                self.credit_wait = Some(wait);
+                self.retry_time =
+                    wait.start_time + CREDIT_TIMEOUT.min(2 * elapsed + FIRST_READ_DELAY);
+                return;
+            }
+            let cause = FailureCause::InsufficientFunds { opening_fee, balance };
+            let refused = match is_stored {
+                true => self.state.pop_payment(None),
+                false => self.provisional.pop_first_if(|_, _| true),
+            };
+            let Some(payment) = refused else { return };
+            self.fail_payment(payment, cause, is_stored);
+        }
+    }
+
+    /// Ends the provisional payments whose deadline has passed. That also ends their wait for a credit.
+    pub(super) fn end_expired_payments(&mut self, now: Duration) {
+        while let Some((number, payment)) = self.provisional.pop_expired(now) {
+            let error = self.find_shortfall(number, &payment).unwrap_or_else(|| {
+                WalletError::new_expired(self.get_obstacle(), self.get_copy_status())
+            });
+            self.results.push((payment.key, Err(error)));
+        }
+    }
+
+    /// Returns the refusal that the provisional `payment` with `number` was waiting for, if any.
+    fn find_shortfall(&self, number: u64, payment: &Payment) -> Option<WalletError> {
+        let Shortfall { balance, opening_fee, first_number, provisional_end } =
+            self.credit_wait?.shortfall?;
+        let opening_fee = if first_number == Some(number) { opening_fee } else { Amount::ZERO };
+        let is_unfunded = Some(payment.output.amount) > balance.checked_sub(opening_fee);
+        let cause = FailureCause::InsufficientFunds { opening_fee, balance };
+        (number < provisional_end && is_unfunded)
+            .then(|| FailedPayment { payment: payment.clone(), cause }.to_error())
+    }
+
+    fn is_first_payment_before(&self, queue_ends: QueueEnds) -> bool {
+        match self.state.get_queue().is_empty() {
+            false => self.state.get_queue_numbers().start < queue_ends.durable,
+            true => (self.provisional.get_first_number())
+                .is_some_and(|number| number < queue_ends.provisional),
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! The wait for a credit that validators have not applied yet.
+
+use std::time::Duration;
+
+use quorumpay_protocol::Amount;
+use quorumpay_wallet::*;
+
+use crate::{devices::Machine, model::*};
+
+/// Runs `test` for a wallet with a balance of 100, in each mode.
+fn test_both_modes(test: impl Fn(Model, Machine)) {
+    for is_exclusive in [false, true] {
+        let model = Model::new(100);
+        let mut machine = model.open_machine(create_store(KeyOrigin::Generated)).unwrap();
+        if is_exclusive {
+            machine.set_exclusive();
+        }
+        test(model, machine);
+    }
+}
+
+/// Runs `machine` until it has `count` results, and returns those.
+fn collect_results(model: &mut Model, machine: &mut Machine, count: usize) -> PaymentResults {
+    let mut results = Vec::new();
+    for _ in 0..100 {
+        if results.len() < count {
+            results.extend(model.run_actions(machine, 1).unwrap());
+        }
+    }
+    assert_eq!(results.len(), count);
+    results
+}
+
+#[test]
+fn credit_that_is_applied_within_the_timeout_funds_a_payment() {
+    for (is_stored, delay_ms) in [(false, 0), (true, 0), (false, 999), (true, 999)] {
+        test_both_modes(|mut model, mut machine| {
+            let payment = build_payment("a", 500);
+            match is_stored {
+                true => drop(machine.enqueue(&[payment]).unwrap()),
+                false => drop(machine.enqueue_with_deadline(&payment, Duration::MAX).unwrap()),
+            }
+            while machine.get_next_timeout().unwrap() <= Duration::from_millis(delay_ms) {
+                assert!(model.run_actions(&mut machine, 1).unwrap().is_empty());
+            }
+            model.credit_wallet(1000);
+            model.run_machine(&mut machine);
+            assert_eq!(model.get_paid_memos(), ["a"]);
+        });
+    }
+}
+
+#[test]
+fn queued_payments_share_one_wait_and_a_later_one_gets_its_own() {
+    test_both_modes(|mut model, mut machine| {
+        let payments = [("a", 500), ("b", 1), ("c", 500), ("d", 500), ("e", 1)];
+        machine.enqueue(&payments.map(|(key, units)| build_payment(key, units))).unwrap();
+        let results = collect_results(&mut model, &mut machine, 4);
+        assert_eq!(results.iter().filter(|(_, result)| result.is_err()).count(), 3);
+        assert_eq!(model.now, CREDIT_TIMEOUT);
+        model.run_machine(&mut machine);
+        assert_eq!(model.get_paid_memos(), ["b", "e"]);
+
+        let start_time = model.now;
+        machine.enqueue(&[build_payment("f", 500)]).unwrap();
+        let (_, result) = collect_results(&mut model, &mut machine, 1).remove(0);
+        assert!(matches!(result, Err(WalletError::InsufficientFunds { balance: Amount(98), .. })));
+        assert_eq!(model.now, start_time + CREDIT_TIMEOUT);
+    });
+}
+
+#[test]
+fn cancellation_does_not_shorten_the_wait_of_a_later_payment() {
+    test_both_modes(|mut model, mut machine| {
+        machine.enqueue(&[build_payment("funded", 1)]).unwrap();
+        model.run_machine(&mut machine);
+        machine.enqueue(&[build_payment("a", 500)]).unwrap();
+        model.run_actions(&mut machine, 3).unwrap();
+        machine.cancel_payments(&["a".parse().unwrap()]).unwrap();
+        model.now += 2 * CREDIT_TIMEOUT;
+        let start_time = model.now;
+        machine.enqueue(&[build_payment("b", 500)]).unwrap();
+        collect_results(&mut model, &mut machine, 2);
+        assert_eq!(model.now, start_time + CREDIT_TIMEOUT);
+    });
+}
+
+#[test]
+fn deadline_ends_the_wait_with_a_refusal() {
+    test_both_modes(|mut model, mut machine| {
+        for key in ["a", "b"] {
+            machine.enqueue_with_deadline(&build_payment(key, 500), CREDIT_TIMEOUT / 4).unwrap();
+        }
+        for (_, result) in collect_results(&mut model, &mut machine, 2) {
+            assert!(matches!(result, Err(WalletError::InsufficientFunds { .. })), "{result:?}");
+        }
+        assert_eq!(model.now, CREDIT_TIMEOUT / 4);
+    });
+}
