@@ -167,7 +167,9 @@ async def run_rounds(devnet: RestartableDevnet, device_class: type[Device]) -> N
         await restart_process("validator-3", "byzantine", "--behavior", "refuse_everything")
         for index in range(ROUND_COUNT):
             async with asyncio.timeout(ROUND_TIMEOUT_S):
-                payments = [device.make_payment(f"order-{index}") for device in devices]
+                payments = [
+                    device.make_payment(f"order-{index}-{device.number}") for device in devices
+                ]
                 sequences += (await asyncio.gather(*payments, inject_fault(index)))[:2]
             assert sorted(sequences) == list(range(2 * index + 2))
         count, sender = 2 * ROUND_COUNT, devnet.network.format_address(key.public_key)
