@@ -107,8 +107,16 @@ pub struct FrameBuilder {
 }
 
 impl FrameBuilder {
+    /// A gateway cannot find the end of an operation that it does not know, so only the operations
+    /// that every release knows are followed by another in their frame.
     pub fn push_operation(&mut self, tag: u64, operation: &Operation) {
         self.push_message(&(tag, operation));
+        if !matches!(
+            operation,
+            Operation::Submit { .. } | Operation::Read { .. } | Operation::ReadSigned { .. }
+        ) {
+            self.finish_frame();
+        }
     }
 
     pub fn push_probe(&mut self) {
@@ -178,12 +186,42 @@ pub fn decode_frame<M: BorshDeserialize>(mut frame: &[u8]) -> Result<Vec<M>, Dec
     Ok(messages)
 }
 
+/// Decodes the operations of one frame. It also returns the tag of an unknown operation, which extends to
+/// the end of the frame.
+pub fn decode_operations(
+    mut frame: &[u8],
+) -> Result<(Vec<TaggedOperation>, Option<u64>), DecodeError> {
+    let mut operations = Vec::new();
+    while !frame.is_empty() {
+        let tag = u64::deserialize(&mut frame)?;
+        if frame.first().is_some_and(|variant_index| !Operation::has_variant(*variant_index)) {
+            return Ok((operations, Some(tag)));
+        }
+        operations.push((tag, Operation::deserialize(&mut frame)?));
+    }
+    Ok((operations, None))
+}
+
 #[cfg(test)]
 mod tests {
-    use quorumpay_protocol::{Address, Sequence};
+    use quorumpay_protocol::{Address, Sequence, message::ReadRequest};
 
     use super::*;
     use crate::{Failure, PendingReason};
+
+    #[test]
+    fn operation_that_a_gateway_may_not_know_ends_its_frame() {
+        let (address, mut builder) = (Address([9; 32]), FrameBuilder::default());
+        let read = Operation::Read { address, min_sequence: Sequence(3) };
+        let recipients =
+            Operation::ReadRecipients(ReadRequest { nonce: [0; 16], addresses: vec![address] });
+        for (tag, operation) in (0..).zip([&read, &recipients, &read]) {
+            builder.push_operation(tag, operation);
+        }
+        let frames = builder.take_frames();
+        let actual = Vec::from_iter(frames.iter().map(|frame| decode_operations(frame).unwrap().0));
+        assert_eq!(actual, [vec![(0, read.clone()), (1, recipients)], vec![(2, read)]]);
+    }
 
     /// A round trip alone would miss a change to both the encoder and the decoder.
     #[test]

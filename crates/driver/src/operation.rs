@@ -16,11 +16,12 @@ use quorumpay_protocol::{
     message::ReadRequest,
     proposal::SignedProposal,
 };
+use strum::EnumCount;
 
 use crate::{CertifiedTransfer, Completion, Failure, Outcome, Reply};
 
 /// Each operation gets one [`Reply`]. Any but `Submit` may get [`Reply::Failed`].
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, EnumCount)]
 pub enum Operation {
     /// Answered by [`Reply::Outcome`]. With `notify_spendable`, a final outcome is followed by a
     /// second reply: [`Reply::Spendable`] or [`Reply::Failed`].
@@ -66,6 +67,11 @@ pub fn check_address_count(address_count: usize) -> Result<(), String> {
 }
 
 impl Operation {
+    /// Returns whether an operation of this release has `variant_index` as its first byte.
+    pub fn has_variant(variant_index: u8) -> bool {
+        usize::from(variant_index) < Self::COUNT
+    }
+
     /// Returns the account that the operation is about.
     pub fn get_address(&self) -> &Address {
         match self {

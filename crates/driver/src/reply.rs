@@ -144,6 +144,8 @@ pub enum Failure {
     Unreachable,
     #[error("the proof does not open the slot: {0}")]
     InvalidProof(AccessError),
+    #[error("the gateways or the validators do not support the operation; upgrade them")]
+    Unsupported,
 }
 
 /// One slot at all validators that answered. The counts are not sent: [`Self::new`] derives them.

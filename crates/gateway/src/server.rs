@@ -9,8 +9,8 @@ use std::{
 
 use anyhow::Context;
 use quorumpay_client::{
-    ValidatorLinks,
-    stream::{GATEWAY_OPTIONS, PROBE_FRAME, decode_frame},
+    Failure, Reply, ValidatorLinks,
+    stream::{GATEWAY_OPTIONS, PROBE_FRAME, decode_operations},
 };
 use quorumpay_http::HttpListener;
 use quorumpay_protocol::{Network, SigningKey};
@@ -248,17 +248,19 @@ async fn serve_connection(
             }
         }
         let permit = budget.acquire_permit(&frame).await;
-        match decode_frame(&frame) {
-            Ok(operations) if sender.get_queued_bytes() <= MAX_UNREAD_BYTES => {
-                handle.submit_operations(session.clone(), operations, permit).await;
-            }
-            Ok(operations) => {
-                let shed = operations
-                    .iter()
-                    .map(|(tag, operation)| (*tag, operation.to_overloaded_reply()));
-                session.send_replies(shed);
-            }
+        let (operations, unknown_tag) = match decode_operations(&frame) {
+            Ok(decoded) => decoded,
             Err(error) => break error.to_string(),
+        };
+        if let Some(tag) = unknown_tag {
+            session.send_replies([(tag, Reply::Failed(Failure::Unsupported))].into_iter());
+        }
+        if sender.get_queued_bytes() <= MAX_UNREAD_BYTES {
+            handle.submit_operations(session.clone(), operations, permit).await;
+        } else {
+            let shed =
+                operations.iter().map(|(tag, operation)| (*tag, operation.to_overloaded_reply()));
+            session.send_replies(shed);
         }
     };
     tracing::debug!(%peer_address, error, "client disconnected");

@@ -137,7 +137,9 @@ impl From<Failure> for Problem {
     fn from(failure: Failure) -> Self {
         let code = match failure {
             Failure::Overloaded => ProblemCode::Overloaded,
-            Failure::NoQuorum | Failure::Unreachable => ProblemCode::NoQuorum,
+            Failure::NoQuorum | Failure::Unreachable | Failure::Unsupported => {
+                ProblemCode::NoQuorum
+            }
             Failure::SequenceNotReached => ProblemCode::SequenceNotReached,
             Failure::InvalidCertificate => ProblemCode::InvalidCertificate,
             Failure::InvalidProof(_) => ProblemCode::Unauthorized,

@@ -1,6 +1,6 @@
 //! One open operation: its gateway, its attempts and its timeouts.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use quorumpay_protocol::AccountState;
 use quorumpay_sansio::Backoff;
@@ -77,6 +77,8 @@ pub struct OpenOperation {
     pub timer_time: Duration,
     /// Bit `index % 64` is set for each gateway that it was sent to.
     recipient_mask: u64,
+    /// The gateways that have answered [`Failure::Unsupported`].
+    pub unsupported_gateways: BTreeSet<usize>,
     /// Since when the current gateway has been shedding it.
     shed_time: Option<Duration>,
     /// Whether the latest attempt came from a backlog.
@@ -101,6 +103,7 @@ impl OpenOperation {
             deadline,
             timer_time: Duration::ZERO,
             recipient_mask: 0,
+            unsupported_gateways: BTreeSet::new(),
             shed_time: None,
             is_paced: false,
             was_pending: false,

@@ -16,6 +16,8 @@ enum ReplyKind {
     Shed,
     /// The gateway has no result yet.
     Pending,
+    /// Another gateway may have a later release.
+    Unsupported,
 }
 
 /// A gateway that refuses a proof may lie or have a wrong clock, so `is_proof_invalid` must confirm it.
@@ -29,6 +31,7 @@ fn classify_reply(
         // Usually the slot is used, so a resend would fail too. The wallet moves to its next route.
         Reply::Failed(Failure::SequenceNotReached) if is_proposal => ReplyKind::Result,
         Reply::Failed(Failure::InvalidProof(_)) if is_proof_invalid() => ReplyKind::Result,
+        Reply::Failed(Failure::Unsupported) => ReplyKind::Unsupported,
         Reply::Outcome(Outcome::Overloaded) | Reply::Failed(Failure::Overloaded) => ReplyKind::Shed,
         Reply::Outcome(Outcome::Pending(PendingReason::OutcomeUnknown))
         | Reply::Failed(Failure::InvalidCertificate) => ReplyKind::Result,
@@ -142,6 +145,13 @@ impl GatewayRouter {
                     observer.send(open.caller_tag).ok();
                 }
                 open.handle_shed(now, &mut self.set, &mut self.rng);
+            }
+            ReplyKind::Unsupported => {
+                open.unsupported_gateways.insert(gateway);
+                if open.unsupported_gateways.len() == self.set.gateways.len() {
+                    return self.complete_operation(tag, reply);
+                }
+                open.handle_failure(now, &mut self.set, &mut self.rng);
             }
             ReplyKind::Pending
                 if !self.config.resend_pending && matches!(reply, Reply::Outcome(_)) =>

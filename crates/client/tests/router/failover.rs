@@ -166,3 +166,18 @@ fn equal_inputs_give_equal_results() {
     };
     assert!(run_model() == run_model());
 }
+
+#[test]
+fn unsupported_operation_is_sent_once_to_each_gateway() {
+    for lacking_count in [GATEWAY_COUNT - 1, GATEWAY_COUNT] {
+        let mut model = Model::new();
+        for gateway in &mut model.gateways[..lacking_count] {
+            gateway.fault = Some(Fault::LacksReads);
+        }
+        let tags = Vec::from_iter((0..20).map(|_| model.submit_read()));
+        model.run_until_idle();
+        let has_result = lacking_count < GATEWAY_COUNT;
+        assert!(tags.iter().all(|tag| model.result_times[*tag].is_some() == has_result));
+        assert!(model.gateways.iter().all(|gateway| gateway.unsupported_count <= tags.len()));
+    }
+}

@@ -50,6 +50,8 @@ pub enum Fault {
     ShedsReads,
     /// It answers every slot query with `InvalidProof`.
     RefusesProofs,
+    /// It answers every read with `Unsupported`.
+    LacksReads,
 }
 
 #[derive(Default)]
@@ -60,6 +62,7 @@ pub struct Gateway {
     pub delay_millis: u64,
     pub payment_count: usize,
     pub probe_count: usize,
+    pub unsupported_count: usize,
     pub is_open: bool,
     inbox: VecDeque<(u64, Bytes)>,
     /// The result of each admitted operation, and whether the client awaits a reply.
@@ -312,6 +315,10 @@ impl Model {
             }
             Operation::QuerySlot { .. } => (Reply::Slot(self.slot_report.clone()), false),
             Operation::Propose { .. } => (Reply::Failed(Failure::SequenceNotReached), false),
+            Operation::Read { .. } if gateway.fault == Some(Fault::LacksReads) => {
+                gateway.unsupported_count += 1;
+                return gateway.replies.push((tag, Reply::Failed(Failure::Unsupported)));
+            }
             Operation::ReadSignedBatch(_) => {
                 (Reply::SignedAccounts(self.signed_reads.clone()), false)
             }

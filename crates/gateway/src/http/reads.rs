@@ -265,10 +265,7 @@ pub async fn describe_network(
 fn parse_account_query(headers: &HeaderMap) -> Result<AccountQuery, Problem> {
     let header = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
     let header = header.filter(|(scheme, _)| scheme.eq_ignore_ascii_case(AccountQuery::SCHEME));
-    // An SDK wallet of 0.1.0 retries this error, and shows the detail as the cause of its timeout.
-    let detail = "expected the header `Authorization: QuorumPay EXPIRES_AT.SIGNATURE`. A wallet of \
-                  release 0.1.0 must be upgraded. It then makes its queued payments, so do not \
-                  pay them in another way";
+    let detail = "expected the header `Authorization: QuorumPay EXPIRES_AT.SIGNATURE`";
     let query = header.and_then(|(_, text)| text.parse().ok());
     query.ok_or_else(|| Problem::new(ProblemCode::Unauthorized, detail))
 }

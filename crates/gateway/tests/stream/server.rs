@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, num::NonZeroUsize};
 
 use quorumpay_client::{
-    Operation, Outcome, PendingReason, Reply,
+    Failure, Operation, Outcome, PendingReason, Reply,
     stream::{FrameBuilder, GatewayMessage, decode_frame},
 };
 use quorumpay_gateway::{Config, SpareVotes};
@@ -106,7 +106,8 @@ async fn malformed_frame_closes_only_its_connection() {
     let cluster = Cluster::start();
     let gateway = cluster.start_gateway();
     let (mut receiver, sender) = connect_stream(&gateway).await;
-    sender.try_send(vec![0xff; 40].into()).unwrap();
+    // A tag, and a truncated `Submit`.
+    sender.try_send(vec![0; 40].into()).unwrap();
     assert!(receiver.receive().await.is_err());
     let transfer = cluster.test.sign_transfer(0, 0, &[(1, 1)]);
     let operation = Operation::Submit { transfer, notify_spendable: false };
@@ -155,4 +156,21 @@ fn spare_votes_is_a_number_or_all() {
     }
     let message = parse_value("'some'").unwrap_err().to_string();
     assert!(message.contains("a number from 0 to 255, or \"all\""), "{message}");
+}
+
+#[tokio::test]
+async fn unknown_operation_is_unsupported_and_its_connection_continues() {
+    let cluster = Cluster::start();
+    let gateway = cluster.start_gateway();
+    let (mut receiver, sender) = connect_stream(&gateway).await;
+    let transfers = sign_payments(&cluster, 2);
+    let submit = Operation::Submit { transfer: transfers[0].clone(), notify_spendable: false };
+    let frame = codec::encode(&((0u64, submit), (7u64, [200u8, 1, 2, 3])));
+    sender.send(frame.into()).await.unwrap();
+
+    let expected = GatewayMessage::Reply { tag: 7, reply: Reply::Failed(Failure::Unsupported) };
+    assert_eq!(decode_frame(&receiver.receive().await.unwrap()), Ok(vec![expected]));
+    assert_eq!(receive_outcomes(&mut receiver, 1).await, [Outcome::Final(0)]);
+    send_transfers(&sender, &transfers[1..]).await;
+    assert_eq!(receive_outcomes(&mut receiver, 1).await, [Outcome::Final(0)]);
 }
