@@ -3,7 +3,6 @@
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
-use itertools::Itertools;
 use metrics::gauge;
 use parking_lot::Mutex;
 use quorumpay_client::{DelegateCredential, ValidatorConnection};
@@ -214,18 +213,7 @@ fn load_omissions(
     for (source, _) in omissions.ranks.extract_if(.., |source, _| !validators.contains(source)) {
         log.save_source_cursor(source, Default::default())?;
     }
-    // Up to format version 3, commits did not reduce the gaps.
-    if let incomplete_account_count @ 1.. = std::mem::take(&mut omissions.incomplete_account_count)
-    {
-        let missing_count =
-            log.iter_gaps().map_ok(|(_, gap)| gap.count_missing_entries()).sum::<Result<_, _>>()?;
-        log.save_comparison(Comparison {
-            incomplete_account_count,
-            missing_count,
-            time_s: 0,
-            is_outdated: true,
-        })?;
-    }
+    log.convert_incomplete_count(std::mem::take(&mut omissions.incomplete_account_count))?;
     log.save_metadata(OMISSIONS_KEY, &omissions).map(|()| omissions)
 }
 

@@ -19,10 +19,10 @@ use super::{
 use crate::vote_time::SortedVotes;
 
 const SALT_KEY: &str = "salt";
-const CHECKPOINT_KEY: &str = "checkpoint";
+pub const CHECKPOINT_KEY: &str = "checkpoint";
 const DATED_CREDITS: &str = "dated_credits";
 /// The tables and `metadata`. Format version 3 has one keyspace fewer.
-const KEYSPACE_COUNT: usize = 5;
+pub const KEYSPACE_COUNT: usize = 5;
 /// Two concurrent compactions for each table.
 const COMPACTION_THREADS: usize = 8;
 
@@ -83,23 +83,6 @@ impl Indexes {
             metadata,
             salt,
         })
-    }
-
-    /// Returns the checkpoint of intact indexes of a format version before 4, which [`Self::open`] refuses.
-    pub fn read_outdated_checkpoint(directory: &Path) -> Option<ArchiveCursor> {
-        let has_keyspaces = |count| verify_manifests(directory, count).unwrap_or(false);
-        if has_keyspaces(KEYSPACE_COUNT) || !has_keyspaces(KEYSPACE_COUNT - 1) {
-            return None;
-        }
-        recover_journals(directory, Some(ArchiveCursor::default())).ok()?;
-        let builder = ExpiryFilter::default().configure_database(directory, &[]).ok()?;
-        let database = builder.open().ok()?;
-        // `keyspace` would create a lost one, and so hide the damage from `Self::open`.
-        if !database.keyspace_exists("metadata") {
-            return None;
-        }
-        let metadata = database.keyspace("metadata", KeyspaceCreateOptions::default).ok()?;
-        read_value(&metadata, CHECKPOINT_KEY).ok()?
     }
 
     pub fn seal_buffers(&self) {

@@ -22,6 +22,7 @@ mod journal;
 mod log;
 mod lookups;
 mod manifests;
+mod migrations;
 mod options;
 mod position;
 mod queries;

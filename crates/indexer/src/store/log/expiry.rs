@@ -11,7 +11,7 @@ const STEP_PAYMENTS: usize = 1 << 18;
 /// Sorts before every record. The database keeps all journals from the first whose last write to a
 /// keyspace is newer than that keyspace's tables, and a compaction can drop a deletion from those.
 const SENTINEL_KEY: [u8; 1] = [0];
-const MARK_PREFIX: &str = "arrival/";
+pub const MARK_PREFIX: &str = "arrival/";
 const CLOCK_KEY: &str = "retention_clock";
 const DELETED_COUNT_KEY: &str = "deleted";
 
@@ -24,23 +24,11 @@ enum ExpiredEntry {
 
 impl RecordLog {
     /// Returns the time of the last mark, from which the retention's clock continues.
-    ///
-    /// Up to format version 3, marks have the wall clock's time. Those after `unix_time_ms` are
-    /// removed, because a wrong clock has written them or reads them.
     pub fn resume_clock(&self, unix_time_ms: u64) -> Result<u64> {
         if let Some(time_ms) = self.load_metadata(CLOCK_KEY)? {
             return Ok(time_ms);
         }
-        let mut last_time_ms = 0;
-        for mark in self.metadata.prefix(MARK_PREFIX) {
-            let key = mark.key()?;
-            let text = String::from_utf8_lossy(&key[MARK_PREFIX.len()..]);
-            match text.parse().map_err(StoreError::from_corruption)? {
-                time_ms if time_ms <= unix_time_ms => last_time_ms = time_ms,
-                _ => self.metadata.remove(key)?,
-            }
-        }
-        Ok(last_time_ms)
+        self.remove_future_marks(unix_time_ms)
     }
 
     /// Records that the first `record_count` records had arrived at `time_ms`.

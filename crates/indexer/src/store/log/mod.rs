@@ -5,7 +5,6 @@
 mod chunk;
 mod expiry;
 mod gaps;
-mod migration;
 mod reads;
 
 use std::path::Path;
@@ -20,8 +19,9 @@ use quorumpay_protocol::{
     TransferId, ValidatorIndex, VoteList, codec, recovery::ArchiveCursor,
 };
 
-use self::chunk::{CHUNK_LENGTH, build_chunks, iter_segments};
+use self::chunk::{build_chunks, iter_segments};
 pub use self::gaps::{AccountGap, Comparison, GapFill};
+pub(super) use self::{chunk::CHUNK_LENGTH, expiry::MARK_PREFIX};
 use super::{
     Position, RecordNumbers, Result, StoreError,
     journal::{SyncedEnd, build_commit_tag, recover_journals},
@@ -97,18 +97,22 @@ pub struct Payment {
 
 /// A record without its transfers.
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Header {
+pub(super) struct Header {
     /// The chain hash of the log up to and including this record.
     chain: ChainHash,
     new_transfers: IndexSet,
     leaf_count: u16,
-    indexes: IndexSet,
+    pub(super) indexes: IndexSet,
     cover: Vec<[u8; 32]>,
     votes: VoteList,
 }
 
 impl Header {
-    fn build_entry(self, network_id: &NetworkId, transfers: Vec<Transfer>) -> Result<LogEntry> {
+    pub(super) fn build_entry(
+        self,
+        network_id: &NetworkId,
+        transfers: Vec<Transfer>,
+    ) -> Result<LogEntry> {
         let Self { new_transfers, leaf_count, indexes, cover, votes, .. } = self;
         let record = Record { leaf_count, indexes, cover, votes, transfers };
         let record = record.compute_hashes(network_id).map_err(StoreError::from_corruption)?;
@@ -117,8 +121,8 @@ impl Header {
 }
 
 pub struct RecordLog {
-    network_id: NetworkId,
-    database: Database,
+    pub(super) network_id: NetworkId,
+    pub(super) database: Database,
     /// Record number to [`Header`].
     headers: Keyspace,
     /// The position of a chunk's first transfer to its [`chunk::Chunk`].
@@ -131,11 +135,11 @@ pub struct RecordLog {
     /// The start, and each address to its [`AccountGap`].
     gaps: Keyspace,
     /// The identity, the arrival marks, and the state of the indexer's tasks.
-    metadata: Keyspace,
+    pub(super) metadata: Keyspace,
     /// The first record that has not expired.
     start: RwLock<ArchiveCursor>,
     /// Held from reading a gap until writing it, because both commits and expiry change gaps.
-    gap_lock: Mutex<()>,
+    pub(super) gap_lock: Mutex<()>,
     /// Whether only a journal has a change of the gaps or of their metadata.
     has_unflushed_gaps: Mutex<bool>,
     synced_end: SyncedEnd,
@@ -314,7 +318,12 @@ impl RecordLog {
     }
 
     /// Adds the chunks and the segments of the record `number` to `batch`.
-    fn insert_transfers(&self, batch: &mut OwnedWriteBatch, number: u64, hashed: &HashedRecord) {
+    pub(super) fn insert_transfers(
+        &self,
+        batch: &mut OwnedWriteBatch,
+        number: u64,
+        hashed: &HashedRecord,
+    ) {
         for (start, chunk) in (0..).step_by(CHUNK_LENGTH).zip(build_chunks(hashed)) {
             batch.insert(&self.chunks, build_chunk_key(number, start), codec::encode(&chunk));
         }
@@ -350,7 +359,7 @@ impl RecordLog {
         Ok((start.get_record_count() == record_count).then_some(start.chain))
     }
 
-    fn read_header(&self, number: u64) -> Result<Option<Header>> {
+    pub(super) fn read_header(&self, number: u64) -> Result<Option<Header>> {
         read_value(&self.headers, number.to_be_bytes())
     }
 
@@ -376,7 +385,7 @@ impl RecordLog {
 }
 
 /// Returns the key of the chunk that holds the transfer at `transfer_index`.
-fn build_chunk_key(record_number: u64, transfer_index: usize) -> [u8; 8] {
+pub(super) fn build_chunk_key(record_number: u64, transfer_index: usize) -> [u8; 8] {
     Position::new(record_number, transfer_index - transfer_index % CHUNK_LENGTH, 0).0.to_be_bytes()
 }
 

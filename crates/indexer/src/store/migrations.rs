@@ -1,18 +1,39 @@
-//! The migrations from earlier format versions. The chunks of version 1 held whole transfers and the indexer's clock.
+//! The migrations from earlier format versions.
 //!
-//! Positions and chain hashes do not change, so the indexes and the clients' cursors stay valid. The
-//! old chunks stay until the new version is durable, so after a crash the migration starts again.
+//! | version | what differs | migration |
+//! | --- | --- | --- |
+//! | 1 | A chunk has whole transfers and the indexer's clock | [`RecordLog::convert_old_chunks`] |
+//! | up to 3 | The indexes lack the credits by date | They are rebuilt, after [`Indexes::read_outdated_checkpoint`] |
+//! | up to 3 | Arrival marks have the wall clock's time | [`RecordLog::remove_future_marks`] |
+//! | 3 | Commits do not reduce the gaps | [`RecordLog::convert_incomplete_count`] |
+//! | 3 | A gap has no unexpired sequences | [`RecordLog::correct_expired_sequences`] |
+//!
+//! Other values are not rewritten. Their decoders accept a record id without a position, a commit without a
+//! tag, an absent `synced_end`, and a cursor without a date.
+
+use std::path::Path;
 
 use fjall::{KeyspaceCreateOptions, PersistMode};
 use itertools::Itertools;
-use quorumpay_protocol::Transfer;
+use quorumpay_protocol::{Transfer, recovery::ArchiveCursor};
 
-use super::{CHUNK_LENGTH, Comparison, RecordLog, Result, build_chunk_key, read_required};
+use super::{
+    Comparison, Result, StoreError,
+    indexes::{CHECKPOINT_KEY, Indexes, KEYSPACE_COUNT},
+    journal::recover_journals,
+    log::{CHUNK_LENGTH, MARK_PREFIX, RecordLog, build_chunk_key},
+    manifests::verify_manifests,
+    options::ExpiryFilter,
+    read_required, read_value,
+};
 
 const OLD_KEYSPACE: &str = "chunks";
 
 impl RecordLog {
     /// Durably writes the chunks and segments of every record.
+    ///
+    /// Positions and chain hashes do not change, so the indexes and the clients' cursors stay valid. The
+    /// old chunks stay until the new version is durable, so after a crash the migration starts again.
     pub(super) fn convert_old_chunks(&self) -> Result<()> {
         tracing::info!("converting the store from format version 1");
         let old_chunks = self.database.keyspace(OLD_KEYSPACE, KeyspaceCreateOptions::default)?;
@@ -31,6 +52,45 @@ impl RecordLog {
             number += 1;
         }
         Ok(self.database.persist(PersistMode::SyncAll)?)
+    }
+
+    pub(super) fn delete_old_chunks(&self) -> Result<()> {
+        if self.database.keyspace_exists(OLD_KEYSPACE) {
+            let old_chunks =
+                self.database.keyspace(OLD_KEYSPACE, KeyspaceCreateOptions::default)?;
+            self.database.delete_keyspace(old_chunks)?;
+        }
+        Ok(())
+    }
+
+    /// Removes the arrival marks after `unix_time_ms`, because a wrong clock has written them or reads them.
+    /// Returns the time of the last other mark.
+    pub(super) fn remove_future_marks(&self, unix_time_ms: u64) -> Result<u64> {
+        let mut last_time_ms = 0;
+        for mark in self.metadata.prefix(MARK_PREFIX) {
+            let key = mark.key()?;
+            let text = String::from_utf8_lossy(&key[MARK_PREFIX.len()..]);
+            match text.parse().map_err(StoreError::from_corruption)? {
+                time_ms if time_ms <= unix_time_ms => last_time_ms = time_ms,
+                _ => self.metadata.remove(key)?,
+            }
+        }
+        Ok(last_time_ms)
+    }
+
+    /// Replaces a nonzero count that format version 3 has stored with the omissions by an outdated comparison.
+    pub fn convert_incomplete_count(&self, incomplete_account_count: u64) -> Result<()> {
+        if incomplete_account_count == 0 {
+            return Ok(());
+        }
+        let missing_count =
+            self.iter_gaps().map_ok(|(_, gap)| gap.count_missing_entries()).sum::<Result<_>>()?;
+        self.save_comparison(Comparison {
+            incomplete_account_count,
+            missing_count,
+            time_s: 0,
+            is_outdated: true,
+        })
     }
 
     /// Format version 3 counts every sequence below an expired one as expired. This reverts that for
@@ -58,14 +118,24 @@ impl RecordLog {
         }
         self.flush_gaps()
     }
+}
 
-    pub(super) fn delete_old_chunks(&self) -> Result<()> {
-        if self.database.keyspace_exists(OLD_KEYSPACE) {
-            let old_chunks =
-                self.database.keyspace(OLD_KEYSPACE, KeyspaceCreateOptions::default)?;
-            self.database.delete_keyspace(old_chunks)?;
+impl Indexes {
+    /// Returns the checkpoint of intact indexes of a format version before 4, which [`Self::open`] refuses.
+    pub fn read_outdated_checkpoint(directory: &Path) -> Option<ArchiveCursor> {
+        let has_keyspaces = |count| verify_manifests(directory, count).unwrap_or(false);
+        if has_keyspaces(KEYSPACE_COUNT) || !has_keyspaces(KEYSPACE_COUNT - 1) {
+            return None;
         }
-        Ok(())
+        recover_journals(directory, Some(ArchiveCursor::default())).ok()?;
+        let builder = ExpiryFilter::default().configure_database(directory, &[]).ok()?;
+        let database = builder.open().ok()?;
+        // `keyspace` would create a lost one, and so hide the damage from `Self::open`.
+        if !database.keyspace_exists("metadata") {
+            return None;
+        }
+        let metadata = database.keyspace("metadata", KeyspaceCreateOptions::default).ok()?;
+        read_value(&metadata, CHECKPOINT_KEY).ok()?
     }
 }
 
