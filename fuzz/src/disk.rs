@@ -157,7 +157,7 @@ impl Store for DamagedStore {
 
 fn create_payment(key: &str) -> Payment {
     let key = key.parse().expect("the key has a valid length");
-    Payment { key, output: RECORD.transfers[0].get_outputs()[0].clone() }
+    Payment { key, output: RECORD.transfers[0].expect_payment().get_outputs()[0].clone() }
 }
 
 /// Opens a wallet, queues the payment `key`, and polls once.

@@ -24,7 +24,7 @@ pub const VOTES_WEIGHT: usize = 16;
 
 /// Returns the memory that `record` retains, in outputs.
 pub fn get_record_weight(record: &HashedRecord) -> usize {
-    let output_count: usize = record.record.transfers.iter().map(|t| t.get_outputs().len()).sum();
+    let output_count: usize = record.record.transfers.iter().map(|t| t.count_outputs()).sum();
     output_count.max(record.record.leaf_count.into()) + VOTES_WEIGHT
 }
 
@@ -50,7 +50,7 @@ impl FinalCache {
 
     /// Inserts a fetched certificate, which retains one path and not the tree of its batch.
     pub fn insert_certificate(&mut self, certified: &CertifiedTransfer) {
-        let weight = certified.get_transfer().get_outputs().len() + VOTES_WEIGHT;
+        let weight = certified.get_transfer().count_outputs() + VOTES_WEIGHT;
         self.insert_weighted(&certified.record, weight);
     }
 

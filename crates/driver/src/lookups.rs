@@ -369,7 +369,7 @@ impl Lookups {
         let mut lookups = Vec::from_iter(queue.pop_front());
         let request = match kind {
             LookupKind::Certificate => {
-                let output_count = lookups[0].candidate.transfer.transfer.get_outputs().len();
+                let output_count = lookups[0].candidate.transfer.transfer.count_outputs();
                 let download_time = estimate_upload_time(self.output_download_time, output_count);
                 lookups[0].download_deadline = timeout + download_time;
                 // On a slow link, the request queues behind the uploads to other validators.

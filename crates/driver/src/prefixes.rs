@@ -40,7 +40,7 @@ impl Form {
                 false => (Self::Full, Self::Senders),
             };
             forms.push(sender);
-            forms.extend(signed.transfer.get_outputs().iter().map(|_| recipient));
+            forms.extend(std::iter::repeat_n(recipient, signed.transfer.count_outputs()));
         }
         forms
     }

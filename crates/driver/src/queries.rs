@@ -125,11 +125,9 @@ impl<T: Clone> Queries<T> {
         }
         let output_count = match &request {
             // Each answer to a first phase may hold an accepted transfer of any size.
-            Request::Propose(signed) => signed
-                .proposal
-                .transfer
-                .as_ref()
-                .map_or(MAX_OUTPUTS, |each| each.get_outputs().len()),
+            Request::Propose(signed) => {
+                signed.proposal.transfer.as_ref().map_or(MAX_OUTPUTS, |each| each.count_outputs())
+            }
             // An address and its state together have about half the length of the largest output.
             Request::Read(read) | Request::ReadRecipients(read) => read.addresses.len() / 2,
             _ => 0,
@@ -186,7 +184,7 @@ impl<T: Clone> Queries<T> {
                 && query.responded.len() >= context.get_quorum()
                 && self.timed_out_slot != Some(proposal.slot)
             {
-                let count = report.transfer.as_ref().map_or(0, |each| each.get_outputs().len());
+                let count = report.transfer.as_ref().map_or(0, |each| each.count_outputs());
                 let timeout = self.timeout + estimate_upload_time(self.output_upload_time, count);
                 query.deadline = query.deadline.min(context.get_time() + timeout);
             }

@@ -66,7 +66,7 @@ impl<T: Clone> Transfers<T> {
         submitter: Submitter<T>,
         candidate: Candidate,
     ) {
-        let (id, output_count) = (candidate.id, candidate.transfer.transfer.get_outputs().len());
+        let (id, output_count) = (candidate.id, candidate.transfer.transfer.count_outputs());
         let upload_time = estimate_upload_time(self.output_upload_time, output_count);
         if let Some(certified) = self.cache.find_transfer(&id) {
             context.output.unproductive.push(submitter.tag.clone());
@@ -307,7 +307,7 @@ impl<T: Clone> Transfers<T> {
             || candidate.charge.class == TransferClass::Restricted
             || !self
                 .retry_budget
-                .try_withdraw_cost(now, candidate.transfer.transfer.get_outputs().len())
+                .try_withdraw_cost(now, candidate.transfer.transfer.count_outputs())
         {
             return self.attempts.send_outcome(context, &id, Outcome::Pending(reason));
         }

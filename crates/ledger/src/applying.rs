@@ -109,21 +109,21 @@ impl<'a> RecordApplier<'a> {
         locks.clear_slot(accounts, sender);
         proposals.remove_entry(sender);
         deferred.handle_debit(accounts, sender, transfer.get_slot(), &mut self.retry_queue);
-        let outputs = transfer.get_outputs().iter().zip(resolved.recipients);
-        if outputs.len() > 1 {
-            let unresolved = outputs.clone().filter(|(_, recipient)| recipient.is_none());
-            accounts.get_table().prefetch_index(unresolved.map(|(output, _)| &output.recipient));
+        let credits = transfer.iter_credits().zip(resolved.recipients);
+        if credits.len() > 1 {
+            let unresolved = credits.clone().filter(|(_, recipient)| recipient.is_none());
+            accounts.get_table().prefetch_index(unresolved.map(|(credit, _)| credit.address));
         }
-        for (output, recipient) in outputs {
+        for (credit, recipient) in credits {
             let recipient = match *recipient {
                 Some(recipient) => recipient,
                 None => {
-                    let recipient = accounts.find_or_create_account(&output.recipient);
+                    let recipient = accounts.find_or_create_account(credit.address);
                     deferred.handle_new_account(accounts, recipient);
                     recipient
                 }
             };
-            accounts.get_account_mut(recipient).add_credit(output.amount);
+            accounts.get_account_mut(recipient).add_credit(credit.amount);
             deferred.handle_credit(accounts, recipient, &mut self.retry_queue);
         }
         decision

@@ -59,7 +59,7 @@ impl RecordConverter {
             let is_opened =
                 accounts[sender_offset].is_some_and(|index| index.0 >= self.genesis_count);
             is_truncated[sender_offset] &= !is_opened || transfer.get_slot().sequence.0 > 0;
-            sender_offset += 1 + transfer.get_outputs().len();
+            sender_offset += 1 + transfer.count_outputs();
         }
         Ok(record.encode_compact(&is_truncated))
     }

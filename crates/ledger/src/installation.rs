@@ -19,14 +19,9 @@ use crate::{
     table::{Account, PREFETCH_GROUP_LENGTH},
 };
 
-/// What the transfers beyond the cut add to one row.
+/// What the transfers beyond the cut add to one row. The balance is modulo 2^64.
 #[derive(Default)]
-struct Correction {
-    /// Modulo 2^64.
-    balance: u64,
-    debit_count: u64,
-    credit_count: u64,
-}
+struct Correction(AccountState);
 
 /// Everything that an installation reads. It is valid until the accounts change.
 pub struct InstallationPlan {
@@ -160,14 +155,10 @@ impl Ledger {
                 continue;
             }
             transfer_count += 1;
-            let debited = corrections.entry(sender).or_default();
-            debited.balance = debited.balance.wrapping_sub(transfer.get_total().0);
-            debited.debit_count += 1;
-            for (output, recipient) in transfer.get_outputs().iter().zip(resolved.recipients) {
-                let credited =
-                    corrections.entry(find_account(*recipient, &output.recipient)?).or_default();
-                credited.balance = credited.balance.wrapping_add(output.amount.0);
-                credited.credit_count += 1;
+            let accounts = std::iter::once(&resolved.sender).chain(resolved.recipients);
+            for (change, account) in transfer.iter_balance_changes().zip(accounts) {
+                let account = find_account(*account, change.address)?;
+                change.add_to(&mut corrections.entry(account).or_default().0);
             }
         }
         Ok(transfer_count)
@@ -176,9 +167,9 @@ impl Ledger {
 
 impl Correction {
     fn add_to(&self, mut state: AccountState) -> AccountState {
-        state.balance.0 = state.balance.0.wrapping_add(self.balance);
-        state.next_sequence += self.debit_count;
-        state.credit_count += self.credit_count;
+        state.balance.0 = state.balance.0.wrapping_add(self.0.balance.0);
+        state.next_sequence += self.0.next_sequence.0;
+        state.credit_count += self.0.credit_count;
         state
     }
 }

@@ -68,7 +68,7 @@ impl Ledger {
     /// Checks a copy of the allowance, so that no vote depends on a proposal.
     fn lacks_fee(&self, transfer: &Transfer, now: Duration) -> bool {
         let (table, mut allowance) = (self.accounts.get_table(), self.local.opening_allowance);
-        let addresses = Vec::from_iter(transfer.get_outputs().iter().map(|each| each.recipient));
+        let addresses = Vec::from_iter(transfer.iter_recipients().copied());
         let recipients = &table.find_many(&addresses);
         let resolved = ResolvedTransfer { transfer, sender: None, recipients };
         !allowance.admit_transfer(now, self.network.get_opening_fee(), table, &resolved)

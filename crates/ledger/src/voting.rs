@@ -109,8 +109,7 @@ pub fn lock_batch(
             if precheck.small_order_indexes.contains(index) {
                 return Some(RefusalReason::SmallOrderRecipient);
             }
-            let (table, output_count) =
-                (accounts.get_table(), resolved.transfer.get_outputs().len());
+            let (table, output_count) = (accounts.get_table(), resolved.transfer.count_outputs());
             let charged = sender.filter(|_| !is_covered(fee, resolved.transfer, state.balance));
             let is_admitted = (charged.is_none()
                 || lock_allowance.has_capacity(table, output_count, now))
@@ -196,7 +195,7 @@ pub fn store_proof(
 
 #[inline]
 fn is_covered(fee: &OpeningFee, transfer: &Transfer, balance: Amount) -> bool {
-    let output_count = transfer.get_outputs().len();
+    let output_count = transfer.count_outputs();
     output_count <= OUTPUTS_PER_OPENING_FEE
         || output_count <= count_covered_outputs(fee, &transfer.get_slot().sender, balance)
 }

@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
-    AccountState, Address, Amount, Sequence, Transfer, message::compute_audit_checksum,
+    AccountState, Address, Amount, Transfer, message::compute_audit_checksum,
 };
 use serde::{Deserialize, Serialize};
 
@@ -31,15 +31,16 @@ impl LedgerSummary {
     /// Adds an account that has `balance` at genesis.
     pub fn add_genesis_account(&mut self, address: &Address, balance: Amount) {
         self.balance_sum.0 += balance.0;
-        self.add_state(address, balance.0, 0, 0);
+        self.add_state(address, &AccountState { balance, ..AccountState::default() });
     }
 
     /// Applies a certified transfer. The caller applies each slot once.
     pub fn apply_transfer(&mut self, transfer: &Transfer) {
         self.applied_count += 1;
-        self.add_state(&transfer.get_slot().sender, transfer.get_total().0.wrapping_neg(), 1, 0);
-        for output in transfer.get_outputs() {
-            self.add_state(&output.recipient, output.amount.0, 0, 1);
+        for change in transfer.iter_balance_changes() {
+            let mut state = AccountState::default();
+            change.add_to(&mut state);
+            self.add_state(change.address, &state);
         }
     }
 
@@ -51,10 +52,8 @@ impl LedgerSummary {
         }
     }
 
-    fn add_state(&mut self, address: &Address, balance: u64, debit_count: u64, credit_count: u64) {
-        let next_sequence = Sequence(debit_count);
-        let state = AccountState { balance: Amount(balance), next_sequence, credit_count };
-        let (bucket, checksum) = compute_audit_checksum(self.seed, address, &state);
+    fn add_state(&mut self, address: &Address, state: &AccountState) {
+        let (bucket, checksum) = compute_audit_checksum(self.seed, address, state);
         let sum = &mut self.checksums[usize::from(bucket)];
         *sum = sum.wrapping_add(checksum);
     }
@@ -62,19 +61,16 @@ impl LedgerSummary {
 
 #[cfg(test)]
 mod tests {
-    use quorumpay_protocol::testing::TestNetwork;
+    use quorumpay_protocol::{Sequence, testing::TestNetwork};
 
     use super::*;
 
     fn summarize_states(states: [(u64, u64, u64); 3]) -> Vec<u64> {
         let mut summary = LedgerSummary::new(7);
         for (account, (balance, sequence, credit_count)) in states.into_iter().enumerate() {
-            summary.add_state(
-                &TestNetwork::derive_address(account),
-                balance,
-                sequence,
-                credit_count,
-            );
+            let (balance, next_sequence) = (Amount(balance), Sequence(sequence));
+            let state = AccountState { balance, next_sequence, credit_count };
+            summary.add_state(&TestNetwork::derive_address(account), &state);
         }
         summary.checksums
     }

@@ -167,7 +167,7 @@ pub struct TransferProof {
 impl From<&SignedTransfer> for TransferProof {
     fn from(SignedTransfer { transfer, signature }: &SignedTransfer) -> Self {
         let TransferHeader { kind, output_count, .. } = transfer.get_header();
-        let output_root = transfer.build_output_tree().get_root();
+        let output_root = transfer.compute_output_root();
         Self { kind, output_count, output_root, signature: *signature }
     }
 }

@@ -96,7 +96,7 @@ impl PartialBatch {
 pub(crate) fn check_batch_size<'a>(
     transfers: impl Iterator<Item = &'a Transfer>,
 ) -> io::Result<()> {
-    check_output_total(transfers.map(|transfer| transfer.get_outputs().len()).sum())
+    check_output_total(transfers.map(|transfer| transfer.count_outputs()).sum())
 }
 
 #[inline]

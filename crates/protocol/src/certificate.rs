@@ -6,8 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_crypto::HashBatch;
 
 use crate::{
-    BatchTree, CertificateError, Domain, Hash, IndexSet, Network, Output, Randomness, RecordId,
-    Salt, Slot, Transfer, TransferHeader, TransferId, TransferKind, VoteList,
+    BatchTree, CertificateError, Domain, Hash, IndexSet, Network, Output, PaymentBody, Randomness,
+    RecordId, Salt, Slot, SlotOperation, Transfer, TransferHeader, TransferId, TransferKind,
+    VoteList,
     codec::{self, DecodeError, read_list},
     limits::MAX_BATCH_TRANSFERS,
     merkle::MerkleTree,
@@ -80,21 +81,27 @@ impl Certificate {
         &self,
         indexes: impl Iterator<Item = usize>,
     ) -> impl Iterator<Item = PaymentCertificate> {
-        let tree = self.transfer.build_output_tree();
-        indexes.map_while(move |index| self.build_payment(&tree, index))
+        let SlotOperation::Payment(body) = self.transfer.get_operation();
+        let tree = body.build_output_tree();
+        indexes.map_while(move |index| self.build_payment(body, &tree, index))
     }
 
     /// Returns a certificate that discloses the output at `index` alone, if there is that output.
     pub fn extract_payment(&self, index: usize) -> Option<PaymentCertificate> {
-        self.build_payment(&self.transfer.build_output_tree(), index)
+        self.extract_payments(std::iter::once(index)).next()
     }
 
-    fn build_payment(&self, output_tree: &MerkleTree, index: usize) -> Option<PaymentCertificate> {
+    fn build_payment(
+        &self,
+        body: &PaymentBody,
+        output_tree: &MerkleTree,
+        index: usize,
+    ) -> Option<PaymentCertificate> {
         Some(PaymentCertificate {
             header: self.transfer.get_header(),
             output_index: index as u16,
-            output: self.transfer.get_outputs().get(index)?.clone(),
-            salt: self.transfer.derive_salt(index),
+            output: body.get_outputs().get(index)?.clone(),
+            salt: body.derive_salt(index),
             output_path: output_tree.get_cover([index].into_iter()),
             proof: self.proof.clone(),
         })
@@ -205,7 +212,9 @@ impl CertificateFile {
     /// Iterates over the outputs that the file discloses, each with its index in the transfer.
     pub fn iter_outputs(&self) -> impl Iterator<Item = (u16, &Output)> {
         let (first_index, outputs) = match self {
-            Self::Transfer(certificate) => (0, certificate.transfer.get_outputs()),
+            Self::Transfer(certificate) => match certificate.transfer.get_operation() {
+                SlotOperation::Payment(body) => (0, body.get_outputs()),
+            },
             Self::Payment(payment) => (payment.output_index, std::slice::from_ref(&payment.output)),
         };
         (first_index..=u16::MAX).zip(outputs)

@@ -17,7 +17,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Address, Amount, Hash, IndexSet, KEY_PREFIX_BYTES, Memo, Output, Outputs, Record, Slot,
-    Transfer, TransferKind, VoteList,
+    SlotOperation, Transfer, TransferHeader, TransferKind, VoteList,
     batch::check_output_total,
     codec::{
         self, DecodeError, build_decode_error, encode_into, read_list, read_sequence, read_varint,
@@ -139,17 +139,17 @@ pub fn push_transfer(
         Some(AccountIndex(index)) => push_varint(u64::from(index) + 1, bytes),
         None => encode_into(&(0u8, address), bytes),
     };
-    let (slot, outputs) = (transfer.get_slot(), transfer.get_outputs());
-    let kind = transfer.get_randomness().get_kind();
-    let shape = kind.get_shape(outputs.len() as u16);
+    let TransferHeader { kind, slot, output_count } = transfer.get_header();
+    let shape = kind.get_shape(output_count);
     push_account(&slot.sender, bytes);
     push_varint(slot.sequence.0, bytes);
     push_varint(if shape == PAYMENT_SHAPE { 0 } else { shape.into() }, bytes);
     kind.write_nonce(bytes).expect("writing to a vector cannot fail");
-    if let Some(seed) = transfer.get_seed() {
+    let SlotOperation::Payment(body) = transfer.get_operation();
+    if let Some(seed) = body.get_seed() {
         bytes.extend_from_slice(seed);
     }
-    for output in outputs {
+    for output in body.get_outputs() {
         push_account(&output.recipient, bytes);
         encode_into(&(output.amount, &output.memo), bytes);
     }

@@ -46,7 +46,7 @@ impl Acceptance {
     pub fn new(transfer: &Transfer, tree: &BatchTree, index: usize, vote: Vote) -> Self {
         Self {
             header: transfer.get_header(),
-            output_root: transfer.build_output_tree().get_root(),
+            output_root: transfer.compute_output_root(),
             leaf_count: tree.get_leaf_count(),
             index: index as u16,
             path: tree.get_cover([index]),
@@ -129,7 +129,7 @@ impl Evidence {
                 let [first, second] = &**pair;
                 first.vote.signer == second.vote.signer
                     && first.vote.get_incarnation() == second.vote.get_incarnation()
-                    && first.header.slot == second.header.slot
+                    && first.header.excludes_other_id(&second.header)
                     && first
                         .verify(network)
                         .zip(second.verify(network))

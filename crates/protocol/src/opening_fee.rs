@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Address, Amount, Memo, Output, Transfer};
+use crate::{Address, Amount, Memo, Output, SlotOperation, Transfer};
 
 /// What a network charges for each recipient that has no account.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -41,16 +41,17 @@ impl OpeningFee {
         if self.is_exempt(&transfer.get_slot().sender) {
             return u64::MAX;
         }
-        let last = transfer.get_outputs().last();
-        let fee = last.filter(|output| Some(output.recipient) == self.account);
-        fee.map_or(0, |output| output.amount.0 / self.amount.0)
+        let last = transfer.iter_credits().next_back();
+        let fee = last.filter(|credit| Some(*credit.address) == self.account);
+        fee.map_or(0, |credit| credit.amount.0 / self.amount.0)
     }
 }
 
 impl Transfer {
     /// Returns the payments, and the amount of a further output with [`OpeningFee::MEMO`] or zero.
     pub fn split_opening_fee(&self) -> (&[Output], Amount) {
-        match self.get_outputs() {
+        let SlotOperation::Payment(body) = self.get_operation();
+        match body.get_outputs() {
             [payments @ .., fee]
                 if !payments.is_empty() && fee.memo.as_bytes() == OpeningFee::MEMO.as_bytes() =>
             {

@@ -121,7 +121,7 @@ impl LockVote {
     /// Returns whether reports have lock votes for `transfer`. The payee of a transfer's only output needs
     /// no validator's copy: see [`crate::PaymentCertificate::to_transfer`].
     pub fn is_needed(transfer: &Transfer) -> bool {
-        transfer.get_outputs().len() > 1
+        transfer.count_outputs() > 1
     }
 }
 

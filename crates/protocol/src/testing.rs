@@ -6,8 +6,8 @@ use quorumpay_crypto::{SigningKey, sha256};
 
 use crate::{
     Address, AddressPrefix, Amount, BatchId, BatchTree, Certificate, Memo, Network, NetworkFile,
-    Output, Record, Sequence, Signed, SignedTransfer, Slot, Transfer, ValidatorEntry,
-    ValidatorIndex, Vote, VoteBody,
+    Output, PaymentBody, Record, Sequence, Signed, SignedTransfer, Slot, SlotOperation, Transfer,
+    ValidatorEntry, ValidatorIndex, Vote, VoteBody,
     checkpoint::{
         CHUNK_ROWS, Checkpoint, CheckpointCertificate, CheckpointVersion, ChunkTree, EncodedRows,
         Row,
@@ -15,6 +15,14 @@ use crate::{
     compute_transfer_ids,
     genesis::write_genesis,
 };
+
+impl Transfer {
+    /// Returns the body of a transfer that the test has built as a payment.
+    pub fn expect_payment(&self) -> &PaymentBody {
+        let SlotOperation::Payment(body) = self.get_operation();
+        body
+    }
+}
 
 /// Equal parameters give equal keys, ids and signatures.
 pub struct TestNetwork {
@@ -98,7 +106,7 @@ impl TestNetwork {
         outputs: &[(usize, u64)],
     ) -> SignedTransfer {
         let any_kind = self.sign_transfer(sender, sequence, outputs).transfer;
-        Transfer::new(*any_kind.get_slot(), any_kind.get_outputs())
+        Transfer::new(*any_kind.get_slot(), any_kind.expect_payment().get_outputs())
             .expect("the outputs are valid")
             .sign(self.network.get_id(), &Self::derive_account_key(sender))
     }

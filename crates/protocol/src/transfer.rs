@@ -7,12 +7,12 @@ use quorumpay_crypto::{Backend, CoordinateHint, HashBatch, SignedDigest, Signing
 use smallvec::SmallVec;
 
 use crate::{
-    Address, Amount, Domain, Hash, NetworkId, Sequence, Signature, TransferId,
+    Address, Amount, Domain, Hash, NetworkId, PaymentBody, Sequence, Signature, SlotOperation,
+    TransferId,
     codec::{build_decode_error, read_sequence, read_varint, write_sequence, write_varint},
     limits::MAX_MEMO_BYTES,
-    merkle::MerkleTree,
-    transfer_error::{TransferError, check_output_count},
-    transfer_kind::{Nonce, Randomness, Salt, Seed, TransferKind, derive_salts},
+    transfer_error::TransferError,
+    transfer_kind::{Randomness, Salt, Seed, TransferKind},
 };
 
 /// One position in a sender's sequence. At most one transfer is ever certified for it.
@@ -91,29 +91,22 @@ impl Output {
 /// The outputs of a transfer. One output needs no allocation.
 pub type Outputs = SmallVec<[Output; 1]>;
 
-/// An atomic debit of one account and 1 to [`MAX_OUTPUTS`](crate::limits::MAX_OUTPUTS) positive credits.
+/// The operation that a sender requests for one slot.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Transfer {
     slot: Slot,
-    body: Body,
-}
-
-/// The seed and the total overlay the single output, so they add nothing to the size of a payment.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-enum Body {
-    Single { output: Output, nonce: Option<Nonce> },
-    Multiple { outputs: Vec<Output>, total: Amount, seed: Option<Seed> },
+    operation: SlotOperation,
 }
 
 impl Transfer {
-    /// Builds a transfer of kind 0, whose id and leaves anyone can compute from a guess of its outputs.
+    /// Builds a payment of kind 0, whose id and leaves anyone can compute from a guess of its outputs.
     /// Wallets use [`Self::new_randomized`].
     #[inline]
     pub fn new(slot: Slot, outputs: impl Into<Outputs>) -> Result<Self, TransferError> {
         Self::from_parts(slot, outputs, Randomness::None)
     }
 
-    /// Builds a transfer of kind 1. `random_bytes` come from a cryptographic generator, and serve this
+    /// Builds a payment of kind 1. `random_bytes` come from a cryptographic generator, and serve this
     /// transfer alone. They become its seed or, with one output, their first four its nonce.
     #[inline]
     pub fn new_randomized(
@@ -129,34 +122,15 @@ impl Transfer {
         Self::from_parts(slot, outputs, randomness)
     }
 
-    /// Builds a transfer of either kind, for a decoder.
+    /// Builds a payment of either kind, for a decoder.
     #[inline]
     pub fn from_parts(
         slot: Slot,
         outputs: impl Into<Outputs>,
         randomness: Randomness,
     ) -> Result<Self, TransferError> {
-        let mut outputs = outputs.into();
-        check_output_count(outputs.len())?;
-        let mut total = Amount::ZERO;
-        for (index, output) in outputs.iter().enumerate() {
-            if output.amount == Amount::ZERO {
-                return Err(TransferError::ZeroAmount(index));
-            }
-            total = total.checked_add(output.amount).ok_or(TransferError::TotalOverflow)?;
-        }
-        let (nonce, seed) = match (randomness, outputs.len()) {
-            (Randomness::None, _) => (None, None),
-            (Randomness::Nonce(nonce), 1) => (Some(nonce), None),
-            (Randomness::Nonce(_), count) => return Err(TransferError::UnexpectedNonce(count)),
-            (Randomness::Seed(_), 1) => return Err(TransferError::UnexpectedSeed),
-            (Randomness::Seed(seed), _) => (None, Some(seed)),
-        };
-        let body = match outputs.len() {
-            1 => Body::Single { output: outputs.swap_remove(0), nonce },
-            _ => Body::Multiple { outputs: outputs.into_vec(), total, seed },
-        };
-        Ok(Self { slot, body })
+        let body = PaymentBody::new(outputs.into(), randomness)?;
+        Ok(Self { slot, operation: SlotOperation::Payment(body) })
     }
 
     pub fn get_slot(&self) -> &Slot {
@@ -164,59 +138,40 @@ impl Transfer {
     }
 
     #[inline]
+    pub fn get_operation(&self) -> &SlotOperation {
+        &self.operation
+    }
+
+    #[inline]
     pub fn get_outputs(&self) -> &[Output] {
-        match &self.body {
-            Body::Single { output, .. } => std::slice::from_ref(output),
-            Body::Multiple { outputs, .. } => outputs,
-        }
+        let SlotOperation::Payment(body) = &self.operation;
+        body.get_outputs()
     }
 
     #[inline]
     pub fn get_randomness(&self) -> Randomness {
-        match self.body {
-            Body::Single { nonce, .. } => nonce.map_or(Randomness::None, Randomness::Nonce),
-            Body::Multiple { seed, .. } => seed.map_or(Randomness::None, Randomness::Seed),
-        }
-    }
-
-    #[inline]
-    pub(crate) fn get_seed(&self) -> Option<&Seed> {
-        match &self.body {
-            Body::Single { .. } => None,
-            Body::Multiple { seed, .. } => seed.as_ref(),
-        }
+        let SlotOperation::Payment(body) = &self.operation;
+        body.get_randomness()
     }
 
     /// Iterates over the sender and then each recipient.
     pub fn iter_addresses(&self) -> impl Iterator<Item = &Address> {
-        let recipients = self.get_outputs().iter().map(|output| &output.recipient);
-        std::iter::once(&self.slot.sender).chain(recipients)
+        std::iter::once(&self.slot.sender).chain(self.iter_recipients())
     }
 
     /// Iterates over the sender and then each recipient, for a decoder that fills them in later.
     pub fn iter_addresses_mut(&mut self) -> impl Iterator<Item = &mut Address> {
-        let outputs = match &mut self.body {
-            Body::Single { output, .. } => std::slice::from_mut(output),
-            Body::Multiple { outputs, .. } => outputs,
+        let outputs = match &mut self.operation {
+            SlotOperation::Payment(body) => body.iter_outputs_mut(),
         };
-        let recipients = outputs.iter_mut().map(|output| &mut output.recipient);
-        std::iter::once(&mut self.slot.sender).chain(recipients)
+        std::iter::once(&mut self.slot.sender).chain(outputs.map(|output| &mut output.recipient))
     }
 
     /// Returns whether anyone or nobody can spend one of the outputs: its recipient has small order, or
     /// is no curve point.
     pub fn has_invalid_recipient(&self) -> bool {
-        let keys = Vec::from_iter(self.get_outputs().iter().map(|output| output.recipient.0));
+        let keys = Vec::from_iter(self.iter_recipients().map(|recipient| recipient.0));
         !Backend::get_selected().are_valid_public_keys(&keys)
-    }
-
-    /// Returns the sum of the outputs, which is the debit.
-    #[inline]
-    pub fn get_total(&self) -> Amount {
-        match &self.body {
-            Body::Single { output, .. } => output.amount,
-            Body::Multiple { total, .. } => *total,
-        }
     }
 
     /// Computes the id. [`compute_transfer_ids`] is faster for many transfers.
@@ -232,23 +187,28 @@ impl Transfer {
 
     #[inline]
     pub fn get_header(&self) -> TransferHeader {
-        let (kind, output_count) = (self.get_randomness().get_kind(), self.get_outputs().len());
-        TransferHeader { kind, slot: self.slot, output_count: output_count as u16 }
+        let kind = match &self.operation {
+            SlotOperation::Payment(body) => body.get_randomness().get_kind(),
+        };
+        TransferHeader { kind, slot: self.slot, output_count: self.count_outputs() as u16 }
     }
 
-    /// Returns the salt of the output at `index`, if the transfer has a seed.
-    pub(crate) fn derive_salt(&self, index: usize) -> Option<Salt> {
-        derive_salts(self.get_seed()?, index..index + 1).next()
-    }
-
-    pub(crate) fn build_output_tree(&self) -> MerkleTree {
-        let outputs = self.get_outputs();
-        let mut salts = self.get_seed().map(|seed| derive_salts(seed, 0..outputs.len()));
-        let mut leaves = HashBatch::with_capacity(outputs.len());
-        for output in outputs {
-            output.push_leaf(salts.as_mut().and_then(Iterator::next).as_ref(), &mut leaves);
+    /// Computes the hash through which the id covers the operation.
+    pub(crate) fn compute_output_root(&self) -> Hash {
+        match &self.operation {
+            SlotOperation::Payment(body) => body.build_output_tree().get_root(),
         }
-        MerkleTree::build(Domain::OutputNode, leaves.finish().into_iter())
+    }
+
+    /// Returns the output of a payment that has exactly one.
+    #[inline]
+    fn get_single_output(&self) -> Option<&Output> {
+        match &self.operation {
+            SlotOperation::Payment(body) => match body.get_outputs() {
+                [output] => Some(output),
+                _ => None,
+            },
+        }
     }
 }
 
@@ -261,15 +221,13 @@ pub fn compute_transfer_ids<'a>(
     let count = transfers.size_hint().0;
     // The root of a single output is its leaf, so all those roots share one pass.
     let mut leaves = HashBatch::with_capacity(count);
-    for transfer in transfers.clone() {
-        transfer.get_outputs()[0].push_leaf(None, &mut leaves);
+    for output in transfers.clone().filter_map(Transfer::get_single_output) {
+        output.push_leaf(None, &mut leaves);
     }
-    let mut ids = HashBatch::with_capacity(count);
-    for (transfer, first_leaf) in transfers.zip(leaves.finish()) {
-        let root = match transfer.get_outputs().len() {
-            1 => first_leaf,
-            _ => transfer.build_output_tree().get_root(),
-        };
+    let (mut leaves, mut ids) = (leaves.finish().into_iter(), HashBatch::with_capacity(count));
+    for transfer in transfers {
+        let leaf = transfer.get_single_output().and_then(|_| leaves.next());
+        let root = leaf.unwrap_or_else(|| transfer.compute_output_root());
         transfer.get_header().push_id(network_id, &root, &mut ids);
     }
     ids.finish().into_iter().map(TransferId).collect()
@@ -279,8 +237,12 @@ impl BorshSerialize for Transfer {
     #[inline]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         self.get_header().serialize(writer)?;
-        self.get_seed().map_or(Ok(()), |seed| writer.write_all(seed))?;
-        self.get_outputs().iter().try_for_each(|output| output.serialize(writer))
+        match &self.operation {
+            SlotOperation::Payment(body) => {
+                body.get_seed().map_or(Ok(()), |seed| writer.write_all(seed))?;
+                body.get_outputs().iter().try_for_each(|output| output.serialize(writer))
+            }
+        }
     }
 }
 
@@ -306,6 +268,15 @@ pub struct TransferHeader {
 }
 
 impl TransferHeader {
+    /// Returns whether an honest sender or validator signs at most one of two different transfers with
+    /// the headers `self` and `other`.
+    pub(crate) fn excludes_other_id(&self, other: &Self) -> bool {
+        use TransferKind::{Nonce, Plain, Salted};
+        match (self.kind, other.kind) {
+            (Plain | Nonce(_) | Salted, Plain | Nonce(_) | Salted) => self.slot == other.slot,
+        }
+    }
+
     /// Computes the id of the transfer whose outputs have the Merkle root `output_root`.
     pub(crate) fn compute_id(&self, network_id: &NetworkId, output_root: &Hash) -> TransferId {
         let mut ids = HashBatch::with_capacity(1);
@@ -318,7 +289,9 @@ impl TransferHeader {
         // Each arm inlines `push` with constant lengths.
         match &self.kind {
             TransferKind::Nonce(nonce) => self.push_message(network_id, output_root, nonce, ids),
-            _ => self.push_message(network_id, output_root, &[], ids),
+            TransferKind::Plain | TransferKind::Salted => {
+                self.push_message(network_id, output_root, &[], ids)
+            }
         }
     }
 
@@ -427,7 +400,9 @@ impl EquivocationProof {
     pub fn compute_conflicting_ids(&self, network_id: &NetworkId) -> Option<[TransferId; 2]> {
         let [first, second] = &self.0;
         let ids = compute_transfer_ids(network_id, [&first.transfer, &second.transfer]);
-        (first.transfer.slot == second.transfer.slot && ids[0] != ids[1]).then(|| [ids[0], ids[1]])
+        let is_exclusive =
+            first.transfer.get_header().excludes_other_id(&second.transfer.get_header());
+        (is_exclusive && ids[0] != ids[1]).then(|| [ids[0], ids[1]])
     }
 
     pub fn verify(&self, network_id: &NetworkId) -> bool {

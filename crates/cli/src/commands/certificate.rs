@@ -3,7 +3,9 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use quorumpay_protocol::{Amount, CertificateFile, Network, Output, limits::MAX_FRAME_BYTES};
+use quorumpay_protocol::{
+    Amount, CertificateFile, Network, Output, SlotOperation, limits::MAX_FRAME_BYTES,
+};
 use quorumpay_service::read_file;
 use serde::Serialize;
 use serde_json::json;
@@ -55,7 +57,8 @@ pub fn run(Arguments::Verify(arguments): Arguments, console: Console) -> Command
     let (slot, outputs): (_, Vec<(usize, &Output)>) = match &file {
         CertificateFile::Transfer(certificate) => {
             let transfer = &certificate.transfer;
-            (transfer.get_slot(), transfer.get_outputs().iter().enumerate().collect())
+            let SlotOperation::Payment(body) = transfer.get_operation();
+            (transfer.get_slot(), body.get_outputs().iter().enumerate().collect())
         }
         CertificateFile::Payment(payment) => {
             (&payment.header.slot, vec![(payment.output_index.into(), &payment.output)])

@@ -231,7 +231,7 @@ async fn pages_of_payroll_credits_cost_only_their_entries() {
     for sequence in 0..PAYROLL_COUNT as u64 {
         let transfer = Transfer::new(
             Slot { sequence: Sequence(sequence), ..*payroll.get_slot() },
-            payroll.get_outputs(),
+            payroll.expect_payment().get_outputs(),
         );
         settle_transfer(&payer, transfer.unwrap().sign(network.get_id(), &key)).await;
     }

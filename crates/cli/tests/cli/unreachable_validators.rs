@@ -28,8 +28,11 @@ async fn wallet_pays_through_a_gateway_alone_unless_another_copy_has_signed() {
     // Its first random byte is the wallet's own device number.
     let sign_as_copy = |account| {
         let plain = test.keys.sign_transfer(account, 0, &[(3, 7)]).transfer;
-        let transfer =
-            Transfer::new_randomized(*plain.get_slot(), plain.get_outputs().to_vec(), [0; _]);
+        let transfer = Transfer::new_randomized(
+            *plain.get_slot(),
+            plain.expect_payment().get_outputs().to_vec(),
+            [0; _],
+        );
         transfer
             .unwrap()
             .sign(test.get_network().get_id(), &TestNetwork::derive_account_key(account))

@@ -102,7 +102,7 @@ impl OpenBatch {
         output_upload_time: Duration,
     ) -> Self {
         let output_count: usize =
-            candidates.iter().map(|each| each.transfer.transfer.get_outputs().len()).sum();
+            candidates.iter().map(|each| each.transfer.transfer.count_outputs()).sum();
         let upload_time = estimate_upload_time(output_upload_time, output_count);
         context.peers.deposit_retries(candidates.len());
         let (request, leaves) = WholeRequest::new(context, candidates, sends_hints);

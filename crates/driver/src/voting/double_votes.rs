@@ -259,7 +259,7 @@ fn estimate_bytes(HashedRecord { record, .. }: &HashedRecord) -> usize {
     let transfer_bytes = record.transfers.iter().map(|transfer| {
         size_of::<Transfer>()
             + 2 * size_of::<(Slot, SlotTransfers)>()
-            + transfer.get_outputs().len() * (size_of::<Output>() + MAX_MEMO_BYTES)
+            + transfer.count_outputs() * (size_of::<Output>() + MAX_MEMO_BYTES)
     });
     hash_count * size_of::<Hash>() + transfer_bytes.sum::<usize>()
 }

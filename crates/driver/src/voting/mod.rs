@@ -94,7 +94,7 @@ impl Voting {
     /// Queues `candidate` for the next batch.
     pub fn push_transfer(&mut self, candidate: Candidate) {
         self.results.open_bytes.add_charge(candidate.charge);
-        let output_count = candidate.transfer.transfer.get_outputs().len();
+        let output_count = candidate.transfer.transfer.count_outputs();
         self.batcher.push_item(candidate, output_count);
     }
 

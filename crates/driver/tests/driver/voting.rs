@@ -92,7 +92,7 @@ fn batches_grow_when_validators_queue_but_not_with_distance() {
 fn batch_closes_at_the_output_limit() {
     let mut simulation = Simulation::new(4);
     let template = simulation.sign_transfer(0, 0, &[(1, 1)]).transfer;
-    let outputs = vec![template.get_outputs()[0].clone(); MAX_OUTPUTS];
+    let outputs = vec![template.expect_payment().get_outputs()[0].clone(); MAX_OUTPUTS];
     for sequence in 0..5 {
         let slot =
             quorumpay_protocol::Slot { sequence: Sequence(sequence), ..*template.get_slot() };

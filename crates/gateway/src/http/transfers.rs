@@ -223,8 +223,8 @@ async fn execute_transfer(
         return TransferResult::Pending { reason: PendingCode::NoQuorum };
     };
     let output_count = match &outcome {
-        Outcome::Superseded(certified) => certified.get_transfer().get_outputs().len(),
-        Outcome::Refused(Refusal::Equivocation(other)) => other.transfer.get_outputs().len(),
+        Outcome::Superseded(certified) => certified.get_transfer().count_outputs(),
+        Outcome::Refused(Refusal::Equivocation(other)) => other.transfer.count_outputs(),
         _ => 0,
     };
     if output_budget.try_update(Relaxed, Relaxed, |count| count.checked_sub(output_count)).is_err()

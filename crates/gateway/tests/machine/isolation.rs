@@ -187,8 +187,11 @@ fn maximum_transfers_with_future_sequences_stay_within_the_restricted_share() {
     for sequence in 1..=40 {
         let slot =
             quorumpay_protocol::Slot { sequence: Sequence(sequence), ..*template.get_slot() };
-        let transfer =
-            TestNetwork::build_transfer(ACCOUNT_COUNT, slot, template.get_outputs().to_vec());
+        let transfer = TestNetwork::build_transfer(
+            ACCOUNT_COUNT,
+            slot,
+            template.expect_payment().get_outputs().to_vec(),
+        );
         let transfer = transfer.sign(simulation.cluster.test.network.get_id(), &key);
         simulation.submit_operation(FLOODING_CLIENT, build_submission(transfer));
     }

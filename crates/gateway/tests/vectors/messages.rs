@@ -177,7 +177,7 @@ fn build_acceptor_report(signed: &SignedTransfer) -> AcceptorReport {
 
 fn truncate_sender(mut signed: SignedTransfer) -> PrefixedBatch {
     signed.transfer.iter_addresses_mut().next().unwrap().0[KEY_PREFIX_BYTES..].fill(0);
-    let is_truncated = (0..=signed.transfer.get_outputs().len()).map(|index| index == 0).collect();
+    let is_truncated = (0..=signed.transfer.count_outputs()).map(|index| index == 0).collect();
     let batch = Batch { transfers: vec![signed] }.into();
     PrefixedBatch { batch_id: BatchId([4; 32]), batch, is_truncated, hints: Vec::new() }
 }

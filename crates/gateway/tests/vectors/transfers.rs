@@ -14,8 +14,11 @@ use crate::{check_file, create_network, encode_hex};
 /// Signs a transfer of kind 1 from account 0 with one output for each `(amount, memo)`.
 pub fn sign_outputs(test: &TestNetwork, sequence: u64, outputs: &[(u64, &[u8])]) -> SignedTransfer {
     let plain = sign_kind_0(test, sequence, outputs).transfer;
-    let transfer =
-        Transfer::new_randomized(*plain.get_slot(), plain.get_outputs(), *b"0123456789abcdef");
+    let transfer = Transfer::new_randomized(
+        *plain.get_slot(),
+        plain.expect_payment().get_outputs(),
+        *b"0123456789abcdef",
+    );
     transfer.unwrap().sign(test.network.get_id(), &TestNetwork::derive_account_key(0))
 }
 

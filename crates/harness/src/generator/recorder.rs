@@ -156,7 +156,7 @@ impl<'a> Recorder<'a> {
         self.progress.transfer_count += 1;
         if let Some(second) = self.get_measured_second(now) {
             self.measurements.transfer_counts[second] += 1;
-            self.measurements.output_count += transfer.get_outputs().len() as u64;
+            self.measurements.output_count += transfer.count_outputs() as u64;
         }
     }
 

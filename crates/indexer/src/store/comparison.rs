@@ -109,8 +109,8 @@ impl HistoryStore {
             for (.., transfer) in self.log.read_required_entry(number)?.iter_new_transfers() {
                 let Some(sender) = find_including_row(rows, transfer.get_slot()) else { continue };
                 held_counts[sender] += 1;
-                for output in transfer.get_outputs() {
-                    if let Some(recipient) = find_row(rows, &output.recipient) {
+                for address in transfer.iter_recipients() {
+                    if let Some(recipient) = find_row(rows, address) {
                         let absent_count = &mut rows[recipient].state.credit_count;
                         *absent_count = absent_count.saturating_sub(1);
                     }

@@ -27,8 +27,7 @@ impl AccountFilter {
     ) -> Option<HashedRecord> {
         let Some(accounts) = &self.0 else { return Some(hashed) };
         let is_selected = |(_, transfer): &(usize, Transfer)| {
-            accounts.contains(&transfer.get_slot().sender)
-                || transfer.get_outputs().iter().any(|output| accounts.contains(&output.recipient))
+            transfer.iter_addresses().any(|address| accounts.contains(address))
         };
         let HashedRecord { record, tree, .. } = hashed;
         let (indexes, transfers): (Vec<_>, Vec<_>) =

@@ -149,7 +149,7 @@ mod tests {
         {
             assert!(matches!(error, Some(QueryError::ExpiredTransfer)), "{error:?}");
         }
-        assert_eq!(store.read_certificate(&retained).unwrap().transfer.get_outputs().len(), 2);
+        assert_eq!(store.read_certificate(&retained).unwrap().transfer.count_outputs(), 2);
         assert_eq!(store.read_received_payments(&retained).unwrap().len(), 1);
     }
 

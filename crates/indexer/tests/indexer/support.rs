@@ -255,7 +255,7 @@ impl Fixture {
             for transfer in record.decode().unwrap().transfers {
                 let slot = transfer.get_slot();
                 states.entry(slot.sender).or_default().next_sequence = slot.sequence + 1;
-                for output in transfer.get_outputs() {
+                for output in transfer.expect_payment().get_outputs() {
                     states.entry(output.recipient).or_default().credit_count += 1;
                 }
             }

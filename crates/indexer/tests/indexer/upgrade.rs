@@ -89,7 +89,12 @@ async fn assert_serves_records(fixture: &Fixture) {
                 fixture.keys.network.format_address(&certificate.transfer.get_slot().sender);
             let history = client.read_history(&sender, None, 1000).await.unwrap().entries;
             let debits = history.iter().rev().filter(|entry| entry.payment.transfer_id.0 == id.0);
-            let amounts = certificate.transfer.get_outputs().iter().map(|output| output.amount);
+            let amounts = certificate
+                .transfer
+                .expect_payment()
+                .get_outputs()
+                .iter()
+                .map(|output| output.amount);
             itertools::assert_equal(debits.map(|entry| entry.payment.amount.0), amounts);
             let url = fixture.get_url(&format!("/v1/transfers/{id}/certificate"));
             let file = reqwest::get(url).await.unwrap().bytes().await.unwrap();

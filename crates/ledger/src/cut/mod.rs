@@ -12,7 +12,9 @@
 mod packed;
 mod sorter;
 
-use quorumpay_protocol::{Address, ArchivePosition, Record, Slot, Transfer, compact::AccountIndex};
+use quorumpay_protocol::{
+    Address, ArchivePosition, Direction, Record, Slot, Transfer, compact::AccountIndex,
+};
 
 use self::packed::{PAGE_LENGTH, PackedStates};
 pub use self::sorter::RowSorter;
@@ -97,12 +99,13 @@ impl CutState {
         position: ArchivePosition,
         payload: &[u8],
     ) -> Result<(), CutError> {
-        self.visit_transfers(payload, |this, transfer, sender, recipients| {
+        self.visit_transfers(payload, |this, transfer, accounts| {
             let is_in_copy = |account: AccountIndex| {
                 account.0 < this.base_account_count
                     && position < this.page_positions[account.0 as usize / PAGE_LENGTH]
             };
-            move_amounts(&mut this.states, transfer, sender, recipients, -1, is_in_copy);
+            move_amounts(&mut this.states, transfer, accounts, -1, is_in_copy);
+            let sender = accounts[0];
             if is_in_copy(sender) {
                 this.states.update_state(sender, |state| state.next_sequence -= 1);
                 this.sequence_sum -= 1;
@@ -119,8 +122,8 @@ impl CutState {
 
     /// Adds the slots of an entry of the own archive to the cut.
     pub fn include_record(&mut self, payload: &[u8]) -> Result<(), CutError> {
-        self.visit_transfers(payload, |this, transfer, sender, _| {
-            this.raise_sequence(sender, transfer.get_slot())
+        self.visit_transfers(payload, |this, transfer, accounts| {
+            this.raise_sequence(accounts[0], transfer.get_slot())
         })
     }
 
@@ -133,11 +136,11 @@ impl CutState {
     /// Applies the transfers of the cut in the next archive entry. Returns whether it has no other.
     pub fn redo_record(&mut self, payload: &[u8]) -> Result<bool, CutError> {
         let mut is_covered = true;
-        self.visit_transfers(payload, |this, transfer, sender, recipients| {
+        self.visit_transfers(payload, |this, transfer, accounts| {
             if i128::from(transfer.get_slot().sequence.0)
-                < this.states.get_state(sender).next_sequence
+                < this.states.get_state(accounts[0]).next_sequence
             {
-                move_amounts(&mut this.states, transfer, sender, recipients, 1, |_| true);
+                move_amounts(&mut this.states, transfer, accounts, 1, |_| true);
                 this.redone_count += 1;
             } else {
                 is_covered = false;
@@ -173,11 +176,12 @@ impl CutState {
             .ok_or(CutError::UnknownAccount(*address))
     }
 
-    /// Calls `visit` with each transfer of an archive entry, its sender and its recipients.
+    /// Calls `visit` with each transfer of an archive entry, and the accounts of its sender and then its
+    /// recipients.
     fn visit_transfers(
         &mut self,
         payload: &[u8],
-        mut visit: impl FnMut(&mut Self, &Transfer, AccountIndex, &[AccountIndex]),
+        mut visit: impl FnMut(&mut Self, &Transfer, &[AccountIndex]),
     ) -> Result<(), CutError> {
         let decoded =
             Record::decode_compact(strip_version(payload)?, self.finder.get_addresses().len());
@@ -188,7 +192,7 @@ impl CutState {
             for (address, index) in transfer.iter_addresses().zip(&mut indexes) {
                 accounts.push(index.map_or_else(|| self.find_account(address), Ok)?);
             }
-            visit(self, transfer, accounts[0], &accounts[1..]);
+            visit(self, transfer, &accounts);
         }
         Ok(())
     }
@@ -198,22 +202,19 @@ impl CutState {
 fn move_amounts(
     states: &mut PackedStates,
     transfer: &Transfer,
-    sender: AccountIndex,
-    recipients: &[AccountIndex],
+    accounts: &[AccountIndex],
     sign: i128,
     is_selected: impl Fn(AccountIndex) -> bool,
 ) {
-    if is_selected(sender) {
-        states.update_state(sender, |state| {
-            state.balance -= sign * i128::from(transfer.get_total().0)
-        });
-    }
-    for (output, &recipient) in transfer.get_outputs().iter().zip(recipients) {
-        if is_selected(recipient) {
-            states.update_state(recipient, |state| {
-                state.balance += sign * i128::from(output.amount.0);
+    let changes = transfer.iter_balance_changes().zip(accounts);
+    for (change, &account) in changes.filter(|(_, account)| is_selected(**account)) {
+        let amount = sign * i128::from(change.amount.0);
+        states.update_state(account, |state| match change.direction {
+            Direction::Debit => state.balance -= amount,
+            Direction::Credit => {
+                state.balance += amount;
                 state.credit_count += sign;
-            });
-        }
+            }
+        });
     }
 }

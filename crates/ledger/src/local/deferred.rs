@@ -37,8 +37,7 @@ pub struct DeferredSet {
 }
 
 fn compute_cost(record: &Record) -> usize {
-    RECORD_COST
-        + record.transfers.iter().map(|transfer| transfer.get_outputs().len()).sum::<usize>()
+    RECORD_COST + record.transfers.iter().map(|transfer| transfer.count_outputs()).sum::<usize>()
 }
 
 impl DeferredSet {

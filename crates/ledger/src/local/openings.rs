@@ -50,9 +50,9 @@ impl OpeningAllowance {
         ResolvedTransfer { transfer, recipients, .. }: &ResolvedTransfer,
     ) -> bool {
         let paid_count = fee.count_paid_openings(transfer).min(MAX_OUTPUTS as u64) as usize;
-        let unresolved = (transfer.get_outputs().iter().zip(*recipients))
-            .filter(|(output, account)| account.is_none() && Some(output.recipient) != fee.account)
-            .map(|(output, _)| &output.recipient);
+        let unresolved = (transfer.iter_recipients().zip(*recipients))
+            .filter(|(address, account)| account.is_none() && Some(**address) != fee.account)
+            .map(|(address, _)| address);
         if unresolved.clone().count() <= paid_count {
             return true;
         }

@@ -31,7 +31,7 @@ impl ResolvedAccounts {
         let mut addresses: Vec<&Address> = Vec::with_capacity(2 * transfers.size_hint().0);
         for transfer in transfers {
             addresses.push(&transfer.get_slot().sender);
-            addresses.extend(transfer.get_outputs().iter().map(|output| &output.recipient));
+            addresses.extend(transfer.iter_recipients());
         }
         Self(table.find_many(addresses))
     }
@@ -106,7 +106,7 @@ impl ResolvedAccounts {
     ) -> Vec<ResolvedTransfer<'a>> {
         let mut start = 0;
         let attach = |transfer: &'a Transfer| {
-            let accounts = &self.0[start..=start + transfer.get_outputs().len()];
+            let accounts = &self.0[start..=start + transfer.count_outputs()];
             start += accounts.len();
             ResolvedTransfer { transfer, sender: accounts[0], recipients: &accounts[1..] }
         };

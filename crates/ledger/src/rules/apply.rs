@@ -7,7 +7,7 @@
 
 use std::cmp::Ordering;
 
-use quorumpay_protocol::{AccountState, Transfer};
+use quorumpay_protocol::{AccountState, SlotOperation, Transfer};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ApplyDecision {
@@ -21,9 +21,10 @@ pub enum ApplyDecision {
 /// Decides on a certified `transfer`. A `sender` without an account has the default state.
 #[inline]
 pub fn decide_apply(transfer: &Transfer, sender: &AccountState) -> ApplyDecision {
+    let SlotOperation::Payment(body) = transfer.get_operation();
     match transfer.get_slot().sequence.cmp(&sender.next_sequence) {
         Ordering::Less => ApplyDecision::AlreadyApplied,
-        Ordering::Equal if transfer.get_total() <= sender.balance => ApplyDecision::Apply,
+        Ordering::Equal if body.get_total() <= sender.balance => ApplyDecision::Apply,
         Ordering::Equal | Ordering::Greater => ApplyDecision::Defer,
     }
 }

@@ -2,7 +2,7 @@
 //! the slot is unlocked or locked on the same id, and its signature is valid. Accepting locks the
 //! slot; refusing never does. A sender without an account has the default state.
 
-use quorumpay_protocol::{AccountState, Amount, Transfer, message::RefusalReason};
+use quorumpay_protocol::{AccountState, Amount, SlotOperation, Transfer, message::RefusalReason};
 
 /// The state of an account's next slot, relative to the offered transfer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,9 +54,10 @@ pub fn precheck_vote(transfer: &Transfer, sender: &AccountState) -> Option<Refus
 
 #[inline]
 fn find_account_refusal(transfer: &Transfer, sender: &AccountState) -> Option<RefusalReason> {
+    let SlotOperation::Payment(body) = transfer.get_operation();
     match sender.next_sequence.get_distance_from(transfer.get_slot().sequence) {
         None => Some(RefusalReason::SequenceGap),
-        Some(0) if transfer.get_total() <= sender.balance => None,
+        Some(0) if body.get_total() <= sender.balance => None,
         Some(0) => Some(RefusalReason::InsufficientFunds),
         Some(1) => Some(RefusalReason::Applied),
         Some(2..) => Some(RefusalReason::AppliedEarlier),

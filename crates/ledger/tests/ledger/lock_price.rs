@@ -29,7 +29,7 @@ fn create_fixture() -> (TestNetwork, Ledger) {
 /// Signs `output_count` outputs of 1 to the fee account.
 fn sign_outputs(network: &TestNetwork, sender: usize, output_count: usize) -> SignedTransfer {
     let template = network.sign_transfer(sender, 0, &[(1, 1)]).transfer;
-    let outputs = vec![template.get_outputs()[0].clone(); output_count];
+    let outputs = vec![template.expect_payment().get_outputs()[0].clone(); output_count];
     TestNetwork::build_transfer(sender, *template.get_slot(), outputs)
         .sign(network.network.get_id(), &TestNetwork::derive_account_key(sender))
 }

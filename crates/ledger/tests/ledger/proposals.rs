@@ -77,7 +77,8 @@ fn only_a_funded_proposal_for_the_next_slot_is_stored() {
 fn can_propose_in_full_table(sender: usize, output_count: usize) -> bool {
     let network = TestNetwork::new(4, &[&[1 << 50][..], &[5000; 700]].concat());
     let mut ledger = create_ledger(&network);
-    let outputs = network.sign_transfer(0, 0, &[(0, 1)]).transfer.get_outputs().to_vec();
+    let outputs =
+        network.sign_transfer(0, 0, &[(0, 1)]).transfer.expect_payment().get_outputs().to_vec();
     let mut propose_outputs = |sender, count, has_transfer| {
         let mut signed = network.sign_transfer(sender, 0, &[(0, 1)]);
         signed.transfer = TestNetwork::build_transfer(

@@ -96,7 +96,10 @@ fn compact_form_refuses_an_unknown_kind_and_a_second_encoding() {
         compact::read_transfer(&mut &bytes[..], 1, &mut Vec::new())
             .map_err(|error| error.to_string())
     };
-    assert_eq!(decode_with_shape(&[0]).unwrap().get_randomness(), Randomness::Nonce(*b"0123"));
+    assert_eq!(
+        decode_with_shape(&[0]).unwrap().expect_payment().get_randomness(),
+        Randomness::Nonce(*b"0123")
+    );
     assert!(decode_with_shape(&[0x81, 0x40]).unwrap_err().contains("needs the shape 0"));
     assert!(decode_with_shape(&[0x81, 0x80, 0x01]).unwrap_err().contains("kind 2 is unknown"));
 }

@@ -1,6 +1,7 @@
 //! Certificate verification, and the encodings that it rests on.
 
 mod access;
+mod balance_changes;
 mod certificates;
 mod encodings;
 mod kinds;

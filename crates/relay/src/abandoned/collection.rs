@@ -36,7 +36,7 @@ impl Collection {
     ) -> (Self, Vec<(ValidatorIndex, Request)>) {
         let mut output_count = 0;
         let locks = locks.into_iter().take_while(|lock| {
-            output_count += lock.signed.transfer.get_outputs().len();
+            output_count += lock.signed.transfer.count_outputs();
             output_count <= MAX_BATCH_OUTPUTS
         });
         let (mut transfers, mut leaves) = (Vec::new(), BTreeMap::<_, IndexSet>::new());

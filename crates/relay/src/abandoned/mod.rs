@@ -181,7 +181,7 @@ impl StaleLockResolver {
     fn complete_transfers<K>(&mut self, context: &Context<K>, transfers: Vec<SignedTransfer>) {
         let mut output_count: usize = self.completing.values().sum();
         let operations = transfers.into_iter().filter_map(|transfer| {
-            let tag = (*transfer.transfer.get_slot(), transfer.transfer.get_outputs().len());
+            let tag = (*transfer.transfer.get_slot(), transfer.transfer.count_outputs());
             output_count += tag.1;
             (output_count <= MAX_COMPLETING_OUTPUTS)
                 .then_some((tag, Operation::Submit { transfer, notify_spendable: false }))

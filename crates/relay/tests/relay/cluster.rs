@@ -288,8 +288,10 @@ impl Cluster {
         output_count: usize,
     ) -> SignedTransfer {
         let small = self.test.sign_transfer(sender, sequence, &[(0, 1)]).transfer;
-        let output =
-            Output { memo: Memo::new(&[7; 64]).unwrap(), ..small.get_outputs()[0].clone() };
+        let output = Output {
+            memo: Memo::new(&[7; 64]).unwrap(),
+            ..small.expect_payment().get_outputs()[0].clone()
+        };
         let transfer = Transfer::new(*small.get_slot(), vec![output; output_count]).unwrap();
         transfer.sign(self.test.network.get_id(), &TestNetwork::derive_account_key(sender))
     }
@@ -314,7 +316,7 @@ impl Cluster {
         output_count: usize,
     ) -> Vec<Record> {
         let first = self.test.sign_transfer(sender, 0, &[(recipient, 1)]).transfer;
-        let outputs = vec![first.get_outputs()[0].clone(); output_count];
+        let outputs = vec![first.expect_payment().get_outputs()[0].clone(); output_count];
         let build_record = |sequence| {
             let slot = Slot { sequence, ..*first.get_slot() };
             let transfer = Transfer::new(slot, outputs.clone()).unwrap();

@@ -40,7 +40,7 @@ pub fn build_largest_record(cluster: &Cluster) -> Vec<Record> {
     let transfers = [0, 1, 2, 3].map(|sender| {
         let signed = cluster.test.sign_transfer(sender, 0, &[(ACCOUNT_COUNT, 1)]);
         let memo = Memo::new(&[7; 64]).unwrap();
-        let output = Output { memo, ..signed.transfer.get_outputs()[0].clone() };
+        let output = Output { memo, ..signed.transfer.expect_payment().get_outputs()[0].clone() };
         let transfer = Transfer::new(*signed.transfer.get_slot(), vec![output; MAX_OUTPUTS]);
         SignedTransfer { transfer: transfer.unwrap(), ..signed }
     });

@@ -173,7 +173,7 @@ impl Checker {
         if !state.signed.contains(&entry) {
             state.signed.push(entry);
         }
-        if signed.transfer.get_outputs().len() > 1 {
+        if signed.transfer.count_outputs() > 1 {
             state.multi_output_ids.insert(entry.0);
         }
         state.signed.len()

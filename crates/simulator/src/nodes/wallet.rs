@@ -322,9 +322,9 @@ impl WalletNode {
                 environment.checker.record_proposal(proposal.slot);
                 let Environment { scenario, scheduler, .. } = environment;
                 let is_adopted = proposal.transfer.as_ref().is_some_and(|transfer| {
-                    self.orders
-                        .iter()
-                        .all(|order| order.payment.output != transfer.get_outputs()[0])
+                    self.orders.iter().all(|order| {
+                        order.payment.output != transfer.expect_payment().get_outputs()[0]
+                    })
                 });
                 scheduler.coverage.add(Counter::AdoptedProposals, is_adopted.into());
                 let signed =

@@ -2,7 +2,7 @@
 
 use quorumpay_protocol::{
     AccountState, Address, Amount, Certificate, EquivocationProof, OpeningFee, Sequence,
-    SignedTransfer, Transfer,
+    SignedTransfer, SlotOperation, Transfer,
     message::{Response, SlotStatus},
 };
 use rand::{Rng, RngCore};
@@ -125,8 +125,9 @@ fn falsify_slot(status: &mut SlotStatus, random: &mut dyn RngCore) {
 
 /// Returns `transfer` with its first output paid to a random address.
 pub(super) fn redirect_transfer(transfer: &Transfer, random: &mut dyn RngCore) -> Transfer {
-    let mut outputs = transfer.get_outputs().to_vec();
+    let SlotOperation::Payment(body) = transfer.get_operation();
+    let mut outputs = body.get_outputs().to_vec();
     outputs[0].recipient = Address(random.random());
-    Transfer::from_parts(*transfer.get_slot(), outputs, transfer.get_randomness())
+    Transfer::from_parts(*transfer.get_slot(), outputs, body.get_randomness())
         .expect("only a recipient differs")
 }

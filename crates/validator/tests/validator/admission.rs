@@ -167,7 +167,7 @@ fn only_transfers_to_a_recipient_that_is_no_curve_point_are_refused() {
     let (mut transfers, expected) = (cluster.sign_transfers(0..40), [0, 30, 39]);
     for sender in expected {
         let valid = &transfers[sender].transfer;
-        let mut outputs = vec![valid.get_outputs()[0].clone(); 3];
+        let mut outputs = vec![valid.expect_payment().get_outputs()[0].clone(); 3];
         outputs[1..].iter_mut().for_each(|output| output.recipient = Address([2; 32]));
         let transfer = Transfer::new(*valid.get_slot(), outputs).unwrap();
         transfers[sender] =

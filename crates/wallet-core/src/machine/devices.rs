@@ -7,7 +7,9 @@
 use std::collections::HashSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorumpay_protocol::{Randomness, Seed, Sequence, Transfer, proposal::get_device_number};
+use quorumpay_protocol::{
+    Randomness, Seed, Sequence, SlotOperation, Transfer, proposal::get_device_number,
+};
 use rand::{Rng, seq::IteratorRandom};
 
 use super::{
@@ -161,7 +163,8 @@ impl<S: Store> WalletMachine<S> {
     /// payments, and ends the unsigned, unconfirmed ones that may repeat one. Without [`DEVICE_MARKER`], it
     /// has no key tag, and any key may have paid an output.
     pub(super) fn record_followed_transfer(&mut self, transfer: &Transfer) {
-        let tag = match &transfer.get_randomness() {
+        let SlotOperation::Payment(body) = transfer.get_operation();
+        let tag = match &body.get_randomness() {
             Randomness::Nonce([_, DEVICE_MARKER, bytes @ ..]) => Some(KeyTag::parse(bytes)),
             Randomness::Seed([_, DEVICE_MARKER, bytes @ ..]) => Some(KeyTag::parse(bytes)),
             _ => None,
@@ -170,7 +173,7 @@ impl<S: Store> WalletMachine<S> {
             Some(tag) => self.state.record_tagged_outputs(transfer, tag),
             None => self.state.record_foreign_outputs(transfer),
         }
-        let outputs: HashSet<_> = transfer.get_outputs().iter().collect();
+        let outputs: HashSet<_> = body.get_outputs().iter().collect();
         let address = self.get_address();
         let is_repeat = |payment: &Payment| {
             outputs.contains(&payment.output)

@@ -56,7 +56,7 @@ use pauses::Pauses;
 use provisional::ProvisionalQueue;
 use quorumpay_protocol::{
     Address, Certificate, CertificateFile, Network, OpeningFee, Sequence, SignedTransfer, Slot,
-    Transfer, message::ReadRequest, proposal::Proposal,
+    SlotOperation, Transfer, message::ReadRequest, proposal::Proposal,
 };
 use quorumpay_sansio::Backoff;
 use rand::{Rng, SeedableRng};
@@ -449,10 +449,11 @@ impl<S: Store> WalletMachine<S> {
 
     /// The queue is empty if `transfer` is that of another copy of this wallet.
     fn count_payments(&self, transfer: &Transfer) -> usize {
+        let SlotOperation::Payment(body) = transfer.get_operation();
         match self.is_from_other_device(transfer) {
             true => 0,
             // The memo does not identify the fee: releases before 0.3.0 let a payment have it.
-            false => (transfer.get_outputs().iter().zip(self.state.get_queue()))
+            false => (body.get_outputs().iter().zip(self.state.get_queue()))
                 .take_while(|(output, payment)| **output == payment.output)
                 .count(),
         }

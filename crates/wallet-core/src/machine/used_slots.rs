@@ -63,7 +63,7 @@ impl<S: Store> WalletMachine<S> {
     ) -> Result<(), Obstacle> {
         let start = self.state.header.next_sequence;
         let result = result.map_err(Obstacle::Request).and_then(|certificates| {
-            let output_counts = certificates.iter().map(|each| each.transfer.get_outputs().len());
+            let output_counts = certificates.iter().map(|each| each.transfer.count_outputs());
             if let Some(count) =
                 output_counts.max().and_then(|largest| MAX_OUTPUTS.checked_div(largest))
             {

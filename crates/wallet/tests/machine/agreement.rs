@@ -344,7 +344,10 @@ fn payment_that_arrives_during_the_first_phase_is_not_proposed_without_its_fee()
 fn proposal_that_more_than_f_allowances_admit_is_signed() {
     let (mut model, mut device) = propose_without_fee(3);
     model.run_machine(&mut device);
-    assert_eq!(model.sent[&0].get_outputs(), [build_payment_to(10, "a", 1).output]);
+    assert_eq!(
+        model.sent[&0].expect_payment().get_outputs(),
+        [build_payment_to(10, "a", 1).output]
+    );
 }
 
 #[test]
@@ -656,7 +659,7 @@ fn payroll_shrinks_its_transfer_until_the_upload_fits_a_pause() {
         let Some(action) = slow.poll(model.now).unwrap().action else { break };
         if let Action::Propose { proposal: Proposal { transfer: Some(transfer), .. }, .. } = &action
         {
-            let upload_time = UPLOAD_TIME_PER_OUTPUT * transfer.get_outputs().len() as u32;
+            let upload_time = UPLOAD_TIME_PER_OUTPUT * transfer.count_outputs() as u32;
             model.now += upload_time;
             if upload_time > MAX_PAUSE {
                 other.enqueue(&[build_payment(&format!("other{index}"), 1)]).unwrap();

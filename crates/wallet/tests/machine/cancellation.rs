@@ -150,7 +150,9 @@ fn cancellation_is_indeterminate_once_a_newer_copy_has_sent_the_payment() {
                 Action::Propose { proposal, .. } => proposal.transfer.as_deref(),
                 _ => None,
             };
-            if transfer.is_some_and(|each| each.get_outputs()[0] == build_payment("a", 1).output) {
+            if transfer.is_some_and(|each| {
+                each.expect_payment().get_outputs()[0] == build_payment("a", 1).output
+            }) {
                 expected = false;
                 model.reachable = 0..1;
                 model.perform_action(action.clone());

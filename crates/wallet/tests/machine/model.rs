@@ -115,7 +115,8 @@ impl Model {
 
     /// Returns the memo of every certified output, in order.
     pub fn get_paid_memos(&self) -> Vec<&str> {
-        let outputs = self.certified.values().flat_map(|proof| proof.transfer.get_outputs());
+        let outputs =
+            self.certified.values().flat_map(|proof| proof.transfer.expect_payment().get_outputs());
         outputs.map(|output| str::from_utf8(output.memo.as_bytes()).unwrap()).collect()
     }
 

@@ -65,7 +65,7 @@ fn fee_in_the_network_file_is_not_paid() {
             .unwrap();
         model.run_machine(&mut machine);
         assert_eq!(list_transfers(&model), [(2, 10)]);
-        let fee = model.certified[&0].transfer.get_outputs().last().unwrap();
+        let fee = model.certified[&0].transfer.expect_payment().get_outputs().last().unwrap();
         assert_eq!(fee.recipient, TestNetwork::derive_address(FEE_ACCOUNT));
     }
 }

@@ -31,11 +31,11 @@ fn payments_behind_a_pending_transfer_leave_together() {
     machine.handle_result(model.now, model.perform_action(submission));
 
     let results = model.run_machine(&mut machine);
-    let output_counts: Vec<_> = model.sent.values().map(|sent| sent.get_outputs().len()).collect();
+    let output_counts: Vec<_> = model.sent.values().map(|sent| sent.count_outputs()).collect();
     assert_eq!((output_counts, results.len()), (vec![1, MAX_OUTPUTS, 1], MAX_OUTPUTS + 2));
     for (key, result) in results {
         let Receipt { certificate, output_index, .. } = result.unwrap();
-        let memo = &certificate.transfer.get_outputs()[output_index].memo;
+        let memo = &certificate.transfer.expect_payment().get_outputs()[output_index].memo;
         assert_eq!(memo.as_bytes(), key.as_str().as_bytes());
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, btree_map::Entry};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use fjall::{OwnedWriteBatch, PersistMode};
-use quorumpay_protocol::{Address, ChainHash, Sequence, Transfer, codec};
+use quorumpay_protocol::{Address, ChainHash, Direction, Sequence, Transfer, codec};
 
 use super::{RecordLog, Result, read_value};
 use crate::number_set::{NumberSet, read_ranges, write_ranges};
@@ -156,11 +156,14 @@ impl RecordLog {
             }
             Ok(())
         };
-        for transfer in &fill.transfers {
-            reduce_gap(transfer.get_slot().sender, |gap| &mut gap.missing_transfer_count)?;
-            for output in transfer.get_outputs() {
-                reduce_gap(output.recipient, |gap| &mut gap.missing_credit_count)?;
-            }
+        for change in fill.transfers.iter().flat_map(|transfer| transfer.iter_balance_changes()) {
+            reduce_gap(
+                *change.address,
+                match change.direction {
+                    Direction::Debit => |gap| &mut gap.missing_transfer_count,
+                    Direction::Credit => |gap| &mut gap.missing_credit_count,
+                },
+            )?;
         }
         for (account, mut gap) in gaps {
             if gap.missing_transfer_count == 0 {

@@ -225,7 +225,7 @@ impl LockTable {
             if output_count >= MAX_ARCHIVED_OUTPUTS {
                 return true;
             }
-            output_count += lock.get_transfer().transfer.get_outputs().len();
+            output_count += lock.get_transfer().transfer.count_outputs();
             let account = lock.account;
             self.archive_recent_lock(accounts, log, account);
         }

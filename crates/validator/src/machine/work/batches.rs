@@ -118,8 +118,8 @@ fn mark_invalid_recipients(batches: &mut [VerifiedBatch]) {
     let (mut keys, mut owners) = (Vec::new(), Vec::new());
     for (batch_index, batch) in batches.iter().enumerate().filter(|(_, batch)| batch.tree.is_ok()) {
         for index in batch.precheck.iter_candidates() {
-            let outputs = batch.hashed_batch.batch.transfers[index].transfer.get_outputs();
-            keys.extend(outputs.iter().map(|output| output.recipient.0));
+            let transfer = &batch.hashed_batch.batch.transfers[index].transfer;
+            keys.extend(transfer.iter_recipients().map(|recipient| recipient.0));
             owners.resize(keys.len(), (batch_index, index));
         }
     }

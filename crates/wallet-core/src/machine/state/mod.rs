@@ -18,7 +18,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use failures::Failures;
 use quorumpay_protocol::{
     Address, Amount, Certificate, CertificateFile, NetworkId, Output, Sequence, SignedTransfer,
-    Transfer, TransferId, codec,
+    SlotOperation, Transfer, TransferId, codec,
 };
 pub use upgrade::{StoreContents, StoreUpgrade, import_store};
 
@@ -610,7 +610,8 @@ impl<S: Store> State<S> {
     }
 
     pub fn record_foreign_outputs(&mut self, transfer: &Transfer) {
-        for output in transfer.get_outputs() {
+        let SlotOperation::Payment(body) = transfer.get_operation();
+        for output in body.get_outputs() {
             self.staged.write(StoreKey::ForeignOutput(output), &transfer.get_slot().sequence);
         }
         self.increment_foreign_revision();

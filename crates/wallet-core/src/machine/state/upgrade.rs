@@ -3,8 +3,8 @@
 use std::{collections::BTreeSet, ops::Range};
 
 use quorumpay_protocol::{
-    Address, Amount, Certificate, CertificateFile, NetworkId, Sequence, SignedTransfer, TransferId,
-    codec,
+    Address, Amount, Certificate, CertificateFile, NetworkId, Sequence, SignedTransfer,
+    SlotOperation, TransferId, codec,
 };
 
 use super::{
@@ -144,8 +144,7 @@ impl<S: Store> State<S> {
                     .write(StoreKey::ForeignOutput(&payment.output), &contents.next_sequence);
             }
         }
-        let unsigned =
-            contents.queue.iter().skip(pending.map_or(0, |each| each.get_outputs().len()));
+        let unsigned = contents.queue.iter().skip(pending.map_or(0, |each| each.count_outputs()));
         self.set_unconfirmed_keys(unsigned.map(|payment| payment.key.clone()).collect());
     }
 
@@ -180,7 +179,8 @@ impl<S: Store> State<S> {
         let (Some(last), Some(first)) = (&self.last_certificate, self.queue.front()) else {
             return Ok(());
         };
-        let outputs = last.transfer.get_outputs();
+        let SlotOperation::Payment(body) = last.transfer.get_operation();
+        let outputs = body.get_outputs();
         let previous = StoreKey::Payment(self.header.queue_start.wrapping_sub(1).to_be_bytes());
         if outputs.last() == Some(&first.output)
             && last.transfer.split_opening_fee().0.len() < outputs.len()
@@ -190,7 +190,10 @@ impl<S: Store> State<S> {
             && usize::from(output_index) + 2 == outputs.len()
             && !self.has_final_payment(sequence, output_index + 1)?
         {
-            if self.get_open_transfer().is_none_or(|open| open.get_outputs()[0] != first.output) {
+            if self
+                .get_open_transfer()
+                .is_none_or(|open| open.split_opening_fee().0.first() != Some(&first.output))
+            {
                 let output_index = output_index + 1;
                 self.pop_payment(Some(StoredStatus::Final { sequence, output_index }));
             } else if self.unconfirmed_keys.is_none() {
