@@ -101,9 +101,10 @@ impl RecordLog {
     ) -> Result<()> {
         let _gap_lock = self.gap_lock.lock();
         for transfer in transfers {
-            let (slot, outputs) = (transfer.get_slot(), transfer.get_outputs());
+            let slot = transfer.get_slot();
             let mut gap = self.read_gap(&slot.sender)?;
-            let recipient_gaps = outputs.iter().map(|output| self.read_gap(&output.recipient));
+            let recipient_gaps =
+                transfer.iter_recipients().map(|recipient| self.read_gap(recipient));
             if gap.has_expired(slot.sequence)
                 && recipient_gaps
                     .process_results(|mut gaps| gaps.any(|gap| gap.expired_credit_count == 0))?

@@ -1,7 +1,7 @@
 //! Deletes the oldest records. Their age counts from their arrival, which periodic marks record.
 
 use fjall::PersistMode;
-use quorumpay_protocol::{Address, ChainHash, Sequence, codec};
+use quorumpay_protocol::{Address, ChainHash, Direction, Sequence, codec};
 use rayon::prelude::*;
 
 use super::{Position, RecordLog, Result, START_KEY, StoreError};
@@ -58,13 +58,14 @@ impl RecordLog {
         while start.get_record_count() < end && payment_count < STEP_PAYMENTS {
             let entry = self.read_required_entry(start.get_record_count())?;
             for (.., transfer) in entry.iter_new_transfers() {
-                let (slot, outputs) = (transfer.get_slot(), transfer.get_outputs());
-                entries.push((slot.sender, ExpiredEntry::Debit(slot.sequence)));
-                let recipients = outputs.iter().map(|output| output.recipient);
-                entries.extend(
-                    recipients.map(|account| (account, ExpiredEntry::Credit(chains.len()))),
-                );
-                payment_count += outputs.len();
+                entries.extend(transfer.iter_balance_changes().map(|change| {
+                    let entry = match change.direction {
+                        Direction::Debit => ExpiredEntry::Debit(transfer.get_slot().sequence),
+                        Direction::Credit => ExpiredEntry::Credit(chains.len()),
+                    };
+                    (*change.address, entry)
+                }));
+                payment_count += transfer.count_outputs();
             }
             start.advance(&entry.record.compute_id());
             chains.push(start.chain);
