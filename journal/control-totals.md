@@ -19,6 +19,8 @@ The [checks of colors, shapes and widths](bug-illegible-workbook-amounts.md) had
 
 The first idea was to trust any matching total row. But `4,200.50` and `3,100` under the total `7,300.50` are read as 4 + 3 = 7. So in a comma-separated file,
 a total row whose adjacent cells also read as one number is checked, but is no control total.
+That test first needed both whole cells to form an amount, so `Total,7,300.50 coins` and `Total,22,75 zł` passed, and `--yes` paid 4 for 4,200.50. It now reads only the digits
+beside the comma. It also needs digits after the amount's column, which every split leaves, so `Total,9000,7300` under `gross,amount` counts.
 
 An amount that a color or a shape conceals is paid, as a spreadsheet's `SUM` includes it. Hidden rows and columns, open quotation marks and extra cells remain errors.
 
@@ -31,7 +33,8 @@ Each currency column, and the currency of the amounts, must now be the same in a
 | --- | --- |
 | A missing currency differs from a named one | `25` beside `¥3800` is ambiguous. The cost is an error for a sheet with `$` in its first row alone. |
 | One currency throughout is accepted, and shown | A network's coin may stand for it. A workbook with `$` was accepted, and its CSV export refused. |
-| A text amount may have a symbol or a code in capitals, but no other word | `5k` and `5 cents` are not 5. |
+| A text amount may have a symbol or a known code, but no other word | `5k` and `5 cents` are not 5. Accepting any three or four capitals, or capitals beside a symbol, paid 4.2 for `4,2K€`, `4,2 TEUR` and `EUR 4,2 MIO`. A list of multipliers would fail by paying; a list of currencies fails by refusing. |
+| A column also counts if most of its values are currencies | The list of headers missed 13 of 13 other spellings, such as `Curr.`, `Crcy`, `asset_code` and `通貨`, and paid USD beside JPY. A majority admits an unknown token, and ignores initials such as `AMD`. |
 | Numbers count only under a header such as `Currency code` | `Amount in local currency` names none. |
 
 ## Measurements

@@ -1,9 +1,14 @@
 //! The currencies that a table names. Amounts are never converted, so all rows must name the same.
 
+use iso_currency::Currency;
+use quorumpay_service::truncate_middle;
 use unicode_normalization::UnicodeNormalization;
 use unicode_properties::{GeneralCategory, UnicodeGeneralCategory};
 
-use super::{error::RowError, row::trim_cell};
+use super::{
+    error::{RowError, RowErrors},
+    row::{MAX_CELL_BYTES, Row, trim_cell},
+};
 
 /// A header with one of these words names a currency column.
 const HEADER_WORDS: [&str; 10] = [
@@ -20,6 +25,16 @@ const HEADER_WORDS: [&str; 10] = [
 ];
 /// These name one only as the whole header, unlike `Asset number` or `Card token`.
 const HEADERS: [&str; 6] = ["asset", "coin", "cur", "curr", "denomination", "token"];
+/// Common codes outside ISO 4217.
+const OTHER_CODES: [&str; 14] = [
+    "BNB", "BTC", "DAI", "ETH", "EURC", "LTC", "NIS", "RMB", "SAT", "SATS", "SOL", "USDC", "USDT",
+    "XRP",
+];
+/// The letters beside a symbol that name its country, as in `R$` or `JP¥`.
+const SYMBOL_QUALIFIERS: [&str; 15] =
+    ["A", "AU", "C", "CA", "CN", "E", "HK", "JP", "MX", "NT", "NZ", "R", "S", "SG", "US"];
+/// A [`CandidateColumn`] is no longer read once other values outnumber its currencies by this much.
+const MAX_EXCESS_COUNT: i64 = 100;
 
 /// Takes a normalized header.
 pub fn is_currency_header(label: &str) -> bool {
@@ -33,17 +48,20 @@ pub fn has_numeric_codes(label: &str) -> bool {
     matches!(label, "currency" | "ccy") || label.ends_with("code")
 }
 
-/// Removes from `text` a currency before or after its digits: a symbol such as `€` or `R$`, or a
-/// code such as `CHF` or `USDC`. Other words can scale the amount, as in `5k` or `5 cents`, and stay.
+/// Returns whether `text` is a symbol such as `€` or `R$`, or a code such as `CHF` or `USDC`. Other
+/// letters can scale an amount, as in `5K€`, `5 TEUR` or `5 cents`.
+fn is_currency(text: &str) -> bool {
+    let letters = text.trim_matches(|c| is_currency_symbol(c) && !matches!(c, '¢' | '￠'));
+    let has_symbol = letters.len() < text.len();
+    Currency::from_code(letters).is_some()
+        || OTHER_CODES.contains(&letters)
+        || (has_symbol && (letters.is_empty() || SYMBOL_QUALIFIERS.contains(&letters)))
+}
+
+/// Removes from `text` a currency before or after its digits.
 pub fn strip_currency(text: &str) -> &str {
-    let is_currency = |affix: &str| {
-        let affix = trim_cell(affix);
-        let letters = affix.trim_matches(|c| is_currency_symbol(c) && c != '¢');
-        let letter_counts = if letters.len() == affix.len() { 3..=4 } else { 0..=3 };
-        letter_counts.contains(&letters.len()) && letters.bytes().all(|b| b.is_ascii_uppercase())
-    };
     let (prefix, number, suffix) = split_affixes(text);
-    let is_valid = |affix: &str| affix.is_empty() || is_currency(affix);
+    let is_valid = |affix: &str| affix.is_empty() || is_currency(trim_cell(affix));
     if is_valid(prefix) && is_valid(suffix) { number } else { text }
 }
 
@@ -88,5 +106,45 @@ impl ColumnCurrency {
 
     pub fn into_name(self) -> Option<String> {
         self.first.map(|(_, name)| name).filter(|name| !name.is_empty())
+    }
+}
+
+/// A column whose header names no currency. It is a currency column if most of its values are currencies.
+pub struct CandidateColumn {
+    index: usize,
+    name: String,
+    currency: ColumnCurrency,
+    /// The number of other values minus the number of currencies.
+    excess_count: i64,
+    errors: RowErrors,
+}
+
+impl CandidateColumn {
+    pub fn new(index: usize, name: String) -> Self {
+        let (currency, errors) = Default::default();
+        Self { index, name, currency, excess_count: 0, errors }
+    }
+
+    /// Returns whether later rows are still needed.
+    pub fn add_row(&mut self, row: &Row) -> bool {
+        let text = String::from_utf8_lossy(row.cells.get(self.index).unwrap_or_default());
+        let text = truncate_middle(trim_cell(&text), MAX_CELL_BYTES);
+        if !text.is_empty() {
+            // Mixed case is a name such as `Bob`, and not the code `BOB`.
+            let is_lowercase = !text.contains(char::is_uppercase);
+            let is_match =
+                is_currency(&text) || (is_lowercase && is_currency(&text.to_uppercase()));
+            self.excess_count += if is_match { -1 } else { 1 };
+            if let Err(error) = self.currency.check_row(row.number, &text) {
+                let error = RowError::InCurrencyColumn(error.into(), self.name.clone());
+                self.errors.push(row.number, error);
+            }
+        }
+        self.excess_count < MAX_EXCESS_COUNT
+    }
+
+    /// Returns the rows that differ from the first, if this is a currency column and has such rows.
+    pub fn into_errors(self) -> Option<RowErrors> {
+        (self.excess_count < 0 && self.errors.count > 0).then_some(self.errors)
     }
 }

@@ -27,7 +27,7 @@ pub struct ColumnNames {
     #[arg(long, value_name = "NAME")]
     memo_column: Option<String>,
     /// The header of the column that must have one currency in all rows, or '' for none [default: each
-    /// with a header such as currency].
+    /// with a header such as currency, or with values such as USD].
     #[arg(long, value_name = "NAME")]
     currency_column: Option<String>,
 }
@@ -55,6 +55,8 @@ pub struct Header {
     pub memo: Option<usize>,
     /// With their headers.
     pub currencies: Vec<(usize, String)>,
+    /// The other unused columns, whose values may be currencies. Empty with `--currency-column`.
+    pub candidate_currencies: Vec<(usize, String)>,
     pub ignored_columns: Vec<String>,
 }
 
@@ -99,14 +101,19 @@ impl Header {
             .map(|(index, cell)| {
                 (index, truncate_middle(trim_cell(&cell), MAX_CELL_BYTES).into_owned())
             })
-            .filter(|(_, name)| !name.is_empty())
             .partition(|(index, name)| match named_currency {
                 Some(named_index) => named_index == Some(*index),
                 None => is_currency_header(&normalize_label(name)),
             });
         currencies.truncate(MAX_LISTED_COLUMNS);
-        let ignored_columns =
-            Vec::from_iter(others.into_iter().map(|(_, name)| name).take(MAX_LISTED_COLUMNS));
+        let other_names = others.iter().map(|(_, name)| name).filter(|name| !name.is_empty());
+        let ignored_columns = Vec::from_iter(other_names.take(MAX_LISTED_COLUMNS).cloned());
+        let mut candidate_currencies = others;
+        candidate_currencies.truncate(if named_currency.is_none() {
+            MAX_LISTED_COLUMNS
+        } else {
+            0
+        });
         if memo.is_none()
             && names.memo_column.is_none()
             && let Some(name) = ignored_columns.iter().find(|name| mentions_memo(name))
@@ -120,6 +127,7 @@ impl Header {
             amount,
             memo,
             currencies,
+            candidate_currencies,
             ignored_columns,
         }))
     }

@@ -9,7 +9,7 @@ use unicode_normalization::UnicodeNormalization;
 use super::{
     TableOptions, TableSummary,
     amount::{is_number, parse_amount},
-    currency::{ColumnCurrency, extract_currency, has_numeric_codes},
+    currency::{CandidateColumn, ColumnCurrency, extract_currency, has_numeric_codes},
     delimited::DELIMITERS,
     display::{DisplayedAmount, display_amount},
     error::{RowError, RowErrors, TableError},
@@ -28,6 +28,8 @@ pub struct RowParser<'a, F> {
     amount_currency: ColumnCurrency,
     /// One for each of [`Header::currencies`].
     column_currencies: Vec<ColumnCurrency>,
+    /// Those of [`Header::candidate_currencies`] that are still read. `None` before the first payment.
+    candidate_columns: Option<Vec<CandidateColumn>>,
     rounded_row_count: usize,
     sum: Amount,
     total_row: Option<u64>,
@@ -43,6 +45,7 @@ impl<'a, F: FnMut(u64, Output) -> Result<(), RowError>> RowParser<'a, F> {
             errors: RowErrors::default(),
             amount_currency: ColumnCurrency::default(),
             column_currencies: Vec::new(),
+            candidate_columns: None,
             rounded_row_count: 0,
             sum: Amount::ZERO,
             total_row: None,
@@ -89,6 +92,10 @@ impl<'a, F: FnMut(u64, Output) -> Result<(), RowError>> RowParser<'a, F> {
         let Self { options, errors, rounded_row_count, sum, total_row, has_control_total, .. } =
             self;
         if errors.count > 0 {
+            return Err(TableError::InvalidRows(errors));
+        }
+        let mut candidate_columns = self.candidate_columns.into_iter().flatten();
+        if let Some(errors) = candidate_columns.find_map(CandidateColumn::into_errors) {
             return Err(TableError::InvalidRows(errors));
         }
         if let Some(expected) = options.expected_total.filter(|expected| *expected != sum) {
@@ -150,6 +157,10 @@ impl<'a, F: FnMut(u64, Output) -> Result<(), RowError>> RowParser<'a, F> {
     }
 
     fn check_currency_columns(&mut self, header: &Header, row: &Row) -> Result<(), RowError> {
+        let candidates = header.candidate_currencies.iter().cloned();
+        let candidates = candidates.map(|(index, name)| CandidateColumn::new(index, name));
+        (self.candidate_columns.get_or_insert_with(|| candidates.collect()))
+            .retain_mut(|column| column.add_row(row));
         self.column_currencies.resize(header.currencies.len(), ColumnCurrency::default());
         for ((index, name), column) in header.currencies.iter().zip(&mut self.column_currencies) {
             // A symbol in a legacy encoding has to differ from the other such symbols.

@@ -45,9 +45,18 @@ pub fn check_cell_boundaries(header: &Header, row: &Row) -> Result<(), RowError>
 /// Returns whether two adjacent cells, up to the one after the amount, also read as one number.
 /// Amounts and their total that are all split at an unquoted comma can still add up: 4,200 + 3,100.
 pub fn may_have_split_number(header: &Header, row: &Row) -> bool {
-    let cells = row.cells.iter().take(header.amount + 2).map(String::from_utf8_lossy);
+    let cells = Vec::from_iter(row.cells.iter().map(String::from_utf8_lossy));
+    // Any text may surround the number, as in `Fr. 7,300.- (2 rows)`.
     let is_split = |[first, second]: &[Cow<str>; 2]| {
-        is_number(&format!("{},{}", trim_cell(first), trim_cell(second)), None)
+        let is_boundary = |c: char| !c.is_numeric() && !matches!(c, '.' | '．');
+        let start = trim_cell(first).rsplit(is_boundary).next().unwrap_or_default();
+        let end = trim_cell(second).split(is_boundary).next().unwrap_or_default();
+        is_number(format!("{start},{end}").trim_matches('.'), None)
     };
-    row.delimiter == Some(b',') && Vec::from_iter(cells).array_windows().any(is_split)
+    // Each split moves digits of the amount to a later cell.
+    let has_later_digits =
+        cells.iter().skip(header.amount + 1).any(|cell| cell.contains(char::is_numeric));
+    row.delimiter == Some(b',')
+        && has_later_digits
+        && cells.array_windows().take(header.amount + 1).any(is_split)
 }

@@ -155,6 +155,11 @@ fn total_row_is_no_control_total_if_an_unquoted_comma_may_have_split_it() {
         ("address,amount,memo\n$A,\"4,200.50\",1047\nTotal,\"4,200.50\",", true),
         ("address,gross,amount,tax\n$A,5.00,4.00,1.00\nTotal,5.00,4.00,1.00", true),
         ("address;amount;tax\n$A;4;200\nTotal;4;200", true),
+        ("address,amount,memo\n$A,4,200.50 coins\n$B,3,100 coins\nTotal,7,300.50 coins", false),
+        ("address,amount,memo\n$A,12,50 zł\n$B,10,25 zł\nTotal,22,75 zł", false),
+        ("address,amount,memo\n$A,4,200.-\n$B,3,100.-\nTotal,7,300.- (2 rows)", false),
+        ("address,gross,amount,memo\n$A,Fr. 5,100,900\nTotal,Fr. 5,100,900", false),
+        ("address,gross,amount,memo\n$A,5000,4200,May\nTotal,5000,4200,", true),
     ] {
         assert_eq!(summarize_template(template).has_control_total, expected, "{template}");
     }
@@ -259,6 +264,28 @@ fn rows_with_differing_currencies_are_named() {
         assert!(message.starts_with("2 invalid row(s)\n  row 3: the currency is"), "{message}");
         assert!(message.contains("row 5: the currency is"), "{message}");
         assert!(message.contains("but that of row 2 is"), "{message}");
+    }
+}
+
+#[test]
+fn currency_column_with_an_unknown_header_is_found_by_its_values() {
+    for name in ["Curr.", "Crcy", "asset_code", "通貨", ""] {
+        for [first, second, third] in
+            [["USD", "JPY", "PEPE"], ["usdc", "eth", "sol"], ["$", "€", "R$"]]
+        {
+            let rows = format!("$A,25,{first}\n$B,3800,{second}\n$A,1,{first}\n$B,5,{third}");
+            let text = expand_addresses(&format!("address,amount,{name}\n{rows}"));
+            let message = parse_bytes(text.as_bytes()).unwrap_err();
+            assert!(message.starts_with("2 invalid row(s)\n  row 3: the currency is"), "{message}");
+            let options = parse_options(&["--currency-column", ""]);
+            assert_eq!(parse_with_options(text.as_bytes(), &options).unwrap().len(), 4);
+        }
+    }
+    // BOB, RON, AMD and ALL are ISO 4217 codes.
+    for cells in [["USD", "", "usd"], ["Bob", "Ron", "Bob"], ["AMD", "JFK", "LBJ"], ["", "ALL", ""]]
+    {
+        let rows = String::from_iter(cells.map(|cell| format!("$A,1,{cell}\n")));
+        assert_eq!(parse_template(&format!("address,amount,note\n{rows}")).unwrap().len(), 3);
     }
 }
 
