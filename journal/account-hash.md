@@ -34,10 +34,22 @@ The two cache misses dominate, and the difference is below the noise. By the fir
 
 The table uses the standard library's hash, which needs no dependency. So do the maps whose keys are slots, prefixes, transfer ids or client
 addresses, those of record ids that a peer can invent, and every `lru` cache. A transfer id is a SHA-256 digest, but a sender can search for
-digests that share a bucket. foldhash remains for numbers that the process assigns, for the indexer's salted account hashes, for the test tools,
-and for two bounded sets of record ids: the follower's queued fetches, and the relay's window of applied records.
+digests that share a bucket. foldhash remains for numbers that the process assigns, for the indexer's salted account hashes, and for the test tools.
+
+The first change omitted two bounded sets of record ids: the follower's queued fetches, and the relay's window of applied records. Peers choose
+those ids, so both now use SipHash. The window keeps only a 64-bit fingerprint of each id, and a collision there makes an absent record appear applied.
 
 The gateway's cache of final transfers still uses the id's own bits. Its buckets have a fixed size, so a collision only evicts an entry.
 
 The hash was random for each process before too, and no result depends on it, so the simulator is as deterministic as it was.
 No test fails with foldhash: that would take a working attack.
+
+## The key of the relay's window
+
+The window uses the crate `siphasher`, with a 64-bit key that the relay draws from its own generator, which the system seeds. The standard
+library's `RandomState` cannot be seeded, and the relay takes all its other randomness from that generator.
+
+The first attempt used `RandomState`, and so removed one draw. That changed the order of the peers, and
+`inactive_peer_serves_the_backlog_only_if_no_active_peer_has_it` failed. Its limit of 64 of 1,200 records depends on the seed: with the draw
+restored, the inactive peer served 0, 32 and 166 records with 6, 6 and 4 of 16 seeds. A peer without prefetching still serves the chunk at the
+head of its queue, which probably explains the excess. This affects only load, and is not fixed.

@@ -1,8 +1,11 @@
 //! The follower's inputs, and the order in which it serves its sources.
 
-use std::{collections::BTreeSet, mem, time::Duration};
+use std::{
+    collections::{BTreeSet, HashSet},
+    mem,
+    time::Duration,
+};
 
-use foldhash::HashSet;
 use quorumpay_protocol::{
     ArchivePosition, CheckpointRank, Committee, RecordId, ValidatorIndex,
     message::{ApplyResult, RecordIds, Response},

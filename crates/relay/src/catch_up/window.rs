@@ -1,17 +1,17 @@
 //! A bounded set of the record ids that the own validator has applied most recently.
 
-use std::{hash::BuildHasher, mem};
+use std::{collections::HashSet, mem};
 
-use foldhash::{HashSet, quality::FixedState};
 use quorumpay_protocol::{ArchivePosition, RecordId};
+use siphasher::sip::SipHasher13;
 
 /// Holds the last `capacity` to `2 * capacity` ids, in two generations.
 ///
-/// It stores 64-bit fingerprints under a secret seed, so a peer cannot aim for a collision, and an
+/// It stores 64-bit SipHash fingerprints under a random key, so a peer cannot aim for a collision, and an
 /// absent id is mistaken for one of two million with a probability of 10^-13.
 pub(super) struct IdWindow {
     capacity: usize,
-    hasher: FixedState,
+    hasher: SipHasher13,
     current: Generation,
     previous: Generation,
 }
@@ -24,8 +24,8 @@ struct Generation {
 }
 
 impl IdWindow {
-    pub(super) fn new(capacity: usize, seed: u64) -> Self {
-        let hasher = FixedState::with_seed(seed);
+    pub(super) fn new(capacity: usize, key: u64) -> Self {
+        let hasher = SipHasher13::new_with_keys(key, 0);
         Self { capacity, hasher, current: Generation::default(), previous: Generation::default() }
     }
 
@@ -46,11 +46,11 @@ impl IdWindow {
             self.current.fingerprints.clear();
             self.current.start_position = position;
         }
-        self.current.fingerprints.insert(self.hasher.hash_one(id));
+        self.current.fingerprints.insert(self.hasher.hash(&id.0));
     }
 
     pub(super) fn contains(&self, id: &RecordId) -> bool {
-        let fingerprint = self.hasher.hash_one(id);
+        let fingerprint = self.hasher.hash(&id.0);
         [&self.current, &self.previous].iter().any(|set| set.fingerprints.contains(&fingerprint))
     }
 
