@@ -11,7 +11,7 @@ use quorumpay_storage::{
     repair_snapshot,
 };
 
-use crate::record_count_marker::RecordCountMarker;
+use crate::{migrations, record_count_marker::RecordCountMarker};
 
 pub(crate) const RECORD_ARCHIVE: &str = "records";
 pub(crate) const LOCK_ARCHIVE: &str = "locks";
@@ -354,8 +354,7 @@ impl Disks {
     /// Returns whether the present archives may be those of a restore that has written no `archive.rebuilt`.
     fn has_unmarked_restore(&self) -> Result<bool, StorageError> {
         let prefix = read_file(&*self.data, RESTORED_MARKER_NAME)?;
-        // Release 0.3.0 writes neither a prefix nor that marker.
-        if prefix.as_ref().is_some_and(Vec::is_empty) {
+        if prefix.as_deref().is_some_and(migrations::is_unmarked_restore) {
             return Ok(true);
         }
         // This release writes it before any archive file, and may have used another data directory.

@@ -12,6 +12,7 @@ mod disks;
 mod lost_files;
 mod machine;
 mod maintenance;
+mod migrations;
 mod record_count_marker;
 mod retention;
 mod scrub;

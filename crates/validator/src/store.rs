@@ -12,7 +12,7 @@ use std::{
 
 use quorumpay_checkpoint::CheckpointStore;
 use quorumpay_ledger::{Changes, Ledger, LedgerLoader, get_loader_count};
-use quorumpay_protocol::{Incarnation, Network, TransferId, ValidatorIndex};
+use quorumpay_protocol::{Incarnation, Network, ValidatorIndex};
 use quorumpay_storage::{
     Archive, Integrity, Log, LogConfig, SnapshotReader, StorageError, Uncommitted, get_frame_size,
 };
@@ -25,6 +25,7 @@ use crate::{
     disks::{LOCK_ARCHIVE, RECORD_ARCHIVE, count_archived_records},
     machine::{Archives, DuplicateMarker, EvidenceStore, StoredComponents, WatermarkUpdate},
     maintenance::ignore_full_disk,
+    migrations,
     record_count_marker::RecordCountMarker,
 };
 
@@ -287,10 +288,7 @@ impl LedgerStore {
         // The last frame is durable only now. Archived records that the log lacks would indicate a rollback.
         append_entries(&mut records, &mut locks, &changes)?;
         records.set_segment_bounds(BTreeSet::new());
-        ledger.complete_fingerprints(|position| {
-            let (id, _) = locks.get_reader().read_index(position.0, 1).ok()?.pop()?;
-            Some(TransferId(id))
-        });
+        migrations::complete_fingerprints(&mut ledger, &locks);
         if !has_snapshot && log_bytes == 0 {
             ledger.record_network_id();
         }

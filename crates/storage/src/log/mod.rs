@@ -7,6 +7,7 @@
 mod config;
 mod durable;
 mod frame;
+mod migrations;
 mod position;
 mod repair;
 mod replay;
@@ -26,13 +27,12 @@ pub use segments::SegmentAllocator;
 pub(crate) use segments::get_segment_name;
 pub use watermark::WATERMARK_NAME;
 
-use watermark::{StoredWatermark, Watermark, WatermarkWriter, read_watermark, upgrade_watermark};
+use watermark::{StoredWatermark, Watermark, WatermarkWriter, read_watermark};
 
 use crate::disk::{
     AlignedBuffer, open_if_present, open_required, read_required, remove_if_present, replace_file,
     replace_or_overwrite_file,
 };
-use crate::error::ignore_data_loss;
 use crate::format::{LOG_HEADER_MAGIC, decode_envelope, decode_header, encode_envelope};
 use crate::retained::discard_unretained_files;
 use crate::snapshot::SNAPSHOT_PREFIX;
@@ -86,20 +86,6 @@ impl Log {
         (log.is_complete, log.incarnation) = (true, Some(0));
         log.commit(&[], Uncommitted::new(()))?;
         Ok(log)
-    }
-
-    /// Makes earlier releases refuse `disks`. It precedes any write that they could misread.
-    pub fn upgrade_format(disks: &LogDisks) -> Result<()> {
-        upgrade_watermark(&*disks.watermark)?;
-        let log_id = read_log_id(&*disks.data).map_err(|error| match error {
-            // No release opens a log with an unreadable header, and a restore must replace it.
-            StorageError::Io(error) => StorageError::from_read_error(error),
-            error => error,
-        });
-        if let Some(log_id) = ignore_data_loss(log_id)? {
-            update_header(&*disks.data, log_id)?;
-        }
-        Ok(())
     }
 
     /// Checks that `disk` holds an intact log header. It modifies nothing.

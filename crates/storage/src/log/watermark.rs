@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::CommitPosition;
+use super::{CommitPosition, migrations::decode_copy_without_incarnation};
 use crate::disk::{AlignedBuffer, read_file, replace_file};
 use crate::format::{WATERMARK_MAGIC, decode_envelope, decode_header, encode_envelope};
 use crate::{BLOCK_SIZE, Disk, File, OpenMode, Result, StorageError};
@@ -54,35 +54,11 @@ pub(super) fn read_watermark(disk: &dyn Disk) -> Result<Option<StoredWatermark>>
     }))
 }
 
-/// Releases before 0.3.0 wrote no incarnation. If 0 is too low, the owner's next recovery sees a
-/// higher announcement of its own, and proceeds as it does without a watermark.
-fn decode_copy(block: &[u8]) -> Result<(u64, Watermark)> {
+pub(super) fn decode_copy(block: &[u8]) -> Result<(u64, Watermark)> {
     decode_header(block, |block| {
-        decode_envelope(WATERMARK_MAGIC, WATERMARK_NAME, block).or_else(|_| {
-            let (generation, position) = decode_envelope(WATERMARK_MAGIC, WATERMARK_NAME, block)?;
-            Ok((generation, Watermark { position, incarnation: Some(0) }))
-        })
+        decode_envelope(WATERMARK_MAGIC, WATERMARK_NAME, block)
+            .or_else(|_| decode_copy_without_incarnation(block))
     })
-}
-
-/// Durably rewrites each intact copy in the present format, unless it has that. A full disk leaves that
-/// to the next commits, because a write in place could tear both copies.
-pub(super) fn upgrade_watermark(disk: &dyn Disk) -> Result<()> {
-    let old = read_file(disk, WATERMARK_NAME)?.unwrap_or_default();
-    let mut contents = old.clone();
-    for block in contents.chunks_exact_mut(BLOCK_SIZE) {
-        if let Ok((generation, value)) = decode_copy(block) {
-            encode_copy(block, generation, value);
-        }
-    }
-    if contents != old
-        && let Err(error) =
-            replace_file(disk, WATERMARK_NAME, &contents).map_err(StorageError::from)
-        && !error.is_disk_full()
-    {
-        return Err(error);
-    }
-    Ok(())
 }
 
 pub(super) struct WatermarkWriter {
@@ -177,7 +153,7 @@ impl WatermarkWriter {
     }
 }
 
-fn encode_copy(block: &mut [u8], generation: u64, value: Watermark) {
+pub(super) fn encode_copy(block: &mut [u8], generation: u64, value: Watermark) {
     let envelope = encode_envelope(WATERMARK_MAGIC, &(generation, value));
     block[..envelope.len()].copy_from_slice(&envelope);
 }
