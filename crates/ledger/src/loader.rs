@@ -20,7 +20,7 @@ use crate::{
     local::{
         change_log::{ChangeLog, Changes},
         checkpoints::CheckpointTable,
-        locks::RecentLock,
+        locks::{RecentLock, WithheldListing},
     },
     replicated::ResolvedTransfer,
     rules::ApplyDecision,
@@ -61,8 +61,7 @@ pub struct LedgerLoader {
     /// Those of the snapshot, until its addresses are loaded.
     deferred_records: Vec<Record>,
     snapshot_bytes: u64,
-    lists_withheld_accounts: bool,
-    lists_unproven_withheld_accounts: bool,
+    withheld_listing: WithheldListing,
 }
 
 impl LedgerLoader {
@@ -75,8 +74,7 @@ impl LedgerLoader {
             postponed_bytes: 0,
             deferred_records: Vec::new(),
             snapshot_bytes,
-            lists_withheld_accounts: false,
-            lists_unproven_withheld_accounts: false,
+            withheld_listing: WithheldListing::Absent,
         }
     }
 
@@ -176,9 +174,11 @@ impl LedgerLoader {
                 SnapshotItem::Withheld(account) => {
                     accounts.get_annotations_mut(check_index(account)?).set_flag(Flag::MayBeStale);
                 }
-                SnapshotItem::ListsWithheldAccounts => self.lists_withheld_accounts = true,
+                SnapshotItem::ListsWithheldAccounts => {
+                    self.withheld_listing = WithheldListing::Complete
+                }
                 SnapshotItem::ListsUnprovenWithheldAccounts => {
-                    self.lists_unproven_withheld_accounts = true
+                    self.withheld_listing = self.withheld_listing.max(WithheldListing::Unproven)
                 }
                 SnapshotItem::EndOfAccounts => accounts.index_loaded_accounts()?,
                 SnapshotItem::BaseRows(first) => {
@@ -220,13 +220,11 @@ impl LedgerLoader {
         }
     }
 
-    /// Follows the last chunk. A snapshot from before 0.4.0 does not say which locks a recovery of
-    /// `own_index` has inherited, so all of its locks count. In one of 0.4.0, those beside an equivocation
-    /// proof count, because that release omitted them when it loaded an earlier snapshot.
+    /// Follows the last chunk. If `own_index` has recovered, it withholds what an earlier release has not listed.
     pub fn withhold_unlisted_accounts(&mut self, own_index: ValidatorIndex) {
         let Ledger { accounts, local, .. } = &mut self.ledger;
-        if !self.lists_withheld_accounts && local.incarnations.get_incarnation(own_index).0 > 0 {
-            local.locks.withhold_locked_accounts(accounts, self.lists_unproven_withheld_accounts);
+        if local.incarnations.get_incarnation(own_index).0 > 0 {
+            local.locks.withhold_unlisted_accounts(accounts, self.withheld_listing);
         }
     }
 

@@ -8,6 +8,7 @@
 
 mod archived;
 mod entries;
+mod migrations;
 mod packed;
 mod reader;
 mod recent;
@@ -17,7 +18,8 @@ mod table;
 
 pub use self::{
     entries::{SlotEntries, StoredEntries},
-    packed::{Format1Slot, PackedSlot, TruncatedSlot},
+    migrations::{Format1Slot, TruncatedSlot, WithheldListing},
+    packed::PackedSlot,
     reader::{LockIdentity, LockReader, SlotLocation},
     recent::MAX_RECENT_LOCK_AGE,
     relocation::{ArchivedTransfer, build_padding_transfer},

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{LockPosition, LogPosition, TransferId};
 
-use super::slot::{ArchivedSlot, Fingerprint, FingerprintKey};
+use super::slot::{ArchivedSlot, Fingerprint};
 
 /// Numbers more entries of the lock archive than 4 PB hold.
 const POSITION_BITS: u32 = 44;
@@ -17,10 +17,10 @@ const MAX_LOG_POSITION: u64 = (u128::MAX >> LOG_POSITION_SHIFT) as u64;
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub struct PackedSlot {
-    fingerprint: Fingerprint,
+    pub(super) fingerprint: Fingerprint,
     /// From the low bits: the entry and the proof's second position, each plus one or else zero, the two
     /// flags, and the log position.
-    bits: u128,
+    pub(super) bits: u128,
 }
 
 const _: () = assert!(size_of::<PackedSlot>() == 48);
@@ -67,50 +67,6 @@ impl PackedSlot {
 
     pub(super) fn get_next_free_key(self) -> usize {
         self.bits as usize
-    }
-}
-
-/// A [`PackedSlot`] in a snapshot of release 0.3.0, with half of its fingerprint.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub struct TruncatedSlot {
-    fingerprint: [u8; 16],
-    bits: u128,
-}
-
-impl From<TruncatedSlot> for PackedSlot {
-    fn from(truncated: TruncatedSlot) -> Self {
-        let mut fingerprint = Fingerprint::default();
-        fingerprint[..16].copy_from_slice(&truncated.fingerprint);
-        Self { fingerprint, bits: truncated.bits }
-    }
-}
-
-/// An archived slot in a snapshot of format 1.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub struct Format1Slot {
-    state: Format1State,
-    entry: Option<LockPosition>,
-    proof: Option<[LockPosition; 2]>,
-}
-
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-enum Format1State {
-    Unlocked,
-    Locked(TransferId),
-    Abstaining,
-}
-
-impl Format1Slot {
-    /// Returns `None` for a slot that no release writes.
-    pub fn to_packed(&self, key: &FingerprintKey) -> Option<PackedSlot> {
-        let mut slot = ArchivedSlot { entry: self.entry, proof: self.proof, ..Default::default() };
-        match (&self.state, self.entry) {
-            (Format1State::Unlocked, None) => {}
-            (Format1State::Locked(id), Some(_)) => slot.fingerprint = key.compute_fingerprint(id),
-            (Format1State::Abstaining, _) => slot.is_abstaining = true,
-            _ => return None,
-        }
-        PackedSlot::new(&slot)
     }
 }
 

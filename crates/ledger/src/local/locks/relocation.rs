@@ -8,8 +8,9 @@ use quorumpay_protocol::{
 };
 
 use super::{
+    migrations::{ABSENT_FINGERPRINT_HALF, LOST_FINGERPRINT_HALF},
     reader::LockReader,
-    slot::{ABSENT_FINGERPRINT_HALF, ArchivedSlot, LOST_FINGERPRINT_HALF},
+    slot::ArchivedSlot,
     table::{LockTable, pack_slot},
 };
 use crate::{local::change_log::ChangeLog, replicated::AccountStore};

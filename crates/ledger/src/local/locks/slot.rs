@@ -7,6 +7,7 @@ use quorumpay_protocol::{
     LockPosition, LogPosition, SignedTransfer, TransferId, compact::AccountIndex,
 };
 
+use super::migrations::get_stored_prefix;
 use crate::batch::HashedBatch;
 
 /// A lock that points into its batch.
@@ -44,16 +45,6 @@ impl<B: Borrow<Arc<HashedBatch>>> RecentLock<B> {
 /// A keyed hash of a transfer id. Release 0.3.0 has stored only the first half, for which a sender that
 /// knew the key could find two transfers with 2^64 hashes.
 pub type Fingerprint = [u8; 32];
-
-/// The second half of a fingerprint of release 0.3.0, until a start computes it from the lock archive.
-pub(super) const ABSENT_FINGERPRINT_HALF: [u8; 16] = [0; 16];
-/// Replaces [`ABSENT_FINGERPRINT_HALF`] once the lock's entry may be another validator's copy.
-pub(super) const LOST_FINGERPRINT_HALF: [u8; 16] = [0xff; 16];
-
-fn get_stored_prefix(fingerprint: &Fingerprint) -> &[u8] {
-    let mut halves = [ABSENT_FINGERPRINT_HALF, LOST_FINGERPRINT_HALF].into_iter();
-    halves.find_map(|half| fingerprint.strip_suffix(&half)).unwrap_or(fingerprint)
-}
 
 /// Random for each ledger, and stored in its snapshots. No result depends on its value.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

@@ -12,7 +12,7 @@ use super::{
     entries::EntryTable,
     packed::PackedSlot,
     recent::RecentLocks,
-    slot::{ABSENT_FINGERPRINT_HALF, ArchivedSlot, BorrowedLock, FingerprintKey, LockedId},
+    slot::{ArchivedSlot, BorrowedLock, FingerprintKey, LockedId},
 };
 use crate::{
     format::{ConflictKind, LogEntry},
@@ -189,26 +189,6 @@ impl LockTable {
             if !is_skipped && self.is_locked(accounts, account) {
                 accounts.get_account_mut(account).annotations.set_flag(Flag::MayBeStale);
             }
-        }
-    }
-
-    /// Completes each half fingerprint of release 0.3.0 for whose entry `read_id` returns a matching id.
-    pub fn complete_fingerprints(
-        &mut self,
-        accounts: &mut AccountStore,
-        read_id: impl Fn(LockPosition) -> Option<TransferId>,
-    ) {
-        let complete_slot = |account| {
-            let slot = self.get_archived_slot(accounts, account)?;
-            let prefix = slot.fingerprint.strip_suffix(&ABSENT_FINGERPRINT_HALF)?;
-            let fingerprint = self.fingerprint_key.compute_fingerprint(&read_id(slot.entry?)?);
-            // A stale entry of the archive must not change the lock.
-            let is_locked_id = fingerprint.starts_with(prefix);
-            is_locked_id.then(|| (account, pack_slot(&ArchivedSlot { fingerprint, ..slot })))
-        };
-        let slots = self.iter_archived_accounts(AccountIndex(0)).filter_map(complete_slot);
-        for (account, packed) in Vec::from_iter(slots) {
-            self.set_archived_slot(accounts, account, packed);
         }
     }
 
