@@ -129,10 +129,11 @@ impl<T: Clone> Driver<T> {
         let component = Component::from_request_id(id);
         let is_obsolete = component == Component::Voting && !transfers.voting.is_awaiting(id);
         let kind = match (component, &body) {
-            // A cancelled request says nothing about the others. Each query has its own backoff.
-            (Component::Queries, Response::Rejected(Rejection::Overloaded)) => {
-                ResponseKind::Unserved
-            }
+            // A cancelled or unsupported request says nothing about the others. Each query has its own backoff.
+            (
+                Component::Queries,
+                Response::Rejected(Rejection::Overloaded | Rejection::Unsupported),
+            ) => ResponseKind::Unserved,
             (Component::Lookups, Response::Rejected(Rejection::Overloaded))
                 if context.peers.has_open_cancellation(validator) =>
             {

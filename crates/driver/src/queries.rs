@@ -39,6 +39,8 @@ struct Query<T> {
     answered: ValidatorSet,
     /// The validators that have responded to a proposal in any way.
     responded: ValidatorSet,
+    /// The validators that do not support the request. They are not asked again.
+    unsupported: ValidatorSet,
     start_time: Duration,
     deadline: Duration,
 }
@@ -54,12 +56,18 @@ impl<T> Query<T> {
             .then_some(proofs)
     }
 
+    /// Returns whether the validators that may support the request are no quorum.
+    fn is_unsupported(&self, context: &Context<T>) -> bool {
+        context.network.get_committee().get_size() - self.unsupported.len() < context.get_quorum()
+    }
+
     /// Returns whether the query has ended.
     fn poll(&mut self, context: &mut Context<T>, acceptors: ValidatorSet) -> bool {
-        let awaited = context.peers.get_connected() - self.answered;
+        let awaited = context.peers.get_connected() - self.answered - self.unsupported;
         let has_ended = context.timer.poll_deadline(self.deadline)
             || (self.find_incomplete_proofs(context.get_quorum()))
                 .is_some_and(|proofs| (awaited - proofs.list_unserved()).is_empty())
+            || self.is_unsupported(context)
             || self.answers.is_refused(&context.network)
             || (self.answered.len() >= context.get_quorum()
                 && (self.answers.is_complete(&context.network)
@@ -146,6 +154,7 @@ impl<T: Clone> Queries<T> {
             answers,
             answered: ValidatorSet::default(),
             responded: ValidatorSet::default(),
+            unsupported: ValidatorSet::default(),
             start_time,
             deadline: start_time + upload_time + self.timeout,
         };
@@ -167,6 +176,9 @@ impl<T: Clone> Queries<T> {
                 self.acceptors.insert(validator);
             } else {
                 query.responded.insert(validator);
+            }
+            if response == Response::Rejected(Rejection::Unsupported) {
+                return query.unsupported.insert(validator);
             }
             if let Answers::Slot { proofs, .. } = &mut query.answers
                 && let Response::Rejected(Rejection::InvalidProof(error)) = response
@@ -207,6 +219,7 @@ impl<T: Clone> Queries<T> {
             });
             let reply = match error {
                 Some(error) => Reply::Failed(Failure::InvalidProof(error)),
+                None if query.is_unsupported(context) => Reply::Failed(Failure::Unsupported),
                 None => query.answers.into_reply(&context.network),
             };
             if matches!(reply, Reply::Failed(Failure::NoQuorum)) {

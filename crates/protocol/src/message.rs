@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use strum::EnumCount;
 
 use crate::{
     AccountState, Acknowledgment, Address, Amount, Announcement, ArchivePosition, Batch,
@@ -46,7 +47,15 @@ pub struct Envelope<T> {
     pub body: T,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+impl Envelope<Request> {
+    /// Returns the id in `frame` if it has a request of a later release, which gets [`Rejection::Unsupported`].
+    pub fn find_unsupported_id(frame: &[u8]) -> Option<u64> {
+        let (id, body) = frame.split_first_chunk()?;
+        (usize::from(*body.first()?) >= Request::COUNT).then(|| u64::from_le_bytes(*id))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, EnumCount)]
 pub enum Request {
     /// Answered by [`Response::Vote`]. The validator keeps the batch for a while for `Certify`.
     Vote(Arc<Batch>),
@@ -317,6 +326,8 @@ pub enum Rejection {
          that store, give each store its own key, or run `init --adopt` if that store is lost"
     )]
     WrongStore,
+    #[error("the validator does not support the request; upgrade it")]
+    Unsupported,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

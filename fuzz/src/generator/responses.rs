@@ -178,6 +178,7 @@ impl Generator<'_> {
             CatchingUp,
             MalformedBatch,
             UnresolvedPrefix,
+            Unsupported,
         ];
         Response::Rejected(self.choose_item(&rejections))
     }

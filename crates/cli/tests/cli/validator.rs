@@ -14,7 +14,7 @@ use quorumpay_harness::{
 use quorumpay_monitor::status::{is_voting, request_status};
 use quorumpay_protocol::{
     Network, NetworkFile, Record, ValidatorIndex, VoteBody, codec,
-    message::{ApplyResult, Envelope, ReadRequest, RefusalReason, Request, Response},
+    message::{ApplyResult, Envelope, ReadRequest, RefusalReason, Rejection, Request, Response},
     testing::TestNetwork,
 };
 use quorumpay_transport::{ConnectionOptions, FrameReceiver, FrameSender, connect};
@@ -156,6 +156,25 @@ async fn connect_frames(
 ) -> (FrameReceiver, FrameSender) {
     let entry = &test.get_network().get_file().validators[0];
     connect(&entry.endpoint, entry.public_key, None, options).await.unwrap()
+}
+
+#[tokio::test]
+async fn unknown_request_is_unsupported_and_only_a_malformed_one_closes_the_connection() {
+    let test = TestCluster::start(&[100]).await;
+    let (mut receiver, sender) = connect_frames(&test, VALIDATOR_OPTIONS).await;
+    let mut exchange_frame = async |frame: Vec<u8>| -> Option<Envelope<Response>> {
+        sender.send(frame.into()).await.unwrap();
+        let reply = timeout(TIMEOUT, receiver.receive()).await.unwrap().ok()?;
+        Some(codec::decode(&reply).unwrap())
+    };
+    let unknown = codec::encode(&Envelope { id: 7, body: [200u8, 1, 2, 3] });
+    let expected = Envelope { id: 7, body: Response::Rejected(Rejection::Unsupported) };
+    assert_eq!(exchange_frame(unknown).await, Some(expected));
+    let mut status = codec::encode(&Envelope { id: 8, body: Request::GetStatus });
+    let reply = exchange_frame(status.clone()).await;
+    assert!(matches!(reply, Some(Envelope { id: 8, body: Response::Status(_) })), "{reply:?}");
+    status.push(0);
+    assert_eq!(exchange_frame(status).await, None);
 }
 
 #[tokio::test]

@@ -275,3 +275,25 @@ fn withheld_account_neither_fails_nor_delays_the_reads_of_others() {
         );
     }
 }
+
+#[test]
+fn unsupported_query_is_not_repeated_and_fails_once_no_quorum_supports_it() {
+    for unsupported_count in [1, 2] {
+        let mut simulation = Simulation::new(4);
+        simulation.set_behavior(0..unsupported_count, Behavior::Reject(Rejection::Unsupported));
+        // No validator has reached this sequence, so the query awaits all of them.
+        let (address, sequence) = (TestNetwork::derive_address(0), Sequence(1));
+        let tag = simulation.submit_operation(Operation::ReadSigned {
+            address,
+            sequence,
+            nonce: [7; 16],
+        });
+        simulation.run_until_idle();
+        let reply = simulation.get_reply(tag);
+        match unsupported_count {
+            1 => assert!(matches!(reply, Reply::SignedAccounts(_)), "{reply:?}"),
+            _ => assert_eq!(reply, Reply::Failed(Failure::Unsupported)),
+        }
+        assert_eq!(simulation.count_requests(|request| matches!(request, Request::Read(_))), 4);
+    }
+}

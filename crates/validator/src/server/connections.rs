@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use quorumpay_protocol::{
     Network, SigningKey, codec,
     limits::MAX_FRAME_BYTES,
-    message::{Envelope, Request, Response, VALIDATOR_PROTOCOL},
+    message::{Envelope, Rejection, Request, Response, VALIDATOR_PROTOCOL},
 };
 use quorumpay_service::{count_client_descriptors, raise_open_file_limit, read_unix_time};
 use quorumpay_transport::{
@@ -162,6 +162,10 @@ impl Connections {
             let received_at = Instant::now();
             let permit = budget.acquire_permit(&frame).await;
             received_bytes.increment(frame.len() as u64);
+            if let Some(id) = Envelope::find_unsupported_id(&frame) {
+                self.reject_request(connection, id, Rejection::Unsupported);
+                continue;
+            }
             let request: Envelope<Request> = codec::decode(&frame)?;
             if let Some(batch) = request.body.get_batch() {
                 requested_transfers.increment(batch.transfers.len() as u64);
@@ -180,8 +184,7 @@ impl Connections {
             ) {
                 Ok(source) => source,
                 Err(rejection) => {
-                    let response = Envelope { id: request.id, body: Response::Rejected(rejection) };
-                    self.send_replies(vec![RoutedResponse { connection, response }]);
+                    self.reject_request(connection, request.id, rejection);
                     continue;
                 }
             };
@@ -198,6 +201,11 @@ impl Connections {
                 .ok()
                 .context("the validator has stopped")?;
         }
+    }
+
+    fn reject_request(&self, connection: ConnectionId, id: u64, rejection: Rejection) {
+        let response = Envelope { id, body: Response::Rejected(rejection) };
+        self.send_replies(vec![RoutedResponse { connection, response }]);
     }
 
     /// Passes a listed gateway's deferred requests to the state machine again.

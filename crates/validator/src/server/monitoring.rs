@@ -68,6 +68,7 @@ fn get_rejection_counter(rejection: Rejection) -> Counter {
         Rejection::UnresolvedPrefix => "unresolved_prefix",
         Rejection::InvalidChunk => "invalid_chunk",
         Rejection::WrongStore => "wrong_store",
+        Rejection::Unsupported => "unsupported",
         Rejection::NotActive => "not_active",
         Rejection::DiskFull => "disk_full",
         Rejection::InvalidSignature => "invalid_signature",
