@@ -37,3 +37,5 @@ rejections. Two tests beside it check the window and the cancellation, and
 
 A deferred reply is built twice. A gateway's connection holds up to a window of request copies, and each reply takes one more lock.
 A gateway of 0.3.0 cancels nothing, so until its upgrade such a flood delays its other queries.
+
+[Explicit messages](explicit-messages.md) replace the special request values of this entry.

@@ -13,3 +13,5 @@ A new request was rejected, because a validator of 0.3.0 could not decode it. Si
 
 **Cost.** The old gateway takes such a response for a forgery, and verifies that validator's next 24 votes one by one. It still fails every batch of reads that
 names an account which more than f validators withhold, so gateways should be upgraded first.
+
+[Explicit messages](explicit-messages.md) replace the special request values of this entry.

@@ -80,3 +80,5 @@ It now accepts that reply for a slot that has two signed transfers, and only aft
 
 A model that reviewed that exemption found it wider than needed: the accused slot could be another account's, and the evidence the submitted transfer itself or a forgery.
 The reply must now have a different, validly signed transfer for the slot that this operation submitted.
+
+[Explicit messages](explicit-messages.md) replace the special request values of this entry.

@@ -23,7 +23,6 @@ from .encoding import (
 )
 from .protocol import (
     CERTIFICATE_FILE_HEADER,
-    PARTIAL_READ_NONCE_PREFIX,
     Account,
     Certificate,
     Output,
@@ -65,7 +64,7 @@ Json = dict[str, Any]
 # A gateway answers within 2 s, so a longer silence means that it is paused or starved.
 HTTP_TIMEOUT = aiohttp.ClientTimeout(total=3)
 CALL_TIMEOUT_S = 1.5
-VOTE_REQUEST, CERTIFY_REQUEST, APPLY_REQUEST, READ_REQUEST = 0, 1, 2, 3
+VOTE_REQUEST, CERTIFY_REQUEST, APPLY_REQUEST, READ_PARTIAL_REQUEST = 0, 1, 2, 39
 APPLY_PAYMENT_REQUEST, PREFIXED_VOTE_REQUEST = 24, 26
 REJECTED_RESPONSE, VOTE_RESPONSE, APPLIED_RESPONSE, READ_RESPONSE = 0, 2, 3, 4
 UNRESOLVED_PREFIX = 10
@@ -344,8 +343,8 @@ class Client:
 
     async def read_validator(self, validator: int, addresses: Sequence[bytes]) -> SignedRead | None:
         """Returns `None` without an answer, or if any but an equivocator's account is withheld."""
-        start, nonce = monotonic(), (PARTIAL_READ_NONCE_PREFIX + os.urandom(16))[:16]
-        request = bytes([READ_REQUEST]) + encode_read_request(nonce, addresses)
+        start, nonce = monotonic(), os.urandom(16)
+        request = bytes([READ_PARTIAL_REQUEST]) + encode_read_request(nonce, addresses)
         decoder = await self.call_validator(validator, request, READ_RESPONSE)
         if decoder is None:
             return None
@@ -357,6 +356,8 @@ class Client:
             return None
         accounts |= {address: self.equivocator_accounts[address] for address in withheld}
         signature = decoder.read_bytes(64)
-        read = SignedRead(validator, start, monotonic(), nonce, accounts, signature, withheld)
+        read = SignedRead(
+            validator, start, monotonic(), nonce, accounts, signature, withheld, is_partial=True
+        )
         self.record.direct_reads.append(read)
         return read

@@ -32,6 +32,7 @@ class Domain(IntEnum):
     ROW = 26
     ROW_NODE = 27
     CHECKPOINT = 28
+    PARTIAL_READ_REQUEST = 34
 
 
 def compute_hash(domain: Domain, *parts: bytes) -> bytes:

@@ -63,7 +63,6 @@ class Account(NamedTuple):
 
 
 WITHHELD_ACCOUNT = Account(credit_count=2**64 - 1)
-PARTIAL_READ_NONCE_PREFIX = b"PART\xff"
 
 
 class Output(NamedTuple):

@@ -100,6 +100,7 @@ class SignedRead(NamedTuple):
     signature: bytes
     withheld: frozenset[bytes] = frozenset()
     """Equivocators that the validator withholds. `accounts` has their state before their slot."""
+    is_partial: bool = False
 
 
 class QuorumRead(NamedTuple):

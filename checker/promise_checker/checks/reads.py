@@ -15,7 +15,8 @@ def check_read_signatures_verify(evidence: Evidence) -> Iterator[str]:
     """An honest validator signs the accounts that it reports, with the client's nonce."""
     for read in evidence.list_honest_reads():
         request = encode_read_request(read.nonce, list(read.accounts))
-        context = compute_hash(Domain.READ_REQUEST, request)
+        domain = Domain.PARTIAL_READ_REQUEST if read.is_partial else Domain.READ_REQUEST
+        context = compute_hash(domain, request)
         accounts = read.accounts | dict.fromkeys(read.withheld, WITHHELD_ACCOUNT)
         reply = bytes([read.validator]) + encode_accounts(accounts.values()) + read.signature
         if not is_signed(evidence.network, Domain.READ_REPLY, context, reply):

@@ -136,6 +136,19 @@ impl Client {
         }
     }
 
+    /// Returns the verified replies to [`Operation::ReadPartial`].
+    pub async fn read_partial_accounts(
+        &self,
+        address: Address,
+        sequence: Sequence,
+        nonce: [u8; 16],
+    ) -> Result<Vec<Signed<ReadReply>>, Failure> {
+        match self.execute(Operation::ReadPartial { address, sequence, nonce }).await {
+            Reply::SignedAccounts(replies) => Ok(replies),
+            reply => Err(get_failure(&reply)),
+        }
+    }
+
     /// Returns the verified replies to [`Operation::ReadSignedBatch`].
     pub async fn read_signed_batch(
         &self,

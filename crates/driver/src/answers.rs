@@ -4,7 +4,7 @@
 //! with a forged signature would make every reply of an honest gateway useless.
 
 use quorumpay_protocol::{
-    Network, Sequence, Signed, Slot, SlotEvidence, Statement, ValidatorIndex,
+    Hash, Network, Sequence, Signed, Slot, SlotEvidence, Statement, ValidatorIndex,
     codec::get_encoded_length,
     message::{ReadReply, ReadRequest, RecipientsReply, Response, SlotState},
     proposal::{AcceptorReport, Proposal},
@@ -69,9 +69,8 @@ impl<T: Statement> Statements<T> {
 }
 
 impl Answers {
-    pub fn for_read(request: &ReadRequest, sequence: Option<Sequence>) -> Self {
-        let replies = Statements::new(request.compute_hash());
-        Self::SignedRead { address_count: request.addresses.len(), sequence, replies }
+    pub fn for_read(request_hash: Hash, address_count: usize, sequence: Option<Sequence>) -> Self {
+        Self::SignedRead { address_count, sequence, replies: Statements::new(request_hash) }
     }
 
     pub fn for_recipients(request: &ReadRequest) -> Self {

@@ -28,6 +28,9 @@ pub struct DriverConfig {
     /// [`Driver::get_active_validators`](crate::Driver::get_active_validators) and the base latency.
     /// Servers turn it on; a wallet has no use for it.
     pub monitors_activity: bool,
+    /// Whether a backlog of long replies cancels the deferred requests. Gateways turn it on; validators
+    /// defer the requests of no other client (journal/explicit-messages.md).
+    pub cancels_deferred_requests: bool,
 }
 
 impl Default for DriverConfig {
@@ -42,6 +45,7 @@ impl Default for DriverConfig {
             coordinate_hints: false,
             truncates_addresses: false,
             monitors_activity: false,
+            cancels_deferred_requests: false,
         }
     }
 }

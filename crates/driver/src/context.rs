@@ -67,7 +67,7 @@ impl<T> Context<T> {
 
     /// This bypasses the windows too.
     pub fn cancel_deferred_requests(&mut self, validator: ValidatorIndex) {
-        let request = self.encode_request(Component::Notifications, Request::CANCEL_DEFERRED);
+        let request = self.encode_request(Component::Notifications, Request::CancelDeferred);
         self.peers.record_cancellation(validator, request.id);
         self.push_frame(ValidatorSet::from_iter([validator]), &request);
     }

@@ -30,6 +30,7 @@ use crate::{
 pub struct Driver<T> {
     timeout: Duration,
     monitors_activity: bool,
+    cancels_deferred_requests: bool,
     context: Context<T>,
     transfers: Transfers<T>,
     reads: Reads<T>,
@@ -44,6 +45,7 @@ impl<T: Clone> Driver<T> {
         Self {
             timeout: config.timeout,
             monitors_activity: config.monitors_activity,
+            cancels_deferred_requests: config.cancels_deferred_requests,
             transfers: Transfers::new(&network, &config),
             reads: Reads::new(&config),
             queries: Queries::new(&config),
@@ -82,8 +84,19 @@ impl<T: Clone> Driver<T> {
                 self.reads.submit_read(now, tag, address, min_sequence, class);
             }
             Verified::ReadSigned { request, sequence } => {
-                let answers = Answers::for_read(&request, sequence);
+                let answers =
+                    Answers::for_read(request.compute_hash(), request.addresses.len(), sequence);
                 self.queries.start_query(context, tag, class, Request::Read(request), answers);
+            }
+            Verified::ReadPartial { request, sequence } => {
+                let answers = Answers::for_read(request.compute_partial_hash(), 1, Some(sequence));
+                self.queries.start_query(
+                    context,
+                    tag,
+                    class,
+                    Request::ReadPartial(request),
+                    answers,
+                );
             }
             Verified::ReadRecipients(request) => {
                 let answers = Answers::for_recipients(&request);
@@ -143,7 +156,7 @@ impl<T: Clone> Driver<T> {
         };
         // Further long replies would keep short queries out of the window, or arrive after their deadline.
         if matches!(component, Component::Queries | Component::Lookups)
-            && self.monitors_activity
+            && self.cancels_deferred_requests
             && context.peers.has_query_backlog(now, validator)
             && codec::get_encoded_length(&body) > LONG_REPLY_BYTES
         {

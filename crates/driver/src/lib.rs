@@ -57,7 +57,7 @@ pub use reply::{
 };
 pub use validator_set::ValidatorSet;
 pub use verifier::{
-    Verifier, find_signed_fee, remove_forged_reads, remove_forged_recipients,
-    remove_forged_statements,
+    Verifier, find_signed_fee, remove_forged_partial_reads, remove_forged_reads,
+    remove_forged_recipients, remove_forged_statements,
 };
 pub use voting::views::Announcements;

@@ -42,12 +42,15 @@ pub enum Operation {
     /// Collects a quorum of signed replies for 1 to [`MAX_SIGNED_READ_ADDRESSES`] addresses. Answered by
     /// [`Reply::SignedAccounts`].
     ReadSignedBatch(#[borsh(deserialize_with = "read_bounded_request")] ReadRequest),
-    /// Sends a device's proposal to every validator that supports it. With `awaits_all`, the reply also
+    /// Sends a device's proposal to every validator. With `awaits_all`, the reply also
     /// waits for those beyond a quorum. Answered by [`Reply::Acceptors`].
     Propose { signed: Box<SignedProposal>, awaits_all: bool },
     /// Collects a quorum's signed statements of which of 1 to [`MAX_SIGNED_READ_ADDRESSES`] addresses have
     /// accounts, and of the fee for the others. Answered by [`Reply::Recipients`].
     ReadRecipients(#[borsh(deserialize_with = "read_bounded_request")] ReadRequest),
+    /// [`Self::ReadSigned`] that accepts a withheld account, whose sequence shows which slots are applied.
+    /// The replies sign [`ReadRequest::compute_partial_hash`].
+    ReadPartial { address: Address, sequence: Sequence, nonce: [u8; 16] },
 }
 
 fn read_bounded_request(reader: &mut impl io::Read) -> io::Result<ReadRequest> {
@@ -76,7 +79,9 @@ impl Operation {
     pub fn get_address(&self) -> &Address {
         match self {
             Self::Submit { transfer, .. } => &transfer.transfer.get_slot().sender,
-            Self::Read { address, .. } | Self::ReadSigned { address, .. } => address,
+            Self::Read { address, .. }
+            | Self::ReadSigned { address, .. }
+            | Self::ReadPartial { address, .. } => address,
             Self::QuerySlot { slot, .. } => &slot.sender,
             Self::Propose { signed, .. } => &signed.proposal.slot.sender,
             Self::SubmitCertificate(certificate) => &certificate.transfer.get_slot().sender,
@@ -87,7 +92,7 @@ impl Operation {
         }
     }
 
-    /// Returns the request whose hash the validators sign, if the operation is a signed read.
+    /// Returns the request whose hash the validators sign, if the operation is a signed read that is not partial.
     pub fn to_read_request(&self) -> Option<ReadRequest> {
         match self {
             Self::ReadSigned { address, nonce, .. } => Some(build_read_request(*address, *nonce)),
@@ -134,6 +139,10 @@ pub(crate) enum Verified {
     ReadSigned {
         request: ReadRequest,
         sequence: Option<Sequence>,
+    },
+    ReadPartial {
+        request: ReadRequest,
+        sequence: Sequence,
     },
     ReadRecipients(ReadRequest),
     /// The expiry of `proof` is not checked yet, because it may be for a validator's clock.
@@ -182,6 +191,9 @@ pub fn verify_operations<T>(
             Operation::ReadSigned { address, sequence, nonce } => {
                 let request = build_read_request(address, nonce);
                 Ok(Verified::ReadSigned { request, sequence: Some(sequence) })
+            }
+            Operation::ReadPartial { address, sequence, nonce } => {
+                Ok(Verified::ReadPartial { request: build_read_request(address, nonce), sequence })
             }
             Operation::ReadSignedBatch(request) => {
                 Ok(Verified::ReadSigned { request, sequence: None })

@@ -32,8 +32,6 @@ struct Query<T> {
     tag: T,
     class: TransferClass,
     request: EncodedRequest,
-    /// [`Request::PROPOSAL_PROBE`] with the same id, if `request` is a proposal.
-    probe: Option<EncodedRequest>,
     round: Round,
     answers: Answers,
     answered: ValidatorSet,
@@ -62,7 +60,7 @@ impl<T> Query<T> {
     }
 
     /// Returns whether the query has ended.
-    fn poll(&mut self, context: &mut Context<T>, acceptors: ValidatorSet) -> bool {
+    fn poll(&mut self, context: &mut Context<T>) -> bool {
         let awaited = context.peers.get_connected() - self.answered - self.unsupported;
         let has_ended = context.timer.poll_deadline(self.deadline)
             || (self.find_incomplete_proofs(context.get_quorum()))
@@ -85,12 +83,7 @@ impl<T> Query<T> {
                     }
                 }
             }
-            let mut probed = ValidatorSet::default();
-            if let Some(probe) = &self.probe {
-                probed = recipients - acceptors;
-                context.send_request(probed, probe);
-            }
-            context.send_request(recipients - probed, &self.request);
+            context.send_request(recipients, &self.request);
         }
         has_ended
     }
@@ -101,8 +94,6 @@ pub struct Queries<T> {
     output_upload_time: Duration,
     /// By request id.
     queries: BTreeMap<u64, Query<T>>,
-    /// The validators that have shown on their present connection that they decode proposals.
-    acceptors: ValidatorSet,
     /// The slot of the last query without a quorum. Only a late validator may have its accepted transfer.
     timed_out_slot: Option<Slot>,
     pub incomplete: IncompleteQueries,
@@ -114,7 +105,6 @@ impl<T: Clone> Queries<T> {
             timeout,
             output_upload_time,
             queries: BTreeMap::new(),
-            acceptors: ValidatorSet::default(),
             timed_out_slot: None,
             incomplete: IncompleteQueries::new(),
         }
@@ -137,19 +127,18 @@ impl<T: Clone> Queries<T> {
                 signed.proposal.transfer.as_ref().map_or(MAX_OUTPUTS, |each| each.count_outputs())
             }
             // An address and its state together have about half the length of the largest output.
-            Request::Read(read) | Request::ReadRecipients(read) => read.addresses.len() / 2,
+            Request::Read(read) | Request::ReadPartial(read) | Request::ReadRecipients(read) => {
+                read.addresses.len() / 2
+            }
             _ => 0,
         };
         let upload_time = estimate_upload_time(self.output_upload_time, output_count);
         let request = context.encode_request(Component::Queries, request);
-        let probe = matches!(answers, Answers::Proposal { .. })
-            .then(|| EncodedRequest::new(request.id, Request::PROPOSAL_PROBE));
         let (round, start_time) = (Round::new(request.class), context.get_time());
         let query = Query {
             tag,
             class,
             request,
-            probe,
             round,
             answers,
             answered: ValidatorSet::default(),
@@ -171,12 +160,7 @@ impl<T: Clone> Queries<T> {
         if let Some(query) = self.queries.get_mut(&request_id)
             && query.round.record_response(validator)
         {
-            // The round then asks the validator again, with the proposal.
-            if query.probe.is_some() && response == Response::Done {
-                self.acceptors.insert(validator);
-            } else {
-                query.responded.insert(validator);
-            }
+            query.responded.insert(validator);
             if response == Response::Rejected(Rejection::Unsupported) {
                 return query.unsupported.insert(validator);
             }
@@ -204,12 +188,11 @@ impl<T: Clone> Queries<T> {
     }
 
     pub fn handle_disconnected(&mut self, validator: ValidatorIndex) {
-        self.acceptors.remove(validator);
         self.queries.values_mut().for_each(|query| query.round.handle_disconnected(validator));
     }
 
     pub fn poll(&mut self, context: &mut Context<T>) {
-        let ended = self.queries.extract_if(.., |_, query| query.poll(context, self.acceptors));
+        let ended = self.queries.extract_if(.., |_, query| query.poll(context));
         for (_, query) in ended.collect::<Vec<_>>() {
             let (slot, fetched_bytes) =
                 (query.answers.get_slot(), query.answers.count_fetched_bytes());

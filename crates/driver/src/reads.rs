@@ -8,7 +8,7 @@ use std::time::Duration;
 use quorumpay_protocol::{
     AccountState, Address, Sequence, ValidatorIndex,
     cost::RequestClass,
-    message::{PARTIAL_READ_ADDRESS, Request, Response},
+    message::{Request, Response},
 };
 use quorumpay_sansio::Budget;
 
@@ -40,7 +40,6 @@ struct OpenBatch<T> {
     round: Round,
     request: EncodedRequest,
     start_time: Duration,
-    /// Without [`PARTIAL_READ_ADDRESS`].
     address_count: usize,
     /// The unanswered reads, each with its index in the request.
     reads: Vec<(usize, Read<T>)>,
@@ -60,9 +59,7 @@ struct OpenBatch<T> {
 
 impl<T: Clone> OpenBatch<T> {
     fn start(context: &mut Context<T>, reads: Vec<Read<T>>) -> Self {
-        let addresses =
-            reads.iter().map(|read| read.address).chain([PARTIAL_READ_ADDRESS]).collect();
-        let request = Request::ReadUnsigned(addresses);
+        let request = Request::ReadAccounts(reads.iter().map(|read| read.address).collect());
         Self {
             round: Round::new(RequestClass::Read),
             request: context.encode_request(Component::Reads, request),
@@ -252,11 +249,7 @@ impl<T: Clone> Reads<T> {
             return;
         }
         match response {
-            Response::Accounts(accounts)
-                if accounts.len()
-                    == batch.address_count
-                        + usize::from(!accounts.iter().any(AccountState::is_withheld)) =>
-            {
+            Response::Accounts(accounts) if accounts.len() == batch.address_count => {
                 batch.replies.retain(|(earlier, _)| *earlier != validator);
                 batch.replies.push((validator, accounts));
                 batch.needs_evaluation = true;

@@ -14,6 +14,7 @@ use quorumpay_protocol::{
 
 use crate::{
     CertifiedTransfer, Failure, Operation, Outcome, Refusal, Reply, SlotReport, ValidatorSet,
+    build_read_request,
 };
 
 /// Remembered batch certificates: a minute of two gateways' batches, in 3 MB.
@@ -83,6 +84,14 @@ impl Verifier {
             }
             (Operation::Read { min_sequence, .. }, Reply::Account(state)) => {
                 state.next_sequence >= *min_sequence
+            }
+            (Operation::ReadPartial { address, nonce, .. }, Reply::SignedAccounts(replies)) => {
+                remove_forged_partial_reads(
+                    network,
+                    &build_read_request(*address, *nonce),
+                    replies,
+                );
+                replies.len() >= quorum
             }
             (_, Reply::SignedAccounts(replies)) => {
                 remove_forged_reads(network, &operation.to_read_request()?, replies);
@@ -164,6 +173,16 @@ pub fn remove_forged_reads(
 ) {
     replies.retain(|reply| reply.body.accounts.len() == request.addresses.len());
     remove_forged_statements(network, &request.compute_hash(), replies);
+}
+
+/// [`remove_forged_reads`] for the replies to a partial read.
+pub fn remove_forged_partial_reads(
+    network: &Network,
+    request: &ReadRequest,
+    replies: &mut Vec<Signed<ReadReply>>,
+) {
+    replies.retain(|reply| reply.body.accounts.len() == request.addresses.len());
+    remove_forged_statements(network, &request.compute_partial_hash(), replies);
 }
 
 /// Keeps the validly signed replies of distinct validators that have one flag per address of `request`.

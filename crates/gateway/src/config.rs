@@ -109,6 +109,7 @@ impl Config {
         let batch_delay_ms = self.batch_delay_ms.unwrap_or(choose_batch_delay_ms(gateway_count));
         DriverConfig {
             monitors_activity: true,
+            cancels_deferred_requests: true,
             truncates_addresses: true,
             spare_votes: self.spare_votes.unwrap_or_default(),
             batch_delay: Duration::from_millis(batch_delay_ms.into()),

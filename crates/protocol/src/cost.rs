@@ -45,7 +45,11 @@ impl Request {
             Self::Vote(_) | Self::HintedVote(_) | Self::PartialVote(_) | Self::PrefixedVote(_) => {
                 RequestClass::Vote
             }
-            Self::Read(_) | Self::ReadUnsigned(_) | Self::ReadRecipients(_) => RequestClass::Read,
+            Self::Read(_)
+            | Self::ReadUnsigned(_)
+            | Self::ReadPartial(_)
+            | Self::ReadAccounts(_)
+            | Self::ReadRecipients(_) => RequestClass::Read,
             Self::QuerySlots(_)
             | Self::GetCertificate(_)
             | Self::QuerySignedSlot { .. }
@@ -60,6 +64,7 @@ impl Request {
             | Self::Report { .. }
             | Self::ReportEntries { .. }
             | Self::Recover(_)
+            | Self::CancelDeferred
             | Self::GetStatus
             | Self::Audit { .. }
             | Self::Authorize(_)
@@ -121,6 +126,9 @@ fn estimate_reply_cost(request: &Request) -> usize {
         | Request::ApplyCompact(_)
         | Request::Read(_)
         | Request::ReadUnsigned(_)
+        | Request::ReadPartial(_)
+        | Request::ReadAccounts(_)
+        | Request::CancelDeferred
         | Request::ReadRecipients(_)
         | Request::GetCertificate(_)
         | Request::SubmitProofs(_)

@@ -42,6 +42,7 @@ pub enum Domain {
     RecipientsReply = 31,
     LockVote = 32,
     EntryPage = 33,
+    PartialReadRequest = 34,
 }
 
 impl Domain {

@@ -33,13 +33,6 @@ use crate::{
 /// The protocol name and version that the TLS handshake negotiates.
 pub const VALIDATOR_PROTOCOL: &str = "quorumpay-validator/3";
 
-/// The last address of a [`Request::ReadUnsigned`] that accepts [`AccountState::new_withheld`]. Any
-/// client can make a gateway of 0.3.0 send it. So a response with a withheld account omits this address,
-/// and that gateway discards it for its length.
-pub const PARTIAL_READ_ADDRESS: Address = Address([0xff; 32]);
-/// The start of the nonce of a [`Request::Read`] that accepts [`AccountState::new_withheld`].
-const PARTIAL_READ_NONCE_PREFIX: [u8; 5] = *b"PART\xff";
-
 /// A message with the id that the client chose for the request.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Envelope<T> {
@@ -64,7 +57,7 @@ pub enum Request {
     Certify(BatchCertificate),
     /// Applies records in order. Answered by [`Response::Applied`] with one result for each.
     Apply(#[borsh(deserialize_with = "read_list")] Vec<EncodedRecord>),
-    /// Answered by [`Response::Read`].
+    /// Answered by [`Response::Read`], or by [`Rejection::Unreadable`] if an account is withheld.
     Read(ReadRequest),
     /// Answered by [`Response::Slots`].
     QuerySlots(#[borsh(deserialize_with = "read_list")] Vec<SlotQuery>),
@@ -133,8 +126,7 @@ pub enum Request {
     /// Applies the certified transfer if it has one output, or if the validator stores it for the open slot,
     /// and otherwise declines. Answered by [`Response::Applied`] with one result.
     ApplyPayment(Box<PaymentCertificate>),
-    /// [`Request::Read`] for a client that has authenticated the validator's connection, and shows the
-    /// response to nobody else. Answered by [`Response::Accounts`].
+    /// The [`Self::ReadAccounts`] of release 0.4.0. Answered by [`Response::Accounts`].
     ReadUnsigned(#[borsh(deserialize_with = "read_list")] Vec<Address>),
     /// [`Request::Vote`] with truncated addresses. It may also get [`Rejection::UnresolvedPrefix`].
     PrefixedVote(PrefixedBatch),
@@ -153,8 +145,7 @@ pub enum Request {
     Sync(SyncInput),
     /// Accepted from the validator's own relay only. Answered by [`Response::Damage`].
     Repair(Option<Replacement>),
-    /// A device's proposal. Answered by [`Response::Acceptor`]. Release 0.3.0 closes the connection on it, so
-    /// [`Self::PROPOSAL_PROBE`] comes first.
+    /// A device's proposal. Answered by [`Response::Acceptor`].
     Propose(Box<SignedProposal>),
     /// Asks what a payment to these addresses costs. Answered by [`Response::Recipients`].
     ReadRecipients(ReadRequest),
@@ -170,14 +161,18 @@ pub enum Request {
         announcements: Vec<Announcement>,
         query: EntryQuery,
     },
+    /// [`Request::Read`] that accepts [`AccountState::new_withheld`], which suffices to prove that a slot is
+    /// applied. Answered by [`Response::Read`], in the context of [`ReadRequest::compute_partial_hash`].
+    ReadPartial(ReadRequest),
+    /// [`Request::ReadPartial`] for a client that has authenticated the validator's connection, and shows the
+    /// response to nobody else. Answered by [`Response::Accounts`].
+    ReadAccounts(#[borsh(deserialize_with = "read_list")] Vec<Address>),
+    /// Has a listed gateway's deferred requests answered with [`Rejection::Overloaded`]. Answered by
+    /// [`Response::Done`].
+    CancelDeferred,
 }
 
 impl Request {
-    /// Answered by [`Response::Done`] if the validator decodes [`Self::Propose`].
-    pub const PROPOSAL_PROBE: Self = Self::QuerySlots(Vec::new());
-    /// Has a listed gateway's deferred requests answered with `overloaded`. It has no effect in release 0.3.0.
-    pub const CANCEL_DEFERRED: Self = Self::SubmitProofs(Vec::new());
-
     /// Returns the transfers of a vote request. Those of a `PrefixedVote` may have truncated addresses.
     pub fn get_batch(&self) -> Option<&Arc<Batch>> {
         match self {
@@ -393,25 +388,15 @@ pub struct ReadRequest {
 }
 
 impl ReadRequest {
-    /// Returns a request that accepts [`AccountState::new_withheld`], which suffices to prove that an
-    /// account exists or that a slot is applied.
-    pub fn new_partial(nonce: [u8; 16], addresses: Vec<Address>) -> Self {
-        Self { nonce: Self::build_partial_nonce(nonce), addresses }
-    }
-
-    /// Returns `nonce` with the prefix that makes a request partial.
-    pub fn build_partial_nonce(mut nonce: [u8; 16]) -> [u8; 16] {
-        nonce[..PARTIAL_READ_NONCE_PREFIX.len()].copy_from_slice(&PARTIAL_READ_NONCE_PREFIX);
-        nonce
-    }
-
-    pub fn is_partial(&self) -> bool {
-        self.nonce.starts_with(&PARTIAL_READ_NONCE_PREFIX)
-    }
-
     /// Returns the context of the reply's signature.
     pub fn compute_hash(&self) -> Hash {
         Domain::ReadRequest.hash(&[&codec::encode(self)])
+    }
+
+    /// Returns that context for a [`Request::ReadPartial`]. It differs, so that a gateway cannot pass a
+    /// withheld account to a client that would take it for a balance.
+    pub fn compute_partial_hash(&self) -> Hash {
+        Domain::PartialReadRequest.hash(&[&codec::encode(self)])
     }
 }
 

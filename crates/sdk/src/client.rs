@@ -8,9 +8,7 @@ use std::{
 
 use parking_lot::Mutex;
 use quorumpay_http::{PROTOCOL_VERSION, ServerUrl, redact_url};
-use quorumpay_protocol::{
-    Address, Certificate, GatewayRanking, Network, Sequence, message::ReadRequest,
-};
+use quorumpay_protocol::{Address, Certificate, GatewayRanking, Network, Sequence};
 use quorumpay_wallet_core::RequestError;
 use serde::Deserialize;
 
@@ -202,7 +200,7 @@ impl Client {
                 let file = certificate.parse()?;
                 file.verify(&self.network)?;
                 let sender = file.get_slot().sender;
-                let nonce = ReadRequest::build_partial_nonce(rand::random());
+                let nonce = rand::random();
                 self.try_gateways(sender, |gateway| gateway.deliver_certificate(&file, nonce))
                     .await?;
                 Value::None

@@ -1,7 +1,8 @@
 //! The routes of one gateway or indexer. Each returns only what validators or the sender have signed.
 
 use quorumpay_driver::{
-    SlotReport, build_read_request, compute_medians, remove_forged_reads, remove_forged_recipients,
+    SlotReport, build_read_request, compute_medians, remove_forged_partial_reads,
+    remove_forged_reads, remove_forged_recipients,
 };
 use quorumpay_http::schema::{self, FieldError};
 use quorumpay_protocol::{
@@ -63,7 +64,7 @@ impl Server<'_> {
         nonce: [u8; 16],
     ) -> Result<SignedReads, RequestError> {
         let Slot { sender, sequence } = *file.get_slot();
-        let replies = self.read_signed_accounts(sender, sequence + 1, nonce).await?;
+        let replies = self.fetch_signed_reads(sender, sequence + 1, nonce, true).await?;
         if let Ok(replies) = self.require_sequence(replies, sequence + 1) {
             return Ok(replies);
         }
@@ -86,7 +87,7 @@ impl Server<'_> {
             }
         };
         self.require_sequence(
-            self.read_signed_accounts(sender, sequence + 1, nonce).await?,
+            self.fetch_signed_reads(sender, sequence + 1, nonce, true).await?,
             sequence + 1,
         )
     }
@@ -107,13 +108,30 @@ impl Server<'_> {
         sequence: Sequence,
         nonce: [u8; 16],
     ) -> Result<SignedReads, RequestError> {
+        self.fetch_signed_reads(address, sequence, nonce, false).await
+    }
+
+    async fn fetch_signed_reads(
+        self,
+        address: Address,
+        sequence: Sequence,
+        nonce: [u8; 16],
+        is_partial: bool,
+    ) -> Result<SignedReads, RequestError> {
         let (text, nonce_hex) = (self.0.network.format_address(&address), hex::encode(nonce));
+        let suffix = if is_partial { "&partial=true" } else { "" };
         let body = self
             .0
-            .get_json(&format!("accounts/{text}/signed?sequence={sequence}&nonce={nonce_hex}"))
+            .get_json(&format!(
+                "accounts/{text}/signed?sequence={sequence}&nonce={nonce_hex}{suffix}"
+            ))
             .await?;
-        let replies =
-            parse_signed_accounts(self.0.network, &build_read_request(address, nonce), body);
+        let replies = parse_signed_accounts(
+            self.0.network,
+            &build_read_request(address, nonce),
+            is_partial,
+            body,
+        );
         self.check_quorum(replies.len()).map(|()| replies)
     }
 
@@ -208,6 +226,7 @@ impl Server<'_> {
 fn parse_signed_accounts(
     network: &Network,
     request: &ReadRequest,
+    is_partial: bool,
     body: schema::SignedAccounts,
 ) -> SignedReads {
     let replies = body.replies.into_iter().map(|reply| Signed {
@@ -216,7 +235,10 @@ fn parse_signed_accounts(
         signature: reply.signature.0,
     });
     let mut replies = replies.collect();
-    remove_forged_reads(network, request, &mut replies);
+    match is_partial {
+        true => remove_forged_partial_reads(network, request, &mut replies),
+        false => remove_forged_reads(network, request, &mut replies),
+    }
     replies
 }
 
@@ -281,7 +303,7 @@ mod tests {
     fn signed_read_counts_once_and_only_if_valid() {
         assert_counts("reads", "replies", |network, _, address, nonce, replies| {
             let body = from_value(json!({ "replies": replies })).unwrap();
-            parse_signed_accounts(network, &build_read_request(address, nonce), body).len()
+            parse_signed_accounts(network, &build_read_request(address, nonce), false, body).len()
         });
     }
 

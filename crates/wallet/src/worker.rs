@@ -103,7 +103,7 @@ async fn deliver_certificate(
     nonce: [u8; 16],
 ) -> Result<Vec<Signed<ReadReply>>, Failure> {
     let Slot { sender, sequence } = *certificate.get_slot();
-    let read_sender = || client.read_signed_accounts(sender, sequence + 1, nonce);
+    let read_sender = || client.read_partial_accounts(sender, sequence + 1, nonce);
     let mut replies = read_sender().await.unwrap_or_default();
     replies.retain(|reply| reply.body.accounts[0].next_sequence > sequence);
     if replies.len() >= client.get_network().get_committee().get_quorum() {

@@ -62,13 +62,18 @@ impl Generator<'_> {
             }
             5..8 => Request::Apply(self.generate_list(|this| this.generate_record().encode())),
             8 if self.choose_rarely(2) => {
-                Request::ReadUnsigned(self.generate_long_list(Self::generate_address))
+                let addresses = self.generate_long_list(Self::generate_address);
+                match self.choose_rarely(2) {
+                    true => Request::ReadUnsigned(addresses),
+                    false => Request::ReadAccounts(addresses),
+                }
             }
             8 => {
                 let addresses = self.generate_long_list(Self::generate_address);
                 let request = ReadRequest { nonce: [0; 16], addresses };
                 match self.choose_rarely(2) {
                     true => Request::ReadRecipients(request),
+                    false if self.choose_rarely(2) => Request::ReadPartial(request),
                     false => Request::Read(request),
                 }
             }
@@ -144,6 +149,9 @@ impl Generator<'_> {
                     true => Operation::ReadRecipients(request),
                     false => Operation::ReadSignedBatch(request),
                 }
+            }
+            5 if self.choose_rarely(2) => {
+                Operation::ReadPartial { address, sequence, nonce: [0; 16] }
             }
             5 => Operation::ReadSigned { address, sequence, nonce: [0; 16] },
             6 if self.choose_rarely(2) => Operation::Propose {

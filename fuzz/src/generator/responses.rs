@@ -40,12 +40,16 @@ impl Generator<'_> {
             | Request::ApplyPayment(_) => {
                 Response::Applied(self.generate_long_list(Self::generate_apply_result))
             }
-            Request::ReadUnsigned(_) => {
+            Request::ReadUnsigned(_) | Request::ReadAccounts(_) => {
                 Response::Accounts(self.generate_list(Self::generate_state))
             }
             Request::Read(read) => {
                 let reply = ReadReply { accounts: self.generate_list(Self::generate_state) };
                 Response::Read(Self::sign_statement(signer, &read.compute_hash(), reply))
+            }
+            Request::ReadPartial(read) => {
+                let reply = ReadReply { accounts: self.generate_list(Self::generate_state) };
+                Response::Read(Self::sign_statement(signer, &read.compute_partial_hash(), reply))
             }
             Request::ReadRecipients(read) => {
                 let reply = RecipientsReply {
@@ -57,7 +61,7 @@ impl Generator<'_> {
                 };
                 Response::Recipients(Self::sign_statement(signer, &read.compute_hash(), reply))
             }
-            Request::QuerySlots(_) if *request == Request::PROPOSAL_PROBE => Response::Done,
+            Request::CancelDeferred => Response::Done,
             Request::Propose(signed) => {
                 let promised = signed.compute_header(TEST.network.get_id());
                 let state = AcceptorState {

@@ -246,7 +246,7 @@ fn signed_read_has_time_for_the_upload_of_its_addresses() {
     let (mut simulation, _) = create_slow_link();
     simulation.set_queueing_delay(0..4, 8000);
     let addresses = (0..100).map(TestNetwork::derive_address).collect();
-    let request = ReadRequest::new_partial([7; 16], addresses);
+    let request = ReadRequest { nonce: [7; 16], addresses };
     let tag = simulation.submit_operation(Operation::ReadSignedBatch(request));
     simulation.run_for(9000);
     assert!(matches!(simulation.get_reply(tag), Reply::SignedAccounts(_)));
@@ -258,7 +258,7 @@ fn known_issue_large_read_reports_an_outage_late() {
     let (mut simulation, _) = create_slow_link();
     simulation.set_behavior(0..2, Behavior::Silent);
     let addresses = (0..100).map(TestNetwork::derive_address).collect();
-    let request = ReadRequest::new_partial([7; 16], addresses);
+    let request = ReadRequest { nonce: [7; 16], addresses };
     let tag = simulation.submit_operation(Operation::ReadSignedBatch(request));
     simulation.run_for(15_000);
     assert!(
@@ -330,9 +330,15 @@ fn silent_or_endless_certificate_download_times_out() {
 
 #[test]
 fn rejected_lookup_pauses_other_queries_only_if_it_was_not_cancelled() {
-    // Only a late reply with 200 outputs causes a cancellation.
-    for (output_count, expected_count) in [(200, 4), (1, 3)] {
-        let config = DriverConfig { monitors_activity: true, ..DriverConfig::default() };
+    // Only a late reply with 200 outputs causes a cancellation, and only at a gateway.
+    for (cancels_deferred_requests, output_count, expected_count) in
+        [(true, 200, 4), (true, 1, 3), (false, 200, 3)]
+    {
+        let config = DriverConfig {
+            monitors_activity: true,
+            cancels_deferred_requests,
+            ..DriverConfig::default()
+        };
         let mut simulation = Simulation::with_config(4, config);
         let locked = simulation.sign_transfer(0, 0, &vec![(1, 1); output_count]);
         let [replay, unused] = [2, 3].map(|sender| simulation.sign_transfer(sender, 0, &[(1, 1)]));

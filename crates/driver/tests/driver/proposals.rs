@@ -37,22 +37,11 @@ fn count_acceptors(simulation: &mut Simulation) -> Result<usize, Failure> {
     }
 }
 
-/// It would close the connection that carries every other client's payments.
 #[test]
-fn validator_of_0_3_gets_no_proposal() {
+fn proposal_is_the_only_request_to_each_validator() {
     let mut simulation = Simulation::new(4);
     assert_eq!(count_acceptors(&mut simulation), Ok(4));
-    for (index, expected) in [(0, Ok(3)), (1, Err(Failure::NoQuorum))] {
-        simulation.disconnect_validators(index..index + 1);
-        simulation.cluster.get_node(index).interceptor =
-            Some(Box::new(|request, response| match request {
-                Request::Propose(_) => panic!("the validator cannot decode a proposal"),
-                Request::QuerySlots(_) => Some(Response::Slots(Vec::new())),
-                _ => Some(response),
-            }));
-        simulation.connect_validators(index..index + 1);
-        assert_eq!(count_acceptors(&mut simulation), expected);
-    }
+    assert_eq!(simulation.count_requests(|_| true), 4);
 }
 
 #[test]

@@ -38,7 +38,7 @@ fn reads_share_a_request_and_thirteen_faulty_validators_change_nothing() {
         let expected = [create_state(990, 1), create_state(990, 1), recipient].map(Reply::Account);
         assert_eq!(tags.map(|tag| simulation.get_reply(tag)), expected, "{behavior:?}");
         assert!(
-            simulation.count_requests(|request| matches!(request, Request::ReadUnsigned(_))) <= 40
+            simulation.count_requests(|request| matches!(request, Request::ReadAccounts(_))) <= 40
         );
     }
 }

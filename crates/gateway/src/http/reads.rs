@@ -60,6 +60,10 @@ pub struct SignedReadParameters {
     #[serde(deserialize_with = "deserialize_nonce")]
     #[param(value_type = String, pattern = "^[0-9a-fA-F]{32}$")]
     nonce: [u8; 16],
+    /// Accepts an account that a validator withholds, of which it then signs only the sequence. The
+    /// signatures have another context.
+    #[serde(default)]
+    partial: bool,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -132,8 +136,11 @@ pub async fn read_signed_account(
 ) -> Result<impl IntoResponse, Problem> {
     client.charge_operations(1)?;
     let address = parse_address(&client, &address?)?;
-    let Query(SignedReadParameters { sequence, nonce }) = parameters?;
-    let operation = Operation::ReadSigned { address, sequence: sequence.into(), nonce };
+    let Query(SignedReadParameters { sequence, nonce, partial }) = parameters?;
+    let operation = match partial {
+        true => Operation::ReadPartial { address, sequence: sequence.into(), nonce },
+        false => Operation::ReadSigned { address, sequence: sequence.into(), nonce },
+    };
     let replies = execute_operation(&client, operation, |reply| match reply {
         Reply::SignedAccounts(replies) => replies.into_iter().map(SignedAccount::new).collect(),
         _ => None,

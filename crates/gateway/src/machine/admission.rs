@@ -68,6 +68,7 @@ impl Class {
             Operation::Submit { .. } => (Self::Payment, 0),
             Operation::Read { .. } => (Self::Read, 0),
             Operation::ReadSigned { .. }
+            | Operation::ReadPartial { .. }
             | Operation::ReadSignedBatch(_)
             | Operation::ReadRecipients(_)
             | Operation::Propose { .. }

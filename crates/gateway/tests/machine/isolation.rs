@@ -64,7 +64,7 @@ fn reads_with_an_unreachable_min_sequence_stay_within_the_restricted_share() {
     });
     simulation.run_until_idle();
     let read_count = simulation.sum_requests(0, |request| match request {
-        Request::ReadUnsigned(addresses) => addresses.len(),
+        Request::ReadAccounts(addresses) => addresses.len(),
         _ => 0,
     });
     // Of 200,000: that share is 22,000 reads in 1.4 s. The others are retries, or precede the restriction.
@@ -306,7 +306,7 @@ fn deferred_requests_are_cancelled_only_if_long_replies_fill_the_window_or_are_l
         }
         simulation.run_until_idle();
         let count =
-            simulation.sum_requests(0, |request| (*request == Request::CANCEL_DEFERRED).into());
+            simulation.sum_requests(0, |request| (*request == Request::CancelDeferred).into());
         assert_eq!(count > 0, expected, "{query_count} queries for {output_count} outputs");
     }
 }

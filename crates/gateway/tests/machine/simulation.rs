@@ -61,7 +61,11 @@ impl<const N: usize> Simulation<N> {
     pub fn start() -> Self {
         let mut cluster = Cluster::start(TestNetwork::new(N, &[10_000; ACCOUNT_COUNT]));
         cluster.nodes.iter_mut().for_each(|node| node.poll_interval = Duration::from_millis(1));
-        let config = DriverConfig { monitors_activity: true, ..DriverConfig::default() };
+        let config = DriverConfig {
+            monitors_activity: true,
+            cancels_deferred_requests: true,
+            ..DriverConfig::default()
+        };
         let mut machine =
             GatewayMachine::new(cluster.test.network.clone(), config, 1 << 16, None, 0);
         for index in 0..N as u8 {

@@ -129,6 +129,11 @@ async fn final_transfer_is_readable_and_its_resubmission_needs_no_validator() {
     assert_eq!(api.get_json(&format!("{path}?min_sequence=1")).await, (200, account.clone()));
     let (_, signed) = api.get_json(&format!("{path}/signed?sequence=1&nonce={:032}", 0)).await;
     assert!(signed["replies"].as_array().unwrap().iter().any(|reply| reply["account"] == account));
+    let (_, partial) =
+        api.get_json(&format!("{path}/signed?sequence=1&nonce={:032}&partial=true", 0)).await;
+    let [signed, partial] = [&signed, &partial].map(|body| body["replies"].as_array().unwrap());
+    assert!(partial.iter().any(|reply| reply["account"] == account));
+    assert!(partial.iter().all(|reply| !signed.contains(reply)), "the contexts differ");
     assert_eq!(api.get_json(&format!("{path}/slots/0")).await.0, 401);
     assert_eq!(api.query_first_slot(9).await.0, 401, "the recipient's key does not open it");
     let (_, slot) = api.query_first_slot(0).await;

@@ -136,6 +136,9 @@ fn list_requests(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Requ
         Request::QuerySignedSlot { query: SlotQuery { slot, proof: Some(QUERY) }, nonce: [3; 16] },
         Request::ApplyPayment(certificate.extract_payment(0).unwrap().into()),
         Request::ReadUnsigned(vec![slot.sender]),
+        Request::ReadPartial(ReadRequest { nonce: [3; 16], addresses: vec![slot.sender] }),
+        Request::ReadAccounts(vec![slot.sender]),
+        Request::CancelDeferred,
         Request::PrefixedVote(truncate_sender(signed.clone())),
         Request::Propose(build_proposal(signed)),
         Request::ReadRecipients(ReadRequest { nonce: [3; 16], addresses: vec![slot.sender] }),
@@ -232,6 +235,7 @@ fn list_responses(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Res
         CatchingUp,
         MalformedBatch,
         UnresolvedPrefix,
+        Unsupported,
     ];
     let others = [
         Response::Done,
@@ -316,6 +320,7 @@ fn list_replies(
         F::InvalidCertificate,
         F::Unreachable,
         F::InvalidProof(AccessError::Expired { expires_at: 1, now: 2 }),
+        F::Unsupported,
     ];
     let transfers = vec![signed.clone()];
     let others = [
@@ -347,6 +352,7 @@ fn message_vectors_are_unchanged() {
         Operation::SubmitCertificate(certificate.clone().into()),
         Operation::SubmitPayment(certificate.extract_payment(0).unwrap().into()),
         Operation::ReadSignedBatch(ReadRequest { nonce: [3; 16], addresses: vec![slot.sender] }),
+        Operation::ReadPartial { address: slot.sender, sequence: Sequence(1), nonce: [3; 16] },
         Operation::Propose { signed: build_proposal(&signed), awaits_all: true },
         Operation::ReadRecipients(ReadRequest { nonce: [3; 16], addresses: vec![slot.sender] }),
     ];

@@ -69,7 +69,13 @@ pub fn intercept_request(
 /// Returns the well-formed response that helps a double-spend most.
 fn collude(environment: &Environment, validator: usize, request: &Request) -> Option<Response> {
     // The real validator answers reads, because a false read does not help a double-spend.
-    if matches!(request, Request::Read(_) | Request::ReadUnsigned(_) | Request::ReadRecipients(_)) {
+    if matches!(
+        request,
+        Request::Read(_)
+            | Request::ReadPartial(_)
+            | Request::ReadAccounts(_)
+            | Request::ReadRecipients(_)
+    ) {
         return None;
     }
     environment.scenario.create_mutator(validator).forge_response(request)
@@ -123,7 +129,7 @@ fn forge_response(
             ];
             return Some(Response::Applied(vec![random.draw_item(&results)]));
         }
-        (Request::Read(_) | Request::ReadUnsigned(_), _) => {
+        (Request::Read(_) | Request::ReadPartial(_) | Request::ReadAccounts(_), _) => {
             let value = random.draw_item(&[0, 1, u64::MAX]);
             Box::new(ReadMutation::ReplaceAccounts(AccountState {
                 balance: Amount(random.draw_item(&[0, u64::MAX])),

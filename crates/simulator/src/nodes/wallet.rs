@@ -415,7 +415,7 @@ impl WalletNode {
                 self.send_operation(
                     environment,
                     item,
-                    Operation::ReadSigned { address, sequence, nonce },
+                    Operation::ReadPartial { address, sequence, nonce },
                 );
                 return Ok(());
             }

@@ -34,8 +34,10 @@ pub fn compute_service_time(request: &Request, response: &Response) -> Duration 
                 let records = records.iter().filter_map(|record| record.decode().ok());
                 per_item(RECEIVE_COST + APPLY_COST, records.map(|each| each.transfers.len()).sum())
             }
-            (Request::ReadUnsigned(addresses), ..) => per_item(READ_COST, addresses.len()),
-            (Request::Read(read), ..) => per_item(READ_COST, read.addresses.len()),
+            (Request::ReadAccounts(addresses), ..) => per_item(READ_COST, addresses.len()),
+            (Request::Read(read) | Request::ReadPartial(read), ..) => {
+                per_item(READ_COST, read.addresses.len())
+            }
             _ => Duration::ZERO,
         }
 }

@@ -36,6 +36,7 @@ impl GatewayHost {
     pub fn new(scenario: &Scenario, network: Arc<Network>, seed: u64) -> Self {
         let config = DriverConfig {
             monitors_activity: true,
+            cancels_deferred_requests: true,
             truncates_addresses: true,
             ..DriverConfig::default()
         };

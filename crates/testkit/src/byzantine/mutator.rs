@@ -94,6 +94,7 @@ impl ResponseMutator {
             Request::Read(read) | Request::ReadRecipients(read) => {
                 SigningContext::Read(read.compute_hash())
             }
+            Request::ReadPartial(read) => SigningContext::Read(read.compute_partial_hash()),
             Request::QuerySignedSlot { query, nonce } => SigningContext::Slot((*nonce, query.slot)),
             Request::Attest(challenge)
             | Request::Report { challenge, .. }
@@ -151,7 +152,7 @@ impl ResponseMutator {
     pub fn forge_response(&self, request: &Request) -> Option<Response> {
         Some(match (request, self.compute_signing_context(request)) {
             (_, SigningContext::Batch { id, .. }) => self.forge_vote(&id),
-            (Request::Read(read), SigningContext::Read(hash)) => {
+            (Request::Read(read) | Request::ReadPartial(read), SigningContext::Read(hash)) => {
                 let accounts = vec![AccountState::default(); read.addresses.len()];
                 Response::Read(self.sign_statement(&hash, ReadReply { accounts }))
             }
@@ -160,10 +161,9 @@ impl ResponseMutator {
                 let body = RecipientsReply { exists, opening_fee: *self.network.get_opening_fee() };
                 Response::Recipients(self.sign_statement(&hash, body))
             }
-            (Request::ReadUnsigned(addresses), _) => {
+            (Request::ReadAccounts(addresses), _) => {
                 Response::Accounts(vec![AccountState::default(); addresses.len()])
             }
-            _ if *request == Request::PROPOSAL_PROBE => Response::Done,
             (Request::Propose(signed), _) => {
                 let promised = signed.compute_header(self.network.get_id());
                 let state = AcceptorState {

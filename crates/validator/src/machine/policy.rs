@@ -69,9 +69,11 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
         | Request::HintedVote(_)
         | Request::PartialVote(_)
         | Request::PrefixedVote(_) => (Anyone, Payment, Active, Writes),
-        Request::Read(_) | Request::ReadUnsigned(_) | Request::ReadRecipients(_) => {
-            (Anyone, Payment, Active, Reads)
-        }
+        Request::Read(_)
+        | Request::ReadUnsigned(_)
+        | Request::ReadPartial(_)
+        | Request::ReadAccounts(_)
+        | Request::ReadRecipients(_) => (Anyone, Payment, Active, Reads),
         Request::Certify(_) | Request::Apply(_) => (Anyone, Certificate, AnyPhase, Writes),
         Request::ApplyCompact(_) => (OwnRelay, Certificate, AnyPhase, Writes),
         Request::GetStatus => (Anyone, Status, AnyPhase, Reads),
@@ -85,7 +87,9 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
         Request::SubmitProofs(_) | Request::ApplyPayment(_) | Request::Announce(_) => {
             (Anyone, Query, AnyPhase, Writes)
         }
-        Request::Attest(_) | Request::ListCheckpoints => (Anyone, Query, AnyPhase, Reads),
+        Request::Attest(_) | Request::ListCheckpoints | Request::CancelDeferred => {
+            (Anyone, Query, AnyPhase, Reads)
+        }
         Request::Report { .. } | Request::ReportEntries { .. } => {
             (Delegates, Query, Active, Reports)
         }

@@ -4,10 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use quorumpay_ledger::{InstallationPlan, Ledger, ResolvedAccounts};
 use quorumpay_protocol::{
-    AccountState, Address, HintedBatch, Incarnation, ValidatorIndex,
-    message::{
-        PARTIAL_READ_ADDRESS, ReadReply, RecipientsReply, Rejection, Request, Response, Status,
-    },
+    AccountState, Address, Hash, HintedBatch, Incarnation, ValidatorIndex,
+    message::{ReadReply, RecipientsReply, Rejection, Request, Response, Status},
     recovery::Phase,
 };
 use rand::Rng;
@@ -42,6 +40,7 @@ use super::{
     lock_compaction::LockCompactor,
     policy::{Availability, RequestKind},
     scheduler::{Scheduler, Step, Task},
+    sentinels,
     settings::{Settings, SnapshotInterval},
     shared_finder::SharedAccountFinder,
     signer::Signer,
@@ -444,14 +443,20 @@ impl Validator {
             }
             Request::ApplyPayment(payment) => apply_payment(context, server, permit, *payment),
             Request::Read(request) => {
-                let accounts = read_accounts(context, &request.addresses, request.is_partial());
-                let reply = accounts.map(|accounts| {
-                    context.signer.sign_statement(&request.compute_hash(), ReadReply { accounts })
-                });
-                send_result(context, permit, reply.map(Response::Read));
+                let accounts = read_accounts(context, &request.addresses);
+                let is_readable = !accounts.iter().any(AccountState::is_withheld)
+                    || sentinels::is_partial_read(&request);
+                let reply =
+                    is_readable.then(|| sign_read(context, request.compute_hash(), accounts));
+                send_result(context, permit, reply.ok_or(Rejection::Unreadable));
+            }
+            Request::ReadPartial(request) => {
+                let accounts = read_accounts(context, &request.addresses);
+                let reply = sign_read(context, request.compute_partial_hash(), accounts);
+                context.outbox.queue_reply_after_commit(permit, reply);
             }
             Request::ReadRecipients(request) => {
-                let accounts = context.ledger.get_locks().read_public_accounts(&request.addresses);
+                let accounts = read_accounts(context, &request.addresses);
                 let body = RecipientsReply {
                     exists: accounts.iter().map(|each| *each != AccountState::default()).collect(),
                     opening_fee: *context.ledger.get_network().get_opening_fee(),
@@ -459,18 +464,23 @@ impl Validator {
                 let reply = context.signer.sign_statement(&request.compute_hash(), body);
                 context.outbox.queue_reply_after_commit(permit, Response::Recipients(reply));
             }
+            Request::ReadAccounts(addresses) => {
+                let accounts = read_accounts(context, &addresses);
+                context.outbox.queue_reply_after_commit(permit, Response::Accounts(accounts));
+            }
             Request::ReadUnsigned(addresses) => {
-                let is_partial = addresses.last() == Some(&PARTIAL_READ_ADDRESS);
-                let mut accounts = read_accounts(context, &addresses, is_partial);
-                if let Ok(accounts) = &mut accounts
-                    && accounts.iter().any(AccountState::is_withheld)
-                {
-                    accounts.pop();
-                }
+                let accounts = sentinels::convert_unsigned_read(
+                    &addresses,
+                    read_accounts(context, &addresses),
+                );
                 send_result(context, permit, accounts.map(Response::Accounts));
             }
+            // Only a listed gateway has deferred requests, and its connection cancels them.
+            Request::CancelDeferred => {
+                context.outbox.send_reply_immediately(permit, ImmediateResponse::Done)
+            }
             Request::Propose(signed) => verify_proposal(context, server, permit, *signed),
-            Request::QuerySlots(_) if request == Request::PROPOSAL_PROBE => {
+            Request::QuerySlots(_) if sentinels::is_proposal_probe(&request) => {
                 context.outbox.send_reply_immediately(permit, ImmediateResponse::Done)
             }
             Request::QuerySlots(queries) => query_slots(context, server, permit, queries),
@@ -686,14 +696,12 @@ impl Validator {
     }
 }
 
-fn read_accounts(
-    context: &Context,
-    addresses: &[Address],
-    is_partial: bool,
-) -> Result<Vec<AccountState>, Rejection> {
-    let accounts = context.ledger.get_locks().read_public_accounts(addresses);
-    let is_readable = is_partial || !accounts.iter().any(AccountState::is_withheld);
-    is_readable.then_some(accounts).ok_or(Rejection::Unreadable)
+fn read_accounts(context: &Context, addresses: &[Address]) -> Vec<AccountState> {
+    context.ledger.get_locks().read_public_accounts(addresses)
+}
+
+fn sign_read(context: &Context, request_hash: Hash, accounts: Vec<AccountState>) -> Response {
+    Response::Read(context.signer.sign_statement(&request_hash, ReadReply { accounts }))
 }
 
 fn send_result(

@@ -26,8 +26,8 @@ use super::{
     slot_requests::SlotRequests,
 };
 use crate::{
-    ClientId, Config, Consumer, Event, IncomingRequest, PublicKey, RequestSource, Role,
-    RoutedResponse, SharedAccountFinder,
+    ClientId, Config, ConnectionId, Consumer, Event, IncomingRequest, PublicKey, RequestSource,
+    Role, RoutedResponse, SharedAccountFinder,
 };
 
 /// A relay keeps several full record lists in flight. A client further behind is disconnected.

@@ -1,8 +1,8 @@
 //! Reads of accounts whose locks a recovery has inherited.
 
 use quorumpay_protocol::{
-    AccountState, Amount, Sequence,
-    message::{PARTIAL_READ_ADDRESS, ReadRequest, Rejection, Request, Response},
+    AccountState, Address, Amount, Sequence,
+    message::{ReadRequest, Rejection, Request, Response},
     testing::TestNetwork,
 };
 use quorumpay_validator::Role;
@@ -32,18 +32,48 @@ fn start_with_inherited_lock() -> Cluster {
 #[test]
 fn partial_read_withholds_only_the_inherited_account() {
     let mut cluster = start_with_inherited_lock();
-    let mut addresses = Vec::from([0, 1].map(TestNetwork::derive_address));
-    let request = Request::Read(ReadRequest::new_partial([0; 16], addresses.clone()));
-    let Response::Read(reply) = cluster.send_request(0, request) else { panic!("expected a read") };
-    assert_eq!(reply.body.accounts, [AccountState::new_withheld(Sequence::ZERO), INITIAL_STATE]);
-
-    addresses.push(PARTIAL_READ_ADDRESS);
-    // A gateway of 0.3.0 accepts every response with one state for each address.
+    let addresses = Vec::from([0, 1].map(TestNetwork::derive_address));
     let expected = vec![AccountState::new_withheld(Sequence::ZERO), INITIAL_STATE];
+    let request = ReadRequest { nonce: [0; 16], addresses: addresses.clone() };
+    let Response::Read(reply) = cluster.send_request(0, Request::ReadPartial(request.clone()))
+    else {
+        panic!("expected a read")
+    };
+    assert_eq!(reply.body.accounts, expected);
+    let committee = cluster.test.network.get_committee();
+    assert!(reply.verify(committee, &request.compute_partial_hash()));
+    assert!(!reply.verify(committee, &request.compute_hash()));
+
     assert_eq!(
-        cluster.send_request(0, Request::ReadUnsigned(addresses)),
+        cluster.send_request(0, Request::ReadAccounts(addresses)),
         Response::Accounts(expected)
     );
+}
+
+#[test]
+fn sentinels_of_release_0_4_get_the_answers_of_that_release() {
+    let mut cluster = start_with_inherited_lock();
+    let addresses = Vec::from([0, 1].map(TestNetwork::derive_address));
+    let expected = vec![AccountState::new_withheld(Sequence::ZERO), INITIAL_STATE];
+    let request = ReadRequest { nonce: *b"PART\xff01234567890", addresses: addresses.clone() };
+    let Response::Read(reply) = cluster.send_request(0, Request::Read(request.clone())) else {
+        panic!("expected a read")
+    };
+    assert_eq!(reply.body.accounts, expected);
+    assert!(reply.verify(cluster.test.network.get_committee(), &request.compute_hash()));
+
+    let sentinel = Address([0xff; 32]);
+    for (addresses, expected) in [
+        (vec![addresses[0], addresses[1], sentinel], Response::Accounts(expected)),
+        (
+            vec![addresses[1], sentinel],
+            Response::Accounts(vec![INITIAL_STATE, AccountState::default()]),
+        ),
+        (addresses, Response::Rejected(Rejection::Unreadable)),
+    ] {
+        assert_eq!(cluster.send_request(0, Request::ReadUnsigned(addresses)), expected);
+    }
+    assert_eq!(cluster.send_request(0, Request::QuerySlots(Vec::new())), Response::Done);
 }
 
 #[test]

@@ -585,7 +585,7 @@ impl<S: Store> WalletMachine<S> {
                 .extend(self.state.get_last_certificate().map(|last| (**last).clone().into()));
         }
         let slots = self.list_undelivered_slots();
-        let nonce = ReadRequest::build_partial_nonce(self.nonce_generator.random());
+        let nonce = self.nonce_generator.random();
         self.in_flight = Some(InFlight::Deliver { slots, nonce, received_count });
         Action::Deliver { certificates, nonce }
     }

@@ -3,7 +3,9 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use quorumpay_driver::{Failure, Outcome, PendingReason, build_read_request, remove_forged_reads};
+use quorumpay_driver::{
+    Failure, Outcome, PendingReason, build_read_request, remove_forged_partial_reads,
+};
 use quorumpay_protocol::{
     Amount, Certificate, Signature, Signed, SignedTransfer, Slot, SlotOperation, Transfer,
     TransferId, message::ReadReply,
@@ -464,7 +466,7 @@ impl<S: Store> WalletMachine<S> {
         mut replies: Vec<Signed<ReadReply>>,
     ) -> Result<(), Failure> {
         let request = build_read_request(slot.sender, nonce);
-        remove_forged_reads(&self.network, &request, &mut replies);
+        remove_forged_partial_reads(&self.network, &request, &mut replies);
         replies.retain(|reply| reply.body.accounts[0].next_sequence > slot.sequence);
         let is_applied = replies.len() >= self.network.get_committee().get_quorum();
         is_applied.then_some(()).ok_or(Failure::SequenceNotReached)

@@ -306,7 +306,7 @@ impl Model {
         self.cluster.apply_records(self.reachable.clone(), &[certificate.to_record().unwrap()]);
         let sender = certificate.transfer.get_slot().sender;
         self.delivered.push(certificate);
-        Ok(self.read_signed_accounts(sender, nonce))
+        Ok(self.collect_reads(Request::ReadPartial(ReadRequest { nonce, addresses: vec![sender] })))
     }
 
     pub fn read_signed_accounts(
@@ -314,7 +314,10 @@ impl Model {
         address: Address,
         nonce: [u8; 16],
     ) -> Vec<Signed<ReadReply>> {
-        let request = Request::Read(ReadRequest { nonce, addresses: vec![address] });
+        self.collect_reads(Request::Read(ReadRequest { nonce, addresses: vec![address] }))
+    }
+
+    pub fn collect_reads(&mut self, request: Request) -> Vec<Signed<ReadReply>> {
         let read_account =
             |index| match self.cluster.send_intercepted_request(index, request.clone()) {
                 Some(Response::Read(reply)) => reply,

@@ -4,6 +4,7 @@ use quorumpay_client::{Outcome, PendingReason};
 use quorumpay_protocol::{
     Address, Amount, Sequence, ValidatorIndex,
     limits::MAX_OUTPUTS,
+    message::{ReadRequest, Request},
     message::{RefusalReason, SlotStatus},
     testing::TestNetwork,
 };
@@ -243,7 +244,9 @@ fn only_a_fresh_quorum_beyond_its_slot_releases_a_certificate() {
         let Some(Action::Deliver { nonce, .. }) = machine.poll(now).unwrap().action else {
             panic!()
         };
-        let replies = model.read_signed_accounts(payer, if is_fresh { nonce } else { [0; 16] });
+        let nonce = if is_fresh { nonce } else { [0; 16] };
+        let replies = model
+            .collect_reads(Request::ReadPartial(ReadRequest { nonce, addresses: vec![payer] }));
         let repeated = [replies.clone(), replies].concat();
         machine.handle_result(now, ActionResult::Deliver(vec![Ok(repeated)]));
         assert_eq!(machine.get_progress().undelivered_count, expected, "{applied_count}");

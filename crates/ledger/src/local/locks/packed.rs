@@ -1,7 +1,7 @@
 //! The 48 bytes of an archived slot, in memory and in a snapshot.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorumpay_protocol::{LockPosition, LogPosition, TransferId};
+use quorumpay_protocol::{LockPosition, LogPosition};
 
 use super::slot::{ArchivedSlot, Fingerprint};
 

@@ -294,7 +294,8 @@ impl Host {
                 | Request::PartialVote(_)
                 | Request::PrefixedVote(_)
                 | Request::Read(_)
-                | Request::ReadUnsigned(_)
+                | Request::ReadPartial(_)
+                | Request::ReadAccounts(_)
                 | Request::Report { .. }
         ) {
             process

@@ -55,10 +55,13 @@ impl Host {
                 coverage.increment(Counter::UnresolvedPrefixes)
             }
             (Some(request), Response::Vote(reply)) => checker.check_vote(request, &reply.vote)?,
-            (Some(Request::Read(request)), Response::Read(reply)) => {
+            (
+                Some(Request::Read(request) | Request::ReadPartial(request)),
+                Response::Read(reply),
+            ) => {
                 checker.check_read(self.index, &request.addresses, &reply.body.accounts)?;
             }
-            (Some(Request::ReadUnsigned(addresses)), Response::Accounts(accounts)) => {
+            (Some(Request::ReadAccounts(addresses)), Response::Accounts(accounts)) => {
                 checker.check_read(self.index, addresses, accounts)?;
             }
             (_, Response::Applied(results)) => {

@@ -29,7 +29,7 @@ const CREDIT_PER_TRANSFER: Duration = Duration::from_micros(50);
 const MIN_CREDIT: Duration = Duration::from_millis(750);
 /// Refusal ends at most this long after the last old transfer.
 const MAX_CREDIT: Duration = Duration::from_secs(1);
-/// Bounds the wait for the end of the relay's initial catch-up, which a relay of 0.3.0 never reports.
+/// Bounds the wait for the end of the relay's initial catch-up, which a stopped relay never reports.
 const INITIAL_CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
