@@ -1,4 +1,6 @@
-# Recoveries can drop the transfer that a payee's certificate needs (open)
+# Recoveries can drop the transfer that a payee's certificate needs
+
+[Typed entries and lock votes](typed-entries.md) has since put the second attempt into the product.
 
 **Found by** a model that checked the promises, on real processes.
 
@@ -66,5 +68,5 @@ transfer, whereas [today's](bug-stale-lock-in-a-report.md) accepts any funded on
 
 The payee is safe once `wallet receive` has succeeded, because q validators have then applied the transfer.
 
-**Expected failure.** `known_issue_recoveries_drop_the_transfer_of_a_payment_certificate`.
+**Test.** The expected failure is now `recoveries_of_all_voters_keep_the_transfer_of_a_payment_certificate`, which passes.
 Its module was missing from the test binary, so it had never run before this attempt.

@@ -164,21 +164,19 @@ fn recovery_must_inherit_the_locks_of_a_held_slot() {
 }
 
 #[test]
-fn lock_votes_keep_a_third_transfer_after_all_its_honest_voters_lose_their_disks() {
-    assert_safe(TWO_LOSSES, build_availability_scenario(&[1, 2, 3], &[]));
-}
-
-#[test]
-fn report_must_have_a_lock_vote() {
+fn third_transfer_needs_lock_votes_once_all_its_honest_voters_lose_their_disks() {
     let scenario = build_availability_scenario(&[1, 2, 3], &[]);
     assert_rule_is_needed(Rule::ReportLockVote, AVAILABILITY, TWO_LOSSES, scenario);
 }
 
 #[test]
-fn report_must_forward_lock_votes() {
+fn latest_lock_vote_must_be_kept_and_forwarded() {
     let config = Config { max_loss_count: 3, ..ONE_LOSS };
     let scenario = build_availability_scenario(&[1, 2], &[]);
-    assert_rule_is_needed(Rule::ForwardLockVotes, AVAILABILITY, config, scenario);
+    let without_forwarding = Config { removed_rule: Some(Rule::ForwardLockVotes), ..config };
+    let outcome = check_scenario(without_forwarding, scenario.clone());
+    assert_eq!(outcome.violated_invariant, Some(AVAILABILITY));
+    assert_rule_is_needed(Rule::KeepLatestLockVote, AVAILABILITY, config, scenario);
 }
 
 #[test]

@@ -63,7 +63,11 @@ impl Protocol {
             let mut incarnations = signer.lock_vote_incarnations.into_iter().enumerate();
             usize::from(vote.request_index) == request_index
                 && incarnations.all(|(index, incarnation)| {
-                    index == request_index || incarnation < Some(vote.incarnation)
+                    index == request_index
+                        || incarnation.is_none_or(|incarnation| {
+                            incarnation < vote.incarnation
+                                && self.has_rule(Rule::KeepLatestLockVote)
+                        })
                 })
         };
         state.validators.iter().any(|Validator { slot, .. }| {
