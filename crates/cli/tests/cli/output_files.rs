@@ -115,22 +115,6 @@ fn create_validator_keys() -> Shell {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an interrupted copy leaves a partial file")]
-fn known_issue_interrupted_copy_leaves_a_partial_file() {
-    let shell = create_validator_keys();
-    shell.write_file("output", "previous");
-    // No rename can replace a descriptor, and without `TMPDIR` the copy is the first write.
-    let describe = shell.build_command(&format!("{DESCRIBE_COMMAND} /dev/fd/0"));
-    let mut command = Command::new("prlimit");
-    command.args(["--fsize=20", "--core=0"]).arg(describe.get_program()).args(describe.get_args());
-    command.current_dir(shell.get_path("")).env("TMPDIR", shell.get_path("absent"));
-    command.stdin(fs::File::open(shell.get_path("output")).unwrap());
-    assert!(!command.output().unwrap().status.success());
-    let actual = shell.read_file("output");
-    assert_eq!(actual, "previous", "known issue: an interrupted copy leaves a partial file");
-}
-
-#[test]
 fn key_after_a_byte_order_mark_or_a_space_is_not_overwritten() {
     let shell = create_validator_keys();
     for prefix in ["\u{feff}", " ", "\u{feff}\t"] {

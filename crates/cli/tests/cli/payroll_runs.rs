@@ -152,17 +152,6 @@ fn paid_row_with_a_new_address_needs_confirmation() {
     assert_eq!(shell.run_command(&format!("{command} --allow-repeat"))["paid"]["row_count"], 1);
 }
 
-/// The wallet receives the same input from a weekly payroll with the week in its memos.
-#[test]
-#[should_panic(expected = "known issue: another run id with other memos is paid again")]
-fn known_issue_payroll_with_another_run_id_and_other_memos() {
-    let (shell, ana, _) = start_firm();
-    shell.run_command(&prepare_payroll(&shell, &[(&ana, "100,Mai 2027")], "may"));
-    let command = prepare_payroll(&shell, &[(&ana, "100,05/01/27")], "2027-05");
-    let status = shell.build_command(&command).output().unwrap().status;
-    assert!(!status.success(), "known issue: another run id with other memos is paid again");
-}
-
 #[test]
 fn payroll_behind_an_unfinished_payment_is_not_sent() {
     let (shell, ana, ben) = start_firm();

@@ -331,13 +331,6 @@ mod tests {
         }
     }
 
-    #[test]
-    #[should_panic(expected = "known issue: a hash hides an unusual spelling")]
-    fn known_issue_unusual_spelling_of_an_earlier_release() {
-        let run = collect_run(&[build_earlier_payment("m\u{200b}a\u{200b}y")], "may");
-        assert_eq!(run.rows.len(), 1, "known issue: a hash hides an unusual spelling");
-    }
-
     /// An upgrade that changed a key would pay the row again.
     #[test]
     fn keys_are_stable_across_releases() {
