@@ -123,7 +123,7 @@ impl GapTracker {
             self.stale_ranks.push(rank);
             bail!("the checkpoint of {rank} transfers lacks a transfer that has expired");
         }
-        while !self.sources.has_followed_past(download_time, |_| true) {
+        while !self.sources.has_records_listed_at(download_time, |_| true) {
             // A comparison that leaves the indexer ready must not stop the retention unnoticed.
             ensure!(
                 self.sources.are_sources_current() || self.sources.find_uncompared_rank().is_some(),
@@ -147,7 +147,7 @@ impl GapTracker {
         }
         let is_whole = |source| !self.sources.get_omissions().has_omitted(source);
         if let Some(Confirmation { time, omissions }) = pending.take()
-            && self.sources.has_followed_past(time, is_whole)
+            && self.sources.has_records_listed_at(time, is_whole)
         {
             self.sources.update_omissions(|current| {
                 current.ranks.retain(|source, rank| {

@@ -130,7 +130,7 @@ impl Sources {
     }
 
     /// Returns whether the store has what a quorum of the selected sources, or all, listed at `time`.
-    pub fn has_followed_past(
+    pub fn has_records_listed_at(
         &self,
         time: Instant,
         is_selected: impl Fn(ValidatorIndex) -> bool,

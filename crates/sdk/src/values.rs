@@ -5,7 +5,7 @@ use quorumpay_protocol::{
     self as protocol, AccountState, Address, Amount, CertificateFile, Memo, Network, Randomness,
     Sequence, Slot, TransferKind, codec, message::SlotState,
 };
-use quorumpay_wallet_core::{self as core, Obstacle, RequestError, RestoreState};
+use quorumpay_wallet_core::{self as core, RequestError, RestoreState, RetryReason};
 use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteArray, ByteBuf};
 
@@ -336,10 +336,10 @@ pub struct Progress {
 impl From<core::Progress> for Progress {
     fn from(progress: core::Progress) -> Self {
         let obstacle = progress.obstacle.map(|obstacle| match obstacle {
-            Obstacle::Request(error) => error,
-            Obstacle::AccountLocked(_) => RequestError::new("account_locked", obstacle),
-            Obstacle::InvalidReply => RequestError::new("invalid_reply", obstacle),
-            Obstacle::Pending(_) => RequestError::new("outcome_unknown", obstacle),
+            RetryReason::Request(error) => error,
+            RetryReason::AccountLocked(_) => RequestError::new("account_locked", obstacle),
+            RetryReason::InvalidReply => RequestError::new("invalid_reply", obstacle),
+            RetryReason::Pending(_) => RequestError::new("outcome_unknown", obstacle),
             _ => RequestError::new("sequence_not_reached", obstacle),
         });
         Self {

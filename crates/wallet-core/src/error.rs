@@ -6,13 +6,13 @@ use quorumpay_protocol::{Amount, CertificateError, NetworkId, OpeningFee};
 use serde::Serialize;
 
 use crate::{
-    Conflict, CopyStatus, IdempotencyKey, Obstacle, UnconfirmedPayment,
+    Conflict, CopyStatus, IdempotencyKey, RetryReason, UnconfirmedPayment,
     limits::{MAX_QUEUED_PAYMENTS, MAX_RECEIVED_CERTIFICATES},
     payment::MAX_KEY_BYTES,
 };
 
-/// A failed wallet operation. After a network failure the wallet retries, and reports an
-/// [`Obstacle`](crate::Obstacle) meanwhile.
+/// A failed wallet operation. After a network failure the wallet retries, and reports a
+/// [`RetryReason`](crate::RetryReason) meanwhile.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum WalletError {
     #[error("idempotency key has {0} bytes, expected 1 to {MAX_KEY_BYTES}")]
@@ -33,17 +33,17 @@ pub enum WalletError {
     UntrustedFee,
     /// The wallet has forgotten the payment, so its idempotency key can be used again.
     #[error("the payment was not signed before its timeout, and will not be made: {}", describe_delay(.0))]
-    NotSent(Option<Obstacle>),
+    NotSent(Option<RetryReason>),
     /// Replaces [`Self::NotSent`] without [`CopyStatus::Verified`].
     #[error(
         "the payment was not signed before its timeout, and this store will not make it, but cannot \
          check whether another copy of the wallet has: {}. Repeat it under the same idempotency key",
         describe_delay(.0)
     )]
-    Unavailable(Option<Obstacle>),
+    Unavailable(Option<RetryReason>),
     /// The wallet holds the payment, and makes it exactly once, after a restart too.
     #[error("the payment is not final at its timeout, and the wallet keeps it: {}", describe_delay(.0))]
-    Timeout(Option<Obstacle>),
+    Timeout(Option<RetryReason>),
     /// The wallet has forgotten the payment, so its idempotency key can be used again.
     #[error("payment {0:?} was cancelled before it was signed")]
     Cancelled(IdempotencyKey),
@@ -53,7 +53,7 @@ pub enum WalletError {
          has made them: {}. The cancellation ends once a quorum answers; repeat it for its result",
         describe_delay(.0)
     )]
-    CancellationUnconfirmed(Option<Obstacle>),
+    CancellationUnconfirmed(Option<RetryReason>),
     #[error("payment {0:?} is signed or finished, so nothing was cancelled")]
     AlreadySigned(IdempotencyKey),
     /// The wallet has forgotten the payment, so its idempotency key can be used again.
@@ -168,8 +168,8 @@ impl RequestError {
 }
 
 /// Returns the cause of a timeout.
-pub fn describe_delay(obstacle: &Option<Obstacle>) -> String {
-    obstacle.as_ref().map_or("the network has not answered".into(), Obstacle::to_string)
+pub fn describe_delay(retry_reason: &Option<RetryReason>) -> String {
+    retry_reason.as_ref().map_or("the network has not answered".into(), RetryReason::to_string)
 }
 
 pub(crate) fn describe_lock(conflict: &Conflict) -> String {
@@ -206,10 +206,10 @@ impl From<io::Error> for WalletError {
 
 impl WalletError {
     /// Returns the error of a payment that is dropped unsigned at its timeout.
-    pub fn new_expired(obstacle: Option<Obstacle>, copy_status: CopyStatus) -> Self {
+    pub fn new_expired(retry_reason: Option<RetryReason>, copy_status: CopyStatus) -> Self {
         match copy_status {
-            CopyStatus::Verified => Self::NotSent(obstacle),
-            CopyStatus::Unchecked | CopyStatus::UnknownTransfer => Self::Unavailable(obstacle),
+            CopyStatus::Verified => Self::NotSent(retry_reason),
+            CopyStatus::Unchecked | CopyStatus::UnknownTransfer => Self::Unavailable(retry_reason),
         }
     }
 

@@ -23,7 +23,7 @@ pub use limits::{MAX_FETCHED_CERTIFICATES, MAX_QUEUED_PAYMENTS};
 pub use machine::benchmark;
 pub use machine::{
     Action, ActionResult, CREDIT_TIMEOUT, Conflict, CopyStatus, Effects, KeyOrigin, LockStatus,
-    Obstacle, Progress, RestorePolicy, RestoreState, StateQuery, StateReply, StoreContents,
+    Progress, RestorePolicy, RestoreState, RetryReason, StateQuery, StateReply, StoreContents,
     StoreUpgrade, StoredStatus, UnconfirmedPayment, VerifiedExistence, WalletMachine, import_store,
     initialize_store, verify_existence, verify_slot_report,
 };

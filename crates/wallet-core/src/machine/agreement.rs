@@ -16,7 +16,7 @@ use quorumpay_sansio::Backoff;
 use rand::Rng;
 
 use super::{
-    Action, ActionResult, InFlight, Obstacle, RestoreState, WalletMachine, pauses::OwnRequest,
+    Action, ActionResult, InFlight, RestoreState, RetryReason, WalletMachine, pauses::OwnRequest,
     state_query::VerifiedAccountState,
 };
 use crate::{Store, WalletError};
@@ -318,15 +318,15 @@ impl<S: Store> WalletMachine<S> {
         proposal: Proposal,
         awaits_all: bool,
         report: Result<AcceptorReport, Failure>,
-    ) -> Result<(), Obstacle> {
+    ) -> Result<(), RetryReason> {
         if self.agreement.unanswered_phase == Some(Phase::RequestPause) {
             return Ok(());
         }
         let quorum = self.network.get_committee().get_quorum();
-        let report = report.map_err(|failure| Obstacle::UnansweredProposal(failure.to_string()));
+        let report = report.map_err(|failure| RetryReason::UnansweredProposal(failure.to_string()));
         let report = report.and_then(|report| {
             let is_valid = report.verify(&self.network, &proposal, quorum);
-            is_valid.then_some(report).ok_or(Obstacle::InvalidReply)
+            is_valid.then_some(report).ok_or(RetryReason::InvalidReply)
         });
         let report = report.inspect_err(|_| self.route_failure_count += 1)?;
         self.agreement.unanswered_phase = None;
@@ -335,7 +335,7 @@ impl<S: Store> WalletMachine<S> {
             if proposal.transfer.is_none() && report.transfer.is_none() {
                 self.agreement.pause_requests = report.pause_requests;
             }
-            return Err(Obstacle::CompetingDevice);
+            return Err(RetryReason::CompetingDevice);
         }
         if let Some(chosen) = proposal.transfer {
             self.agreement.next_step = Some(Step::Sign(chosen));
@@ -386,10 +386,10 @@ impl<S: Store> WalletMachine<S> {
 
     /// Returns the delay after a failed ballot. It grows with the ballot's duration, so that devices
     /// on slow links do not preempt each other forever.
-    pub(super) fn draw_ballot_delay(&mut self, now: Duration, cause: &Obstacle) -> Duration {
+    pub(super) fn draw_ballot_delay(&mut self, now: Duration, cause: &RetryReason) -> Duration {
         let Agreement { failure_count, ballot_start_time, .. } = &mut self.agreement;
         let mut max_delay = BALLOT_BACKOFF.get_delay(*failure_count);
-        if *cause == Obstacle::CompetingDevice {
+        if *cause == RetryReason::CompetingDevice {
             max_delay += 2 * now.saturating_sub(*ballot_start_time).min(Duration::from_mins(1));
         }
         *failure_count = failure_count.saturating_add(1);

@@ -78,7 +78,7 @@ impl<S: Store> WalletMachine<S> {
     pub fn cancel_payments(&mut self, keys: &[IdempotencyKey]) -> Result<(), WalletError> {
         if self.get_copy_status() == CopyStatus::Unchecked && !keys.is_empty() {
             self.prepare_cancellation(keys)?;
-            return Err(WalletError::CancellationUnconfirmed(self.get_obstacle()));
+            return Err(WalletError::CancellationUnconfirmed(self.get_retry_reason()));
         }
         let keys = BTreeSet::from_iter(keys);
         let (durable, status) = (self.select_unsigned_keys(&keys)?, self.get_copy_status());

@@ -12,7 +12,7 @@ use quorumpay_protocol::{
 };
 use rand::Rng;
 
-use super::{Action, InFlight, Obstacle, WalletMachine};
+use super::{Action, InFlight, RetryReason, WalletMachine};
 use crate::{Store, WalletError};
 
 /// Each of a wallet's four routes gets an attempt.
@@ -181,11 +181,12 @@ impl<S: Store> WalletMachine<S> {
         &mut self,
         proposal: &Proposal,
         report: Result<AcceptorReport, Failure>,
-    ) -> Result<(), Obstacle> {
-        let report = report.map_err(|failure| Obstacle::UnansweredProposal(failure.to_string()))?;
+    ) -> Result<(), RetryReason> {
+        let report =
+            report.map_err(|failure| RetryReason::UnansweredProposal(failure.to_string()))?;
         let quorum = self.network.get_committee().get_quorum();
         if !report.verify(&self.network, proposal, quorum) {
-            return Err(Obstacle::InvalidReply);
+            return Err(RetryReason::InvalidReply);
         }
         let other_device_id = (report.transfer.as_deref())
             .filter(|transfer| self.is_from_other_device(transfer))
@@ -202,6 +203,6 @@ impl<S: Store> WalletMachine<S> {
         let is_verified = ids.all(|id| [own_id, other_device_id].contains(&Some(id)));
         self.copy_check.status =
             if is_verified { CopyStatus::Verified } else { CopyStatus::UnknownTransfer };
-        is_verified.then_some(()).ok_or(Obstacle::CompetingDevice)
+        is_verified.then_some(()).ok_or(RetryReason::CompetingDevice)
     }
 }

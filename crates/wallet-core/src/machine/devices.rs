@@ -13,7 +13,7 @@ use quorumpay_protocol::{
 use rand::{Rng, seq::IteratorRandom};
 
 use super::{
-    Obstacle, RestoreState, WalletMachine, key_tag::KeyTag, state_query::VerifiedAccountState,
+    RestoreState, RetryReason, WalletMachine, key_tag::KeyTag, state_query::VerifiedAccountState,
 };
 use crate::{Payment, Store, WalletError, payment::FailureCause};
 
@@ -126,7 +126,7 @@ impl<S: Store> WalletMachine<S> {
     pub(super) fn select_submission(
         &mut self,
         verified: &VerifiedAccountState,
-    ) -> Result<(), Obstacle> {
+    ) -> Result<(), RetryReason> {
         let Some(pending) = self.state.get_pending().filter(|_| self.needs_query_to_submit())
         else {
             return Ok(());
@@ -136,7 +136,7 @@ impl<S: Store> WalletMachine<S> {
             if locked.is_empty() { verified.disclosed_count } else { verified.read_count };
         if reply_count < quorum {
             self.is_submission_due = false;
-            return Err(Obstacle::TooFewReplies { reply_count, quorum });
+            return Err(RetryReason::TooFewReplies { reply_count, quorum });
         }
         if locked.iter().all(|signed| signed.transfer != pending.transfer) {
             self.competing_transfer = locked.first().cloned();

@@ -82,7 +82,7 @@ impl<S: Store> WalletMachine<S> {
     pub(super) fn end_expired_payments(&mut self, now: Duration) {
         while let Some((number, payment)) = self.provisional.pop_expired(now) {
             let error = self.find_shortfall(number, &payment).unwrap_or_else(|| {
-                WalletError::new_expired(self.get_obstacle(), self.get_copy_status())
+                WalletError::new_expired(self.get_retry_reason(), self.get_copy_status())
             });
             self.results.push((payment.key, Err(error)));
         }

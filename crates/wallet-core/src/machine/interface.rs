@@ -103,7 +103,7 @@ impl RestoreState {
 
 /// Why the wallet makes no progress. It keeps its stored payments.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Obstacle {
+pub enum RetryReason {
     #[error("{reply_count} validators answered at the account's sequence, a quorum is {quorum}")]
     TooFewReplies { reply_count: usize, quorum: usize },
     #[error(transparent)]
@@ -124,7 +124,7 @@ pub enum Obstacle {
         "sequence {sequence} is used, but no server has returned its certificate ({cause}); if none \
          will, accept the missing history"
     )]
-    MissingCertificate { sequence: Sequence, cause: Box<Obstacle> },
+    MissingCertificate { sequence: Sequence, cause: Box<RetryReason> },
     #[error(
         "a missing transfer may have made the queued payments: restore the wallet to import it, or \
          accept the missing history"
@@ -175,7 +175,7 @@ pub struct Progress {
     /// The conflict that has locked the account. Only a restore checks it again.
     pub account_lock: Option<Conflict>,
     pub restore: RestoreState,
-    pub obstacle: Option<Obstacle>,
+    pub obstacle: Option<RetryReason>,
 }
 
 impl Progress {

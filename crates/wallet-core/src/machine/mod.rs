@@ -48,7 +48,7 @@ pub use copy_check::CopyStatus;
 pub use funds::CREDIT_TIMEOUT;
 use funds::CreditWait;
 pub use interface::{
-    Action, ActionResult, Effects, Obstacle, Progress, RestorePolicy, RestoreState,
+    Action, ActionResult, Effects, Progress, RestorePolicy, RestoreState, RetryReason,
 };
 use openings::RecipientReads;
 pub use openings::{VerifiedExistence, verify_existence};
@@ -156,7 +156,7 @@ pub struct WalletMachine<S> {
     delivery_time: Duration,
     /// Whether the last action was a delivery.
     follows_delivery: bool,
-    obstacle: Option<Obstacle>,
+    retry_reason: Option<RetryReason>,
     results: Vec<(IdempotencyKey, Result<Receipt, WalletError>)>,
 }
 
@@ -211,7 +211,7 @@ impl<S: Store> WalletMachine<S> {
             retry_time: Duration::ZERO,
             delivery_time: Duration::ZERO,
             follows_delivery: false,
-            obstacle: None,
+            retry_reason: None,
             results: Vec::new(),
         };
         if !machine.state.get_cancelling_keys().is_empty() {
@@ -270,33 +270,33 @@ impl<S: Store> WalletMachine<S> {
             copy_status: self.get_copy_status(),
             account_lock: self.get_account_lock().cloned(),
             restore: self.restore,
-            obstacle: self.get_obstacle(),
+            obstacle: self.get_retry_reason(),
         }
     }
 
     /// Prefers a cause that the user must remove to that of the last failure.
-    fn get_obstacle(&self) -> Option<Obstacle> {
+    fn get_retry_reason(&self) -> Option<RetryReason> {
         if let Some(conflict) = self.get_account_lock().filter(|_| self.restore.is_stopped()) {
-            return Some(Obstacle::AccountLocked(conflict.clone().into()));
+            return Some(RetryReason::AccountLocked(conflict.clone().into()));
         }
         if self.needs_restore() && self.get_unfinished_count() > 0 {
-            return Some(Obstacle::NeedsRestore);
+            return Some(RetryReason::NeedsRestore);
         }
         if let Some((0, key)) = self.find_unconfirmed_payment() {
-            return Some(Obstacle::Unconfirmed(self.describe_unconfirmed(key)));
+            return Some(RetryReason::Unconfirmed(self.describe_unconfirmed(key)));
         }
-        match (self.obstacle.clone(), self.state.get_pending()) {
+        match (self.retry_reason.clone(), self.state.get_pending()) {
             (None, _) => {
-                (self.state.restrictions.blocked_count > 0).then_some(Obstacle::MissingHistory)
+                (self.state.restrictions.blocked_count > 0).then_some(RetryReason::MissingHistory)
             }
             (Some(cause), _) if self.search.has_failed => {
                 let sequence = self.state.header.next_sequence;
-                Some(Obstacle::MissingCertificate { sequence, cause: cause.into() })
+                Some(RetryReason::MissingCertificate { sequence, cause: cause.into() })
             }
             (Some(_), Some(pending)) if pending.transfer.has_invalid_recipient() => {
-                Some(Obstacle::InvalidRecipient)
+                Some(RetryReason::InvalidRecipient)
             }
-            (obstacle, _) => obstacle,
+            (retry_reason, _) => retry_reason,
         }
     }
 

@@ -15,7 +15,7 @@ use quorumpay_protocol::{
 };
 use rand::Rng;
 
-use super::{Action, InFlight, Obstacle, WalletMachine};
+use super::{Action, InFlight, RetryReason, WalletMachine};
 use crate::{Store, WalletError};
 
 /// Leaves 32 addresses, which count as one operation against a gateway's `max_client_rate`.
@@ -125,8 +125,8 @@ impl<S: Store> WalletMachine<S> {
     pub(super) fn start_recipient_read(&mut self) -> Result<Option<Action>, WalletError> {
         let payment_count =
             self.recipient_reads.payment_count.unwrap_or(self.get_unfinished_count());
-        // After `too_large`, a delivery can replace the obstacle with `rate_limited`.
-        if let Some(Obstacle::Request(error)) = &self.obstacle
+        // After `too_large`, a delivery can replace the retry reason with `rate_limited`.
+        if let Some(RetryReason::Request(error)) = &self.retry_reason
             && ["too_large", "rate_limited"].contains(&&*error.code)
             && self.recipient_reads.halving_count < MAX_HALVING_COUNT
         {
@@ -153,11 +153,11 @@ impl<S: Store> WalletMachine<S> {
         &mut self,
         request: ReadRequest,
         replies: Result<Vec<Signed<RecipientsReply>>, Failure>,
-    ) -> Result<(), Obstacle> {
+    ) -> Result<(), RetryReason> {
         let results =
             replies.and_then(|replies| verify_existence(&self.network, &request, replies));
         let VerifiedExistence { existence, opening_fee } =
-            results.map_err(Obstacle::UnreadRecipients)?;
+            results.map_err(RetryReason::UnreadRecipients)?;
         self.signed_fee = opening_fee.or(self.signed_fee);
         for (address, exists) in existence {
             if exists {
@@ -166,7 +166,7 @@ impl<S: Store> WalletMachine<S> {
                 self.recipient_reads.absent.insert(address);
             }
         }
-        self.obstacle = None;
+        self.retry_reason = None;
         Ok(())
     }
 

@@ -13,7 +13,7 @@ use quorumpay_protocol::{
 use quorumpay_sansio::Backoff;
 
 use super::{
-    ActionResult, InFlight, Obstacle, QueueEnds, RestorePolicy, RestoreState, StateQuery,
+    ActionResult, InFlight, QueueEnds, RestorePolicy, RestoreState, RetryReason, StateQuery,
     WalletMachine, state::StoredStatus, state_query::VerifiedAccountState,
 };
 use crate::{
@@ -46,7 +46,7 @@ impl<S: Store> WalletMachine<S> {
             {
                 // A timeout is no refusal, so the payments that never expire stay queued.
                 self.refuse_payments(provisional_keys, &FailureCause::SignerFailed(cause.clone()));
-                Err(Obstacle::Request(RequestError::new("signer_failed", cause)))
+                Err(RetryReason::Request(RequestError::new("signer_failed", cause)))
             }
             (Some(InFlight::Sign { transfer, .. }), ActionResult::Sign(signature)) => {
                 self.handle_signature(transfer, signature)
@@ -96,7 +96,7 @@ impl<S: Store> WalletMachine<S> {
                 return self.handle_acknowledgments(now, received_count, &results);
             }
             (Some(InFlight::Deliver { .. }), ActionResult::Failed(error)) => {
-                return self.delay_delivery(now, Obstacle::Request(error));
+                return self.delay_delivery(now, RetryReason::Request(error));
             }
             (Some(action), ActionResult::Failed(error)) => {
                 Err(self.handle_failure(now, &action, error))
@@ -108,14 +108,14 @@ impl<S: Store> WalletMachine<S> {
             _ => panic!("the result does not match the action in flight"),
         };
         self.update_copy_check(now, result.is_err());
-        if let Err(obstacle) = result {
+        if let Err(retry_reason) = result {
             self.retry_time = now + RETRY_BACKOFF.get_delay(self.failure_count);
             if is_ballot {
-                let delay = self.draw_ballot_delay(now, &obstacle);
+                let delay = self.draw_ballot_delay(now, &retry_reason);
                 self.retry_time += delay;
             }
             self.failure_count = self.failure_count.saturating_add(1);
-            self.obstacle = Some(obstacle);
+            self.retry_reason = Some(retry_reason);
             // The validators may lack the last certificate.
             self.request_delivery();
         }
@@ -126,7 +126,7 @@ impl<S: Store> WalletMachine<S> {
         now: Duration,
         action: &InFlight,
         error: RequestError,
-    ) -> Obstacle {
+    ) -> RetryReason {
         if error.code == "signer_failed" {
             self.refuse_unproposed_payments(now, &error.detail);
         }
@@ -139,9 +139,9 @@ impl<S: Store> WalletMachine<S> {
         self.needs_state_query |= matches!(action, InFlight::QueryState { .. });
         match action {
             InFlight::Propose { .. } if error.code != "signer_failed" => {
-                Obstacle::UnansweredProposal(error.to_string())
+                RetryReason::UnansweredProposal(error.to_string())
             }
-            _ => Obstacle::Request(error),
+            _ => RetryReason::Request(error),
         }
     }
 
@@ -151,7 +151,7 @@ impl<S: Store> WalletMachine<S> {
         &mut self,
         transfer: Transfer,
         signature: Result<Signature, String>,
-    ) -> Result<(), Obstacle> {
+    ) -> Result<(), RetryReason> {
         let payment_count = self.count_payments(&transfer);
         let id = transfer.compute_id(self.network.get_id());
         let error = match check_signature(&self.get_address(), id.0, signature) {
@@ -168,7 +168,7 @@ impl<S: Store> WalletMachine<S> {
         self.refuse_payments(keys, &FailureCause::SignerFailed(error.detail.clone()));
         match kept_count {
             0 => Ok(()),
-            _ => Err(Obstacle::Request(error)),
+            _ => Err(RetryReason::Request(error)),
         }
     }
 
@@ -193,16 +193,16 @@ impl<S: Store> WalletMachine<S> {
         }
     }
 
-    fn handle_outcome(&mut self, now: Duration, outcome: Outcome) -> Result<(), Obstacle> {
+    fn handle_outcome(&mut self, now: Duration, outcome: Outcome) -> Result<(), RetryReason> {
         let certificate = match outcome {
             Outcome::Final(certificate) | Outcome::Superseded(certificate) => certificate,
-            Outcome::Invalid => return Err(Obstacle::InvalidReply),
-            Outcome::Refused(refusal) => return Err(Obstacle::Refused(refusal)),
+            Outcome::Invalid => return Err(RetryReason::InvalidReply),
+            Outcome::Refused(refusal) => return Err(RetryReason::Refused(refusal)),
             Outcome::Pending(reason) => {
                 self.record_failed_submission(reason == PendingReason::OutcomeUnknown);
-                return Err(Obstacle::Pending(reason));
+                return Err(RetryReason::Pending(reason));
             }
-            Outcome::Overloaded => return Err(Obstacle::Overloaded),
+            Outcome::Overloaded => return Err(RetryReason::Overloaded),
         };
         self.handle_certificate(now, certificate)
     }
@@ -212,10 +212,10 @@ impl<S: Store> WalletMachine<S> {
         &mut self,
         now: Duration,
         certificate: Certificate,
-    ) -> Result<(), Obstacle> {
+    ) -> Result<(), RetryReason> {
         let is_for_slot = *certificate.transfer.get_slot() == self.get_next_slot();
         let id = certificate.verify(&self.network).ok().filter(|_| is_for_slot);
-        self.close_slot(now, id.ok_or(Obstacle::InvalidReply)?, certificate);
+        self.close_slot(now, id.ok_or(RetryReason::InvalidReply)?, certificate);
         Ok(())
     }
 
@@ -225,7 +225,7 @@ impl<S: Store> WalletMachine<S> {
         mut verified: VerifiedAccountState,
         state_query: &StateQuery,
         queue_ends: QueueEnds,
-    ) -> Result<(), Obstacle> {
+    ) -> Result<(), RetryReason> {
         self.activate_unused_store();
         let certificates = &mut verified.certificates;
         let certified_end = certificates.keys().last().map(|last| *last + 1).unwrap_or_default();
@@ -274,7 +274,7 @@ impl<S: Store> WalletMachine<S> {
         };
         if usable_count < quorum {
             self.needs_state_query = true;
-            return Err(Obstacle::TooFewReplies { reply_count: usable_count, quorum });
+            return Err(RetryReason::TooFewReplies { reply_count: usable_count, quorum });
         }
         let is_cancelling = self.is_checking_copies();
         self.record_open_slot(balances[0]);
@@ -290,7 +290,7 @@ impl<S: Store> WalletMachine<S> {
         }
         self.failure_count = 0;
         if !self.is_retrying_ballot() {
-            self.obstacle = None;
+            self.retry_reason = None;
         }
         if self.needs_proposal_search() {
             self.is_slot_unlocked = true;
@@ -355,7 +355,7 @@ impl<S: Store> WalletMachine<S> {
             self.state.record_foreign_outputs(transfer);
         }
         self.state.record_certificate(transfer_id, &certificate);
-        (self.search, self.failure_count, self.obstacle) = Default::default();
+        (self.search, self.failure_count, self.retry_reason) = Default::default();
         if self.state.get_received().is_empty() {
             self.delivery_time = now + DELIVERY_DELAY;
         }
@@ -487,16 +487,16 @@ impl<S: Store> WalletMachine<S> {
             received.retain(|_| received_results.next().is_none_or(Result::is_err));
         });
         match results.iter().find_map(|result| result.err()) {
-            Some(failure) => self.delay_delivery(now, Obstacle::Undelivered(failure)),
-            None => drop(self.obstacle.take_if(|last| {
-                matches!(last, Obstacle::Undelivered(_)) || self.failure_count == 0
+            Some(failure) => self.delay_delivery(now, RetryReason::Undelivered(failure)),
+            None => drop(self.retry_reason.take_if(|last| {
+                matches!(last, RetryReason::Undelivered(_)) || self.failure_count == 0
             })),
         }
     }
 
-    fn delay_delivery(&mut self, now: Duration, obstacle: Obstacle) {
+    fn delay_delivery(&mut self, now: Duration, retry_reason: RetryReason) {
         self.route_failure_count += 1;
-        self.obstacle = Some(obstacle);
+        self.retry_reason = Some(retry_reason);
         self.delivery_time = now + DELIVERY_DELAY;
     }
 }

@@ -13,7 +13,7 @@ use std::{
 use quorumpay_driver::PendingReason;
 use quorumpay_protocol::{Amount, Certificate, limits::MAX_OUTPUTS};
 
-use super::{Action, InFlight, Obstacle, RestoreState, WalletMachine};
+use super::{Action, InFlight, RestoreState, RetryReason, WalletMachine};
 use crate::{
     IdempotencyKey, MAX_FETCHED_CERTIFICATES, Payment, PaymentStatus, RequestError, Store,
     WalletError,
@@ -60,9 +60,9 @@ impl<S: Store> WalletMachine<S> {
         &mut self,
         now: Duration,
         result: Result<Vec<Certificate>, RequestError>,
-    ) -> Result<(), Obstacle> {
+    ) -> Result<(), RetryReason> {
         let start = self.state.header.next_sequence;
-        let result = result.map_err(Obstacle::Request).and_then(|certificates| {
+        let result = result.map_err(RetryReason::Request).and_then(|certificates| {
             let output_counts = certificates.iter().map(|each| each.transfer.count_outputs());
             if let Some(count) =
                 output_counts.max().and_then(|largest| MAX_OUTPUTS.checked_div(largest))
@@ -92,7 +92,7 @@ impl<S: Store> WalletMachine<S> {
             (self.is_following_devices() && !has_confirmed) || !self.state.get_queue().is_empty();
         let awaits_indexer = has_signed || (!is_restoring && can_wait);
         if self.search.failure_count < MAX_FAILED_LOOKUPS || (result.is_err() && awaits_indexer) {
-            return result.and(Err(Obstacle::Pending(PendingReason::OutcomeUnknown)));
+            return result.and(Err(RetryReason::Pending(PendingReason::OutcomeUnknown)));
         }
         match has_signed && !is_restoring {
             true => self.report_unknown_outcome(),
@@ -156,7 +156,7 @@ impl<S: Store> WalletMachine<S> {
         self.state.restrictions.blocked_count = self.state.get_queue().len();
         self.unblock_payments();
         self.refuse_provisional_repeats(|_| true);
-        (self.search, self.failure_count, self.obstacle) = Default::default();
+        (self.search, self.failure_count, self.retry_reason) = Default::default();
         self.needs_state_query = true;
     }
 

@@ -117,7 +117,7 @@ fn split_locks_end_each_payment_and_restore_until_a_certificate_appears() {
         run_with_route(&mut model, &mut machine, perform_action);
         let progress = machine.get_progress();
         assert_eq!((progress.restore, progress.proven_balance.0), (RestoreState::Needed, 0));
-        assert!(matches!(progress.obstacle, Some(Obstacle::AccountLocked(_))));
+        assert!(matches!(progress.obstacle, Some(RetryReason::AccountLocked(_))));
 
         // A faulty validator has voted for both transfers.
         let certificate = model.cluster.test.certify_transfer(&transfers[0]);

@@ -134,14 +134,14 @@ fn repeated_or_stale_replies_prove_nothing() {
     machine.handle_result(now, ActionResult::QueryState(copies.collect()));
     assert_eq!(
         machine.get_progress().obstacle,
-        Some(Obstacle::TooFewReplies { reply_count: 1, quorum: 5 })
+        Some(RetryReason::TooFewReplies { reply_count: 1, quorum: 5 })
     );
 
     let (now, _) = poll_state_query(&mut machine);
     machine.handle_result(now, ActionResult::QueryState(first_replies));
     assert_eq!(
         machine.get_progress().obstacle,
-        Some(Obstacle::TooFewReplies { reply_count: 0, quorum: 5 })
+        Some(RetryReason::TooFewReplies { reply_count: 0, quorum: 5 })
     );
 }
 
@@ -183,7 +183,7 @@ fn gateway_cannot_end_a_transfer_without_its_certificate() {
 
     for outcome in [Outcome::Invalid, Outcome::Final(forged), Outcome::Superseded(other_slot)] {
         machine.handle_result(model.now, ActionResult::Submit(outcome));
-        assert_eq!(machine.get_progress().obstacle, Some(Obstacle::InvalidReply));
+        assert_eq!(machine.get_progress().obstacle, Some(RetryReason::InvalidReply));
         assert!(model.run_actions(&mut machine, 1).unwrap().is_empty());
         assert_eq!(machine.poll(model.now).unwrap().action.as_ref(), Some(&submission));
     }

@@ -141,7 +141,7 @@ fn repeat_that_release_0_3_has_signed_is_sent_only_after_confirmation() {
     let mut machine = model.open_machine(store.clone()).unwrap();
     model.run_machine(&mut machine);
     assert_eq!(model.get_paid_memos(), ["a", OpeningFee::MEMO]);
-    assert_eq!(machine.get_progress().obstacle, Some(Obstacle::Unconfirmed(expected)));
+    assert_eq!(machine.get_progress().obstacle, Some(RetryReason::Unconfirmed(expected)));
 
     machine.confirm_repeats([payments[1].key.clone()]);
     machine.commit_changes().unwrap();

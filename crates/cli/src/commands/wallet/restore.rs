@@ -8,7 +8,7 @@ use std::{
 
 use quorumpay_protocol::{Address, Network};
 use quorumpay_wallet::{
-    KeyFile, KeyOrigin, Obstacle, RestorePolicy, Wallet, WalletDirectory, WalletError,
+    KeyFile, KeyOrigin, RestorePolicy, RetryReason, Wallet, WalletDirectory, WalletError,
 };
 use serde_json::json;
 
@@ -82,7 +82,7 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
         let restore = async |policy| loop {
             let result = session.wait_for(wallet, wallet.restore_sequence(policy)).await;
             match wallet.get_progress()?.obstacle {
-                Some(cause @ Obstacle::MissingCertificate { .. })
+                Some(cause @ RetryReason::MissingCertificate { .. })
                     if result.is_err() && arguments.accept_missing_history =>
                 {
                     import_history().await?;

@@ -8,7 +8,7 @@ use quorumpay_client::{
 };
 use quorumpay_protocol::{AccountState, Network};
 use quorumpay_wallet::{
-    FileStore, Obstacle, RestoreState, RouteRotation, Wallet, WalletDirectory, WalletMachine,
+    FileStore, RestoreState, RetryReason, RouteRotation, Wallet, WalletDirectory, WalletMachine,
     complete_copy_check, fetch_gateway_time, fetch_network_time,
 };
 use tokio::runtime::Runtime;
@@ -162,7 +162,7 @@ impl Session {
     async fn estimate_transit_time(&self, wallet: &Wallet) -> Option<Duration> {
         let obstacle = wallet.get_progress().ok()?.obstacle;
         if self.client.get_config().route != Route::Direct
-            || !matches!(obstacle, None | Some(Obstacle::Pending(PendingReason::NoQuorum)))
+            || !matches!(obstacle, None | Some(RetryReason::Pending(PendingReason::NoQuorum)))
         {
             return None;
         }

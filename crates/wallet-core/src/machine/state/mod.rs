@@ -6,7 +6,8 @@
 
 mod failures;
 mod key_tags;
-mod upgrade;
+mod migrations;
+mod unconfirmed_keys;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque, btree_map::Entry},
@@ -16,11 +17,11 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use failures::Failures;
+pub use migrations::{StoreContents, StoreUpgrade, import_store};
 use quorumpay_protocol::{
     Address, Amount, Certificate, CertificateFile, NetworkId, Output, Sequence, SignedTransfer,
     SlotOperation, Transfer, TransferId, codec,
 };
-pub use upgrade::{StoreContents, StoreUpgrade, import_store};
 
 use super::{devices::Device, key_tag::KeyTag};
 use crate::{

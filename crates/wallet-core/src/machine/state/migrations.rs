@@ -1,4 +1,5 @@
-//! Converts the stores of earlier releases.
+//! Converts the stores of earlier releases. [`State::load`] runs [`StoreUpgrade`] and then
+//! [`State::finish_payment_taken_for_fee`]. The SDKs pass a store of their old layout to [`import_store`].
 
 use std::{collections::BTreeSet, ops::Range};
 
@@ -11,7 +12,7 @@ use super::{
     Device, FORMAT_VERSION, Header, KeyOrigin, StagedValues, State, StoreKey, StoredStatus,
     initialize_store,
 };
-use crate::{IdempotencyKey, Payment, Store, WalletError, WriteBatch};
+use crate::{Payment, Store, WalletError, WriteBatch};
 
 /// The payments that a store fetches at once.
 const BATCH_LENGTH: u64 = 4096;
@@ -146,31 +147,6 @@ impl<S: Store> State<S> {
         }
         let unsigned = contents.queue.iter().skip(pending.map_or(0, |each| each.count_outputs()));
         self.set_unconfirmed_keys(unsigned.map(|payment| payment.key.clone()).collect());
-    }
-
-    pub fn get_unconfirmed_keys(&self) -> &BTreeSet<IdempotencyKey> {
-        self.unconfirmed_keys.as_ref().unwrap_or(const { &BTreeSet::new() })
-    }
-
-    pub fn retain_unconfirmed_keys(&mut self, is_retained: impl Fn(&IdempotencyKey) -> bool) {
-        let keys = self.get_unconfirmed_keys();
-        if !keys.iter().all(&is_retained) {
-            self.set_unconfirmed_keys(
-                keys.iter().filter(|key| is_retained(key)).cloned().collect(),
-            );
-        }
-    }
-
-    pub(super) fn remove_finished_unconfirmed_keys(&mut self) {
-        if !self.get_unconfirmed_keys().is_empty() {
-            let queued = BTreeSet::from_iter(self.queue.iter().map(|payment| payment.key.clone()));
-            self.retain_unconfirmed_keys(|key| queued.contains(key));
-        }
-    }
-
-    fn set_unconfirmed_keys(&mut self, keys: BTreeSet<IdempotencyKey>) {
-        self.staged.write(StoreKey::UnconfirmedKeys, &keys);
-        self.unconfirmed_keys = Some(keys);
     }
 
     /// Release 0.3.0 took a transfer's last payment for the opening fee if it had that memo, and left it
