@@ -28,3 +28,10 @@ each connection, and every batched read carried one false address.
 - The sentinels cannot all be rewritten to the new requests: a reply to the nonce prefix needs the old context, and one to the last address omits a state.
 
 An empty `ApplyCompact` still ends a relay's initial catch-up. Only a validator's own relay sends it.
+
+## Evidence
+
+Four validators with relays, two gateways, an indexer and an exporter of 0.4.0 ran as processes on four cores, and were upgraded one at a time in the
+order of the runbook. Four CLI wallets paid continuously, and were upgraded last: one through gateways, one directly, and two numbered devices of one
+account. All 923 payments succeeded, 373 of them by the devices, and the slowest took 1.0 s. The payee's balance, the indexer and the export had each once,
+and the audit passed. A first run stopped at `exporter init --adopt`, because that exporter had not written a segment yet.
