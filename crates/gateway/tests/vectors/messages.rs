@@ -24,8 +24,9 @@ use quorumpay_protocol::{
         ProposalTerms, SignedProposal,
     },
     recovery::{
-        ArchiveCursor, Attestation, Challenge, Phase, RecoveryInput, RecoveryTask, ReportPage,
-        ReportStep,
+        ArchiveCursor, Attestation, Challenge, EntryCursor, EntryPage, EntryQuery, LockVote, Phase,
+        RecoveryInput, RecoveryTask, ReportEntry, ReportPage, ReportStep, SlotEntry,
+        TransferEntries,
     },
 };
 use serde_json::{Value, json};
@@ -35,6 +36,8 @@ use crate::{check_file, create_network, encode_hex};
 const ID: u64 = 7;
 const SIGNER: ValidatorIndex = ValidatorIndex(2);
 const CHALLENGE: Challenge = Challenge { subject: SIGNER, nonce: [3; 16] };
+const ENTRY_QUERY: EntryQuery =
+    EntryQuery { start: EntryCursor::from_account(1), includes_transfers: true };
 const QUERY: SlotProof = SlotProof::Query(AccountQuery { expires_at: 8, signature: [9; 64] });
 const DELEGATION: DelegationBody = DelegationBody { public_key: [6; 32], expires_at: 8 };
 const HEARTBEAT: Heartbeat = Heartbeat {
@@ -143,7 +146,26 @@ fn list_requests(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Requ
         Request::Propose(build_proposal(signed)),
         Request::ReadRecipients(ReadRequest { nonce: [3; 16], addresses: vec![slot.sender] }),
         Request::GetPadding { size_kib: 8 },
+        Request::ReportEntries { challenge: CHALLENGE, announcements: vec![], query: ENTRY_QUERY },
     ]
+}
+
+fn build_entry_page(signed: &SignedTransfer) -> EntryPage {
+    let entries = TransferEntries {
+        slot: *signed.transfer.get_slot(),
+        transfer_id: TransferId([5; 32]),
+        transfer: Some(signed.clone()),
+        entries: vec![SlotEntry::LockVote(wrap_statement(LockVote {
+            incarnation: Incarnation(1),
+        }))],
+    };
+    EntryPage {
+        query: ENTRY_QUERY,
+        next: Some(EntryCursor::from_account(2)),
+        view: [(SIGNER, Incarnation(1))].into_iter().collect(),
+        archive_end: ArchivePosition(3),
+        entries: vec![ReportEntry::Slot(entries)],
+    }
 }
 
 fn build_proposal(SignedTransfer { transfer, .. }: &SignedTransfer) -> Box<SignedProposal> {
@@ -294,6 +316,7 @@ fn list_responses(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Res
         Response::Acceptor(build_acceptor_report(signed)),
         Response::Recipients(build_recipients_reply()),
         Response::Padding(vec![0; 2]),
+        Response::ReportEntries(wrap_statement(build_entry_page(signed)).into()),
     ];
     rejections.map(Response::Rejected).into_iter().chain(others).collect()
 }
