@@ -180,10 +180,12 @@ impl Transfer {
         }
     }
 
-    /// Returns the number of credits. Only a payment is certain to have one.
+    /// Returns the number of credits, by which most budgets of memory and work charge a transfer.
     #[inline]
     pub fn count_outputs(&self) -> usize {
-        self.iter_credits().len()
+        match self.get_operation() {
+            SlotOperation::Payment(body) => body.get_outputs().len(),
+        }
     }
 
     /// Iterates over the address of each credit.

@@ -148,12 +148,6 @@ impl Transfer {
         body.get_outputs()
     }
 
-    #[inline]
-    pub fn get_randomness(&self) -> Randomness {
-        let SlotOperation::Payment(body) = &self.operation;
-        body.get_randomness()
-    }
-
     /// Iterates over the sender and then each recipient.
     pub fn iter_addresses(&self) -> impl Iterator<Item = &Address> {
         std::iter::once(&self.slot.sender).chain(self.iter_recipients())
