@@ -32,5 +32,6 @@ mod validator;
 mod versions;
 mod wallet;
 mod wallet_backend;
+mod wallet_clients;
 mod withheld_outputs;
 mod workloads;

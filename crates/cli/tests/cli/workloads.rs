@@ -27,7 +27,12 @@ const EQUIVOCATION: &str =
     "{ name = 'equivocation', kind = 'equivocation', rate = 50, senders = { first = 9_000 } },";
 
 /// Runs a workload, checks its history, and returns its report.
-fn run_workload(validator_count: usize, duration_s: u32, traffic: &[&str], faults: &str) -> Value {
+pub fn run_workload(
+    validator_count: usize,
+    duration_s: u32,
+    traffic: &[&str],
+    faults: &str,
+) -> Value {
     let shell = Shell::new();
     let workload = format!(
         "name = 'test'\nseed = 1\nvalidators = {validator_count}\naccounts = 10_000\nwarmup_s = 1\n\
@@ -42,7 +47,7 @@ fn run_workload(validator_count: usize, duration_s: u32, traffic: &[&str], fault
 }
 
 #[track_caller]
-fn assert_all_completed(report: &Value, name: &str) {
+pub fn assert_all_completed(report: &Value, name: &str) {
     let source = &report["sources"][name];
     assert!(source["offered"].as_u64() > Some(0), "{name}: {source}");
     assert_eq!(source["completed"], source["offered"], "{name}: {source}");

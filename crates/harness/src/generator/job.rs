@@ -43,6 +43,19 @@ pub struct Payment {
     pub notify_spendable: bool,
 }
 
+impl Job {
+    /// Returns a job without an attempt.
+    pub fn new(arrival: Arrival, task: Task, start_time: Option<Duration>) -> Self {
+        Self {
+            arrival,
+            task,
+            start_time,
+            attempt_count: 0,
+            expiry_result: ArrivalResult::Unfinished,
+        }
+    }
+}
+
 impl Task {
     pub fn get_transfer(&self) -> Option<&SignedTransfer> {
         match self {

@@ -21,6 +21,7 @@ mod sender_states;
 mod threads;
 mod timer;
 mod votes;
+mod wallets;
 mod worker;
 mod zipf;
 
@@ -47,6 +48,7 @@ use self::{
     equivocation::{AttackedSlot, Equivocator},
     replay::ReplayWindow,
     threads::choose_thread_count,
+    wallets::WalletLimits,
     worker::Worker,
 };
 use crate::{
@@ -118,13 +120,14 @@ fn choose_round_time(last_time: Duration, due_times: [Option<Duration>; 2]) -> D
 }
 
 /// Generates the traffic of `plan`, and blocks until every slot that it signed for is resolved or deferred.
-pub fn generate_load(plan: &Plan) -> Result<Measurements> {
+pub fn generate_load(plan: &Arc<Plan>) -> Result<Measurements> {
     let replay_window = &ReplayWindow::new(plan);
+    let wallet_limits = &WalletLimits::new(plan)?;
     thread::scope(|scope| {
         let mut threads = Vec::new();
         for index in 0..plan.owners.get_worker_count() {
             threads.push(spawn_thread(scope, "load", async move || {
-                Worker::new(plan, index, replay_window)?.run().await
+                Worker::new(plan, index, replay_window, wallet_limits)?.run().await
             })?);
         }
         let sources = plan.workload.traffic.iter().enumerate();

@@ -2,10 +2,8 @@
 
 use std::{cmp::Reverse, collections::BinaryHeap, time::Duration};
 
-use quorumpay_sansio::Backoff;
+use quorumpay_wallet::benchmark::RETRY_BACKOFF;
 
-/// The wallet's delays between two submissions of one transfer.
-const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(2));
 /// The unused budget that may be spent at once.
 const MAX_RETRY_BURST: Duration = Duration::from_millis(50);
 

@@ -137,6 +137,12 @@ impl SenderStates {
         self.get_initial_state(sender).0 + self.certified_credits[sender as usize].load(Relaxed)
     }
 
+    /// Returns a lower bound of a sender's balance after all transfers that [`Self::try_debit`] has recorded.
+    pub fn get_remaining_funds(&self, sender: u32) -> Amount {
+        let debit = self.get_activity(sender).signed_debit.load(Relaxed);
+        Amount(self.get_certified_funds(sender) - debit)
+    }
+
     /// Returns the range of states that an honest validator can report for `sender` now.
     pub fn get_read_bounds(&self, sender: u32, min_sequence: Sequence) -> ReadBounds {
         let (activity, (balance, sequence)) =

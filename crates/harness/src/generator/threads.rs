@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use super::Partition;
 use crate::{
     accounts::Accounts,
-    workload::{Interface, Traffic, TrafficKind, Workload},
+    workload::{ClientKind, Interface, Traffic, TrafficKind, Workload},
 };
 
 /// Transfers per second of one thread. At 14 us each they take a third of a core. Each thread
@@ -25,6 +25,10 @@ const REPLAY_COST: f64 = 8.0;
 const EQUIVOCATION_COST: f64 = 20.0;
 /// A direct payment takes two requests to each validator.
 const DIRECT_COST: f64 = 100.0;
+/// A wallet's state query takes a TLS handshake with each validator, and a signature of each to verify.
+const WALLET_PAYMENT_COST: f64 = 200.0;
+/// A signed read has a quorum of signatures to verify.
+const SIGNED_READ_COST: f64 = 20.0;
 
 /// Returns the number of threads that generate `sources` in `shard`, at most one for each core.
 pub fn choose_thread_count<'a>(
@@ -33,10 +37,12 @@ pub fn choose_thread_count<'a>(
 ) -> u32 {
     let get_cost = |traffic: &Traffic| match traffic.kind {
         TrafficKind::Equivocation { .. } => EQUIVOCATION_COST,
+        TrafficKind::Payment if traffic.client != ClientKind::Raw => WALLET_PAYMENT_COST,
         _ if traffic.interface == Interface::Http => HTTP_COST,
         _ if traffic.interface == Interface::Direct => DIRECT_COST,
         TrafficKind::Abandoned { .. } => DIRECT_COST,
         TrafficKind::Replay { .. } => REPLAY_COST,
+        TrafficKind::BalanceRead if traffic.client != ClientKind::Raw => SIGNED_READ_COST,
         TrafficKind::BalanceRead => READ_COST,
         _ => 1.0,
     };

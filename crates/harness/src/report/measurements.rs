@@ -1,6 +1,9 @@
 //! What generator threads measure. Measurements add up, so threads and shards merge alike.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use quorumpay_monitor::expectation::LedgerSummary;
 use serde::{Deserialize, Serialize};
@@ -49,8 +52,39 @@ pub struct SourceMeasurements {
     pub spendable: Latency,
     /// From sending a first attempt until the reply that shed it.
     pub overload_refusal: Latency,
+    /// What the wallets of the measured arrivals have sent.
+    pub requests: RequestCounts,
     /// By scheduled arrival time.
     pub seconds: Vec<SecondMeasurements>,
+}
+
+/// One step of a wallet. Each is answered by a quorum of validators.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RequestKind {
+    QueryState,
+    ReadRecipients,
+    /// The first phase of an agreement.
+    Promise,
+    /// Its second phase.
+    Accept,
+    Submit,
+    Deliver,
+    FetchCertificates,
+    ReadSigned,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestCounts(pub BTreeMap<RequestKind, u64>);
+
+impl RequestCounts {
+    pub fn add_count(&mut self, kind: RequestKind, count: u64) {
+        *self.0.entry(kind).or_default() += count;
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        other.0.iter().for_each(|(kind, count)| self.add_count(*kind, *count));
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -170,6 +204,7 @@ impl SourceMeasurements {
         self.latency.merge(&other.latency);
         self.spendable.merge(&other.spendable);
         self.overload_refusal.merge(&other.overload_refusal);
+        self.requests.merge(&other.requests);
         self.timely_counts.iter_mut().zip(other.timely_counts).for_each(|(sum, term)| *sum += term);
         self.seconds.iter_mut().zip(&other.seconds).for_each(|(sum, term)| sum.merge(term));
     }

@@ -14,7 +14,7 @@ use indexmap::IndexMap;
 pub use latency::{Latency, Quantiles};
 pub use measurements::{
     ConnectionCounts, EquivocationCounts, LATENCY_LIMITS, LockCheckCounts, Measurements,
-    SecondMeasurements, SourceMeasurements,
+    RequestCounts, RequestKind, SecondMeasurements, SourceMeasurements,
 };
 use quorumpay_protocol::NetworkId;
 use serde::{Deserialize, Serialize};
@@ -101,6 +101,9 @@ pub struct SourceReport {
     pub share_within_5_s: Option<f64>,
     pub spendable_ms: Option<Quantiles>,
     pub overload_refusal_ms: Option<Quantiles>,
+    /// Empty for a raw client.
+    #[serde(default)]
+    pub requests: RequestCounts,
     /// The ten consecutive seconds with the highest p99, or the whole of a shorter run.
     pub worst_10_s: Option<Interval>,
     pub timeline: Vec<Interval>,
@@ -247,6 +250,7 @@ impl From<&SourceMeasurements> for SourceReport {
             share_within_5_s,
             spendable_ms: source.spendable.get_quantiles(),
             overload_refusal_ms: source.overload_refusal.get_quantiles(),
+            requests: source.requests.clone(),
             worst_10_s: list_intervals(WORST_INTERVAL_SECONDS)
                 .max_by(|left, right| get_p99(left).total_cmp(&get_p99(right))),
             timeline: list_intervals(1).collect(),

@@ -16,7 +16,7 @@ use quorumpay_protocol::limits::{MAX_VALIDATORS, MIN_VALIDATORS};
 use quorumpay_service::{ConfigError, TomlError, load_toml, parse_toml};
 pub use rate::Rate;
 use serde::Deserialize;
-pub use traffic::{Interface, Recipients, Selector, Traffic, TrafficKind};
+pub use traffic::{ClientKind, Interface, Recipients, Selector, Traffic, TrafficKind};
 
 /// Faults continue and results count for this long after the last arrival.
 pub const DRAIN: Duration = Duration::from_secs(5);

@@ -28,6 +28,7 @@ fn omitted_keys_have_the_documented_defaults() {
     assert_eq!(traffic.recipients, Recipients::Genesis(traffic.senders));
     assert_eq!(traffic.amount, 10_000..=100_000_000);
     assert_eq!(traffic.interface, Interface::Stream);
+    assert_eq!((traffic.client, traffic.reopen_ratio), (ClientKind::Raw, 0.5));
 }
 
 #[test]
@@ -67,6 +68,15 @@ fn errors_name_the_key() {
         (traffic("kind = 'replay'\nmiss_ratio = 2"), "`traffic[0].miss_ratio` is 2"),
         (traffic("kind = 'sequence_gap'\noutputs = 4097"), "`traffic[0].outputs` is 4097"),
         (payment("miss_ratio = 0"), "`traffic[0].miss_ratio` does not apply"),
+        (payment("client = 'phone'"), "unknown variant `phone`"),
+        (traffic("kind = 'replay'\nclient = 'raw'"), "`traffic[0].client` does not apply"),
+        (payment("client = 'sdk'\ninterface = 'http'"), "`traffic[0].interface` is \"http\""),
+        (payment("client = 'wallet'\nreopen_ratio = 2"), "`traffic[0].reopen_ratio` is 2"),
+        (payment("reopen_ratio = 0"), "`traffic[0].reopen_ratio` needs `client`"),
+        (
+            traffic("kind = 'balance_read'\nclient = 'sdk'\nreopen_ratio = 0"),
+            "`traffic[0].reopen_ratio` does not apply",
+        ),
         (fault("kind = 'throttle'\ncount = 1\ncores = 0"), "`faults[0].cores` is 0"),
         (fault("kind = 'kill'"), "`faults[0].count`"),
         (fault("kind = 'kill'\nindexes = [1, 40]"), "`faults[0].indexes[1]`"),

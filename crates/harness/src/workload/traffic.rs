@@ -28,6 +28,10 @@ pub struct Traffic {
     pub interface: Interface,
     /// Connections over all shards, or `None` for as few as possible.
     pub connections: Option<usize>,
+    /// Only a `payment` or `balance_read` source without [`Interface::Http`] has another than the default.
+    pub client: ClientKind,
+    /// The share of the payments whose wallet has just been opened.
+    pub reopen_ratio: f64,
 }
 
 /// What one arrival is.
@@ -87,6 +91,19 @@ pub enum Interface {
     Direct,
 }
 
+/// Which requests an arrival causes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ClientKind {
+    /// One submission, or one unsigned read.
+    #[default]
+    Raw,
+    /// Those of a wallet with default options, from the generator's state.
+    Wallet,
+    /// Those of a real wallet.
+    Sdk,
+}
+
 /// A distribution over the genesis accounts `first..first + count`, of which there is at least one.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Selector {
@@ -125,6 +142,8 @@ pub(super) struct TrafficTable {
     #[serde(default)]
     interface: Interface,
     connections: Option<usize>,
+    client: Option<ClientKind>,
+    reopen_ratio: Option<f64>,
     outputs: Option<u32>,
     hops: Option<u32>,
     deliver_to: Option<usize>,
@@ -177,6 +196,7 @@ impl TrafficTable {
             return Err(key_path.build_error("name", format!("repeats {:?}", self.name)));
         }
         let kind = self.take_kind(key_path, workload.validator_count)?;
+        let (client, reopen_ratio) = self.validate_client(key_path, &kind)?;
         let Recipients::Genesis(senders) = self.senders.validate(key_path, "senders", workload)?
         else {
             return Err(
@@ -198,7 +218,34 @@ impl TrafficTable {
             memo_bytes: key_path.check_range("memo_bytes", self.memo_bytes, 0, MAX_MEMO_BYTES)?,
             interface: self.interface,
             connections: self.connections.map(check_connections).transpose()?,
+            client,
+            reopen_ratio,
         })
+    }
+
+    /// Returns `client` and `reopen_ratio`.
+    fn validate_client(
+        &self,
+        key_path: &KeyPath,
+        kind: &TrafficKind,
+    ) -> Result<(ClientKind, f64), WorkloadError> {
+        let (client, is_payment) = (self.client.unwrap_or_default(), *kind == TrafficKind::Payment);
+        key_path.reject_unused(&[
+            ("client", self.client.is_some() && !is_payment && *kind != TrafficKind::BalanceRead),
+            ("reopen_ratio", self.reopen_ratio.is_some() && !is_payment),
+        ])?;
+        if client == ClientKind::Raw && self.reopen_ratio.is_some() {
+            return Err(
+                key_path.build_error("reopen_ratio", "needs `client` \"wallet\" or \"sdk\"")
+            );
+        }
+        if client != ClientKind::Raw && self.interface == Interface::Http {
+            return Err(
+                key_path.build_error("interface", "is \"http\", which needs `client` \"raw\"")
+            );
+        }
+        let reopen_ratio = self.reopen_ratio.unwrap_or(0.5);
+        Ok((client, key_path.check_range("reopen_ratio", reopen_ratio, 0.0, 1.0)?))
     }
 
     fn take_kind(

@@ -19,7 +19,7 @@ use crate::{
         schedule::Arrival,
     },
     history::Event,
-    workload::{Interface, Recipients, TrafficKind},
+    workload::{ClientKind, Interface, Recipients, TrafficKind},
 };
 
 /// Payments per second of one source, at its peak, whose time until spendable is measured.
@@ -30,15 +30,32 @@ const HTTP_SPENDABLE_SAMPLE_RATE: f64 = 10.0;
 impl Worker<'_> {
     pub(super) fn handle_arrival(&mut self, arrival: Arrival, now: Duration) {
         self.recorder.record_arrival(&arrival, now);
-        if self.jobs.len() + self.waiting_count >= MAX_BACKLOG || now > self.plan.get_drain_end() {
+        let backlog = self.jobs.len() + self.waiting_count + self.wallets.get_task_count();
+        if backlog >= MAX_BACKLOG || now > self.plan.get_drain_end() {
             return self.record_unsent(&arrival, now);
         }
         self.recorder.record_initial_state(arrival.sender);
-        if self.plan.workload.traffic[arrival.source].kind != TrafficKind::BalanceRead {
+        let traffic = &self.plan.workload.traffic[arrival.source];
+        if traffic.kind != TrafficKind::BalanceRead {
             return self.queue_payment(arrival, now);
         }
         let Slot { sender, sequence } = self.plan.sender_states.get_next_slot(arrival.sender);
-        self.start_job(arrival, Task::Read { address: sender, min_sequence: sequence }, now);
+        if traffic.client == ClientKind::Raw {
+            return self.start_job(
+                arrival,
+                Task::Read { address: sender, min_sequence: sequence },
+                now,
+            );
+        }
+        self.deliver_withheld_certificate(&sender);
+        self.wallets.start_read(arrival, sender, sequence);
+    }
+
+    /// A wallet's requests need the sender's previous transfer at a quorum.
+    fn deliver_withheld_certificate(&mut self, sender: &Address) {
+        if let Some(abandoned_generator) = &mut self.abandoned_generator {
+            abandoned_generator.deliver_withheld_certificate(sender);
+        }
     }
 
     /// Records an arrival that is never sent as unfinished, in the sample of spendable times too.
@@ -53,6 +70,7 @@ impl Worker<'_> {
     fn draw_spendable_sample(&mut self, arrival: &Arrival) -> bool {
         let traffic = &self.plan.workload.traffic[arrival.source];
         traffic.kind == TrafficKind::Payment
+            && traffic.client != ClientKind::Sdk
             && self.random.random::<f64>() * traffic.rate.get_peak()
                 < get_sample_rate(traffic.interface)
     }
@@ -135,28 +153,34 @@ impl Worker<'_> {
             return false;
         }
         let transfer = build_transfer(slot, outputs, &mut self.random);
-        for (account, output) in recipients.iter().zip(transfer.get_outputs()) {
+        for (account, output) in recipients.iter().zip(transfer.iter_credits()) {
             self.plan.sender_states.add_signed_credit(*account, output.amount);
         }
-        let payment = Payment {
+        let payment = Box::new(Payment {
             signed: SignedTransfer { transfer, signature: [0; 64] },
             sender: Some(arrival.sender),
             recipients,
             remaining_count: count - output_count,
             recipient_key,
             notify_spendable: self.draw_spendable_sample(&arrival),
-        };
-        self.unsigned.push((
-            self.plan.accounts.derive_seed(arrival.sender),
-            arrival,
-            Box::new(payment),
-        ));
+        });
+        if traffic.client == ClientKind::Raw {
+            self.queue_submission(arrival, payment);
+        } else {
+            self.deliver_withheld_certificate(&slot.sender);
+            self.wallets.start_payment(arrival, payment);
+        }
         true
+    }
+
+    /// Adds a transfer of `arrival`'s sender to the next batch of [`Self::submit_payments`].
+    pub(super) fn queue_submission(&mut self, arrival: Arrival, payment: Box<Payment>) {
+        self.unsigned.push((self.plan.accounts.derive_seed(arrival.sender), arrival, payment));
     }
 
     /// Spends all that `previous`, a final hop of a chain, paid to the account of `key`.
     pub(super) fn start_hop(&mut self, arrival: Arrival, previous: &Payment, key: &SigningKey) {
-        let mut outputs = Outputs::from(&previous.signed.transfer.get_outputs()[..1]);
+        let mut outputs = Outputs::from(&previous.signed.transfer.split_opening_fee().0[..1]);
         let recipient_key = Some(self.redirect_to_new_account(&mut outputs));
         let slot = Slot { sender: Address::from(key), sequence: Sequence::ZERO };
         if let Some(fee) = self.plan.network.get_opening_fee().build_output(&slot.sender, 1) {

@@ -9,7 +9,7 @@
 mod arrivals;
 mod replies;
 
-use std::{collections::VecDeque, ops::Range, time::Duration};
+use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use foldhash::HashMap;
@@ -23,11 +23,12 @@ use super::{
     connections::Connections,
     job::{Job, Payment, Task},
     outputs::OutputSampler,
-    recorder::{ArrivalResult, Recorder},
+    recorder::Recorder,
     replay::{ReplayWindow, SettledTransfer},
     retries::RetryQueue,
     schedule::{Arrival, Random, Schedule, create_random},
     timer::Timer,
+    wallets::{WalletLimits, Wallets},
 };
 use crate::{disposable_key::Seed, report::Measurements, workload::TrafficKind};
 
@@ -53,6 +54,7 @@ pub struct Worker<'a> {
     sources: Vec<Source<'a>>,
     recorder: Recorder<'a>,
     connections: Connections,
+    wallets: Wallets,
     /// The tags of the jobs that a gateway has shed, and that their client resends.
     shed_tags: mpsc::UnboundedReceiver<u64>,
     abandoned_generator: Option<AbandonedTransferGenerator>,
@@ -73,7 +75,12 @@ pub struct Worker<'a> {
 }
 
 impl<'a> Worker<'a> {
-    pub fn new(plan: &'a Plan, index: u32, replay_window: &'a ReplayWindow) -> Result<Self> {
+    pub fn new(
+        plan: &'a Arc<Plan>,
+        index: u32,
+        replay_window: &'a ReplayWindow,
+        wallet_limits: &WalletLimits,
+    ) -> Result<Self> {
         let traffic = &plan.workload.traffic;
         let partition = plan.shard.split(index, plan.owners.get_worker_count());
         let is_owned = move |sender| plan.owners.is_owner(index, sender);
@@ -94,6 +101,9 @@ impl<'a> Worker<'a> {
             };
             sources.push(Source { outputs: OutputSampler::new(each, &plan.accounts), pool });
         }
+        let wallets = Wallets::connect(plan, wallet_limits, |source| {
+            sources[source].pool.clone().map(|index| connections.get_home_gateway(index)).collect()
+        });
         let scheduled = traffic.iter().enumerate().filter(|(_, each)| each.kind.is_honest());
         let scheduled = scheduled.map(|(index, each)| (index, each.senders.first));
         let abandons =
@@ -106,6 +116,7 @@ impl<'a> Worker<'a> {
             sources,
             recorder: Recorder::new(plan),
             connections,
+            wallets,
             shed_tags,
             abandoned_generator: abandons
                 .then(|| AbandonedTransferGenerator::connect(plan.network.clone())),
@@ -132,6 +143,7 @@ impl<'a> Worker<'a> {
                 Some(tag) = self.shed_tags.recv() => self.handle_overload(tag),
                 completions = self.connections.receive() => self.handle_completions(completions),
                 certified = receive_abandoned(&mut self.abandoned_generator) => self.handle_abandoned(certified),
+                results = self.wallets.receive_results() => self.handle_wallet_results(results?)?,
                 result = timer.sleep_until(self.plan.start + deadline) => result?,
             }
             while let Ok(tag) = self.shed_tags.try_recv() {
@@ -173,7 +185,9 @@ impl<'a> Worker<'a> {
         let is_stalled = now > drain_end.max(self.last_certificate_time) + SETTLEMENT_TIMEOUT;
         let is_settled = now > drain_end && (self.open_payment_count == 0 || is_stalled);
         let is_idle = now >= self.plan.get_arrivals_end() && self.jobs.is_empty();
-        (is_idle || is_settled) && self.schedule.get_next_time().is_none()
+        (is_idle || is_settled)
+            && self.wallets.get_task_count() == 0
+            && self.schedule.get_next_time().is_none()
     }
 
     fn finish(mut self) -> Result<Measurements> {
@@ -191,6 +205,7 @@ impl<'a> Worker<'a> {
                 self.open_payment_count
             ));
         }
+        self.wallets.record_statistics(&mut self.recorder.measurements);
         self.recorder.finish()
     }
 
@@ -205,17 +220,14 @@ impl<'a> Worker<'a> {
     }
 
     fn start_job(&mut self, arrival: Arrival, task: Task, now: Duration) {
-        let tag = self.next_tag;
-        self.next_tag += 1;
-        let job = Job {
-            arrival,
-            task,
-            start_time: Some(now),
-            attempt_count: 0,
-            expiry_result: ArrivalResult::Unfinished,
-        };
-        self.jobs.insert(tag, job);
+        let tag = self.allocate_tag();
+        self.jobs.insert(tag, Job::new(arrival, task, Some(now)));
         self.send_job(tag, now);
+    }
+
+    fn allocate_tag(&mut self) -> u64 {
+        self.next_tag += 1;
+        self.next_tag - 1
     }
 
     /// Sends the request of a job, unless the job has ended.
@@ -239,6 +251,7 @@ impl<'a> Worker<'a> {
             abandoned_generator.cancel_request(tag);
         }
         if let Some(operation) = job.task.to_operation() {
+            self.wallets.count_submission(&arrival);
             self.connections.queue_operation(self.select_connection(&arrival), tag, operation);
         }
     }

@@ -2,7 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use quorumpay_client::{Completion, Failure, Outcome, Reply};
+use anyhow::Result;
+use quorumpay_client::{CertifiedTransfer, Completion, Failure, Outcome, Reply};
 use quorumpay_protocol::HashedRecord;
 
 use super::Worker;
@@ -11,9 +12,10 @@ use crate::{
         job::{Job, Task},
         recorder::ArrivalResult,
         replay::SettledTransfer,
+        wallets::WalletResult,
     },
     history::Event,
-    workload::TrafficKind,
+    workload::{ClientKind, TrafficKind},
 };
 
 impl Worker<'_> {
@@ -70,6 +72,45 @@ impl Worker<'_> {
         }
     }
 
+    pub(super) fn handle_wallet_results(
+        &mut self,
+        results: Vec<(Job, WalletResult)>,
+    ) -> Result<()> {
+        let now = self.plan.get_time();
+        for (job, result) in results {
+            let (tag, arrival) = (self.allocate_tag(), job.arrival);
+            match result {
+                WalletResult::Read(state) => {
+                    self.handle_reply(tag, job, Reply::Account(state), now)
+                }
+                WalletResult::Proposed => {
+                    let Task::Payment(payment) = job.task else { continue };
+                    self.queue_submission(arrival, payment);
+                }
+                WalletResult::Final(certificate, delivery) => {
+                    if let Some(history) = self.recorder.get_history() {
+                        let certified =
+                            CertifiedTransfer::verify(&self.plan.network, &certificate)?;
+                        history.record_certificates(certified.get_record());
+                    }
+                    self.open_payment_count += 1;
+                    self.handle_final(tag, job, now);
+                    self.wallets.start_delivery(delivery);
+                }
+                // The sender stays busy, so the arrivals that wait for it end as unfinished.
+                WalletResult::Expired => self.record_expired(&job, now),
+                WalletResult::Failed(error) => {
+                    self.record_expired(&job, now);
+                    self.recorder.measurements.add_violation(format!(
+                        "the wallet of account {} failed an honest, funded payment: {error}",
+                        arrival.sender
+                    ));
+                }
+            }
+        }
+        Ok(())
+    }
+
     fn handle_reply(&mut self, tag: u64, job: Job, reply: Reply, now: Duration) {
         use Outcome::{Final, Invalid, Superseded};
         let arrival = job.arrival;
@@ -77,6 +118,9 @@ impl Worker<'_> {
             (Task::Payment(payment), Reply::Outcome(Final(certified)))
                 if *certified.get_transfer() == payment.signed.transfer =>
             {
+                if self.plan.workload.traffic[arrival.source].client == ClientKind::Wallet {
+                    self.wallets.start_emulated_delivery(arrival, certified.clone());
+                }
                 return self.handle_final(tag, job, now);
             }
             (Task::Payment(payment), Reply::Outcome(Final(_) | Superseded(_) | Invalid)) => {
@@ -126,7 +170,7 @@ impl Worker<'_> {
         self.open_payment_count -= 1;
         self.last_certificate_time = now;
         self.recorder.record_certified(transfer, now);
-        for (account, output) in payment.recipients.iter().zip(transfer.get_outputs()) {
+        for (account, output) in payment.recipients.iter().zip(transfer.iter_credits()) {
             self.plan.sender_states.add_certified_credit(*account, output.amount);
         }
         if let Some(sender) = payment.sender {

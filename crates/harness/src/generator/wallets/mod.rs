@@ -1,0 +1,252 @@
+//! The arrivals of `"wallet"` and `"sdk"` sources. Each runs as a task of its worker's thread, and sends
+//! its requests with the wallet's own code.
+//!
+//! | module | decides the requests of |
+//! | --- | --- |
+//! | [`emulation`] | a `"wallet"` payment, whose submission is left to the worker |
+//! | [`sdk`] | an `"sdk"` payment |
+//!
+//! Every task ends with the drain. A transfer that has left the generator by then goes to the worker, which
+//! makes it final. So the ledger is exact, and no accepted proposal remains for a later run.
+
+mod emulation;
+mod sdk;
+mod session;
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context, Result};
+use futures::{FutureExt, future::BoxFuture};
+use parking_lot::Mutex;
+use quorumpay_client::{CertifiedTransfer, Client, ClientConfig, Route};
+use quorumpay_protocol::{AccountState, Address, Certificate, Sequence};
+use quorumpay_wallet::WalletError;
+use rand::{Rng, SeedableRng};
+use tokio::{
+    sync::Semaphore,
+    task::JoinSet,
+    time::{Instant, sleep_until},
+};
+
+use self::session::Session;
+use super::{
+    Plan,
+    job::{Job, Payment, Task},
+    recorder::ArrivalResult,
+    schedule::{Arrival, Random},
+};
+use crate::{
+    report::{Measurements, RequestCounts, RequestKind},
+    workload::{ClientKind, Interface, Traffic, TrafficKind},
+};
+
+/// The share of the open file limit for state queries. Wallets on the direct route take as much again.
+const DESCRIPTOR_SHARE: f64 = 0.4;
+/// Each takes one of the 28,000 ephemeral ports for a validator, and a closed one keeps it for a while.
+const MAX_PAYING_WALLETS: usize = 4096;
+/// The reads of one source and shard: 260,000 per second at a latency of 250 ms.
+const MAX_READING_WALLETS: usize = 1 << 16;
+
+/// For each source, the permits of its concurrent wallets in all threads. Further arrivals wait.
+pub struct WalletLimits(Vec<Arc<Semaphore>>);
+
+impl WalletLimits {
+    pub fn new(plan: &Plan) -> Result<Self> {
+        let traffic = &plan.workload.traffic;
+        let is_paying =
+            |each: &Traffic| each.kind == TrafficKind::Payment && each.client != ClientKind::Raw;
+        let descriptor_count =
+            quorumpay_service::raise_open_file_limit()? as f64 * DESCRIPTOR_SHARE;
+        let paying_count = (descriptor_count as usize / plan.network.get_committee().get_size())
+            .min(MAX_PAYING_WALLETS);
+        let source_count = traffic.iter().filter(|each| is_paying(each)).count();
+        let limits = traffic.iter().map(|each| match is_paying(each) {
+            true => (paying_count / source_count).max(1),
+            false => MAX_READING_WALLETS,
+        });
+        Ok(Self(limits.map(|limit| Arc::new(Semaphore::new(limit))).collect()))
+    }
+}
+
+/// What the tasks of one source and thread share.
+struct WalletSource {
+    plan: Arc<Plan>,
+    clients: Vec<Client>,
+    permits: Arc<Semaphore>,
+    statistics: Mutex<Statistics>,
+}
+
+#[derive(Default)]
+struct Statistics {
+    requests: RequestCounts,
+    has_waited_for_permit: bool,
+}
+
+impl WalletSource {
+    fn count_request(&self, arrival: &Arrival, kind: RequestKind) {
+        if arrival.time >= self.plan.workload.warmup {
+            self.statistics.lock().requests.add_count(kind, 1);
+        }
+    }
+}
+
+/// How the task of an arrival has ended.
+pub enum WalletResult {
+    Read(AccountState),
+    /// The worker must sign the job's transfer, and submit it.
+    Proposed,
+    /// A real wallet has returned a receipt. The future is its delivery.
+    Final(Arc<Certificate>, BoxFuture<'static, ()>),
+    /// The drain has ended, and no transfer has left the generator.
+    Expired,
+    Failed(WalletError),
+}
+
+/// The wallets of one thread.
+pub struct Wallets {
+    /// By the index of the source. A raw one has no client.
+    sources: Vec<Arc<WalletSource>>,
+    /// A delivery has no result.
+    tasks: JoinSet<Option<(Job, WalletResult)>>,
+    deadline: Instant,
+}
+
+impl Wallets {
+    /// `list_home_gateways` returns the home gateway of each connection of a source.
+    pub fn connect(
+        plan: &Arc<Plan>,
+        limits: &WalletLimits,
+        list_home_gateways: impl Fn(usize) -> Vec<Option<usize>>,
+    ) -> Self {
+        let sources = plan.workload.traffic.iter().enumerate().map(|(index, traffic)| {
+            let is_direct = traffic.interface == Interface::Direct;
+            let route = if is_direct { Route::Direct } else { Route::Gateways };
+            let connect = |home_gateway| {
+                let config = ClientConfig { home_gateway, ..ClientConfig::new(route) };
+                Client::connect(plan.network.clone(), config)
+            };
+            let clients = match traffic.client {
+                ClientKind::Raw => Vec::new(),
+                _ => list_home_gateways(index).into_iter().map(connect).collect(),
+            };
+            let (plan, permits) = (plan.clone(), limits.0[index].clone());
+            Arc::new(WalletSource { plan, clients, permits, statistics: Mutex::default() })
+        });
+        let deadline = Instant::from(plan.start + plan.get_drain_end());
+        Self { sources: sources.collect(), tasks: JoinSet::new(), deadline }
+    }
+
+    pub fn get_task_count(&self) -> usize {
+        self.tasks.len()
+    }
+
+    pub fn start_read(&mut self, arrival: Arrival, address: Address, min_sequence: Sequence) {
+        let (mut session, deadline) = (self.create_session(arrival), self.deadline);
+        self.tasks.spawn(async move {
+            let read = async {
+                let _permit = session.acquire_permit().await;
+                // Boxed, so that an arrival that waits for its permit is small.
+                Box::pin(session.read_account(address, min_sequence)).await
+            };
+            let result =
+                run_until(deadline, read).await.map_or(WalletResult::Expired, WalletResult::Read);
+            Some((build_job(&session, Task::Read { address, min_sequence }), result))
+        });
+    }
+
+    /// Starts `payment`, whose transfer is debited and unsigned. A real wallet replaces that with its own.
+    pub fn start_payment(&mut self, arrival: Arrival, mut payment: Box<Payment>) {
+        let (mut session, deadline) = (self.create_session(arrival), self.deadline);
+        let plan = &self.sources[arrival.source].plan;
+        let traffic = &plan.workload.traffic[arrival.source];
+        let client = traffic.client;
+        let is_reopened = draw_reopening(plan.traffic_seed, arrival.time, traffic.reopen_ratio);
+        self.tasks.spawn(async move {
+            let signed = &mut payment.signed;
+            let pay = async {
+                session.enable_fallback_routes().await;
+                if client == ClientKind::Sdk {
+                    return sdk::make_payment(&mut session, signed, is_reopened).boxed().await;
+                }
+                emulation::prepare_transfer(&mut session, &signed.transfer, is_reopened)
+                    .boxed()
+                    .await;
+                WalletResult::Proposed
+            };
+            let result = match run_until(deadline, pay).await {
+                Some(result) => result,
+                None if session.has_sent_transfer => WalletResult::Proposed,
+                None => WalletResult::Expired,
+            };
+            Some((build_job(&session, Task::Payment(payment)), result))
+        });
+    }
+
+    /// Counts a submission of the worker, unless `arrival` has a raw client.
+    pub fn count_submission(&self, arrival: &Arrival) {
+        let source = &self.sources[arrival.source];
+        if !source.clients.is_empty() {
+            source.count_request(arrival, RequestKind::Submit);
+        }
+    }
+
+    /// Starts the requests that follow the certificate of a `"wallet"` payment.
+    pub fn start_emulated_delivery(&mut self, arrival: Arrival, certified: CertifiedTransfer) {
+        self.start_delivery(
+            emulation::deliver_certificate(self.create_session(arrival), certified).boxed(),
+        );
+    }
+
+    pub fn start_delivery(&mut self, delivery: BoxFuture<'static, ()>) {
+        if Instant::now() < self.deadline {
+            self.tasks.spawn(run_until(self.deadline, delivery).map(|_| None));
+        }
+    }
+
+    /// Waits until a task has ended, forever if there is none. Cancel-safe.
+    pub async fn receive_results(&mut self) -> Result<Vec<(Job, WalletResult)>> {
+        let Some(first) = self.tasks.join_next().await else { return std::future::pending().await };
+        let others = std::iter::from_fn(|| self.tasks.try_join_next());
+        let results = std::iter::once(first).chain(others).filter_map(Result::transpose);
+        results.collect::<Result<_, _>>().context("the task of a wallet panicked")
+    }
+
+    pub fn record_statistics(&self, measurements: &mut Measurements) {
+        for (source, total) in self.sources.iter().zip(&mut measurements.sources) {
+            let statistics = source.statistics.lock();
+            total.requests.merge(&statistics.requests);
+            if statistics.has_waited_for_permit {
+                measurements.warnings.insert(format!(
+                    "arrivals of `{}` waited at the generator's limit of concurrent wallets, so the \
+                     network got fewer requests than independent wallets would send",
+                    total.name
+                ));
+            }
+        }
+    }
+
+    fn create_session(&self, arrival: Arrival) -> Session {
+        Session::new(self.sources[arrival.source].clone(), arrival)
+    }
+}
+
+/// Unlike `timeout_at`, it checks `deadline` first. Otherwise each expiring task would pass its permit to a
+/// waiting one, and the whole backlog would send its first requests after the drain.
+async fn run_until<T>(deadline: Instant, future: impl Future<Output = T>) -> Option<T> {
+    tokio::select! {
+        biased;
+        () = sleep_until(deadline) => None,
+        output = future => Some(output),
+    }
+}
+
+fn build_job(session: &Session, task: Task) -> Job {
+    let expiry_result =
+        if session.is_shed { ArrivalResult::Shed } else { ArrivalResult::Unfinished };
+    Job { expiry_result, ..Job::new(session.arrival, task, None) }
+}
+
+/// The result depends neither on the client nor on the thread, so equal arrivals make equal requests.
+fn draw_reopening(seed: u64, arrival_time: Duration, reopen_ratio: f64) -> bool {
+    Random::seed_from_u64(seed ^ arrival_time.as_nanos() as u64).random_bool(reopen_ratio)
+}
