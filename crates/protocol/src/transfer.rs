@@ -142,12 +142,6 @@ impl Transfer {
         &self.operation
     }
 
-    #[inline]
-    pub fn get_outputs(&self) -> &[Output] {
-        let SlotOperation::Payment(body) = &self.operation;
-        body.get_outputs()
-    }
-
     /// Iterates over the sender and then each recipient.
     pub fn iter_addresses(&self) -> impl Iterator<Item = &Address> {
         std::iter::once(&self.slot.sender).chain(self.iter_recipients())
