@@ -64,7 +64,7 @@ compiled with its tests. That gave 47 errors, all of them patterns that do not c
 | `wallet-core` | `machine/mod.rs` | `count_payments` |
 | `wallet-core` | `machine/results.rs` | `close_slot` |
 | `wallet-core` | `machine/state/mod.rs` | `record_foreign_outputs` |
-| `wallet-core` | `machine/state/upgrade.rs` | `finish_payment_taken_for_fee` |
+| `wallet-core` | `machine/state/migrations.rs` | `finish_payment_taken_for_fee` |
 | `http` | `schema/transfers.rs` | `new` |
 | `sdk` | `functions.rs` | `evaluate` |
 | `sdk` | `store/migrations.rs` | `check_transfers` |
