@@ -1,10 +1,16 @@
 //! Which payments a wallet accepts.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use quorumpay_protocol::Certificate;
 
-use super::{InFlight, WalletMachine};
+use super::{
+    InFlight, WalletMachine,
+    payment_state::{PaymentEvent, QueuedPayment},
+};
 use crate::{
     IdempotencyKey, Payment, PaymentStatus, Store, WalletError, limits::MAX_QUEUED_PAYMENTS,
 };
@@ -15,10 +21,12 @@ impl<S: Store> WalletMachine<S> {
         let statuses = payments.iter().zip(self.state.read_statuses(payments)?);
         let unresolved = BTreeMap::from_iter(self.iter_unresolved());
         statuses
-            .map(|(payment, status)| match self.provisional.get_payment(&payment.key) {
-                None => Ok(unresolved.get(&payment.key).cloned().unwrap_or(status)),
-                Some(queued) if queued == payment => Ok(PaymentStatus::Unfinished),
-                Some(_) => Err(WalletError::KeyConflict(payment.key.clone())),
+            .map(|(payment, status)| {
+                match self.state.queue.get_provisional().get_payment(&payment.key) {
+                    None => Ok(unresolved.get(&payment.key).cloned().unwrap_or(status)),
+                    Some(queued) if queued == payment => Ok(PaymentStatus::Unfinished),
+                    Some(_) => Err(WalletError::KeyConflict(payment.key.clone())),
+                }
             })
             .collect()
     }
@@ -28,11 +36,15 @@ impl<S: Store> WalletMachine<S> {
     pub fn enqueue(&mut self, payments: &[Payment]) -> Result<Vec<PaymentStatus>, WalletError> {
         let statuses = self.read_statuses(payments)?;
         let new_payments = self.select_new_payments(payments, &statuses)?.into_iter().cloned();
-        let provisional =
-            payments.iter().filter_map(|each| self.provisional.remove_payment(&each.key));
-        provisional.chain(new_payments).for_each(|payment| self.state.push_payment(payment));
-        if let Some(InFlight::Sign { provisional_keys, .. }) = &mut self.in_flight {
-            payments.iter().for_each(|payment| _ = provisional_keys.remove(&payment.key));
+        for Payment { key, .. } in payments {
+            self.state.apply_to_provisional(key, PaymentEvent::RemoveDeadline);
+        }
+        new_payments.for_each(|payment| self.state.push_payment(payment));
+        if matches!(self.in_flight, Some(InFlight::Sign(_))) {
+            let keys = BTreeSet::from_iter(payments.iter().map(|payment| &payment.key));
+            let is_repeated = |each: &QueuedPayment| keys.contains(&each.payment.key);
+            let signed_count = self.count_signed_payments();
+            self.state.apply_to_selected(signed_count, is_repeated, &PaymentEvent::RemoveDeadline);
         }
         Ok(statuses)
     }
@@ -47,8 +59,8 @@ impl<S: Store> WalletMachine<S> {
         let payments = std::slice::from_ref(payment);
         let mut statuses = self.read_statuses(payments)?;
         let is_new = !self.select_new_payments(payments, &statuses)?.is_empty();
-        if is_new || self.provisional.get_payment(&payment.key).is_some() {
-            self.provisional.push_payment(payment.clone(), deadline);
+        if is_new || self.state.queue.get_provisional().get_payment(&payment.key).is_some() {
+            self.state.push_provisional(payment.clone(), deadline);
         }
         Ok(statuses.remove(0))
     }
@@ -77,17 +89,14 @@ impl<S: Store> WalletMachine<S> {
             .ok_or(WalletError::PossibleRepeat { keys, missing_transfer_count })
     }
 
-    /// Ends the unconfirmed provisional payments that `is_repeat` selects with [`WalletError::PossibleRepeat`].
-    pub(super) fn refuse_provisional_repeats(&mut self, is_repeat: impl Fn(&Payment) -> bool) {
+    /// Ends the unsigned payments that `is_repeat` selects, unless the user has confirmed their keys.
+    pub(super) fn refuse_repeats(&mut self, is_repeat: impl Fn(&QueuedPayment) -> bool) {
         let missing_transfer_count = self.state.count_missing_transfers();
-        let repeats = self.provisional.iter_payments().filter(|payment| is_repeat(payment));
-        let keys = repeats.map(|payment| payment.key.clone());
-        for key in Vec::from_iter(keys.filter(|key| !self.confirmed_keys.contains(key))) {
-            self.provisional.remove_payment(&key);
-            let error =
-                WalletError::PossibleRepeat { keys: vec![key.clone()], missing_transfer_count };
-            self.results.push((key, Err(error)));
-        }
+        self.state.apply_to_selected(
+            usize::MAX,
+            |each| is_repeat(each) && !self.confirmed_keys.contains(&each.payment.key),
+            &PaymentEvent::DetectRepeat { missing_transfer_count },
+        );
     }
 
     /// Exempts `keys` from [`Self::check_repeats`] until the wallet is closed. Payments that a missing
@@ -113,8 +122,9 @@ impl<S: Store> WalletMachine<S> {
                 self.record_followed_transfer(transfer);
             } else if is_foreign {
                 self.state.record_foreign_outputs(transfer);
-                if sequence >= self.state.restrictions.blocking_sequence {
-                    self.end_outdated_payments(self.state.restrictions.blocked_count);
+                if sequence >= self.state.blocking_sequence {
+                    let blocked_count = self.state.queue.count_blocked();
+                    self.state.apply_to_leading(blocked_count, |_| PaymentEvent::Outdate);
                 }
             }
             self.unblock_payments();
@@ -149,7 +159,7 @@ impl<S: Store> WalletMachine<S> {
             }
         }
         self.check_confirmations(payments)?;
-        let queue_length = self.get_unfinished_count() + new_payments.len();
+        let queue_length = self.state.queue.count_unfinished() + new_payments.len();
         if queue_length > MAX_QUEUED_PAYMENTS {
             return Err(WalletError::QueueFull(queue_length));
         }

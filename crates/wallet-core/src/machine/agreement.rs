@@ -17,7 +17,7 @@ use rand::Rng;
 
 use super::{
     Action, ActionResult, InFlight, RestoreState, RetryReason, WalletMachine, pauses::OwnRequest,
-    state_query::VerifiedAccountState,
+    payment_state::PaymentEvent, state_query::VerifiedAccountState,
 };
 use crate::{Store, WalletError};
 
@@ -108,7 +108,7 @@ impl<S: Store> WalletMachine<S> {
     /// Returns whether the cause of the last failed ballot still delays the wallet.
     pub(super) fn is_retrying_ballot(&self) -> bool {
         self.agreement.failure_count > 0
-            && (self.get_unfinished_count() > 0 || self.needs_proposal_search())
+            && (self.state.queue.count_unfinished() > 0 || self.needs_proposal_search())
     }
 
     /// A proposal of a lost store would be completed after the restore, and could repeat a new payment.
@@ -131,7 +131,7 @@ impl<S: Store> WalletMachine<S> {
             && verified.transfers.is_empty()
             && verified.disclosed_count >= self.network.get_committee().get_quorum()
             && let Some(pending) = self.state.get_pending()
-            && self.count_payments(&pending.transfer) > 0
+            && self.count_signed_payments() > 0
             && !pending.transfer.has_invalid_recipient()
         {
             self.state.set_proposal(Some(pending.transfer.clone()));
@@ -174,7 +174,7 @@ impl<S: Store> WalletMachine<S> {
             Some(Step::Sign(transfer)) => {
                 let transfer = Transfer::clone(transfer);
                 self.agreement.next_step = None;
-                return Ok(self.sign_transfer(transfer, BTreeSet::new()));
+                return Ok(self.sign_transfer(transfer));
             }
             Some(Step::Accept(ballot, Some(accepted))) => (*ballot, accepted.clone()),
             &Some(Step::Accept(ballot, None)) => {
@@ -306,8 +306,9 @@ impl<S: Store> WalletMachine<S> {
         if self.state.get_proposal().is_none() && checked_count > 0 {
             self.agreement.max_payment_count =
                 Some(checked_count.min(self.agreement.get_max_payment_count()));
-            if let Some((transfer, _)) = self.build_funded_transfer()? {
+            if let Some(transfer) = self.build_funded_transfer()? {
                 self.state.set_proposal(Some(transfer));
+                self.state.apply_to_signed(&PaymentEvent::Sign);
             }
         }
         Ok(self.state.get_proposal().cloned().map(Arc::new))

@@ -2,7 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use super::{CopyStatus, WalletMachine};
+use super::{
+    CopyStatus, WalletMachine,
+    payment_state::{PaymentEvent, QueuedPayment},
+};
 use crate::{
     FailedPayment, IdempotencyKey, Store, UnfinishedPayment, WalletError, payment::FailureCause,
 };
@@ -10,11 +13,11 @@ use crate::{
 impl<S: Store> WalletMachine<S> {
     /// Returns the unfinished payments in the order in which they will be made.
     pub fn list_unfinished(&self) -> Vec<UnfinishedPayment> {
-        let signed_count = self.count_signed_payments();
-        let payments = self.iter_unfinished().chain(self.provisional.iter_payments()).cloned();
-        let describe =
-            |(index, payment)| UnfinishedPayment { payment, is_signed: index < signed_count };
-        payments.enumerate().map(describe).collect()
+        let describe = |each: &QueuedPayment| UnfinishedPayment {
+            payment: each.payment.clone(),
+            is_signed: each.state.is_signed(),
+        };
+        self.state.queue.iter_entries().map(describe).collect()
     }
 
     /// Returns the stored payments that have failed, oldest first. Each stays until
@@ -25,7 +28,7 @@ impl<S: Store> WalletMachine<S> {
 
     /// Returns whether the payment with `key` is never signed, and awaits the end of its cancellation.
     pub fn is_cancelling(&self, key: &IdempotencyKey) -> bool {
-        self.state.get_cancelling_keys().contains(key)
+        self.state.queue.get_cancelling_keys().contains(key)
     }
 
     /// Removes the payments with `keys` from [`Self::list_failed`].
@@ -37,31 +40,32 @@ impl<S: Store> WalletMachine<S> {
     /// [`Self::is_checking_copies`] is false, and before the next poll. It fails if a payment is signed.
     /// From the next commit on, the stored payments are never signed, even after a restart.
     pub fn prepare_cancellation(&mut self, keys: &[IdempotencyKey]) -> Result<(), WalletError> {
-        let mut stored_keys = self.select_unsigned_keys(&BTreeSet::from_iter(keys))?;
+        let stored_keys = self.select_unsigned_keys(&BTreeSet::from_iter(keys))?;
+        let is_selected = |each: &QueuedPayment| stored_keys.contains(&each.payment.key);
+        self.state.apply_to_selected(usize::MAX, is_selected, &PaymentEvent::RequestCancellation);
         // The check may outlast a deadline, and the retry of an expired payment would be made.
         if self.get_copy_status() == CopyStatus::Unchecked {
             for key in keys {
-                if let Some(payment) = self.provisional.remove_payment(key) {
-                    self.state.push_payment(payment);
-                    stored_keys.insert(key);
-                }
+                self.state.apply_to_provisional(key, PaymentEvent::RequestCancellation);
             }
         }
         // A newer copy may also have used a key that this store lacks.
-        if !stored_keys.is_empty() || (!keys.is_empty() && !self.is_newest_copy()) {
+        if keys.iter().any(|key| self.is_cancelling(key))
+            || (!keys.is_empty() && !self.is_newest_copy())
+        {
             self.start_copy_check();
         }
-        self.state.mark_cancelling(&stored_keys);
         Ok(())
     }
 
     /// Completes the prepared cancellations whose check has ended, and that no caller has completed. It
     /// repeats a check that got no answer.
     pub(super) fn finish_cancellations(&mut self) -> Result<(), WalletError> {
-        if self.is_checking_copies() || self.state.get_cancelling_keys().is_empty() {
+        if self.is_checking_copies() || self.state.queue.get_cancelling_keys().is_empty() {
             return Ok(());
         }
-        match self.cancel_payments(&Vec::from_iter(self.state.get_cancelling_keys().clone())) {
+        match self.cancel_payments(&Vec::from_iter(self.state.queue.get_cancelling_keys().clone()))
+        {
             Err(WalletError::Indeterminate(_) | WalletError::CancellationUnconfirmed(_)) => Ok(()),
             result => result,
         }
@@ -82,38 +86,27 @@ impl<S: Store> WalletMachine<S> {
         }
         let keys = BTreeSet::from_iter(keys);
         let (durable, status) = (self.select_unsigned_keys(&keys)?, self.get_copy_status());
-        let indeterminate_count = match status {
-            CopyStatus::Verified => self.state.restrictions.blocked_count,
-            _ => usize::MAX,
-        };
-        let stored =
-            self.iter_unfinished().enumerate().filter(|(_, each)| durable.contains(&each.key));
-        let mut dropped =
-            Vec::from_iter(stored.map(|(index, each)| (each.clone(), index < indeterminate_count)));
         let may_be_outdated = status == CopyStatus::UnknownTransfer && !self.is_newest_copy();
         let unknown_key = self.find_foreign_key(keys.difference(&durable).copied())?;
-        let provisional = keys.iter().filter_map(|key| self.provisional.remove_payment(key));
-        dropped.extend(provisional.map(|payment| (payment, may_be_outdated)));
-        self.remove_stored_payments(|payment| durable.contains(&payment.key));
-        self.unblock_payments();
-        let mut indeterminate_key = (keys.into_iter())
-            .find(|key| {
-                may_be_outdated
-                    || self.state.header.needs_restore
-                    || self.has_indeterminate_failure(key)
-            })
-            .cloned();
-        for (payment, is_indeterminate) in dropped {
-            let key = payment.key.clone();
-            if is_indeterminate {
-                self.fail_payment(payment, FailureCause::Indeterminate, durable.contains(&key));
-                indeterminate_key.get_or_insert(key);
-            } else {
-                self.state.record_cancellation(&key);
-                self.results.push((key.clone(), Err(WalletError::Cancelled(key))));
-            }
+        let is_outdated = may_be_outdated || self.state.header.needs_restore;
+        let earlier_key =
+            keys.iter().find(|key| is_outdated || self.has_indeterminate_failure(key));
+        let result_count = self.state.results.len();
+        let event = PaymentEvent::Cancel { is_verified: status == CopyStatus::Verified };
+        self.state.apply_to_selected(
+            usize::MAX,
+            |each| durable.contains(&each.payment.key),
+            &event,
+        );
+        for key in &keys {
+            let event = PaymentEvent::Cancel { is_verified: !may_be_outdated };
+            self.state.apply_to_provisional(key, event);
         }
-        let error = indeterminate_key.map(WalletError::Indeterminate);
+        self.unblock_payments();
+        let failure = (self.state.results[result_count..].iter())
+            .find(|(_, result)| matches!(result, Err(WalletError::Indeterminate(_))));
+        let indeterminate_key = earlier_key.copied().or(failure.map(|(key, _)| key));
+        let error = indeterminate_key.cloned().map(WalletError::Indeterminate);
         error.or(unknown_key.cloned().map(WalletError::UnknownKey)).map_or(Ok(()), Err)
     }
 
@@ -137,7 +130,8 @@ impl<S: Store> WalletMachine<S> {
         &self,
         keys: impl Iterator<Item = &'a IdempotencyKey>,
     ) -> Result<Option<&'a IdempotencyKey>, WalletError> {
-        for key in keys.filter(|key| self.provisional.get_payment(key).is_none()) {
+        for key in keys.filter(|key| self.state.queue.get_provisional().get_payment(key).is_none())
+        {
             if self.has_indeterminate_failure(key) || self.state.may_be_foreign_key(key)? {
                 return Ok(Some(key));
             }

@@ -82,12 +82,13 @@ impl<S: Store> WalletMachine<S> {
     pub fn discard_uncommitted_changes(mut self) -> Result<Self, WalletError> {
         if !self.state.header.needs_restore {
             let (status, seed) = (self.get_copy_status(), self.nonce_generator.random());
-            let blocked_count = self.state.restrictions.blocked_count;
-            let cancelling_count = self.state.get_cancelling_keys().len();
+            let blocked_count = self.state.queue.count_blocked();
+            let cancelling_count = self.state.queue.get_cancelling_keys().len();
             self = Self::open(self.network, self.key, self.state.into_store(), seed)?;
-            let has_skipped_slots = blocked_count > self.state.restrictions.blocked_count;
+            let has_skipped_slots = blocked_count > self.state.queue.count_blocked();
             // The check ends an unsigned payment only if another wallet's transfer has its output.
-            let has_ended_payments = cancelling_count < self.state.get_cancelling_keys().len();
+            let has_ended_payments =
+                cancelling_count < self.state.queue.get_cancelling_keys().len();
             let is_unknown = has_skipped_slots || has_ended_payments;
             self.copy_check.status = if is_unknown { CopyStatus::UnknownTransfer } else { status };
         }
@@ -128,7 +129,7 @@ impl<S: Store> WalletMachine<S> {
     /// earlier copy has got past that slot.
     pub(super) fn record_certified_transfer(&mut self, transfer: &Transfer) {
         if self.state.get_open_transfer() == Some(transfer)
-            && self.count_payments(transfer) > self.state.get_loaded_count()
+            && self.state.count_payments(transfer) > self.state.queue.count_loaded()
         {
             self.copy_check.status = CopyStatus::Verified;
         }

@@ -13,9 +13,10 @@ use quorumpay_protocol::{
 use rand::{Rng, seq::IteratorRandom};
 
 use super::{
-    RestoreState, RetryReason, WalletMachine, key_tag::KeyTag, state_query::VerifiedAccountState,
+    RestoreState, RetryReason, WalletMachine, key_tag::KeyTag, payment_state::QueuedPayment,
+    state_query::VerifiedAccountState,
 };
-use crate::{Payment, Store, WalletError, payment::FailureCause};
+use crate::{Store, WalletError};
 
 /// A store of release 0.4.0 without a device number never has this as the second byte of a nonce or seed.
 /// The other values are unassigned.
@@ -59,7 +60,7 @@ impl<S: Store> WalletMachine<S> {
         if self.state.get_device().is_none()
             && !self.state.header.needs_restore
             && self.state.header.next_sequence == Sequence::ZERO
-            && self.state.get_loaded_count() == 0
+            && self.state.queue.count_loaded() == 0
         {
             self.activate_device(false);
         }
@@ -153,10 +154,7 @@ impl<S: Store> WalletMachine<S> {
 
     /// Returns whether `transfer` has the number of another device than this wallet.
     pub fn is_from_other_device(&self, transfer: &Transfer) -> bool {
-        let number = get_device_number(transfer);
-        self.state.get_device().is_some_and(|device| {
-            transfer.get_slot().sequence >= device.first_sequence && number != Some(device.number)
-        })
+        self.state.is_from_other_device(transfer)
     }
 
     /// Takes a locked or certified `transfer` for which [`Self::is_from_other_device`] holds. Records its
@@ -175,22 +173,18 @@ impl<S: Store> WalletMachine<S> {
         }
         let outputs: HashSet<_> = body.get_outputs().iter().collect();
         let address = self.get_address();
-        let is_repeat = |payment: &Payment| {
-            outputs.contains(&payment.output)
+        self.refuse_repeats(|QueuedPayment { payment, state, .. }| {
+            !state.is_signed()
+                && outputs.contains(&payment.output)
                 && tag.is_none_or(|tag| tag.matches_key(&address, &payment.key))
-        };
-        let keys = (self.iter_unfinished().skip(self.count_signed_payments()))
-            .filter(|payment| is_repeat(payment) && !self.confirmed_keys.contains(&payment.key))
-            .map(|payment| payment.key.clone());
-        self.refuse_payments(keys.collect(), &FailureCause::Indeterminate);
-        self.refuse_provisional_repeats(is_repeat);
+        });
         self.unblock_payments();
     }
 
-    /// Returns the nonce or seed for a transfer of the first `payment_count` stored payments.
+    /// Returns the nonce or seed for a transfer of the first `payment_count` payments.
     pub(super) fn draw_random_bytes(&mut self, payment_count: usize) -> Seed {
         let mut bytes: Seed = self.nonce_generator.random();
-        let keys = self.iter_unfinished().take(payment_count).map(|payment| &payment.key);
+        let keys = self.state.queue.iter_payments().take(payment_count).map(|payment| &payment.key);
         let [low, high, prefix_length] = KeyTag::from_keys(&self.get_address(), keys).to_bytes();
         let header = [self.get_own_number(), DEVICE_MARKER, low, high, prefix_length];
         bytes[..header.len()].copy_from_slice(&header);

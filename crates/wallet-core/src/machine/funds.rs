@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use quorumpay_protocol::Amount;
 
-use super::{QueueEnds, WalletMachine};
+use super::{QueueEnds, WalletMachine, payment_state::PaymentEvent};
 use crate::{FailedPayment, Payment, Store, WalletError, payment::FailureCause};
 
 /// Covers the payer's gateway delivering a certificate, and a relay delivering one that it has missed.
@@ -19,7 +19,7 @@ const FIRST_READ_DELAY: Duration = Duration::from_millis(50);
 #[derive(Clone, Copy)]
 pub(super) struct CreditWait {
     start_time: Duration,
-    pub queue_ends: QueueEnds,
+    queue_ends: QueueEnds,
     /// Present while the last read of the balance delays a refusal.
     shortfall: Option<Shortfall>,
 }
@@ -46,20 +46,21 @@ impl<S: Store> WalletMachine<S> {
         self.credit_wait.iter_mut().for_each(|wait| wait.shortfall = None);
         while !self.is_queue_blocked()
             && self.state.get_proposal().is_none()
-            && self.is_first_payment_before(queue_ends)
+            && self.state.is_first_payment_before(queue_ends)
         {
             let opening_fee = self.get_next_opening_fee();
             let Some(output) = self.iter_next_outputs().next() else { return };
-            let is_stored = !self.state.get_queue().is_empty();
+            let is_stored = !self.state.queue.get_stored().is_empty();
             if Some(output.amount) <= balance.checked_sub(opening_fee) {
                 return;
             }
             let mut wait = (self.credit_wait)
-                .filter(|wait| self.is_first_payment_before(wait.queue_ends))
+                .filter(|wait| self.state.is_first_payment_before(wait.queue_ends))
                 .unwrap_or(CreditWait { start_time: now, queue_ends, shortfall: None });
             let elapsed = now.saturating_sub(wait.start_time);
             if elapsed < CREDIT_TIMEOUT {
-                let first_number = self.provisional.get_first_number().filter(|_| !is_stored);
+                let first_number =
+                    self.state.queue.get_provisional().get_first_number().filter(|_| !is_stored);
                 let provisional_end = queue_ends.provisional;
                 wait.shortfall =
                     Some(Shortfall { balance, opening_fee, first_number, provisional_end });
@@ -69,22 +70,17 @@ impl<S: Store> WalletMachine<S> {
                 return;
             }
             let cause = FailureCause::InsufficientFunds { opening_fee, balance };
-            let refused = match is_stored {
-                true => self.state.pop_payment(None),
-                false => self.provisional.pop_first_if(|_, _| true),
-            };
-            let Some(payment) = refused else { return };
-            self.fail_payment(payment, cause, is_stored);
+            self.state.apply_to_leading(1, |_| PaymentEvent::Refuse(cause.clone()));
         }
     }
 
     /// Ends the provisional payments whose deadline has passed. That also ends their wait for a credit.
     pub(super) fn end_expired_payments(&mut self, now: Duration) {
-        while let Some((number, payment)) = self.provisional.pop_expired(now) {
-            let error = self.find_shortfall(number, &payment).unwrap_or_else(|| {
+        while let Some((number, payment)) = self.state.queue.get_provisional().find_expired(now) {
+            let error = self.find_shortfall(number, payment).unwrap_or_else(|| {
                 WalletError::new_expired(self.get_retry_reason(), self.get_copy_status())
             });
-            self.results.push((payment.key, Err(error)));
+            self.state.apply_to_provisional(&payment.key.clone(), PaymentEvent::Expire(error));
         }
     }
 
@@ -97,13 +93,5 @@ impl<S: Store> WalletMachine<S> {
         let cause = FailureCause::InsufficientFunds { opening_fee, balance };
         (number < provisional_end && is_unfunded)
             .then(|| FailedPayment { payment: payment.clone(), cause }.to_error())
-    }
-
-    fn is_first_payment_before(&self, queue_ends: QueueEnds) -> bool {
-        match self.state.get_queue().is_empty() {
-            false => self.state.get_queue_numbers().start < queue_ends.durable,
-            true => (self.provisional.get_first_number())
-                .is_some_and(|number| number < queue_ends.provisional),
-        }
     }
 }

@@ -1,24 +1,26 @@
 //! Payments to invalid recipients, which releases before 0.3.0 accepted.
 
-use std::collections::BTreeSet;
-
 use quorumpay_protocol::{SignedTransfer, limits::MAX_OUTPUTS};
 
-use super::{RestoreState, WalletMachine, state_query::VerifiedAccountState};
+use super::{
+    RestoreState, WalletMachine, payment_state::PaymentEvent, state_query::VerifiedAccountState,
+};
 use crate::{Payment, Store, payment::FailureCause};
 
 impl<S: Store> WalletMachine<S> {
     /// Ends those that the next transfer would hold.
     pub(super) fn refuse_invalid_recipients(&mut self) {
         loop {
-            let count = self.state.get_loaded_count().min(MAX_OUTPUTS);
+            let count = self.state.queue.count_loaded().min(MAX_OUTPUTS);
             let payments = Vec::from_iter(self.iter_unfinished().take(count));
             if Payment::are_recipients_valid(&payments) {
                 return;
             }
-            let invalid = payments.iter().filter(|each| !Payment::are_recipients_valid(&[each]));
-            let keys = BTreeSet::from_iter(invalid.map(|payment| payment.key.clone()));
-            self.refuse_payments(keys, &FailureCause::InvalidRecipient);
+            self.state.apply_to_selected(
+                count,
+                |each| !Payment::are_recipients_valid(&[&each.payment]),
+                &PaymentEvent::Refuse(FailureCause::InvalidRecipient),
+            );
         }
     }
 
@@ -35,6 +37,7 @@ impl<S: Store> WalletMachine<S> {
         let is_restoring = matches!(self.restore, RestoreState::Running(_));
         if is_unlocked && is_restoring && pending.is_some_and(is_invalid) {
             self.state.remove_pending();
+            self.state.withdraw_signed_payments();
         }
     }
 }

@@ -25,7 +25,7 @@ mod invalid_recipients;
 mod key_tag;
 mod openings;
 mod pauses;
-mod provisional;
+mod payment_state;
 mod results;
 mod state;
 mod state_query;
@@ -53,45 +53,33 @@ pub use interface::{
 use openings::RecipientReads;
 pub use openings::{VerifiedExistence, verify_existence};
 use pauses::Pauses;
-use provisional::ProvisionalQueue;
+use payment_state::PaymentEvent;
 use quorumpay_protocol::{
     Address, Certificate, CertificateFile, Network, OpeningFee, Sequence, SignedTransfer, Slot,
-    SlotOperation, Transfer, message::ReadRequest, proposal::Proposal,
+    Transfer, message::ReadRequest, proposal::Proposal,
 };
 use quorumpay_sansio::Backoff;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
-use state::State;
 pub use state::{
     KeyOrigin, StoreContents, StoreUpgrade, StoredStatus, import_store, initialize_store,
 };
+use state::{QueueEnds, State};
 pub use state_query::{StateQuery, StateReply, verify_slot_report};
 pub use unconfirmed::UnconfirmedPayment;
 use used_slots::CertificateSearch;
 
 use crate::{
-    AccountKey, IdempotencyKey, Payment, Receipt, Store, WalletError,
-    limits::MAX_RECEIVED_CERTIFICATES,
+    AccountKey, IdempotencyKey, Payment, Store, WalletError, limits::MAX_RECEIVED_CERTIFICATES,
 };
 
 /// The first grace period of a state query. It doubles after each failure, so that fast liars cannot
 /// keep slow honest validators from being heard.
 const GRACE_PERIOD: Backoff = Backoff::new(Duration::from_millis(100), Duration::MAX);
 
-/// The number of the first payment that arrived in each queue after a state query began.
-#[derive(Clone, Copy)]
-struct QueueEnds {
-    durable: u64,
-    provisional: u64,
-}
-
 /// The action that awaits its result.
 enum InFlight {
-    /// `provisional_keys` are those of the payments that were stored only for this request.
-    Sign {
-        transfer: Transfer,
-        provisional_keys: BTreeSet<IdempotencyKey>,
-    },
+    Sign(Transfer),
     Submit,
     Propose {
         proposal: Proposal,
@@ -118,8 +106,7 @@ pub struct WalletMachine<S> {
     network: Arc<Network>,
     key: AccountKey,
     pub(crate) state: State<S>,
-    /// It follows the durable queue of `state`.
-    provisional: ProvisionalQueue,
+    /// The keys whose possible repeat the user has confirmed since the opening.
     confirmed_keys: BTreeSet<IdempotencyKey>,
     recipient_reads: RecipientReads,
     /// The fee in the latest read of recipients that has proven one.
@@ -157,7 +144,6 @@ pub struct WalletMachine<S> {
     /// Whether the last action was a delivery.
     follows_delivery: bool,
     retry_reason: Option<RetryReason>,
-    results: Vec<(IdempotencyKey, Result<Receipt, WalletError>)>,
 }
 
 impl<S: Store> WalletMachine<S> {
@@ -178,12 +164,11 @@ impl<S: Store> WalletMachine<S> {
         if expected != actual {
             return Err(WalletError::WrongNetwork { expected, actual });
         }
-        let needs_restore = state.header.needs_restore || state.restrictions.is_restore_unconfirmed;
+        let needs_restore = state.header.needs_restore || state.is_restore_unconfirmed;
         let mut machine = Self {
             network,
             key,
             state,
-            provisional: ProvisionalQueue::default(),
             confirmed_keys: BTreeSet::new(),
             recipient_reads: RecipientReads::default(),
             signed_fee: None,
@@ -212,9 +197,8 @@ impl<S: Store> WalletMachine<S> {
             delivery_time: Duration::ZERO,
             follows_delivery: false,
             retry_reason: None,
-            results: Vec::new(),
         };
-        if !machine.state.get_cancelling_keys().is_empty() {
+        if !machine.state.queue.get_cancelling_keys().is_empty() {
             machine.start_copy_check();
         }
         Ok(machine)
@@ -234,7 +218,7 @@ impl<S: Store> WalletMachine<S> {
 
     /// Returns the durable unfinished payments in the order in which they will be made.
     pub fn iter_unfinished(&self) -> impl ExactSizeIterator<Item = &Payment> {
-        self.state.get_queue().iter()
+        self.state.queue.get_stored().iter().map(|entry| &entry.payment)
     }
 
     /// Reads every payment whose key is used, in the order of arrival.
@@ -260,7 +244,7 @@ impl<S: Store> WalletMachine<S> {
         Progress {
             next_sequence: header.next_sequence,
             proven_balance: header.proven_balance,
-            unfinished_count: self.get_unfinished_count(),
+            unfinished_count: self.state.queue.count_unfinished(),
             missing_transfer_count: self.state.count_missing_transfers(),
             missing_sequences: self.state.get_missing_sequences().to_vec(),
             undelivered_count: self.get_undelivered_count(),
@@ -279,7 +263,7 @@ impl<S: Store> WalletMachine<S> {
         if let Some(conflict) = self.get_account_lock().filter(|_| self.restore.is_stopped()) {
             return Some(RetryReason::AccountLocked(conflict.clone().into()));
         }
-        if self.needs_restore() && self.get_unfinished_count() > 0 {
+        if self.needs_restore() && self.state.queue.count_unfinished() > 0 {
             return Some(RetryReason::NeedsRestore);
         }
         if let Some((0, key)) = self.find_unconfirmed_payment() {
@@ -287,7 +271,7 @@ impl<S: Store> WalletMachine<S> {
         }
         match (self.retry_reason.clone(), self.state.get_pending()) {
             (None, _) => {
-                (self.state.restrictions.blocked_count > 0).then_some(RetryReason::MissingHistory)
+                (self.state.queue.count_blocked() > 0).then_some(RetryReason::MissingHistory)
             }
             (Some(cause), _) if self.search.has_failed => {
                 let sequence = self.state.header.next_sequence;
@@ -349,7 +333,7 @@ impl<S: Store> WalletMachine<S> {
 
     /// Makes all changes durable, without starting an action.
     pub fn commit_changes(&mut self) -> Result<(), WalletError> {
-        if !self.state.get_queue().is_empty() {
+        if !self.state.queue.get_stored().is_empty() {
             self.activate_unused_store();
         }
         self.state.bind_network(*self.network.get_id());
@@ -370,19 +354,27 @@ impl<S: Store> WalletMachine<S> {
             action => action?,
         };
         // An absent recipient may have an account by the time of the next transfer.
-        if self.state.get_pending().is_some() || self.get_unfinished_count() == 0 {
+        if self.state.get_pending().is_some() || self.state.queue.count_unfinished() == 0 {
             self.recipient_reads = RecipientReads::default();
         }
         self.is_slot_unlocked = false;
+        debug_assert!(
+            matches!(self.in_flight, Some(InFlight::Sign(_)))
+                || self.count_signed_payments() == self.state.count_open_payments(),
+            "the signed payments differ from those of the open transfer"
+        );
         self.commit_changes()?;
-        let results = (std::mem::take(&mut self.results).into_iter())
+        let results = (std::mem::take(&mut self.state.results).into_iter())
             .map(|(key, result)| (key, result.map_err(|error| self.explain_error(error))));
         Ok(Effects { action, results: results.collect() })
     }
 
     /// Returns the time at which [`Self::poll`] will have an effect without further input.
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        self.get_next_action_time().into_iter().chain(self.provisional.get_next_deadline()).min()
+        self.get_next_action_time()
+            .into_iter()
+            .chain(self.state.queue.get_provisional().get_next_deadline())
+            .min()
     }
 
     fn get_next_action_time(&self) -> Option<Duration> {
@@ -406,24 +398,7 @@ impl<S: Store> WalletMachine<S> {
     }
 
     fn is_queue_blocked(&self) -> bool {
-        self.restore != RestoreState::NotNeeded || self.state.restrictions.blocked_count > 0
-    }
-
-    fn get_unfinished_count(&self) -> usize {
-        self.state.get_queue().len() + self.provisional.iter_payments().len()
-    }
-
-    /// Moves provisional payments to the durable queue until that has `length` payments, and returns
-    /// their keys.
-    fn extend_durable_queue(&mut self, length: usize) -> Vec<IdempotencyKey> {
-        let mut keys = Vec::new();
-        while let Some(payment) =
-            self.provisional.pop_first_if(|_, _| self.state.get_queue().len() < length)
-        {
-            keys.push(payment.key.clone());
-            self.state.push_payment(payment);
-        }
-        keys
+        self.restore != RestoreState::NotNeeded || self.state.queue.count_blocked() > 0
     }
 
     fn list_undelivered_slots(&self) -> Vec<Slot> {
@@ -439,24 +414,7 @@ impl<S: Store> WalletMachine<S> {
 
     /// Returns how many payments of the queue are proposed, pending or being signed.
     pub fn count_signed_payments(&self) -> usize {
-        match (&self.in_flight, self.state.get_open_transfer()) {
-            (_, Some(transfer)) | (Some(InFlight::Sign { transfer, .. }), _) => {
-                self.count_payments(transfer)
-            }
-            _ => 0,
-        }
-    }
-
-    /// The queue is empty if `transfer` is that of another copy of this wallet.
-    fn count_payments(&self, transfer: &Transfer) -> usize {
-        let SlotOperation::Payment(body) = transfer.get_operation();
-        match self.is_from_other_device(transfer) {
-            true => 0,
-            // The memo does not identify the fee: releases before 0.3.0 let a payment have it.
-            false => (body.get_outputs().iter().zip(self.state.get_queue()))
-                .take_while(|(output, payment)| **output == payment.output)
-                .count(),
-        }
+        self.state.queue.count_signed()
     }
 
     fn get_next_slot(&self) -> Slot {
@@ -502,9 +460,9 @@ impl<S: Store> WalletMachine<S> {
         } else if self.is_device() {
             self.advance_agreement(now)?
         } else if self.is_state_current()
-            && let Some((transfer, provisional_keys)) = self.build_funded_transfer()?
+            && let Some(transfer) = self.build_funded_transfer()?
         {
-            self.sign_transfer(transfer, BTreeSet::from_iter(provisional_keys))
+            self.sign_transfer(transfer)
         } else {
             None
         };
@@ -527,34 +485,29 @@ impl<S: Store> WalletMachine<S> {
     }
 
     /// Returns the action for an external signer. No other code has a transfer signed.
-    fn sign_transfer(
-        &mut self,
-        transfer: Transfer,
-        provisional_keys: BTreeSet<IdempotencyKey>,
-    ) -> Option<Action> {
+    fn sign_transfer(&mut self, transfer: Transfer) -> Option<Action> {
         let AccountKey::Local(key) = &self.key else {
             let id = transfer.compute_id(self.network.get_id());
-            self.in_flight = Some(InFlight::Sign { transfer, provisional_keys });
+            self.in_flight = Some(InFlight::Sign(transfer));
             return Some(Action::Sign(id));
         };
         self.state.set_pending(transfer.sign(self.network.get_id(), key));
+        self.state.apply_to_signed(&PaymentEvent::Sign);
         self.is_submission_due = true;
         None
     }
 
-    /// Returns a transfer of the longest prefix of the queue that the proven balance covers, and the keys
-    /// of its payments that were provisional.
-    fn build_funded_transfer(
-        &mut self,
-    ) -> Result<Option<(Transfer, Vec<IdempotencyKey>)>, WalletError> {
+    /// Selects the longest prefix of the queue that the proven balance covers, and returns its transfer.
+    fn build_funded_transfer(&mut self) -> Result<Option<Transfer>, WalletError> {
         let (mut outputs, fee) = self.select_funded_outputs()?;
         Ok((!outputs.is_empty()).then(|| {
-            let provisional_keys = self.extend_durable_queue(outputs.len());
             let random_bytes = self.draw_random_bytes(outputs.len());
             outputs.extend(fee);
             let transfer = Transfer::new_randomized(self.get_next_slot(), outputs, random_bytes)
                 .expect("queued amounts are positive, and their sum is at most the balance");
-            (transfer, provisional_keys)
+            let payment_count = self.state.count_payments(&transfer);
+            self.state.apply_to_leading(payment_count, |_| PaymentEvent::Select);
+            transfer
         }))
     }
 
@@ -567,10 +520,7 @@ impl<S: Store> WalletMachine<S> {
         let read =
             ReadRequest { nonce: self.nonce_generator.random(), addresses: vec![slot.sender] };
         let state_query = StateQuery { read, slot, grace_period };
-        let queue_ends = QueueEnds {
-            durable: self.state.get_queue_numbers().end,
-            provisional: self.provisional.get_next_number(),
-        };
+        let queue_ends = self.state.get_queue_ends();
         self.in_flight =
             Some(InFlight::QueryState { state_query: state_query.clone(), queue_ends });
         self.needs_state_query = false;

@@ -124,7 +124,7 @@ impl<S: Store> WalletMachine<S> {
     /// Returns the next read that has to precede signing.
     pub(super) fn start_recipient_read(&mut self) -> Result<Option<Action>, WalletError> {
         let payment_count =
-            self.recipient_reads.payment_count.unwrap_or(self.get_unfinished_count());
+            self.recipient_reads.payment_count.unwrap_or(self.state.queue.count_unfinished());
         // After `too_large`, a delivery can replace the retry reason with `rate_limited`.
         if let Some(RetryReason::Request(error)) = &self.retry_reason
             && ["too_large", "rate_limited"].contains(&&*error.code)
@@ -209,8 +209,7 @@ impl<S: Store> WalletMachine<S> {
     pub(super) fn iter_next_outputs(&self) -> impl Iterator<Item = &Output> {
         let end = self.find_unconfirmed_payment().map_or(usize::MAX, |(index, _)| index);
         let count = if self.is_queue_blocked() { 0 } else { end.min(MAX_OUTPUTS) };
-        let payments = self.iter_unfinished().chain(self.provisional.iter_payments());
-        payments.take(count).map(|payment| &payment.output)
+        self.state.queue.iter_payments().take(count).map(|payment| &payment.output)
     }
 
     /// Returns whether `recipient` needs a fee, which the fee account never does.

@@ -1,7 +1,7 @@
 //! How the results of actions change a wallet. Every certificate and signature is verified here, so
 //! the caller and the gateway need no trust.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use quorumpay_driver::{
     Failure, Outcome, PendingReason, build_read_request, remove_forged_partial_reads,
@@ -14,11 +14,12 @@ use quorumpay_sansio::Backoff;
 
 use super::{
     ActionResult, InFlight, QueueEnds, RestorePolicy, RestoreState, RetryReason, StateQuery,
-    WalletMachine, state::StoredStatus, state_query::VerifiedAccountState,
+    WalletMachine,
+    payment_state::{PaymentEvent, PaymentState, QueuedPayment},
+    state_query::VerifiedAccountState,
 };
 use crate::{
-    FailedPayment, IdempotencyKey, Payment, Receipt, RequestError, SIGNER_TIMEOUT, Store,
-    WalletError, payment::FailureCause, signing::check_signature,
+    Receipt, RequestError, SIGNER_TIMEOUT, Store, payment::FailureCause, signing::check_signature,
 };
 
 /// The first delay is about the time that validators need to apply a certificate.
@@ -33,22 +34,25 @@ impl<S: Store> WalletMachine<S> {
     /// # Panics
     /// If no action of that kind is in flight.
     pub fn handle_result(&mut self, now: Duration, result: ActionResult) {
+        let is_signature = matches!(self.in_flight, Some(InFlight::Sign(_)));
         let is_ballot = self.is_device()
-            && matches!(self.in_flight, Some(InFlight::Propose { .. } | InFlight::Sign { .. }));
+            && (is_signature || matches!(self.in_flight, Some(InFlight::Propose { .. })));
         self.retry_shed_proposal(&result);
         self.record_contested_result(&result);
         let result = match (self.in_flight.take(), result) {
             (Some(InFlight::Propose { proposal, awaits_all }), ActionResult::Propose(report)) => {
                 self.handle_acceptor_report(proposal, awaits_all, report)
             }
-            (Some(InFlight::Sign { provisional_keys, .. }), ActionResult::Sign(Err(cause)))
+            (Some(InFlight::Sign(_)), ActionResult::Sign(Err(cause)))
                 if now >= self.action_start_time + SIGNER_TIMEOUT =>
             {
                 // A timeout is no refusal, so the payments that never expire stay queued.
-                self.refuse_payments(provisional_keys, &FailureCause::SignerFailed(cause.clone()));
+                self.refuse_for_signer(&cause, |each| {
+                    each.state == PaymentState::Signing { has_deadline: true }
+                });
                 Err(RetryReason::Request(RequestError::new("signer_failed", cause)))
             }
-            (Some(InFlight::Sign { transfer, .. }), ActionResult::Sign(signature)) => {
+            (Some(InFlight::Sign(transfer)), ActionResult::Sign(signature)) => {
                 self.handle_signature(transfer, signature)
             }
             (Some(InFlight::QueryProposals(proposal)), ActionResult::Propose(report)) => {
@@ -107,6 +111,9 @@ impl<S: Store> WalletMachine<S> {
             }
             _ => panic!("the result does not match the action in flight"),
         };
+        if is_signature {
+            self.state.withdraw_signed_payments();
+        }
         self.update_copy_check(now, result.is_err());
         if let Err(retry_reason) = result {
             self.retry_time = now + RETRY_BACKOFF.get_delay(self.failure_count);
@@ -152,24 +159,28 @@ impl<S: Store> WalletMachine<S> {
         transfer: Transfer,
         signature: Result<Signature, String>,
     ) -> Result<(), RetryReason> {
-        let payment_count = self.count_payments(&transfer);
         let id = transfer.compute_id(self.network.get_id());
         let error = match check_signature(&self.get_address(), id.0, signature) {
             Ok(signature) => {
                 self.is_submission_due = !self.is_device();
                 self.state.set_pending(SignedTransfer { transfer, signature });
+                self.state.apply_to_signed(&PaymentEvent::Sign);
                 return Ok(());
             }
             Err(error) => error,
         };
-        let kept_count = if self.is_device() { usize::MAX } else { self.state.get_loaded_count() };
-        let ended = self.iter_unfinished().take(payment_count).skip(kept_count);
-        let keys = ended.map(|payment| payment.key.clone()).collect();
-        self.refuse_payments(keys, &FailureCause::SignerFailed(error.detail.clone()));
-        match kept_count {
-            0 => Ok(()),
-            _ => Err(RetryReason::Request(error)),
+        if !self.is_device() {
+            self.refuse_for_signer(&error.detail, |each| each.state.is_signed() && !each.is_loaded);
         }
+        match self.is_device() || self.state.queue.count_loaded() > 0 {
+            true => Err(RetryReason::Request(error)),
+            false => Ok(()),
+        }
+    }
+
+    fn refuse_for_signer(&mut self, cause: &str, is_selected: impl Fn(&QueuedPayment) -> bool) {
+        let event = PaymentEvent::Refuse(FailureCause::SignerFailed(cause.into()));
+        self.state.apply_to_selected(usize::MAX, is_selected, &event);
     }
 
     /// The state query and the first phase before each proposal need the signer too. So its failure there
@@ -183,14 +194,10 @@ impl<S: Store> WalletMachine<S> {
         {
             return;
         }
-        let cause = FailureCause::SignerFailed(cause.into());
-        if now < self.action_start_time + SIGNER_TIMEOUT {
-            let ended = self.iter_unfinished().skip(self.state.get_loaded_count());
-            self.refuse_payments(ended.map(|payment| payment.key.clone()).collect(), &cause);
-        }
-        while let Some(payment) = self.provisional.pop_first_if(|_, _| true) {
-            self.fail_payment(payment, cause.clone(), false);
-        }
+        let is_timeout = now >= self.action_start_time + SIGNER_TIMEOUT;
+        self.refuse_for_signer(cause, |each| {
+            each.state == PaymentState::Provisional || !(is_timeout || each.is_loaded)
+        });
     }
 
     fn handle_outcome(&mut self, now: Duration, outcome: Outcome) -> Result<(), RetryReason> {
@@ -305,12 +312,12 @@ impl<S: Store> WalletMachine<S> {
                 if reply_count < validator_count =>
             {
                 self.restore = RestoreState::Unconfirmed { reply_count };
-                self.state.restrictions.is_restore_unconfirmed = true;
+                self.state.is_restore_unconfirmed = true;
             }
             RestoreState::Running(_) => {
                 self.restore = RestoreState::NotNeeded;
                 self.state.header.needs_restore = false;
-                self.state.restrictions.is_restore_unconfirmed = false;
+                self.state.is_restore_unconfirmed = false;
             }
             _ => {}
         }
@@ -345,7 +352,9 @@ impl<S: Store> WalletMachine<S> {
         let is_from_other_device = self.is_from_other_device(transfer);
         self.record_certified_transfer(transfer);
         if self.is_from_other_copy(transfer) {
-            self.release_superseded_payments();
+            // The slot proves that no payment of the open transfer is made, except by the other copy.
+            self.state.apply_to_signed(&PaymentEvent::Outdate);
+            self.state.remove_pending();
             self.mark_outdated();
         }
         let SlotOperation::Payment(body) = transfer.get_operation();
@@ -361,16 +370,15 @@ impl<S: Store> WalletMachine<S> {
         }
 
         self.record_openings(transfer);
-        let sequence = transfer.get_slot().sequence;
-        for output_index in 0..self.count_payments(transfer) {
-            let status = StoredStatus::Final { sequence, output_index: output_index as u16 };
-            let Some(payment) = self.state.pop_payment(Some(status)) else { break };
-            let receipt = Receipt { transfer_id, output_index, certificate: certificate.clone() };
+        let payment_count = self.state.count_payments(transfer);
+        for payment in self.state.queue.iter_payments().take(payment_count) {
             self.confirmed_keys.remove(&payment.key);
-            self.results.push((payment.key, Ok(receipt)));
         }
-        // Another device has used the slot, but the user may have replaced these payments meanwhile.
-        self.end_payments(self.state.restrictions.indeterminate_count, None);
+        self.state.apply_to_leading(payment_count, |output_index| {
+            let certificate = certificate.clone();
+            PaymentEvent::Certify(Receipt { transfer_id, output_index, certificate })
+        });
+        self.state.withdraw_signed_payments();
         if is_from_other_device {
             self.record_followed_transfer(transfer);
         }
@@ -383,79 +391,9 @@ impl<S: Store> WalletMachine<S> {
         if self.restore == RestoreState::NotNeeded {
             self.restore = RestoreState::Needed;
         }
-        self.finish_as_indeterminate(self.count_signed_payments());
+        self.state.apply_to_signed(&PaymentEvent::Abandon);
         self.state.set_proposal(None);
-        self.end_outdated_payments(usize::MAX);
-        self.refuse_provisional_payments();
-    }
-
-    /// Frees the keys of the pending transfer, whose slot another copy has used, unless that copy may have
-    /// found them in its store. After a restore, [`Self::check_repeats`] covers a retry.
-    fn release_superseded_payments(&mut self) {
-        self.end_outdated_payments(self.count_signed_payments());
-        self.state.remove_pending();
-        self.state.set_proposal(None);
-    }
-
-    /// Ends the first `payment_count` payments. A newer copy may have made or
-    /// cancelled those that it found in its store. Only a snapshot of the open store can have the others, so
-    /// their keys become free.
-    pub(super) fn end_outdated_payments(&mut self, payment_count: usize) {
-        let loaded_count = payment_count.min(self.state.get_loaded_count());
-        self.finish_as_indeterminate(loaded_count);
-        self.end_payments(payment_count - loaded_count, None);
-    }
-
-    pub(super) fn refuse_provisional_payments(&mut self) {
-        while let Some(payment) = self.provisional.pop_first_if(|_, _| true) {
-            self.results.push((payment.key, Err(WalletError::NeedsRestore)));
-        }
-    }
-
-    /// Ends the unsigned stored payments with `keys`, and frees those keys.
-    pub(super) fn refuse_payments(&mut self, keys: BTreeSet<IdempotencyKey>, cause: &FailureCause) {
-        let is_refused = |payment: &Payment| keys.contains(&payment.key);
-        let refused =
-            Vec::from_iter(self.iter_unfinished().filter(|each| is_refused(each)).cloned());
-        self.remove_stored_payments(is_refused);
-        refused.into_iter().for_each(|payment| self.fail_payment(payment, cause.clone(), true));
-    }
-
-    /// Removes unsigned payments. That renumbers the later ones, also for a state query in flight and the
-    /// wait for a credit.
-    pub(super) fn remove_stored_payments(&mut self, is_removed: impl Fn(&Payment) -> bool) {
-        let previous_end = self.state.get_queue_numbers().end;
-        self.state.remove_payments(is_removed);
-        let removed_count = previous_end - self.state.get_queue_numbers().end;
-        let queried_ends = match &mut self.in_flight {
-            Some(InFlight::QueryState { queue_ends, .. }) => Some(queue_ends),
-            _ => None,
-        };
-        let waiting_ends = self.credit_wait.as_mut().map(|wait| &mut wait.queue_ends);
-        for queue_ends in queried_ends.into_iter().chain(waiting_ends) {
-            queue_ends.durable = queue_ends.durable.saturating_sub(removed_count);
-        }
-    }
-
-    /// Reports a payment that has left its queue.
-    pub(super) fn fail_payment(&mut self, payment: Payment, cause: FailureCause, is_stored: bool) {
-        let failed = FailedPayment { payment, cause };
-        self.results.push((failed.payment.key.clone(), Err(failed.to_error())));
-        if is_stored {
-            self.state.record_failure(failed);
-        }
-    }
-
-    pub(super) fn finish_as_indeterminate(&mut self, payment_count: usize) {
-        self.end_payments(payment_count, Some(StoredStatus::Indeterminate));
-    }
-
-    /// Ends the first `payment_count` payments as indeterminate. Without a `status`, their keys become free.
-    fn end_payments(&mut self, payment_count: usize, status: Option<StoredStatus>) {
-        for _ in 0..payment_count {
-            let Some(payment) = self.state.pop_payment(status) else { return };
-            self.fail_payment(payment, FailureCause::Indeterminate, true);
-        }
+        self.state.apply_to_leading(usize::MAX, |_| PaymentEvent::Outdate);
     }
 
     /// Succeeds if a quorum has signed a next sequence beyond `slot`.

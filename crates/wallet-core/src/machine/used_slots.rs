@@ -5,18 +5,17 @@
 //! its slot open until the user restores the wallet, and an unsigned one is blocked while the
 //! transfer is missing.
 
-use std::{
-    iter::{repeat, repeat_n},
-    time::Duration,
-};
+use std::time::Duration;
 
 use quorumpay_driver::PendingReason;
 use quorumpay_protocol::{Amount, Certificate, limits::MAX_OUTPUTS};
 
-use super::{Action, InFlight, RestoreState, RetryReason, WalletMachine};
+use super::{
+    Action, InFlight, RestoreState, RetryReason, WalletMachine,
+    payment_state::{PaymentEvent, PaymentState, QueuedPayment},
+};
 use crate::{
-    IdempotencyKey, MAX_FETCHED_CERTIFICATES, Payment, PaymentStatus, RequestError, Store,
-    WalletError,
+    IdempotencyKey, MAX_FETCHED_CERTIFICATES, PaymentStatus, RequestError, Store, WalletError,
 };
 
 /// A gateway can falsely claim an unknown outcome, so each of a wallet's four routes gets an attempt.
@@ -82,14 +81,14 @@ impl<S: Store> WalletMachine<S> {
         self.search.failure_count =
             self.search.failure_count.saturating_add((!is_submitting).into());
         // Stored payments and devices outlast an indexer's outage, and then need no action of the user.
-        let has_confirmed = match self.get_unfinished_count() {
+        let has_confirmed = match self.state.queue.count_unfinished() {
             // A payroll confirms its keys, and then synchronizes before it queues them.
             0 => !self.confirmed_keys.is_empty(),
-            _ => (self.provisional.iter_payments())
-                .any(|payment| self.confirmed_keys.contains(&payment.key)),
+            _ => (self.state.queue.get_provisional().iter_entries())
+                .any(|each| self.confirmed_keys.contains(&each.payment.key)),
         };
-        let can_wait =
-            (self.is_following_devices() && !has_confirmed) || !self.state.get_queue().is_empty();
+        let can_wait = (self.is_following_devices() && !has_confirmed)
+            || !self.state.queue.get_stored().is_empty();
         let awaits_indexer = has_signed || (!is_restoring && can_wait);
         if self.search.failure_count < MAX_FAILED_LOOKUPS || (result.is_err() && awaits_indexer) {
             return result.and(Err(RetryReason::Pending(PendingReason::OutcomeUnknown)));
@@ -107,8 +106,8 @@ impl<S: Store> WalletMachine<S> {
     fn report_unknown_outcome(&mut self) {
         (self.restore, self.search.failure_count, self.failure_count) =
             (RestoreState::Needed, 0, 0);
-        self.state.restrictions.indeterminate_count = self.count_signed_payments();
-        self.refuse_provisional_payments();
+        self.state.apply_to_signed(&PaymentEvent::ReportUnknownOutcome);
+        self.state.apply_to_selected(usize::MAX, is_provisional, &PaymentEvent::Outdate);
     }
 
     /// Ends the calls that wait for the payments of [`Self::iter_unresolved`].
@@ -117,57 +116,56 @@ impl<S: Store> WalletMachine<S> {
             PaymentStatus::Blocked => (key.clone(), Err(WalletError::Blocked(key.clone()))),
             _ => (key.clone(), Err(WalletError::Indeterminate(key.clone()))),
         }));
-        self.results.extend(results);
+        self.state.results.extend(results);
     }
 
     /// Returns the queued payments that wait for an action of the user, with their statuses.
     pub(super) fn iter_unresolved(&self) -> impl Iterator<Item = (&IdempotencyKey, PaymentStatus)> {
-        let (signed_count, end) = match self.restore {
-            RestoreState::Needed if self.is_next_slot_used() => {
-                (self.count_signed_payments(), usize::MAX)
-            }
-            RestoreState::Running(_) => (0, 0),
-            _ => (0, self.state.restrictions.blocked_count),
+        let count = match self.restore {
+            RestoreState::Needed if self.is_next_slot_used() => usize::MAX,
+            RestoreState::Running(_) => 0,
+            _ => self.state.queue.count_blocked(),
         };
-        let statuses = repeat_n(PaymentStatus::Indeterminate, signed_count);
-        let keys = self.iter_unfinished().take(end).map(|payment| &payment.key);
-        keys.zip(statuses.chain(repeat(PaymentStatus::Blocked)))
-    }
-
-    /// Returns the queued payments that a missing transfer may have made.
-    pub(super) fn iter_blocked(&self) -> impl Iterator<Item = &Payment> {
-        self.iter_unfinished().take(self.state.restrictions.blocked_count)
+        self.state.queue.get_stored().iter().take(count).map(|each| match each.state.is_signed() {
+            true => (&each.payment.key, PaymentStatus::Indeterminate),
+            false => (&each.payment.key, PaymentStatus::Blocked),
+        })
     }
 
     /// Makes the slots before the proven sequence missing transfers, which a restore can import later.
     pub(super) fn skip_used_slots(&mut self) {
         let (signed_count, start) = (self.count_signed_payments(), self.state.header.next_sequence);
-        self.state.record_unresolved(self.network.get_id(), signed_count);
-        self.finish_as_indeterminate(signed_count);
+        self.state.record_unresolved(self.network.get_id());
+        self.state.apply_to_signed(&PaymentEvent::Abandon);
         self.state.skip_to_sequence(self.proven_sequence);
         self.state.header.proven_balance = Amount::ZERO;
         let may_be_own = signed_count > 0 && self.proven_sequence == start + 1;
         if !self.is_following_devices() && !may_be_own {
             self.mark_outdated();
         }
-        if self.state.restrictions.blocked_count == 0 {
-            self.state.restrictions.blocking_sequence = start;
+        if self.state.queue.count_blocked() == 0 {
+            self.state.blocking_sequence = start;
         }
-        self.state.restrictions.blocked_count = self.state.get_queue().len();
+        self.state.apply_to_leading(self.state.queue.get_stored().len(), |_| PaymentEvent::Block);
         self.unblock_payments();
-        self.refuse_provisional_repeats(|_| true);
+        self.refuse_repeats(is_provisional);
         (self.search, self.failure_count, self.retry_reason) = Default::default();
         self.needs_state_query = true;
     }
 
     /// Unblocks the queue if no missing transfer can have made its payments, or all are confirmed.
     pub(super) fn unblock_payments(&mut self) {
-        let restrictions = self.state.restrictions;
+        let blocked_count = self.state.queue.count_blocked();
         let last_missing = self.state.get_missing_sequences().last();
-        if last_missing.is_none_or(|range| range.end <= restrictions.blocking_sequence.0)
-            || self.iter_blocked().all(|payment| self.confirmed_keys.contains(&payment.key))
+        if last_missing.is_none_or(|range| range.end <= self.state.blocking_sequence.0)
+            || (self.iter_unfinished().take(blocked_count))
+                .all(|payment| self.confirmed_keys.contains(&payment.key))
         {
-            self.state.restrictions.blocked_count = 0;
+            self.state.apply_to_leading(blocked_count, |_| PaymentEvent::Unblock);
         }
     }
+}
+
+fn is_provisional(entry: &QueuedPayment) -> bool {
+    entry.state == PaymentState::Provisional
 }

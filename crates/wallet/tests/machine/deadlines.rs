@@ -68,3 +68,20 @@ fn deadline_passes_while_an_action_is_in_flight() {
     assert!(matches!(model.run_machine(&mut machine)[..], [(_, Err(WalletError::Unavailable(_)))]));
     assert!(model.sent.is_empty());
 }
+
+#[test]
+fn only_queued_payment_names_the_unconfirmed_restore_at_its_deadline() {
+    let mut model = Model::new(100);
+    let mut machine = model.open_machine(create_store(KeyOrigin::Generated)).unwrap();
+    model.set_down_count(1);
+    machine.request_restore(RestorePolicy::AllValidators);
+    machine.enqueue_with_deadline(&build_payment("a", 1), Duration::from_secs(60)).unwrap();
+    let results = model.run_machine(&mut machine);
+    assert!(
+        matches!(
+            results[..],
+            [(_, Err(WalletError::Unavailable(Some(RetryReason::NeedsRestore))))]
+        ),
+        "{results:?}"
+    );
+}

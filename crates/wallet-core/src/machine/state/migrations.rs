@@ -47,7 +47,7 @@ pub fn import_store(
     }
     for (payment, status) in contents.finished {
         state.push_payment(payment);
-        state.pop_payment(Some(status));
+        state.pop_entry(Some(status));
     }
     contents.queue.into_iter().for_each(|payment| state.push_payment(payment));
     contents
@@ -152,7 +152,8 @@ impl<S: Store> State<S> {
     /// Release 0.3.0 took a transfer's last payment for the opening fee if it had that memo, and left it
     /// in the queue. If it has signed that payment again, the repeat needs confirmation.
     pub(super) fn finish_payment_taken_for_fee(&mut self) -> Result<(), WalletError> {
-        let (Some(last), Some(first)) = (&self.last_certificate, self.queue.front()) else {
+        let (Some(last), Some(first)) = (&self.last_certificate, self.queue.iter_payments().next())
+        else {
             return Ok(());
         };
         let SlotOperation::Payment(body) = last.transfer.get_operation();
@@ -171,7 +172,7 @@ impl<S: Store> State<S> {
                 .is_none_or(|open| open.split_opening_fee().0.first() != Some(&first.output))
             {
                 let output_index = output_index + 1;
-                self.pop_payment(Some(StoredStatus::Final { sequence, output_index }));
+                self.pop_entry(Some(StoredStatus::Final { sequence, output_index }));
             } else if self.unconfirmed_keys.is_none() {
                 self.set_unconfirmed_keys([first.key.clone()].into());
             }

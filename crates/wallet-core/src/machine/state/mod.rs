@@ -7,10 +7,12 @@
 mod failures;
 mod key_tags;
 mod migrations;
+mod provisional;
+mod queue;
 mod unconfirmed_keys;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
     ops::Range,
     sync::Arc,
 };
@@ -18,15 +20,17 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use failures::Failures;
 pub use migrations::{StoreContents, StoreUpgrade, import_store};
+use queue::PaymentQueue;
+pub(super) use queue::QueueEnds;
 use quorumpay_protocol::{
     Address, Amount, Certificate, CertificateFile, NetworkId, Output, Sequence, SignedTransfer,
-    SlotOperation, Transfer, TransferId, codec,
+    SlotOperation, Transfer, TransferId, codec, proposal::get_device_number,
 };
 
-use super::{devices::Device, key_tag::KeyTag};
+use super::{devices::Device, key_tag::KeyTag, payment_state::PaymentEvent};
 use crate::{
-    Conflict, Fence, IdempotencyKey, MAX_QUEUED_PAYMENTS, Payment, PaymentStatus, Receipt, Store,
-    WalletError, WriteBatch,
+    Conflict, Fence, IdempotencyKey, Payment, PaymentStatus, Receipt, Store, WalletError,
+    WriteBatch,
 };
 
 /// Each version adds keys that an earlier release must not ignore.
@@ -93,17 +97,15 @@ enum StoreKey<'a> {
     AccountLock,
 }
 
-/// What keeps a wallet from signing although it has not proved to be outdated.
+/// The stored form of what keeps a wallet from signing although it has not proved to be outdated.
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Restrictions {
-    /// The leading payments of the queue that a missing transfer of another copy may have made.
-    pub blocked_count: usize,
-    /// The first sequence that such a transfer can have.
-    pub blocking_sequence: Sequence,
-    /// The last restore heard only a quorum, and the user has not confirmed that.
-    pub is_restore_unconfirmed: bool,
-    /// The leading, signed payments that were reported as indeterminate. No other transfer may have them.
-    pub indeterminate_count: usize,
+struct Restrictions {
+    /// The number of leading payments that are blocked.
+    blocked_count: usize,
+    blocking_sequence: Sequence,
+    is_restore_unconfirmed: bool,
+    /// The number of leading payments that are unresolved.
+    unresolved_count: usize,
 }
 
 /// A transfer that the wallet signed for a slot whose outcome is unknown.
@@ -213,16 +215,17 @@ impl StagedValues {
 pub(crate) struct State<S> {
     pub header: Header,
     committed_header: Header,
-    pub restrictions: Restrictions,
+    /// The first sequence of a missing transfer that may have made a blocked payment.
+    pub blocking_sequence: Sequence,
+    /// The last restore heard only a quorum, and the user has not confirmed that.
+    pub is_restore_unconfirmed: bool,
     committed_restrictions: Restrictions,
-    /// The leading payments of the queue that the store had at its opening, as a copy of it may.
-    loaded_count: usize,
     unreported: Vec<IdempotencyKey>,
     failures: Failures,
     /// The unfinished payments. If `pending` exists, its outputs are the first of them.
-    queue: VecDeque<Payment>,
-    /// The keys of the queued payments with [`StoredStatus::Cancelling`].
-    cancelling_keys: BTreeSet<IdempotencyKey>,
+    pub queue: PaymentQueue,
+    /// The results of the payments that have finished since the last poll.
+    pub results: Vec<(IdempotencyKey, Result<Receipt, WalletError>)>,
     unconfirmed_keys: Option<BTreeSet<IdempotencyKey>>,
     pending: Option<SignedTransfer>,
     /// Its outputs are the first unfinished payments, even if `pending` is another device's transfer.
@@ -251,7 +254,8 @@ impl<S: Store> State<S> {
             while upgrade.read_batch(&store)? {}
             staged.0 = upgrade.into_changes();
         }
-        let restrictions = staged.read(&store, StoreKey::Restrictions)?.unwrap_or_default();
+        let restrictions: Restrictions =
+            staged.read(&store, StoreKey::Restrictions)?.unwrap_or_default();
         let header: Header = staged.read_required(&store, StoreKey::Header)?;
         let transfers: Vec<_> = staged.read(&store, StoreKey::Received)?.unwrap_or_default();
         let payments: Vec<_> = staged.read(&store, StoreKey::ReceivedPayments)?.unwrap_or_default();
@@ -264,13 +268,13 @@ impl<S: Store> State<S> {
         let mut state = Self {
             committed_header: header.clone(),
             header,
-            restrictions,
+            blocking_sequence: restrictions.blocking_sequence,
+            is_restore_unconfirmed: restrictions.is_restore_unconfirmed,
             committed_restrictions: restrictions,
-            loaded_count: 0,
             unreported: staged.read(&store, StoreKey::Unreported)?.unwrap_or_default(),
             failures: Failures::default(),
-            queue: VecDeque::new(),
-            cancelling_keys: BTreeSet::new(),
+            queue: PaymentQueue::default(),
+            results: Vec::new(),
             unconfirmed_keys: staged.read(&store, StoreKey::UnconfirmedKeys)?,
             pending: staged.read(&store, StoreKey::Pending)?,
             proposal: staged.read(&store, StoreKey::Proposal)?,
@@ -296,19 +300,10 @@ impl<S: Store> State<S> {
         if missing_count.is_none_or(|count| count > state.header.next_sequence.0) {
             return Err(WalletError::Corrupt("its ranges of missing sequences are invalid".into()));
         }
-        for number in state.get_queue_numbers().take(MAX_QUEUED_PAYMENTS) {
-            state.prefetch_value(StoreKey::Payment(number.to_be_bytes()));
-        }
-        for number in state.get_queue_numbers() {
-            let (payment, status) = state.read_payment(number)?;
-            if matches!(status, StoredStatus::Cancelling) {
-                state.cancelling_keys.insert(payment.key.clone());
-            }
-            state.queue.push_back(payment);
-        }
-        state.loaded_count = state.queue.len();
+        state.load_queue()?;
         state.load_failures()?;
         state.finish_payment_taken_for_fee()?;
+        state.load_signed_states()?;
         Ok(state)
     }
 
@@ -339,9 +334,14 @@ impl<S: Store> State<S> {
             self.staged.write(StoreKey::Header, &self.header);
             self.committed_header = self.header.clone();
         }
-        if self.restrictions != self.committed_restrictions {
-            self.staged.write(StoreKey::Restrictions, &self.restrictions);
-            self.committed_restrictions = self.restrictions;
+        let restrictions = Restrictions {
+            blocked_count: self.queue.count_blocked(),
+            blocking_sequence: self.blocking_sequence,
+            is_restore_unconfirmed: self.is_restore_unconfirmed,
+            unresolved_count: self.queue.count_unresolved(),
+        };
+        if std::mem::replace(&mut self.committed_restrictions, restrictions) != restrictions {
+            self.staged.write(StoreKey::Restrictions, &restrictions);
         }
         if self.staged.0.is_empty() {
             return Ok(());
@@ -360,19 +360,6 @@ impl<S: Store> State<S> {
         self.store
     }
 
-    pub fn get_queue(&self) -> &VecDeque<Payment> {
-        &self.queue
-    }
-
-    /// Returns the numbers of the queued payments.
-    pub fn get_queue_numbers(&self) -> Range<u64> {
-        self.header.queue_start..self.header.queue_end
-    }
-
-    pub fn get_loaded_count(&self) -> usize {
-        self.loaded_count
-    }
-
     pub fn get_unreported(&self) -> &[IdempotencyKey] {
         &self.unreported
     }
@@ -382,71 +369,6 @@ impl<S: Store> State<S> {
             self.staged.write(StoreKey::Unreported, &keys);
             self.unreported = keys;
         }
-    }
-
-    pub fn push_payment(&mut self, payment: Payment) {
-        self.remove_failure(&payment.key);
-        let number = self.header.queue_end;
-        self.header.queue_end += 1;
-        self.staged.write(StoreKey::Number(&payment.key), &number);
-        let status = match self.cancelling_keys.contains(&payment.key) {
-            true => StoredStatus::Cancelling,
-            false => StoredStatus::Unfinished,
-        };
-        self.staged.write(StoreKey::Payment(number.to_be_bytes()), &(&payment, status));
-        self.queue.push_back(payment);
-    }
-
-    pub fn get_cancelling_keys(&self) -> &BTreeSet<IdempotencyKey> {
-        &self.cancelling_keys
-    }
-
-    /// Gives the queued payments with `keys` the status [`StoredStatus::Cancelling`].
-    pub fn mark_cancelling(&mut self, keys: &BTreeSet<&IdempotencyKey>) {
-        for (number, payment) in self.get_queue_numbers().zip(&self.queue) {
-            if keys.contains(&payment.key) && self.cancelling_keys.insert(payment.key.clone()) {
-                let entry = (payment, StoredStatus::Cancelling);
-                self.staged.write(StoreKey::Payment(number.to_be_bytes()), &entry);
-            }
-        }
-    }
-
-    /// Removes the first payment from the queue. Without a `status`, its key becomes unused.
-    pub fn pop_payment(&mut self, status: Option<StoredStatus>) -> Option<Payment> {
-        let payment = self.queue.pop_front()?;
-        self.cancelling_keys.remove(&payment.key);
-        let key = StoreKey::Payment(self.header.queue_start.to_be_bytes());
-        self.header.queue_start += 1;
-        let Restrictions { blocked_count, indeterminate_count, .. } = &mut self.restrictions;
-        for count in [&mut self.loaded_count, blocked_count, indeterminate_count] {
-            *count = count.saturating_sub(1);
-        }
-        match status {
-            Some(status) => self.staged.write(key, &(&payment, status)),
-            None => {
-                self.staged.remove(key);
-                self.staged.remove(StoreKey::Number(&payment.key));
-            }
-        }
-        Some(payment)
-    }
-
-    /// Frees the keys of the queued payments that `is_removed` selects, and renumbers the later ones.
-    pub fn remove_payments(&mut self, is_removed: impl Fn(&Payment) -> bool) {
-        let Some(index) = self.queue.iter().position(&is_removed) else { return };
-        for count in [&mut self.loaded_count, &mut self.restrictions.blocked_count] {
-            *count = self.queue.iter().take(*count).filter(|each| !is_removed(each)).count();
-        }
-        let tail = self.queue.split_off(index);
-        for payment in &tail {
-            if is_removed(payment) {
-                self.cancelling_keys.remove(&payment.key);
-            }
-            self.header.queue_end -= 1;
-            self.staged.remove(StoreKey::Payment(self.header.queue_end.to_be_bytes()));
-            self.staged.remove(StoreKey::Number(&payment.key));
-        }
-        tail.into_iter().filter(|each| !is_removed(each)).for_each(|each| self.push_payment(each));
     }
 
     /// Returns the number of the payment with `key`, if the key is used.
@@ -564,15 +486,16 @@ impl<S: Store> State<S> {
         (self.header.next_sequence, self.header.is_last_undelivered) = (sequence, false);
     }
 
-    /// Remembers that the pending transfer has the first `payment_count` payments of the queue.
-    pub fn record_unresolved(&mut self, network_id: &NetworkId, payment_count: usize) {
+    /// Remembers the open transfer and its payments.
+    pub fn record_unresolved(&mut self, network_id: &NetworkId) {
+        let payment_count = self.queue.count_signed();
         let Some(transfer) = self.get_open_transfer().filter(|_| payment_count > 0) else {
             return;
         };
         let unresolved = Unresolved {
             transfer_id: transfer.compute_id(network_id),
             first_number: self.header.queue_start,
-            payments: self.queue.range(..payment_count).cloned().collect(),
+            payments: self.queue.iter_payments().take(payment_count).cloned().collect(),
         };
         self.staged
             .write(StoreKey::Unresolved(self.header.next_sequence.0.to_be_bytes()), &unresolved);
@@ -595,8 +518,7 @@ impl<S: Store> State<S> {
             if is_from_other_device {
                 self.staged.remove(get_key());
                 for (number, payment) in (own.first_number..).zip(&own.payments) {
-                    self.staged.remove(StoreKey::Payment(number.to_be_bytes()));
-                    self.staged.remove(StoreKey::Number(&payment.key));
+                    self.remove_record(number, &payment.key);
                 }
             }
             return Ok(false);
@@ -632,7 +554,7 @@ impl<S: Store> State<S> {
     }
 
     /// Exempts `key` from [`Self::may_be_foreign_key`] until the next transfer of another copy.
-    pub fn record_cancellation(&mut self, key: &IdempotencyKey) {
+    fn record_cancellation(&mut self, key: &IdempotencyKey) {
         if self.foreign_revision > 0 {
             self.staged.write(StoreKey::Cancellation(key), &self.foreign_revision);
         }
@@ -723,6 +645,37 @@ impl<S: Store> State<S> {
     /// Returns the transfer for the next sequence that has the first queued payments, if any has.
     pub fn get_open_transfer(&self) -> Option<&Transfer> {
         self.proposal.as_ref().or(self.pending.as_ref().map(|pending| &pending.transfer))
+    }
+
+    /// Returns how many leading payments are outputs of `transfer`. The queue is empty if that is the transfer
+    /// of another copy of this wallet.
+    pub fn count_payments(&self, transfer: &Transfer) -> usize {
+        let SlotOperation::Payment(body) = transfer.get_operation();
+        match self.is_from_other_device(transfer) {
+            true => 0,
+            // The memo does not identify the fee: releases before 0.3.0 let a payment have it.
+            false => (body.get_outputs().iter().zip(self.queue.iter_payments()))
+                .take_while(|(output, payment)| **output == payment.output)
+                .count(),
+        }
+    }
+
+    pub fn count_open_payments(&self) -> usize {
+        self.get_open_transfer().map_or(0, |transfer| self.count_payments(transfer))
+    }
+
+    /// Withdraws the signed payments, unless a stored transfer still has them.
+    pub fn withdraw_signed_payments(&mut self) {
+        if self.get_open_transfer().is_none() {
+            self.apply_to_signed(&PaymentEvent::Withdraw);
+        }
+    }
+
+    pub fn is_from_other_device(&self, transfer: &Transfer) -> bool {
+        self.device.is_some_and(|device| {
+            transfer.get_slot().sequence >= device.first_sequence
+                && get_device_number(transfer) != Some(device.number)
+        })
     }
 
     pub fn get_received(&self) -> &[CertificateFile] {

@@ -21,7 +21,9 @@ impl<S: Store> State<S> {
 
     pub(super) fn remove_finished_unconfirmed_keys(&mut self) {
         if !self.get_unconfirmed_keys().is_empty() {
-            let queued = BTreeSet::from_iter(self.queue.iter().map(|payment| payment.key.clone()));
+            let queued = BTreeSet::from_iter(
+                self.queue.get_stored().iter().map(|each| each.payment.key.clone()),
+            );
             self.retain_unconfirmed_keys(|key| queued.contains(key));
         }
     }

@@ -1,0 +1,157 @@
+//! The state of each unfinished payment, and the table of its transitions.
+//!
+//! The other modules decide which [`PaymentEvent`] happens to which payments. Only
+//! [`QueuedPayment::compute_transition`] decides what that does to a payment.
+
+use crate::{Payment, Receipt, WalletError, payment::FailureCause};
+
+/// In the queue, signed payments come first, or else blocked ones. Provisional ones come last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum PaymentState {
+    /// It has a deadline and is not stored, so neither a timeout nor a crash leaves it behind for a later
+    /// credit to fund.
+    Provisional,
+    /// It is stored, and never expires.
+    Queued,
+    /// A missing transfer may have made it. All later payments wait too.
+    Blocked,
+    /// It is never signed: its cancellation awaits the check for a newer copy.
+    Cancelling { is_blocked: bool },
+    /// It is in a transfer that only the signer has seen. If `has_deadline`, it is stored only for that.
+    Signing { has_deadline: bool },
+    /// It is in the proposed or the pending transfer, which others may complete.
+    Signed,
+    /// It is signed, and was reported as indeterminate. No other transfer may have it.
+    Unresolved,
+}
+
+impl PaymentState {
+    pub fn is_signed(self) -> bool {
+        matches!(self, Self::Signing { .. } | Self::Signed | Self::Unresolved)
+    }
+
+    pub fn is_blocked(self) -> bool {
+        matches!(self, Self::Blocked | Self::Cancelling { is_blocked: true })
+    }
+
+    pub fn is_cancelling(self) -> bool {
+        matches!(self, Self::Cancelling { .. })
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum PaymentEvent {
+    /// A call without a deadline has repeated it.
+    RemoveDeadline,
+    /// Its deadline has passed, which the call reports with this error.
+    Expire(WalletError),
+    /// The wallet has built a transfer with it.
+    Select,
+    /// That transfer is stored as the proposed or the pending one.
+    Sign,
+    /// That transfer provably gets no certificate.
+    Withdraw,
+    Certify(Receipt),
+    /// The slot of that transfer is used, and no server has its certificate.
+    ReportUnknownOutcome,
+    /// The wallet stops waiting for the outcome of that transfer.
+    Abandon,
+    /// Another copy of the store has signed a transfer.
+    Outdate,
+    /// The account has a missing transfer.
+    Block,
+    /// No missing transfer can have made it, or the user has accepted that risk.
+    Unblock,
+    /// Another copy or device may have made it, and the user has not confirmed a repeat.
+    DetectRepeat {
+        missing_transfer_count: u64,
+    },
+    RequestCancellation,
+    /// If `is_verified`, no newer copy has made it.
+    Cancel {
+        is_verified: bool,
+    },
+    Refuse(FailureCause),
+}
+
+/// How a payment leaves the queue. Its key becomes free, unless it is final or abandoned.
+pub(crate) enum PaymentOutcome {
+    Final(Receipt),
+    /// It is indeterminate, and a repeat of the call reports that again.
+    Abandoned,
+    /// The list of failures gets it, unless it is provisional.
+    Failed(FailureCause),
+    Cancelled,
+    /// Only the waiting calls get this error.
+    Dropped(WalletError),
+}
+
+pub(crate) enum Transition {
+    Enter(PaymentState),
+    End(PaymentOutcome),
+}
+
+pub(crate) struct QueuedPayment {
+    pub payment: Payment,
+    pub state: PaymentState,
+    /// Whether the store had it at its opening, as a copy of the store may.
+    pub is_loaded: bool,
+}
+
+impl QueuedPayment {
+    /// # Panics
+    /// If `event` cannot happen in the payment's state.
+    pub fn compute_transition(&self, event: PaymentEvent) -> Transition {
+        use PaymentEvent::*;
+        use PaymentOutcome::*;
+        use PaymentState::*;
+        use Transition::*;
+
+        let (state, key) = (self.state, &self.payment.key);
+        let indeterminate = Failed(FailureCause::Indeterminate);
+        match (state, event) {
+            (Provisional, RemoveDeadline) => Enter(Queued),
+            (Signing { .. }, RemoveDeadline) => Enter(Signing { has_deadline: false }),
+            (Signed | Unresolved, RemoveDeadline) => Enter(state),
+            (Provisional, Expire(error)) => End(Dropped(error)),
+
+            (Provisional | Queued, Select) => Enter(Signing { has_deadline: state == Provisional }),
+            (Signing { .. } | Signed, Sign) => Enter(Signed),
+            (Signing { .. } | Signed, Withdraw) => Enter(Queued),
+            (Signed | Unresolved, Certify(receipt)) => End(Final(receipt)),
+            (Signed | Unresolved, ReportUnknownOutcome) | (Unresolved, Sign) => Enter(Unresolved),
+            // The user may have replaced it meanwhile.
+            (Unresolved, Withdraw) => End(indeterminate),
+            (Signing { .. } | Signed | Unresolved, Abandon) => End(Abandoned),
+
+            (Provisional, Outdate) => End(Dropped(WalletError::NeedsRestore)),
+            // The newer copy may have made or cancelled the payments that it found in its store. Only a
+            // snapshot of the open store can have the others, and the check for repeats covers their retry.
+            (_, Outdate) if self.is_loaded => End(Abandoned),
+            (_, Outdate) => End(indeterminate),
+
+            (Queued | Blocked, Block) => Enter(Blocked),
+            (Blocked, Unblock) => Enter(Queued),
+            (Cancelling { .. }, Block) => Enter(Cancelling { is_blocked: true }),
+            (Cancelling { .. }, Unblock) => Enter(Cancelling { is_blocked: false }),
+            (Provisional, DetectRepeat { missing_transfer_count }) => {
+                let keys = vec![key.clone()];
+                End(Dropped(WalletError::PossibleRepeat { keys, missing_transfer_count }))
+            }
+            (Queued | Blocked | Cancelling { .. }, DetectRepeat { .. }) => End(indeterminate),
+
+            (Provisional | Queued | Blocked | Cancelling { .. }, RequestCancellation) => {
+                Enter(Cancelling { is_blocked: state.is_blocked() })
+            }
+            (Provisional | Queued | Blocked | Cancelling { .. }, Cancel { is_verified }) => {
+                End(if is_verified && !state.is_blocked() { Cancelled } else { indeterminate })
+            }
+            (
+                Provisional | Queued | Blocked | Cancelling { .. } | Signing { .. },
+                Refuse(cause),
+            ) => End(Failed(cause)),
+
+            (_, event) => panic!("payment {key:?} in state {state:?} got the event {event:?}"),
+        }
+    }
+}

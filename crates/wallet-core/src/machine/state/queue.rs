@@ -1,0 +1,303 @@
+//! The unfinished payments, in the order in which they will be made. Each change of one is a transition
+//! of [`QueuedPayment::compute_transition`], which this module applies to the queue and the store.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    ops::Range,
+    time::Duration,
+};
+
+use super::{State, StoreKey, StoredStatus, provisional::ProvisionalQueue};
+use crate::{
+    FailedPayment, IdempotencyKey, MAX_QUEUED_PAYMENTS, Payment, Store, WalletError,
+    machine::payment_state::{
+        PaymentEvent, PaymentOutcome, PaymentState, QueuedPayment, Transition,
+    },
+    payment::FailureCause,
+};
+
+#[derive(Default)]
+pub(crate) struct PaymentQueue {
+    stored: VecDeque<QueuedPayment>,
+    /// It follows `stored`.
+    provisional: ProvisionalQueue,
+    /// An index of the payments in [`PaymentState::Cancelling`].
+    cancelling_keys: BTreeSet<IdempotencyKey>,
+    /// How many payments [`State::apply_to_selected`] has removed from `stored`.
+    removed_count: u64,
+}
+
+/// Separates the payments that were queued at one time from later ones.
+#[derive(Clone, Copy)]
+pub(crate) struct QueueEnds {
+    stored: u64,
+    pub provisional: u64,
+}
+
+impl PaymentQueue {
+    pub fn get_stored(&self) -> &VecDeque<QueuedPayment> {
+        &self.stored
+    }
+
+    pub fn get_provisional(&self) -> &ProvisionalQueue {
+        &self.provisional
+    }
+
+    pub fn get_cancelling_keys(&self) -> &BTreeSet<IdempotencyKey> {
+        &self.cancelling_keys
+    }
+
+    pub fn iter_entries(&self) -> impl Iterator<Item = &QueuedPayment> {
+        self.stored.iter().chain(self.provisional.iter_entries())
+    }
+
+    pub fn iter_payments(&self) -> impl Iterator<Item = &Payment> {
+        self.iter_entries().map(|entry| &entry.payment)
+    }
+
+    pub fn count_unfinished(&self) -> usize {
+        self.stored.len() + self.provisional.iter_entries().len()
+    }
+
+    pub fn count_signed(&self) -> usize {
+        self.stored.partition_point(|entry| entry.state.is_signed())
+    }
+
+    pub fn count_unresolved(&self) -> usize {
+        self.stored.partition_point(|entry| entry.state == PaymentState::Unresolved)
+    }
+
+    pub fn count_blocked(&self) -> usize {
+        self.stored.partition_point(|entry| entry.state.is_blocked())
+    }
+
+    pub fn count_loaded(&self) -> usize {
+        self.stored.partition_point(|entry| entry.is_loaded)
+    }
+}
+
+impl<S: Store> State<S> {
+    /// Reads the stored payments. Those of the open transfer then need [`Self::load_signed_states`].
+    pub(super) fn load_queue(&mut self) -> Result<(), WalletError> {
+        for number in self.get_queue_numbers().take(MAX_QUEUED_PAYMENTS) {
+            self.prefetch_value(StoreKey::Payment(number.to_be_bytes()));
+        }
+        for (index, number) in self.get_queue_numbers().enumerate() {
+            let (payment, status) = self.read_payment(number)?;
+            let is_blocked = index < self.committed_restrictions.blocked_count;
+            let state = match status {
+                StoredStatus::Cancelling => PaymentState::Cancelling { is_blocked },
+                _ if is_blocked => PaymentState::Blocked,
+                _ => PaymentState::Queued,
+            };
+            self.queue.cancelling_keys.extend(state.is_cancelling().then(|| payment.key.clone()));
+            self.queue.stored.push_back(QueuedPayment { payment, state, is_loaded: true });
+        }
+        Ok(())
+    }
+
+    pub(super) fn load_signed_states(&mut self) -> Result<(), WalletError> {
+        let signed_count = self.count_open_payments();
+        if self.queue.stored.range(..signed_count).any(|each| each.state != PaymentState::Queued) {
+            return Err(WalletError::Corrupt("a signed payment is blocked or cancelled".into()));
+        }
+        let unresolved_count = self.committed_restrictions.unresolved_count.min(signed_count);
+        self.apply_to_leading(signed_count, |_| PaymentEvent::Select);
+        self.apply_to_leading(signed_count, |_| PaymentEvent::Sign);
+        self.apply_to_leading(unresolved_count, |_| PaymentEvent::ReportUnknownOutcome);
+        Ok(())
+    }
+
+    /// Returns the numbers of the stored unfinished payments.
+    pub fn get_queue_numbers(&self) -> Range<u64> {
+        self.header.queue_start..self.header.queue_end
+    }
+
+    pub fn get_queue_ends(&self) -> QueueEnds {
+        QueueEnds {
+            stored: self.header.queue_end + self.queue.removed_count,
+            provisional: self.queue.provisional.get_next_number(),
+        }
+    }
+
+    pub fn is_first_payment_before(&self, ends: QueueEnds) -> bool {
+        let PaymentQueue { stored, provisional, removed_count, .. } = &self.queue;
+        match stored.is_empty() {
+            false => self.header.queue_start + removed_count < ends.stored,
+            true => provisional.get_first_number().is_some_and(|number| number < ends.provisional),
+        }
+    }
+
+    /// Adds `payment` in [`PaymentState::Queued`].
+    pub fn push_payment(&mut self, payment: Payment) {
+        self.push_entry(QueuedPayment { payment, state: PaymentState::Queued, is_loaded: false });
+    }
+
+    /// Adds `payment` in [`PaymentState::Provisional`], or gives it the earlier deadline.
+    pub fn push_provisional(&mut self, payment: Payment, deadline: Duration) {
+        let entry = QueuedPayment { payment, state: PaymentState::Provisional, is_loaded: false };
+        self.queue.provisional.push_entry(entry, deadline);
+    }
+
+    /// Applies `get_event(index)` to each of the first `count` payments. Those that end must be the first.
+    pub fn apply_to_leading(&mut self, count: usize, get_event: impl Fn(usize) -> PaymentEvent) {
+        let (stored_count, mut kept_count) = (count.min(self.queue.stored.len()), 0);
+        for index in 0..stored_count {
+            let Some(outcome) = self.advance_stored(kept_count, get_event(index)) else {
+                kept_count += 1;
+                continue;
+            };
+            assert_eq!(kept_count, 0, "payment {index} has ended behind an unfinished one");
+            let entry = self.pop_entry(outcome.to_stored_status());
+            self.finish_payment(entry, outcome);
+        }
+        for index in stored_count..count {
+            let Some(entry) = self.queue.provisional.pop_first() else { return };
+            self.advance_provisional(entry, get_event(index));
+        }
+    }
+
+    /// Applies `event` to those of the first `count` payments that `is_selected` accepts, and renumbers the
+    /// payments that follow an ended one. The key of each that ends must become free.
+    pub fn apply_to_selected(
+        &mut self,
+        count: usize,
+        is_selected: impl Fn(&QueuedPayment) -> bool,
+        event: &PaymentEvent,
+    ) {
+        let (stored_count, mut ended) = (count.min(self.queue.stored.len()), VecDeque::new());
+        for index in 0..stored_count {
+            if is_selected(&self.queue.stored[index]) {
+                ended.extend(self.advance_stored(index, event.clone()).map(|end| (index, end)));
+            }
+        }
+        let start = ended.front().map_or(self.queue.stored.len(), |(index, _)| *index);
+        let tail = self.queue.stored.split_off(start);
+        for entry in &tail {
+            self.header.queue_end -= 1;
+            self.remove_record(self.header.queue_end, &entry.payment.key);
+        }
+        self.queue.removed_count += ended.len() as u64;
+        for (index, entry) in (start..).zip(tail) {
+            match ended.pop_front_if(|(ended_index, _)| *ended_index == index) {
+                Some((_, outcome)) => {
+                    assert!(outcome.to_stored_status().is_none(), "{event:?} keeps the key used");
+                    self.finish_payment(entry, outcome);
+                }
+                None => self.push_entry(entry),
+            }
+        }
+        let provisional = self.queue.provisional.iter_entries().take(count - stored_count);
+        let keys =
+            provisional.filter(|each| is_selected(each)).map(|each| each.payment.key.clone());
+        for key in Vec::from_iter(keys) {
+            self.apply_to_provisional(&key, event.clone());
+        }
+    }
+
+    /// Applies `event` to the provisional payment with `key`, if there is one.
+    pub fn apply_to_provisional(&mut self, key: &IdempotencyKey, event: PaymentEvent) {
+        if let Some(entry) = self.queue.provisional.remove_entry(key) {
+            self.advance_provisional(entry, event);
+        }
+    }
+
+    /// Applies `event` to each signed payment.
+    pub fn apply_to_signed(&mut self, event: &PaymentEvent) {
+        self.apply_to_leading(self.queue.count_signed(), |_| event.clone());
+    }
+
+    /// Takes an `entry` that has left the provisional queue, as it does with every transition.
+    fn advance_provisional(&mut self, entry: QueuedPayment, event: PaymentEvent) {
+        match entry.compute_transition(event) {
+            Transition::Enter(state) => self.push_entry(QueuedPayment { state, ..entry }),
+            Transition::End(outcome) => self.finish_payment(entry, outcome),
+        }
+    }
+
+    /// Returns the outcome if the payment at `index` ends, in which case the caller removes it.
+    fn advance_stored(&mut self, index: usize, event: PaymentEvent) -> Option<PaymentOutcome> {
+        let entry = &mut self.queue.stored[index];
+        entry.state = match entry.compute_transition(event) {
+            Transition::Enter(state) => state,
+            Transition::End(outcome) => return Some(outcome),
+        };
+        if entry.state.is_cancelling()
+            && self.queue.cancelling_keys.insert(entry.payment.key.clone())
+        {
+            let key = StoreKey::Payment((self.header.queue_start + index as u64).to_be_bytes());
+            self.staged.write(key, &(&entry.payment, StoredStatus::Cancelling));
+        }
+        None
+    }
+
+    fn push_entry(&mut self, entry: QueuedPayment) {
+        let (payment, number) = (&entry.payment, self.header.queue_end);
+        let mut status = StoredStatus::Unfinished;
+        if entry.state.is_cancelling() {
+            status = StoredStatus::Cancelling;
+            self.queue.cancelling_keys.insert(payment.key.clone());
+        }
+        self.remove_failure(&payment.key);
+        self.header.queue_end += 1;
+        self.staged.write(StoreKey::Number(&payment.key), &number);
+        self.staged.write(StoreKey::Payment(number.to_be_bytes()), &(payment, status));
+        self.queue.stored.push_back(entry);
+    }
+
+    /// Removes the first stored payment. Without a `status`, its key becomes free.
+    pub(super) fn pop_entry(&mut self, status: Option<StoredStatus>) -> QueuedPayment {
+        let entry = self.queue.stored.pop_front().expect("the caller has checked the length");
+        let (payment, number) = (&entry.payment, self.header.queue_start);
+        self.header.queue_start += 1;
+        match status {
+            Some(status) => {
+                self.queue.cancelling_keys.remove(&payment.key);
+                self.staged.write(StoreKey::Payment(number.to_be_bytes()), &(payment, status));
+            }
+            None => self.remove_record(number, &payment.key),
+        }
+        entry
+    }
+
+    pub(super) fn remove_record(&mut self, number: u64, key: &IdempotencyKey) {
+        self.queue.cancelling_keys.remove(key);
+        self.staged.remove(StoreKey::Payment(number.to_be_bytes()));
+        self.staged.remove(StoreKey::Number(key));
+    }
+
+    /// Reports an `entry` that has left the queue.
+    fn finish_payment(&mut self, entry: QueuedPayment, outcome: PaymentOutcome) {
+        let QueuedPayment { payment, state, .. } = entry;
+        let cause = match outcome {
+            PaymentOutcome::Final(receipt) => return self.results.push((payment.key, Ok(receipt))),
+            PaymentOutcome::Dropped(error) => return self.results.push((payment.key, Err(error))),
+            PaymentOutcome::Cancelled => {
+                self.record_cancellation(&payment.key);
+                let error = WalletError::Cancelled(payment.key.clone());
+                return self.results.push((payment.key, Err(error)));
+            }
+            PaymentOutcome::Abandoned => FailureCause::Indeterminate,
+            PaymentOutcome::Failed(cause) => cause,
+        };
+        let failed = FailedPayment { payment, cause };
+        self.results.push((failed.payment.key.clone(), Err(failed.to_error())));
+        if state != PaymentState::Provisional {
+            self.record_failure(failed);
+        }
+    }
+}
+
+impl PaymentOutcome {
+    /// Returns `None` if the payment's key becomes free.
+    fn to_stored_status(&self) -> Option<StoredStatus> {
+        match self {
+            Self::Final(receipt) => Some(StoredStatus::Final {
+                sequence: receipt.certificate.transfer.get_slot().sequence,
+                output_index: receipt.output_index as u16,
+            }),
+            Self::Abandoned => Some(StoredStatus::Indeterminate),
+            Self::Failed(_) | Self::Cancelled | Self::Dropped(_) => None,
+        }
+    }
+}
