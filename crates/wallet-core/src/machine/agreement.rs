@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use quorumpay_driver::Failure;
 use quorumpay_protocol::{
-    Address, Amount, Memo, Output, Seed, Sequence, SlotOperation, Transfer,
+    Address, Amount, Memo, Network, Output, Seed, Sequence, SlotOperation, Transfer,
     codec::get_encoded_length,
     proposal::{AcceptorReport, Ballot, PauseRequest, Proposal, ProposalTerms},
 };
@@ -71,6 +71,90 @@ impl Agreement {
     pub fn get_max_payment_count(&self) -> usize {
         self.max_payment_count.unwrap_or(usize::MAX)
     }
+
+    pub fn has_step(&self) -> bool {
+        self.next_step.is_some()
+    }
+
+    /// Discards the progress for a slot before `sequence`, and the next step unless the wallet `may_sign`.
+    pub fn discard_outdated_progress(&mut self, sequence: Sequence, may_sign: bool) {
+        if self.sequence != sequence {
+            *self = Self { sequence, search_sequence: self.search_sequence, ..Self::default() };
+        }
+        self.next_step.take_if(|_| !may_sign);
+    }
+
+    /// Repeats a second phase that a gateway has shed. A new first phase would download the accepted
+    /// transfer again, and exhaust the client's budget at that gateway before each second phase.
+    pub fn retry_shed_proposal(&mut self, proposal: &Proposal, result: &ActionResult) {
+        let is_shed = match result {
+            ActionResult::Propose(report) => matches!(report, Err(Failure::Overloaded)),
+            ActionResult::Failed(error) => error.code == "overloaded",
+            _ => false,
+        };
+        if is_shed && proposal.transfer.is_some() {
+            self.next_step = Some(Step::Accept(proposal.ballot, proposal.transfer.clone()));
+        }
+    }
+
+    /// Takes the proof that the last proposal, if it failed, did not fail for a used slot. Returns whether a
+    /// pause of the other devices is useless, as it is unless a smaller transfer may succeed.
+    fn record_unanswered_phase(&mut self) -> bool {
+        match self.unanswered_phase.take() {
+            Some(Phase::Promise) => std::mem::replace(&mut self.has_failed_promise, true),
+            Some(Phase::Accept) => {
+                self.has_failed_acceptance = true;
+                true
+            }
+            Some(Phase::RequestPause) | None => false,
+        }
+    }
+
+    /// Returns the transfer that the second phase must propose instead of the device's own.
+    ///
+    /// Any quorum of `report` may decide that. So after a failed second phase, a quorum without the
+    /// transfer's acceptors does, unless a restore must complete the transfer.
+    fn select_accepted_transfer(
+        &mut self,
+        network: &Network,
+        own: Option<&Transfer>,
+        report: &AcceptorReport,
+        is_search: bool,
+    ) -> Option<Arc<Transfer>> {
+        self.skips_fee_check = false;
+        let (transfer, committee) = (report.transfer.clone()?, network.get_committee());
+        let compute_id = |transfer: &Transfer| transfer.compute_id(network.get_id());
+        let id = Some(compute_id(&transfer));
+        let mut others = Vec::from_iter(report.states.iter().map(|state| state.body.accepted));
+        others.retain(|accepted| accepted.is_none_or(|header| header.transfer_id != id));
+        self.skips_fee_check = report.states.len() - others.len() > committee.get_max_faulty();
+        let is_avoidable = self.has_failed_acceptance
+            && !is_search
+            && others.len() >= committee.get_quorum()
+            && others
+                .iter()
+                .flatten()
+                .max()
+                .is_none_or(|highest| highest.transfer_id == own.map(compute_id));
+        (!is_avoidable).then_some(transfer)
+    }
+
+    /// Returns the delay after a failed ballot. It grows with the ballot's duration, so that devices
+    /// on slow links do not preempt each other forever.
+    pub fn draw_delay(
+        &mut self,
+        now: Duration,
+        cause: &RetryReason,
+        random: &mut impl Rng,
+    ) -> Duration {
+        let Agreement { failure_count, ballot_start_time, .. } = self;
+        let mut max_delay = BALLOT_BACKOFF.get_delay(*failure_count);
+        if *cause == RetryReason::CompetingDevice {
+            max_delay += 2 * now.saturating_sub(*ballot_start_time).min(Duration::from_mins(1));
+        }
+        *failure_count = failure_count.saturating_add(1);
+        random.random_range(Duration::ZERO..=max_delay)
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -89,22 +173,6 @@ enum Step {
 }
 
 impl<S: Store> WalletMachine<S> {
-    /// Discards the progress for a closed slot, and a step that no longer applies.
-    pub(super) fn refresh_agreement(&mut self) {
-        let sequence = self.state.header.next_sequence;
-        if self.agreement.sequence != sequence {
-            let search_sequence = self.agreement.search_sequence;
-            self.agreement = Agreement { sequence, search_sequence, ..Agreement::default() };
-        }
-        if self.state.get_pending().is_some() || self.restore.is_stopped() {
-            self.agreement.next_step = None;
-        }
-    }
-
-    pub(super) fn has_agreement_step(&self) -> bool {
-        self.agreement.next_step.is_some()
-    }
-
     /// Returns whether the cause of the last failed ballot still delays the wallet.
     pub(super) fn is_retrying_ballot(&self) -> bool {
         self.agreement.failure_count > 0
@@ -139,24 +207,6 @@ impl<S: Store> WalletMachine<S> {
         }
     }
 
-    /// Repeats a second phase that a gateway has shed. A new first phase would download the accepted
-    /// transfer again, and exhaust the client's budget at that gateway before each second phase.
-    pub(super) fn retry_shed_proposal(&mut self, result: &ActionResult) {
-        let is_shed = match result {
-            ActionResult::Propose(report) => matches!(report, Err(Failure::Overloaded)),
-            ActionResult::Failed(error) => error.code == "overloaded",
-            _ => false,
-        };
-        if let Some(InFlight::Propose { proposal, .. }) = &self.in_flight
-            && is_shed
-            && proposal.transfer.is_some()
-            && proposal.slot == self.get_next_slot()
-        {
-            self.agreement.next_step =
-                Some(Step::Accept(proposal.ballot, proposal.transfer.clone()));
-        }
-    }
-
     /// Takes the next step of a device without a pending transfer, and returns its action, if any.
     pub(super) fn advance_agreement(
         &mut self,
@@ -188,7 +238,9 @@ impl<S: Store> WalletMachine<S> {
                 return self.start_ballot(now, Phase::RequestPause, None).map(Some);
             }
             None if self.is_state_current() && self.needs_ballot()? => {
-                self.record_unanswered_phase();
+                if self.agreement.record_unanswered_phase() {
+                    self.pauses.own = OwnRequest::default();
+                }
                 let planned = self.plan_own_transfer()?;
                 return self.start_ballot(now, Phase::Promise, planned).map(Some);
             }
@@ -200,22 +252,6 @@ impl<S: Store> WalletMachine<S> {
         let (slot, transfer) = (self.get_next_slot(), Some(transfer));
         let proposal = Proposal { slot, ballot, transfer, terms, openings: None };
         Ok(Some(self.start_phase(Phase::Accept, proposal)))
-    }
-
-    /// Takes the proof that the last proposal, if it failed, did not fail for a used slot. Unless a smaller
-    /// transfer may succeed, a pause of the other devices would not help.
-    fn record_unanswered_phase(&mut self) {
-        match self.agreement.unanswered_phase.take() {
-            Some(Phase::Promise) if self.agreement.has_failed_promise => {
-                self.pauses.own = OwnRequest::default();
-            }
-            Some(Phase::Promise) => self.agreement.has_failed_promise = true,
-            Some(Phase::Accept) => {
-                self.agreement.has_failed_acceptance = true;
-                self.pauses.own = OwnRequest::default();
-            }
-            Some(Phase::RequestPause) | None => {}
-        }
     }
 
     /// Limits the payments of the next ballot, and returns their transfer. A stored proposal
@@ -243,8 +279,8 @@ impl<S: Store> WalletMachine<S> {
         let SlotOperation::Payment(body) = planned.get_operation();
         let (outputs, mut selected) = (body.get_outputs(), Vec::new());
         for (index, output) in outputs.iter().enumerate() {
-            let is_existing = || match self.quoted_existence.get(&output.recipient) {
-                Some(exists) => Ok(*exists),
+            let is_existing = || match self.recipients.get_quoted(&output.recipient) {
+                Some(exists) => Ok(exists),
                 None => self.state.is_existing_account(&output.recipient),
             };
             if index + 1 == outputs.len() || !is_existing()? {
@@ -271,12 +307,16 @@ impl<S: Store> WalletMachine<S> {
         let pause_ms = self.pauses.own.pause_ms;
         self.agreement.round = self.agreement.round.saturating_add(1).max(pause_ms.into());
         (self.agreement.ballot_start_time, self.pauses.own.is_due) = (now, false);
-        let mut ballot =
-            Ballot { round: self.agreement.round, nonce: self.nonce_generator.random() };
-        ballot.nonce[0] = self.get_own_number();
+        let ballot = self.draw_ballot(self.agreement.round);
         let terms = ProposalTerms { reserved_bytes, pause_ms, skips_fee_check: false };
         let slot = self.get_next_slot();
         Ok(self.start_phase(phase, Proposal { slot, ballot, transfer: None, terms, openings }))
+    }
+
+    pub(super) fn draw_ballot(&mut self, round: u64) -> Ballot {
+        let mut ballot = Ballot { round, nonce: self.nonce_generator.random() };
+        ballot.nonce[0] = self.get_own_number();
+        ballot
     }
 
     fn start_phase(&mut self, phase: Phase, proposal: Proposal) -> Action {
@@ -351,49 +391,16 @@ impl<S: Store> WalletMachine<S> {
             }
             _ => {}
         }
-        let accepted = self.select_accepted_transfer(&report, awaits_all);
+        let accepted = self.agreement.select_accepted_transfer(
+            &self.network,
+            self.state.get_proposal(),
+            &report,
+            awaits_all,
+        );
         if accepted.is_none() {
             self.agreement.pause_requests = report.pause_requests;
         }
         self.agreement.next_step = Some(Step::Accept(proposal.ballot, accepted));
         Ok(())
-    }
-
-    /// Returns the transfer that the second phase must propose instead of the device's own.
-    ///
-    /// Any quorum of `report` may decide that. So after a failed second phase, a quorum without the
-    /// transfer's acceptors does, unless a restore must complete the transfer.
-    fn select_accepted_transfer(
-        &mut self,
-        report: &AcceptorReport,
-        is_search: bool,
-    ) -> Option<Arc<Transfer>> {
-        self.agreement.skips_fee_check = false;
-        let (transfer, committee) = (report.transfer.clone()?, self.network.get_committee());
-        let compute_id = |transfer: &Transfer| transfer.compute_id(self.network.get_id());
-        let id = Some(compute_id(&transfer));
-        let mut others = Vec::from_iter(report.states.iter().map(|state| state.body.accepted));
-        others.retain(|accepted| accepted.is_none_or(|header| header.transfer_id != id));
-        self.agreement.skips_fee_check =
-            report.states.len() - others.len() > committee.get_max_faulty();
-        let is_avoidable = self.agreement.has_failed_acceptance
-            && !is_search
-            && others.len() >= committee.get_quorum()
-            && others.iter().flatten().max().is_none_or(|highest| {
-                highest.transfer_id == self.state.get_proposal().map(compute_id)
-            });
-        (!is_avoidable).then_some(transfer)
-    }
-
-    /// Returns the delay after a failed ballot. It grows with the ballot's duration, so that devices
-    /// on slow links do not preempt each other forever.
-    pub(super) fn draw_ballot_delay(&mut self, now: Duration, cause: &RetryReason) -> Duration {
-        let Agreement { failure_count, ballot_start_time, .. } = &mut self.agreement;
-        let mut max_delay = BALLOT_BACKOFF.get_delay(*failure_count);
-        if *cause == RetryReason::CompetingDevice {
-            max_delay += 2 * now.saturating_sub(*ballot_start_time).min(Duration::from_mins(1));
-        }
-        *failure_count = failure_count.saturating_add(1);
-        self.nonce_generator.random_range(Duration::ZERO..=max_delay)
     }
 }

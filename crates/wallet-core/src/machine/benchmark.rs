@@ -35,7 +35,7 @@ pub fn open_machine(
     machine.state.header.proven_balance = proven_balance;
     if !is_reopened {
         machine.needs_state_query = false;
-        machine.copy_check.first_sequence = Some(next_sequence);
+        machine.copy_check.record_quorum(machine.describe_next_slot());
     }
     Ok(machine)
 }

@@ -1,9 +1,15 @@
-//! Lists the unfinished and the failed payments, and cancels unsigned ones.
+//! Lists the unfinished and the failed payments, and cancels unsigned ones after the actions of a
+//! [`CopyCheck`](super::CopyCheck).
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
+
+use quorumpay_driver::Failure;
+use quorumpay_protocol::proposal::{AcceptorReport, Proposal, ProposalTerms};
+use rand::Rng;
 
 use super::{
-    CopyStatus, WalletMachine,
+    Action, CopyStatus, InFlight, RetryReason, WalletMachine,
+    copy_check::NextSlot,
     payment_state::{PaymentEvent, QueuedPayment},
 };
 use crate::{
@@ -51,7 +57,8 @@ impl<S: Store> WalletMachine<S> {
         }
         // A newer copy may also have used a key that this store lacks.
         if keys.iter().any(|key| self.is_cancelling(key))
-            || (!keys.is_empty() && !self.is_newest_copy())
+            || (!keys.is_empty()
+                && !self.copy_check.is_newest_copy(self.state.header.next_sequence))
         {
             self.start_copy_check();
         }
@@ -86,7 +93,8 @@ impl<S: Store> WalletMachine<S> {
         }
         let keys = BTreeSet::from_iter(keys);
         let (durable, status) = (self.select_unsigned_keys(&keys)?, self.get_copy_status());
-        let may_be_outdated = status == CopyStatus::UnknownTransfer && !self.is_newest_copy();
+        let may_be_outdated = status == CopyStatus::UnknownTransfer
+            && !self.copy_check.is_newest_copy(self.state.header.next_sequence);
         let unknown_key = self.find_foreign_key(keys.difference(&durable).copied())?;
         let is_outdated = may_be_outdated || self.state.header.needs_restore;
         let earlier_key =
@@ -141,5 +149,109 @@ impl<S: Store> WalletMachine<S> {
 
     fn has_indeterminate_failure(&self, key: &IdempotencyKey) -> bool {
         self.state.get_failure(key).is_some_and(|each| each.cause == FailureCause::Indeterminate)
+    }
+
+    /// Returns whether the check that [`Self::prepare_cancellation`] has started is still running.
+    pub fn is_checking_copies(&self) -> bool {
+        self.copy_check.is_running(self.describe_next_slot())
+    }
+
+    pub fn get_copy_status(&self) -> CopyStatus {
+        self.copy_check.get_status(self.describe_next_slot())
+    }
+
+    /// Starts the check for a newer copy, unless its result is final.
+    pub fn start_copy_check(&mut self) {
+        self.copy_check.start_attempts(self.describe_next_slot());
+    }
+
+    pub(super) fn describe_next_slot(&self) -> NextSlot {
+        NextSlot {
+            sequence: self.state.header.next_sequence,
+            proven_sequence: self.proven_sequence,
+            has_pending: self.state.get_pending().is_some(),
+            has_proposal: self.state.get_proposal().is_some(),
+            is_outdated: self.state.header.needs_restore,
+            is_stopped: self.restore.is_stopped(),
+        }
+    }
+
+    /// Like [`Self::poll`] at [`Self::get_next_timeout`], but commits nothing, and returns `None` once the
+    /// check has ended.
+    pub fn poll_copy_check(&mut self, now: Duration) -> Result<Option<Action>, WalletError> {
+        let action = self.is_checking_copies().then(|| self.start_action(now));
+        self.is_slot_unlocked = false;
+        action.transpose()
+    }
+
+    /// Returns to the last commit, unless the wallet has proved to be outdated, and keeps the [`CopyStatus`].
+    /// So a payment whose certificate the check has found stays unfinished until a caller gets its result.
+    pub fn discard_uncommitted_changes(mut self) -> Result<Self, WalletError> {
+        if !self.state.header.needs_restore {
+            let (status, seed) = (self.get_copy_status(), self.nonce_generator.random());
+            let blocked_count = self.state.queue.count_blocked();
+            let cancelling_count = self.state.queue.get_cancelling_keys().len();
+            self = Self::open(self.network, self.key, self.state.into_store(), seed)?;
+            let has_skipped_slots = blocked_count > self.state.queue.count_blocked();
+            // The check ends an unsigned payment only if another wallet's transfer has its output.
+            let has_ended_payments =
+                cancelling_count < self.state.queue.get_cancelling_keys().len();
+            let is_unknown = has_skipped_slots || has_ended_payments;
+            self.copy_check.set_status(if is_unknown {
+                CopyStatus::UnknownTransfer
+            } else {
+                status
+            });
+        }
+        Ok(self)
+    }
+
+    pub(super) fn start_copy_check_action(&mut self, now: Duration) -> Action {
+        self.copy_check.record_action(now);
+        // The submission of a transfer for a used slot only fetches the certificate.
+        self.is_submission_due &= self.is_next_slot_used();
+        if !self.is_slot_unlocked {
+            return self.start_slot_request();
+        }
+        // Devices start at round 1, so this ballot preempts none.
+        let ballot = self.draw_ballot(0);
+        let (slot, terms) = (self.get_next_slot(), ProposalTerms::default());
+        let proposal = Proposal { slot, ballot, transfer: None, terms, openings: None };
+        self.in_flight = Some(InFlight::QueryProposals(proposal.clone()));
+        Action::Propose { proposal, awaits_all: true }
+    }
+
+    /// Any transfer that a validator has accepted can still be chosen, unless a quorum has accepted a higher
+    /// ballot. So each must be the wallet's open transfer or another device's.
+    pub(super) fn handle_proposal_query(
+        &mut self,
+        proposal: &Proposal,
+        report: Result<AcceptorReport, Failure>,
+    ) -> Result<(), RetryReason> {
+        let report =
+            report.map_err(|failure| RetryReason::UnansweredProposal(failure.to_string()))?;
+        let quorum = self.network.get_committee().get_quorum();
+        if !report.verify(&self.network, proposal, quorum) {
+            return Err(RetryReason::InvalidReply);
+        }
+        let other_device_id = (report.transfer.as_deref())
+            .filter(|transfer| self.is_from_other_device(transfer))
+            .map(|transfer| transfer.compute_id(self.network.get_id()));
+        let own_id =
+            self.state.get_open_transfer().map(|own| own.compute_id(self.network.get_id()));
+        let headers = report.states.iter().filter_map(|state| state.body.accepted);
+        let ballots = headers.clone().map(|header| header.ballot);
+        let chosen_ballot = (ballots.clone())
+            .find(|ballot| ballots.clone().filter(|each| each == ballot).count() >= quorum);
+        let mut ids = headers
+            .filter(|header| Some(header.ballot) >= chosen_ballot)
+            .filter_map(|header| header.transfer_id);
+        let is_verified = ids.all(|id| [own_id, other_device_id].contains(&Some(id)));
+        self.copy_check.set_status(if is_verified {
+            CopyStatus::Verified
+        } else {
+            CopyStatus::UnknownTransfer
+        });
+        is_verified.then_some(()).ok_or(RetryReason::CompetingDevice)
     }
 }

@@ -5,15 +5,7 @@
 
 use std::time::Duration;
 
-use quorumpay_driver::Failure;
-use quorumpay_protocol::{
-    Amount, Sequence, Transfer,
-    proposal::{AcceptorReport, Ballot, Proposal, ProposalTerms},
-};
-use rand::Rng;
-
-use super::{Action, InFlight, RetryReason, WalletMachine};
-use crate::{Store, WalletError};
+use quorumpay_protocol::{Amount, Sequence};
 
 /// Each of a wallet's four routes gets an attempt.
 const MAX_ATTEMPTS: u32 = 4;
@@ -36,7 +28,7 @@ pub enum CopyStatus {
 pub(super) struct CopyCheck {
     status: CopyStatus,
     /// The account's next sequence when a quorum first answered.
-    pub first_sequence: Option<Sequence>,
+    first_sequence: Option<Sequence>,
     /// The last slot that a quorum showed without an unknown lock while the wallet had a pending transfer.
     pending_sequence: Option<Sequence>,
     /// Present while the check runs.
@@ -50,160 +42,99 @@ struct Attempts {
     deadline: Option<Duration>,
 }
 
-impl<S: Store> WalletMachine<S> {
-    /// Returns whether the check that [`Self::prepare_cancellation`] has started is still running.
-    pub fn is_checking_copies(&self) -> bool {
-        self.copy_check.attempts.is_some() && !self.is_copy_status_final()
+/// What the wallet knows about the account's next slot, from which the check takes its evidence.
+#[derive(Clone, Copy)]
+pub(super) struct NextSlot {
+    pub sequence: Sequence,
+    /// The account has provably used every earlier sequence.
+    pub proven_sequence: Sequence,
+    pub has_pending: bool,
+    pub has_proposal: bool,
+    /// Whether the store is an outdated copy, or has an imported key.
+    pub is_outdated: bool,
+    /// Whether the wallet waits for the user to restore it.
+    pub is_stopped: bool,
+}
+
+impl CopyCheck {
+    pub fn is_running(&self, slot: NextSlot) -> bool {
+        self.attempts.is_some() && !self.is_status_final(slot)
     }
 
-    pub fn get_copy_status(&self) -> CopyStatus {
-        let (header, known_end) = (&self.state.header, self.get_known_end());
-        let is_own_slot = self.copy_check.pending_sequence == Some(header.next_sequence)
-            && self.proven_sequence <= known_end;
-        if self.is_newest_copy() && !header.needs_restore && self.proven_sequence <= known_end {
+    pub fn get_status(&self, slot: NextSlot) -> CopyStatus {
+        // A proposal can lose its slot, so it does not count as a known transfer.
+        let knows_transfers = slot.proven_sequence <= slot.sequence + u64::from(slot.has_pending);
+        let is_own_slot = self.pending_sequence == Some(slot.sequence) && knows_transfers;
+        if self.is_newest_copy(slot.sequence) && !slot.is_outdated && knows_transfers {
             CopyStatus::Verified
-        } else if header.needs_restore || (self.is_next_slot_used() && !is_own_slot) {
+        } else if slot.is_outdated || (slot.proven_sequence > slot.sequence && !is_own_slot) {
             CopyStatus::UnknownTransfer
         } else {
-            self.copy_check.status
+            self.status
         }
     }
 
-    /// Like [`Self::poll`] at [`Self::get_next_timeout`], but commits nothing, and returns `None` once the
-    /// check has ended.
-    pub fn poll_copy_check(&mut self, now: Duration) -> Result<Option<Action>, WalletError> {
-        let action = self.is_checking_copies().then(|| self.start_action(now));
-        self.is_slot_unlocked = false;
-        action.transpose()
-    }
-
-    /// Returns to the last commit, unless the wallet has proved to be outdated, and keeps the [`CopyStatus`].
-    /// So a payment whose certificate the check has found stays unfinished until a caller gets its result.
-    pub fn discard_uncommitted_changes(mut self) -> Result<Self, WalletError> {
-        if !self.state.header.needs_restore {
-            let (status, seed) = (self.get_copy_status(), self.nonce_generator.random());
-            let blocked_count = self.state.queue.count_blocked();
-            let cancelling_count = self.state.queue.get_cancelling_keys().len();
-            self = Self::open(self.network, self.key, self.state.into_store(), seed)?;
-            let has_skipped_slots = blocked_count > self.state.queue.count_blocked();
-            // The check ends an unsigned payment only if another wallet's transfer has its output.
-            let has_ended_payments =
-                cancelling_count < self.state.queue.get_cancelling_keys().len();
-            let is_unknown = has_skipped_slots || has_ended_payments;
-            self.copy_check.status = if is_unknown { CopyStatus::UnknownTransfer } else { status };
-        }
-        Ok(self)
+    pub fn set_status(&mut self, status: CopyStatus) {
+        self.status = status;
     }
 
     /// A busy device can keep this one from ever seeing an open slot. But an earlier copy has not got past
     /// the first sequence, or the next one if validators lacked its last certificate.
-    pub(super) fn is_newest_copy(&self) -> bool {
-        let next_sequence = self.state.header.next_sequence;
-        self.copy_check.status == CopyStatus::Verified
-            || self.copy_check.first_sequence.is_some_and(|first| next_sequence > first + 1)
+    pub fn is_newest_copy(&self, next_sequence: Sequence) -> bool {
+        self.status == CopyStatus::Verified
+            || self.first_sequence.is_some_and(|first| next_sequence > first + 1)
     }
 
     /// A used slot counts even with a pending transfer, because another copy's may be certified instead.
-    pub(super) fn has_unfetched_transfers(&self) -> bool {
-        self.copy_check.first_sequence.unwrap_or(self.proven_sequence)
-            > self.state.header.next_sequence
+    pub fn has_unfetched_transfers(&self, slot: NextSlot) -> bool {
+        self.first_sequence.unwrap_or(slot.proven_sequence) > slot.sequence
     }
 
-    /// Returns the first sequence whose transfer is unknown. A proposal can lose its slot, so it does not count.
-    fn get_known_end(&self) -> Sequence {
-        self.state.header.next_sequence + u64::from(self.state.get_pending().is_some())
+    pub fn has_heard_quorum(&self) -> bool {
+        self.first_sequence.is_some()
     }
 
-    /// Takes the proof that a quorum is at the next slot, with `balance` and no unknown lock. A copy cannot
+    /// Takes the signed reads of a quorum, which have updated `slot`.
+    pub fn record_quorum(&mut self, slot: NextSlot) {
+        self.first_sequence.get_or_insert(slot.proven_sequence.max(slot.sequence));
+    }
+
+    /// Takes the proof that a quorum is at `slot`, with `balance` and no unknown lock. A copy cannot
     /// have proposed without a balance, nor replaced a device's signed transfer. That of an exclusive wallet
     /// is in no ballot.
-    pub(super) fn record_open_slot(&mut self, balance: Amount) {
-        let is_pending = self.state.get_pending().is_some();
-        self.copy_check.pending_sequence = is_pending.then_some(self.state.header.next_sequence);
-        if balance == Amount::ZERO || (is_pending && self.state.get_proposal().is_some()) {
-            self.copy_check.status = CopyStatus::Verified;
+    pub fn record_open_slot(&mut self, slot: NextSlot, balance: Amount) {
+        self.pending_sequence = slot.has_pending.then_some(slot.sequence);
+        if balance == Amount::ZERO || (slot.has_pending && slot.has_proposal) {
+            self.status = CopyStatus::Verified;
         }
-    }
-
-    /// Takes the certified `transfer` of the next slot. If the wallet has built it since its opening, no
-    /// earlier copy has got past that slot.
-    pub(super) fn record_certified_transfer(&mut self, transfer: &Transfer) {
-        if self.state.get_open_transfer() == Some(transfer)
-            && self.state.count_payments(transfer) > self.state.queue.count_loaded()
-        {
-            self.copy_check.status = CopyStatus::Verified;
-        }
-    }
-
-    fn is_copy_status_final(&self) -> bool {
-        self.state.header.needs_restore
-            || (self.restore.is_stopped() && self.is_next_slot_used())
-            || self.get_copy_status() == CopyStatus::Verified
     }
 
     /// Each cancellation gets its own attempts, because the network may have returned just before it.
-    pub fn start_copy_check(&mut self) {
-        if !self.is_copy_status_final() {
-            self.copy_check.attempts.get_or_insert_default().failure_count = 0;
+    pub fn start_attempts(&mut self, slot: NextSlot) {
+        if !self.is_status_final(slot) {
+            self.attempts.get_or_insert_default().failure_count = 0;
         }
     }
 
-    /// Follows each result, and ends the check if it has an answer or no attempt left.
-    pub(super) fn update_copy_check(&mut self, now: Duration, has_failed: bool) {
-        let is_final = self.is_copy_status_final();
-        self.copy_check.attempts.take_if(|attempts| {
+    pub fn record_action(&mut self, now: Duration) {
+        if let Some(attempts) = &mut self.attempts {
+            attempts.deadline.get_or_insert(now + RETRY_TIMEOUT);
+        }
+    }
+
+    /// Ends the check if it has an answer or no attempt left.
+    pub fn record_result(&mut self, now: Duration, slot: NextSlot, has_failed: bool) {
+        let is_final = self.is_status_final(slot);
+        self.attempts.take_if(|attempts| {
             let Some(deadline) = attempts.deadline.filter(|_| has_failed) else { return is_final };
             attempts.failure_count += 1;
             is_final || attempts.failure_count >= MAX_ATTEMPTS || now >= deadline
         });
     }
 
-    pub(super) fn start_copy_check_action(&mut self, now: Duration) -> Action {
-        if let Some(attempts) = &mut self.copy_check.attempts {
-            attempts.deadline.get_or_insert(now + RETRY_TIMEOUT);
-        }
-        // The submission of a transfer for a used slot only fetches the certificate.
-        self.is_submission_due &= self.is_next_slot_used();
-        if !self.is_slot_unlocked {
-            return self.start_slot_request();
-        }
-        // Devices start at round 1, so this ballot preempts none.
-        let mut ballot = Ballot { round: 0, nonce: self.nonce_generator.random() };
-        ballot.nonce[0] = self.get_own_number();
-        let (slot, terms) = (self.get_next_slot(), ProposalTerms::default());
-        let proposal = Proposal { slot, ballot, transfer: None, terms, openings: None };
-        self.in_flight = Some(InFlight::QueryProposals(proposal.clone()));
-        Action::Propose { proposal, awaits_all: true }
-    }
-
-    /// Any transfer that a validator has accepted can still be chosen, unless a quorum has accepted a higher
-    /// ballot. So each must be the wallet's open transfer or another device's.
-    pub(super) fn handle_proposal_query(
-        &mut self,
-        proposal: &Proposal,
-        report: Result<AcceptorReport, Failure>,
-    ) -> Result<(), RetryReason> {
-        let report =
-            report.map_err(|failure| RetryReason::UnansweredProposal(failure.to_string()))?;
-        let quorum = self.network.get_committee().get_quorum();
-        if !report.verify(&self.network, proposal, quorum) {
-            return Err(RetryReason::InvalidReply);
-        }
-        let other_device_id = (report.transfer.as_deref())
-            .filter(|transfer| self.is_from_other_device(transfer))
-            .map(|transfer| transfer.compute_id(self.network.get_id()));
-        let own_id =
-            self.state.get_open_transfer().map(|own| own.compute_id(self.network.get_id()));
-        let headers = report.states.iter().filter_map(|state| state.body.accepted);
-        let ballots = headers.clone().map(|header| header.ballot);
-        let chosen_ballot = (ballots.clone())
-            .find(|ballot| ballots.clone().filter(|each| each == ballot).count() >= quorum);
-        let mut ids = headers
-            .filter(|header| Some(header.ballot) >= chosen_ballot)
-            .filter_map(|header| header.transfer_id);
-        let is_verified = ids.all(|id| [own_id, other_device_id].contains(&Some(id)));
-        self.copy_check.status =
-            if is_verified { CopyStatus::Verified } else { CopyStatus::UnknownTransfer };
-        is_verified.then_some(()).ok_or(RetryReason::CompetingDevice)
+    fn is_status_final(&self, slot: NextSlot) -> bool {
+        slot.is_outdated
+            || (slot.is_stopped && slot.proven_sequence > slot.sequence)
+            || self.get_status(slot) == CopyStatus::Verified
     }
 }

@@ -103,7 +103,7 @@ impl<S: Store> WalletMachine<S> {
     pub(super) fn is_device(&self) -> bool {
         !self.is_exclusive
             || self.state.get_proposal().is_some()
-            || self.has_agreement_step()
+            || self.agreement.has_step()
             || matches!(self.restore, RestoreState::Running(_))
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use quorumpay_protocol::Amount;
 
-use super::{QueueEnds, WalletMachine, payment_state::PaymentEvent};
+use super::{QueueEnds, State, WalletMachine, payment_state::PaymentEvent};
 use crate::{FailedPayment, Payment, Store, WalletError, payment::FailureCause};
 
 /// Covers the payer's gateway delivering a certificate, and a relay delivering one that it has missed.
@@ -15,9 +15,14 @@ pub const CREDIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The delay before the second read. Each later one is twice the last.
 const FIRST_READ_DELAY: Duration = Duration::from_millis(50);
 
+#[derive(Default)]
+pub(super) struct FundsCheck {
+    wait: Option<CreditWait>,
+}
+
 /// One wait serves every payment that was queued at its start.
 #[derive(Clone, Copy)]
-pub(super) struct CreditWait {
+struct CreditWait {
     start_time: Duration,
     queue_ends: QueueEnds,
     /// Present while the last read of the balance delays a refusal.
@@ -34,6 +39,37 @@ struct Shortfall {
     provisional_end: u64,
 }
 
+impl FundsCheck {
+    /// Returns the time of the next read of the balance, or `None` if the wait for a credit has ended. The first
+    /// payment has `shortfall` by a state query that began at `queue_ends`.
+    fn delay_refusal(
+        &mut self,
+        now: Duration,
+        state: &State<impl Store>,
+        queue_ends: QueueEnds,
+        shortfall: Shortfall,
+    ) -> Option<Duration> {
+        let wait = (self.wait.filter(|wait| state.is_first_payment_before(wait.queue_ends)))
+            .unwrap_or(CreditWait { start_time: now, queue_ends, shortfall: None });
+        let elapsed = now.saturating_sub(wait.start_time);
+        (elapsed < CREDIT_TIMEOUT).then(|| {
+            self.wait = Some(CreditWait { shortfall: Some(shortfall), ..wait });
+            wait.start_time + CREDIT_TIMEOUT.min(2 * elapsed + FIRST_READ_DELAY)
+        })
+    }
+
+    /// Returns the refusal that the provisional `payment` with `number` was waiting for, if any.
+    fn find_shortfall(&self, number: u64, payment: &Payment) -> Option<WalletError> {
+        let Shortfall { balance, opening_fee, first_number, provisional_end } =
+            self.wait?.shortfall?;
+        let opening_fee = if first_number == Some(number) { opening_fee } else { Amount::ZERO };
+        let is_unfunded = Some(payment.output.amount) > balance.checked_sub(opening_fee);
+        let cause = FailureCause::InsufficientFunds { opening_fee, balance };
+        (number < provisional_end && is_unfunded)
+            .then(|| FailedPayment { payment: payment.clone(), cause }.to_error())
+    }
+}
+
 impl<S: Store> WalletMachine<S> {
     /// Refuses the leading payments that exceed `balance`, or schedules the next read. A payment that arrived
     /// during the state query may rely on a later credit, so it waits for the next one.
@@ -43,7 +79,7 @@ impl<S: Store> WalletMachine<S> {
         balance: Amount,
         queue_ends: QueueEnds,
     ) {
-        self.credit_wait.iter_mut().for_each(|wait| wait.shortfall = None);
+        self.funds_check.wait.iter_mut().for_each(|wait| wait.shortfall = None);
         while !self.is_queue_blocked()
             && self.state.get_proposal().is_none()
             && self.state.is_first_payment_before(queue_ends)
@@ -54,19 +90,14 @@ impl<S: Store> WalletMachine<S> {
             if Some(output.amount) <= balance.checked_sub(opening_fee) {
                 return;
             }
-            let mut wait = (self.credit_wait)
-                .filter(|wait| self.state.is_first_payment_before(wait.queue_ends))
-                .unwrap_or(CreditWait { start_time: now, queue_ends, shortfall: None });
-            let elapsed = now.saturating_sub(wait.start_time);
-            if elapsed < CREDIT_TIMEOUT {
-                let first_number =
-                    self.state.queue.get_provisional().get_first_number().filter(|_| !is_stored);
-                let provisional_end = queue_ends.provisional;
-                wait.shortfall =
-                    Some(Shortfall { balance, opening_fee, first_number, provisional_end });
-                self.credit_wait = Some(wait);
-                self.retry_time =
-                    wait.start_time + CREDIT_TIMEOUT.min(2 * elapsed + FIRST_READ_DELAY);
+            let first_number =
+                self.state.queue.get_provisional().get_first_number().filter(|_| !is_stored);
+            let provisional_end = queue_ends.provisional;
+            let shortfall = Shortfall { balance, opening_fee, first_number, provisional_end };
+            if let Some(time) =
+                self.funds_check.delay_refusal(now, &self.state, queue_ends, shortfall)
+            {
+                self.retry_time = time;
                 return;
             }
             let cause = FailureCause::InsufficientFunds { opening_fee, balance };
@@ -77,21 +108,10 @@ impl<S: Store> WalletMachine<S> {
     /// Ends the provisional payments whose deadline has passed. That also ends their wait for a credit.
     pub(super) fn end_expired_payments(&mut self, now: Duration) {
         while let Some((number, payment)) = self.state.queue.get_provisional().find_expired(now) {
-            let error = self.find_shortfall(number, payment).unwrap_or_else(|| {
+            let error = self.funds_check.find_shortfall(number, payment).unwrap_or_else(|| {
                 WalletError::new_expired(self.get_retry_reason(), self.get_copy_status())
             });
             self.state.apply_to_provisional(&payment.key.clone(), PaymentEvent::Expire(error));
         }
-    }
-
-    /// Returns the refusal that the provisional `payment` with `number` was waiting for, if any.
-    fn find_shortfall(&self, number: u64, payment: &Payment) -> Option<WalletError> {
-        let Shortfall { balance, opening_fee, first_number, provisional_end } =
-            self.credit_wait?.shortfall?;
-        let opening_fee = if first_number == Some(number) { opening_fee } else { Amount::ZERO };
-        let is_unfunded = Some(payment.output.amount) > balance.checked_sub(opening_fee);
-        let cause = FailureCause::InsufficientFunds { opening_fee, balance };
-        (number < provisional_end && is_unfunded)
-            .then(|| FailedPayment { payment: payment.clone(), cause }.to_error())
     }
 }

@@ -33,12 +33,7 @@ mod unconfirmed;
 mod unreported;
 mod used_slots;
 
-use std::{
-    collections::{BTreeSet, HashMap},
-    io::ErrorKind,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, io::ErrorKind, sync::Arc, time::Duration};
 
 use account_lock::ConflictCheck;
 pub use account_lock::{Conflict, LockStatus};
@@ -46,17 +41,17 @@ use agreement::Agreement;
 use copy_check::CopyCheck;
 pub use copy_check::CopyStatus;
 pub use funds::CREDIT_TIMEOUT;
-use funds::CreditWait;
+use funds::FundsCheck;
 pub use interface::{
     Action, ActionResult, Effects, Progress, RestorePolicy, RestoreState, RetryReason,
 };
-use openings::RecipientReads;
+use openings::Recipients;
 pub use openings::{VerifiedExistence, verify_existence};
 use pauses::Pauses;
 use payment_state::PaymentEvent;
 use quorumpay_protocol::{
-    Address, Certificate, CertificateFile, Network, OpeningFee, Sequence, SignedTransfer, Slot,
-    Transfer, message::ReadRequest, proposal::Proposal,
+    Address, Certificate, CertificateFile, Network, Sequence, SignedTransfer, Slot, Transfer,
+    message::ReadRequest, proposal::Proposal,
 };
 use quorumpay_sansio::Backoff;
 use rand::{Rng, SeedableRng};
@@ -108,11 +103,7 @@ pub struct WalletMachine<S> {
     pub(crate) state: State<S>,
     /// The keys whose possible repeat the user has confirmed since the opening.
     confirmed_keys: BTreeSet<IdempotencyKey>,
-    recipient_reads: RecipientReads,
-    /// The fee in the latest read of recipients that has proven one.
-    signed_fee: Option<OpeningFee>,
-    /// Whether each recipient of the last fee quote has an account. It is never iterated.
-    quoted_existence: HashMap<Address, bool>,
+    recipients: Recipients,
     nonce_generator: ChaCha20Rng,
     restore: RestoreState,
     in_flight: Option<InFlight>,
@@ -120,7 +111,7 @@ pub struct WalletMachine<S> {
     needs_state_query: bool,
     copy_check: CopyCheck,
     conflict_check: ConflictCheck,
-    credit_wait: Option<CreditWait>,
+    funds_check: FundsCheck,
     /// Whether a state query has found no lock since the last poll.
     is_slot_unlocked: bool,
     requested_device: Option<u8>,
@@ -170,9 +161,7 @@ impl<S: Store> WalletMachine<S> {
             key,
             state,
             confirmed_keys: BTreeSet::new(),
-            recipient_reads: RecipientReads::default(),
-            signed_fee: None,
-            quoted_existence: HashMap::new(),
+            recipients: Recipients::default(),
             nonce_generator: ChaCha20Rng::from_seed(seed),
             restore: if needs_restore { RestoreState::Needed } else { RestoreState::NotNeeded },
             in_flight: None,
@@ -180,7 +169,7 @@ impl<S: Store> WalletMachine<S> {
             needs_state_query: true,
             copy_check: CopyCheck::default(),
             conflict_check: ConflictCheck::default(),
-            credit_wait: None,
+            funds_check: FundsCheck::default(),
             is_slot_unlocked: false,
             requested_device: None,
             is_exclusive: false,
@@ -250,7 +239,9 @@ impl<S: Store> WalletMachine<S> {
             undelivered_count: self.get_undelivered_count(),
             undelivered_slots: self.list_undelivered_slots(),
             is_state_queried: !self.needs_state_query && !is_querying_state,
-            has_unfetched_transfers: self.has_unfetched_transfers(),
+            has_unfetched_transfers: self
+                .copy_check
+                .has_unfetched_transfers(self.describe_next_slot()),
             copy_status: self.get_copy_status(),
             account_lock: self.get_account_lock().cloned(),
             restore: self.restore,
@@ -346,16 +337,16 @@ impl<S: Store> WalletMachine<S> {
         self.end_expired_payments(now);
         self.finish_cancellations()?;
         self.refresh_pauses(now);
-        self.refresh_agreement();
+        let may_sign = self.state.get_pending().is_none() && !self.restore.is_stopped();
+        self.agreement.discard_outdated_progress(self.state.header.next_sequence, may_sign);
         let is_due = self.get_next_action_time().is_some_and(|time| time <= now);
         let action = match is_due.then(|| self.start_action(now)).transpose() {
             // The action stays due, and the caller polls again when its store has the entry.
             Err(WalletError::Io(error)) if error.kind() == ErrorKind::WouldBlock => None,
             action => action?,
         };
-        // An absent recipient may have an account by the time of the next transfer.
         if self.state.get_pending().is_some() || self.state.queue.count_unfinished() == 0 {
-            self.recipient_reads = RecipientReads::default();
+            self.recipients.discard_reads();
         }
         self.is_slot_unlocked = false;
         debug_assert!(
@@ -389,7 +380,7 @@ impl<S: Store> WalletMachine<S> {
             RestoreState::NotNeeded => {
                 self.needs_state_query
                     || self.is_checking_copies()
-                    || self.has_agreement_step()
+                    || self.agreement.has_step()
                     || self.iter_next_outputs().next().is_some()
             }
             RestoreState::Running(_) => true,
@@ -431,7 +422,7 @@ impl<S: Store> WalletMachine<S> {
             && self.retry_time <= now;
         // Deliveries alternate with other actions, so that arriving certificates stop no payment.
         let can_sign =
-            (self.is_slot_unlocked && !self.needs_state_query) || self.has_agreement_step();
+            (self.is_slot_unlocked && !self.needs_state_query) || self.agreement.has_step();
         let is_postponed =
             (self.follows_delivery || can_sign) && self.has_work() && self.retry_time <= now;
         let is_due = self.get_undelivered_count() > 0 && self.delivery_time <= now;

@@ -5,7 +5,7 @@
 //! The amount and the account of the fee are those that f + 1 of the same reads state. The network id does
 //! not cover the fee in the network file, which therefore only shows which payments need no read.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use quorumpay_driver::{Failure, find_signed_fee, remove_forged_recipients};
 use quorumpay_protocol::{
@@ -15,15 +15,25 @@ use quorumpay_protocol::{
 };
 use rand::Rng;
 
-use super::{Action, InFlight, RetryReason, WalletMachine};
+use super::{Action, InFlight, RetryReason, State, WalletMachine};
 use crate::{Store, WalletError};
 
 /// Leaves 32 addresses, which count as one operation against a gateway's `max_client_rate`.
 const MAX_HALVING_COUNT: u32 = 5;
 
+/// What signed reads have shown about recipients, apart from the stored existing accounts.
+#[derive(Default)]
+pub(super) struct Recipients {
+    reads: RecipientReads,
+    /// The fee in the latest read that has proven one.
+    signed_fee: Option<OpeningFee>,
+    /// Whether each recipient of the last fee quote has an account. It is never iterated.
+    quoted_existence: HashMap<Address, bool>,
+}
+
 /// The reads for the next transfer.
 #[derive(Default)]
-pub(super) struct RecipientReads {
+struct RecipientReads {
     /// The recipients that they have not proven to exist.
     absent: BTreeSet<Address>,
     /// The length of the queue at the first read. Later payments do not delay the transfer.
@@ -62,6 +72,36 @@ pub fn verify_existence(
     Ok(VerifiedExistence { existence, opening_fee })
 }
 
+impl Recipients {
+    /// Forgets the reads for a transfer, because an absent recipient may have an account by the next one.
+    pub fn discard_reads(&mut self) {
+        self.reads = RecipientReads::default();
+    }
+
+    pub fn get_quoted(&self, recipient: &Address) -> Option<bool> {
+        self.quoted_existence.get(recipient).copied()
+    }
+
+    /// Records that the recipients of the certified `transfer` have accounts.
+    pub fn record_transfer(&mut self, state: &mut State<impl Store>, transfer: &Transfer) {
+        let (payments, opening_fee) = transfer.split_opening_fee();
+        for Output { recipient, .. } in payments {
+            self.reads.absent.remove(recipient);
+            let quoted = self.quoted_existence.get_mut(recipient);
+            let was_known = quoted.is_some_and(|exists| std::mem::replace(exists, true));
+            if opening_fee > Amount::ZERO && !was_known {
+                state.record_existing_account(recipient);
+            }
+        }
+    }
+
+    /// Returns whether `recipient` needs a fee, which the fee account never does.
+    fn is_absent(&self, recipient: &Address) -> bool {
+        (self.get_quoted(recipient) == Some(false) || self.reads.absent.contains(recipient))
+            && self.signed_fee.and_then(|fee| fee.account) != Some(*recipient)
+    }
+}
+
 impl<S: Store> WalletMachine<S> {
     /// Starts a quote of the fees for `recipients`. Returns those that need a signed read,
     /// whose result goes to [`Self::extend_fee_quote`].
@@ -69,13 +109,13 @@ impl<S: Store> WalletMachine<S> {
         &mut self,
         recipients: BTreeSet<Address>,
     ) -> Result<Vec<Address>, WalletError> {
-        self.quoted_existence.clear();
+        self.recipients.quoted_existence.clear();
         let mut unknown = Vec::new();
         for recipient in recipients {
             if self.needs_read(&recipient)? {
                 unknown.push(recipient);
             } else {
-                self.quoted_existence.insert(recipient, true);
+                self.recipients.quoted_existence.insert(recipient, true);
             }
         }
         Ok(unknown)
@@ -84,13 +124,13 @@ impl<S: Store> WalletMachine<S> {
     /// Returns the addresses in `read` that need a fee. Until the next quote, this machine pays their fees
     /// without another read, even if someone else opens such an account first.
     pub fn extend_fee_quote(&mut self, read: VerifiedExistence) -> Vec<Address> {
-        self.signed_fee = read.opening_fee.or(self.signed_fee);
+        self.recipients.signed_fee = read.opening_fee.or(self.recipients.signed_fee);
         let mut absent = Vec::new();
         for (address, exists) in read.existence {
-            self.quoted_existence.insert(address, exists);
+            self.recipients.quoted_existence.insert(address, exists);
             match exists {
                 true => self.state.record_existing_account(&address),
-                false => absent.extend(self.is_absent(&address).then_some(address)),
+                false => absent.extend(self.recipients.is_absent(&address).then_some(address)),
             }
         }
         absent
@@ -101,22 +141,9 @@ impl<S: Store> WalletMachine<S> {
         self.build_fee_output(1).map_or(Amount::ZERO, |fee| fee.amount)
     }
 
-    /// Records that the recipients of the certified `transfer` have accounts.
-    pub(super) fn record_openings(&mut self, transfer: &Transfer) {
-        let (payments, opening_fee) = transfer.split_opening_fee();
-        for Output { recipient, .. } in payments {
-            self.recipient_reads.absent.remove(recipient);
-            let quoted = self.quoted_existence.get_mut(recipient);
-            let was_known = quoted.is_some_and(|exists| std::mem::replace(exists, true));
-            if opening_fee > Amount::ZERO && !was_known {
-                self.state.record_existing_account(recipient);
-            }
-        }
-    }
-
     /// Returns the fee for the first queued payment alone, as far as the reads have shown.
     pub(super) fn get_next_opening_fee(&self) -> Amount {
-        let is_absent = |output: &Output| self.is_absent(&output.recipient);
+        let is_absent = |output: &Output| self.recipients.is_absent(&output.recipient);
         let opening_count = self.iter_next_outputs().next().is_some_and(is_absent).into();
         self.build_fee_output(opening_count).map_or(Amount::ZERO, |fee| fee.amount)
     }
@@ -124,15 +151,15 @@ impl<S: Store> WalletMachine<S> {
     /// Returns the next read that has to precede signing.
     pub(super) fn start_recipient_read(&mut self) -> Result<Option<Action>, WalletError> {
         let payment_count =
-            self.recipient_reads.payment_count.unwrap_or(self.state.queue.count_unfinished());
+            self.recipients.reads.payment_count.unwrap_or(self.state.queue.count_unfinished());
         // After `too_large`, a delivery can replace the retry reason with `rate_limited`.
         if let Some(RetryReason::Request(error)) = &self.retry_reason
             && ["too_large", "rate_limited"].contains(&&*error.code)
-            && self.recipient_reads.halving_count < MAX_HALVING_COUNT
+            && self.recipients.reads.halving_count < MAX_HALVING_COUNT
         {
-            self.recipient_reads.halving_count += 1;
+            self.recipients.reads.halving_count += 1;
         }
-        let max_length = MAX_SIGNED_READ_ADDRESSES >> self.recipient_reads.halving_count;
+        let max_length = MAX_SIGNED_READ_ADDRESSES >> self.recipients.reads.halving_count;
         let mut addresses = BTreeSet::new();
         for Output { recipient, .. } in self.iter_next_outputs().take(payment_count) {
             if addresses.len() < max_length && self.needs_read(recipient)? {
@@ -144,7 +171,7 @@ impl<S: Store> WalletMachine<S> {
         }
         let (nonce, addresses) = (self.nonce_generator.random(), Vec::from_iter(addresses));
         let request = ReadRequest { nonce, addresses };
-        self.recipient_reads.payment_count = Some(payment_count);
+        self.recipients.reads.payment_count = Some(payment_count);
         self.in_flight = Some(InFlight::ReadRecipients(request.clone()));
         Ok(Some(Action::ReadRecipients(request)))
     }
@@ -158,12 +185,12 @@ impl<S: Store> WalletMachine<S> {
             replies.and_then(|replies| verify_existence(&self.network, &request, replies));
         let VerifiedExistence { existence, opening_fee } =
             results.map_err(RetryReason::UnreadRecipients)?;
-        self.signed_fee = opening_fee.or(self.signed_fee);
+        self.recipients.signed_fee = opening_fee.or(self.recipients.signed_fee);
         for (address, exists) in existence {
             if exists {
                 self.state.record_existing_account(&address);
             } else {
-                self.recipient_reads.absent.insert(address);
+                self.recipients.reads.absent.insert(address);
             }
         }
         self.retry_reason = None;
@@ -181,7 +208,7 @@ impl<S: Store> WalletMachine<S> {
         );
         let mut balance = Some(proven_balance);
         for output in self.iter_next_outputs().take(self.agreement.get_max_payment_count()) {
-            opened.extend(self.is_absent(&output.recipient).then_some(output.recipient));
+            opened.extend(self.recipients.is_absent(&output.recipient).then_some(output.recipient));
             let next_fee = self.build_fee_output(opened.len());
             balance = balance.and_then(|balance| balance.checked_sub(output.amount));
             if balance < Some(next_fee.as_ref().map_or(Amount::ZERO, |fee| fee.amount))
@@ -212,23 +239,16 @@ impl<S: Store> WalletMachine<S> {
         self.state.queue.iter_payments().take(count).map(|payment| &payment.output)
     }
 
-    /// Returns whether `recipient` needs a fee, which the fee account never does.
-    fn is_absent(&self, recipient: &Address) -> bool {
-        (self.quoted_existence.get(recipient) == Some(&false)
-            || self.recipient_reads.absent.contains(recipient))
-            && self.signed_fee.and_then(|fee| fee.account) != Some(*recipient)
-    }
-
     fn needs_read(&self, recipient: &Address) -> Result<bool, WalletError> {
         let unsigned_fee = self.network.get_opening_fee();
-        Ok(!self.quoted_existence.contains_key(recipient)
-            && !self.recipient_reads.absent.contains(recipient)
+        Ok(!self.recipients.quoted_existence.contains_key(recipient)
+            && !self.recipients.reads.absent.contains(recipient)
             && !unsigned_fee.is_exempt(&self.get_address())
             && unsigned_fee.account != Some(*recipient)
             && !self.state.is_existing_account(recipient)?)
     }
 
     fn build_fee_output(&self, opening_count: usize) -> Option<Output> {
-        self.signed_fee?.build_output(&self.get_address(), opening_count)
+        self.recipients.signed_fee?.build_output(&self.get_address(), opening_count)
     }
 }

@@ -13,8 +13,8 @@ use quorumpay_protocol::{
 use quorumpay_sansio::Backoff;
 
 use super::{
-    ActionResult, InFlight, QueueEnds, RestorePolicy, RestoreState, RetryReason, StateQuery,
-    WalletMachine,
+    ActionResult, CopyStatus, InFlight, QueueEnds, RestorePolicy, RestoreState, RetryReason,
+    StateQuery, WalletMachine,
     payment_state::{PaymentEvent, PaymentState, QueuedPayment},
     state_query::VerifiedAccountState,
 };
@@ -37,7 +37,11 @@ impl<S: Store> WalletMachine<S> {
         let is_signature = matches!(self.in_flight, Some(InFlight::Sign(_)));
         let is_ballot = self.is_device()
             && (is_signature || matches!(self.in_flight, Some(InFlight::Propose { .. })));
-        self.retry_shed_proposal(&result);
+        if let Some(InFlight::Propose { proposal, .. }) = &self.in_flight
+            && proposal.slot == self.get_next_slot()
+        {
+            self.agreement.retry_shed_proposal(proposal, &result);
+        }
         self.record_contested_result(&result);
         let result = match (self.in_flight.take(), result) {
             (Some(InFlight::Propose { proposal, awaits_all }), ActionResult::Propose(report)) => {
@@ -114,12 +118,12 @@ impl<S: Store> WalletMachine<S> {
         if is_signature {
             self.state.withdraw_signed_payments();
         }
-        self.update_copy_check(now, result.is_err());
+        self.copy_check.record_result(now, self.describe_next_slot(), result.is_err());
         if let Err(retry_reason) = result {
             self.retry_time = now + RETRY_BACKOFF.get_delay(self.failure_count);
             if is_ballot {
-                let delay = self.draw_ballot_delay(now, &retry_reason);
-                self.retry_time += delay;
+                self.retry_time +=
+                    self.agreement.draw_delay(now, &retry_reason, &mut self.nonce_generator);
             }
             self.failure_count = self.failure_count.saturating_add(1);
             self.retry_reason = Some(retry_reason);
@@ -186,7 +190,7 @@ impl<S: Store> WalletMachine<S> {
     /// The state query and the first phase before each proposal need the signer too. So its failure there
     /// ends the same payments as for an exclusive wallet's transfer, if no other copy can have made them.
     fn refuse_unproposed_payments(&mut self, now: Duration, cause: &str) {
-        if self.copy_check.first_sequence.is_none()
+        if !self.copy_check.has_heard_quorum()
             || self.is_next_slot_used()
             || self.is_queue_blocked()
             || self.is_checking_copies()
@@ -239,8 +243,7 @@ impl<S: Store> WalletMachine<S> {
         self.proven_sequence =
             self.proven_sequence.max(verified.signed_sequence).max(certified_end);
         if verified.read_count >= self.network.get_committee().get_quorum() {
-            let sequence = self.proven_sequence.max(self.state.header.next_sequence);
-            self.copy_check.first_sequence.get_or_insert(sequence);
+            self.copy_check.record_quorum(self.describe_next_slot());
         }
         self.is_submission_due = true;
         if self.is_next_slot_used() {
@@ -284,7 +287,7 @@ impl<S: Store> WalletMachine<S> {
             return Err(RetryReason::TooFewReplies { reply_count: usable_count, quorum });
         }
         let is_cancelling = self.is_checking_copies();
-        self.record_open_slot(balances[0]);
+        self.copy_check.record_open_slot(self.describe_next_slot(), balances[0]);
         self.is_slot_unlocked |= self.is_checking_copies();
         if self.state.get_pending().is_some() {
             return Ok(());
@@ -350,7 +353,12 @@ impl<S: Store> WalletMachine<S> {
         let certificate = Arc::new(certificate);
         let transfer = &certificate.transfer;
         let is_from_other_device = self.is_from_other_device(transfer);
-        self.record_certified_transfer(transfer);
+        // If the wallet has built the transfer since its opening, no earlier copy has got past its slot.
+        if self.state.get_open_transfer() == Some(transfer)
+            && self.count_signed_payments() > self.state.queue.count_loaded()
+        {
+            self.copy_check.set_status(CopyStatus::Verified);
+        }
         if self.is_from_other_copy(transfer) {
             // The slot proves that no payment of the open transfer is made, except by the other copy.
             self.state.apply_to_signed(&PaymentEvent::Outdate);
@@ -369,7 +377,7 @@ impl<S: Store> WalletMachine<S> {
             self.delivery_time = now + DELIVERY_DELAY;
         }
 
-        self.record_openings(transfer);
+        self.recipients.record_transfer(&mut self.state, transfer);
         let payment_count = self.state.count_payments(transfer);
         for payment in self.state.queue.iter_payments().take(payment_count) {
             self.confirmed_keys.remove(&payment.key);
