@@ -23,6 +23,8 @@ The fourth rule trusts unsigned refusals, but only for an account that has reall
 route after each refusal, so a reachable honest route completes a transfer that can complete. The wallet submits the second transfer only after the first is refused,
 and gateways list the one with more locks first.
 
+That argument was wrong for a slow validator: see [A slow validator looked like a lock](bug-slow-validator-looks-like-a-lock.md).
+
 ## Design
 
 The verdict treats the store as outdated, and is stored with its sequence. So `pending` needs no network, and the verdict lapses when that slot closes. One function

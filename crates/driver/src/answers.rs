@@ -216,10 +216,10 @@ impl Answers {
             Self::Slot { mut evidence, states, .. } => {
                 // A wallet submits the first.
                 evidence.transfers.sort_by_key(|known| std::cmp::Reverse(known.lock_count));
+                let max_lock_count = evidence.transfers.first().map(|most| most.lock_count as u16);
                 let transfers = evidence.transfers.into_iter().map(|known| known.signed).collect();
-                states
-                    .into_quorum(network)
-                    .map(|states| Reply::Slot(SlotReport::new(states, transfers)))
+                let report = states.into_quorum(network).map(|all| SlotReport::new(all, transfers));
+                report.map(|report| Reply::Slot(SlotReport { max_lock_count, ..report }))
             }
             Self::Proposal { report, .. } => (report.states.len()
                 >= network.get_committee().get_quorum())

@@ -166,6 +166,9 @@ pub struct SlotReport {
     /// A gateway can omit one, so only `states` shows that the slot is unlocked.
     #[borsh(deserialize_with = "read_list")]
     pub transfers: Vec<SignedTransfer>,
+    /// The most validators that hold one transfer. It is unsigned, and only the HTTP API sends it.
+    #[borsh(skip)]
+    pub max_lock_count: Option<u16>,
 }
 
 impl SlotReport {
@@ -177,6 +180,7 @@ impl SlotReport {
             gap_count: count_states(SlotState::SequenceGap),
             states,
             transfers,
+            max_lock_count: None,
         }
     }
 }

@@ -261,6 +261,7 @@ fn parse_slot_report(
     });
     let transfers = body.transfers.iter().map(|signed| signed.parse(network));
     let report = SlotReport::new(states.collect(), transfers.collect::<Result<_, _>>()?);
+    let report = SlotReport { max_lock_count: body.max_lock_count, ..report };
     Ok(verify_slot_report(network, slot, nonce, report))
 }
 

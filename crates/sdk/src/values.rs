@@ -312,7 +312,7 @@ pub struct SlotReport {
 
 impl From<driver::SlotReport> for SlotReport {
     fn from(report: driver::SlotReport) -> Self {
-        let driver::SlotReport { reply_count, applied_count, gap_count, states, transfers } =
+        let driver::SlotReport { reply_count, applied_count, gap_count, states, transfers, .. } =
             report;
         let unlocked_count =
             states.iter().filter(|state| state.body == SlotState::Unlocked).count() as u16;

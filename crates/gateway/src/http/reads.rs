@@ -248,6 +248,7 @@ pub async fn query_slot(
             gap_count: report.gap_count,
             states: report.states.into_iter().map(Into::into).collect(),
             transfers: report.transfers.into_iter().map(convert_transfer).collect(),
+            max_lock_count: report.max_lock_count,
         }),
         _ => None,
     });

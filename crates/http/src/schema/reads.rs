@@ -215,6 +215,9 @@ pub struct SlotReport {
     /// The transfers that validators have locked. Two are an equivocation.
     #[schema(max_items = 2)]
     pub transfers: Vec<SignedTransfer>,
+    /// The validators that have locked the first of `transfers`, which has the most locks.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_lock_count: Option<u16>,
 }
 
 /// The network file without the binary endpoints. Compute the network id from it, and compare that

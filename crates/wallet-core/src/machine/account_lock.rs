@@ -1,8 +1,8 @@
 //! Detects a locked account: its key has signed two transfers for the next slot, and neither gets a quorum.
 //!
 //! Only the account's own signatures prove such a conflict. One of its transfers may still complete, so the
-//! account counts as locked only if the validators' own replies exclude a quorum for each, or the wallet has
-//! submitted both in vain.
+//! account counts as locked only if the validators' locks exclude a quorum for each. If that rests on a
+//! gateway's count or on abstentions, the wallet must also have submitted both in vain.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_driver::{Outcome, Refusal};
@@ -49,6 +49,15 @@ pub(super) struct ConflictCheck {
 }
 
 impl VerifiedAccountState {
+    /// Returns whether a transfer gets a quorum if every validator without a known lock accepts it. A gateway
+    /// refuses such a transfer too while one of those votes is overdue, so refusals then prove nothing.
+    fn is_quorum_possible(&self, network: &Network) -> bool {
+        let committee = network.get_committee();
+        let undecided_count = committee.get_size() - self.locked_count;
+        (self.max_lock_count)
+            .map_or(undecided_count > 0, |count| count + undecided_count >= committee.get_quorum())
+    }
+
     pub(super) fn get_lock_status(&self, network: &Network) -> LockStatus {
         let committee = network.get_committee();
         let quorum = committee.get_quorum();
@@ -98,6 +107,13 @@ impl<S: Store> WalletMachine<S> {
                 return false;
             }
             LockStatus::Locked(conflict) => conflict,
+            // The second transfer could take the votes that the first needs.
+            LockStatus::Contested(_) if verified.is_quorum_possible(&self.network) => {
+                let (unrefused, is_submission_due) = (verified.transfers[..1].to_vec(), may_submit);
+                *check = ConflictCheck { unrefused, is_submission_due, ..ConflictCheck::default() };
+                self.needs_state_query |= may_submit;
+                return false;
+            }
             LockStatus::Contested(conflict) => {
                 let is_new = check.conflict.replace(conflict.clone()).as_ref() != Some(&conflict);
                 if is_new {
@@ -131,7 +147,7 @@ impl<S: Store> WalletMachine<S> {
         signed.cloned()
     }
 
-    /// Only a refusal of the first transfer permits the second, which could take the votes that it needs.
+    /// Only a refusal of the first transfer permits the second, because a gateway's count may be false.
     pub(super) fn record_contested_result(&mut self, result: &ActionResult) {
         let is_refusal = match result {
             ActionResult::Submit(outcome) => {

@@ -45,6 +45,8 @@ pub(super) struct VerifiedAccountState {
     pub transfers: Vec<SignedTransfer>,
     /// How many validators have reported a lock on each of `transfers`. It is empty for a gateway's replies.
     pub lock_counts: Vec<usize>,
+    /// The highest of `lock_counts`, or a gateway's unsigned figure for it.
+    pub max_lock_count: Option<usize>,
     /// Validators that are at the slot or before it.
     pub reply_count: usize,
     /// The signed balance of each validator that is exactly at the slot, descending.
@@ -68,14 +70,15 @@ pub fn verify_slot_report(
     nonce: [u8; 16],
     report: SlotReport,
 ) -> SlotReport {
-    let (SlotReport { mut states, transfers, .. }, mut evidence) =
+    let (SlotReport { mut states, transfers, max_lock_count, .. }, mut evidence) =
         (report, SlotEvidence::new(slot));
     remove_forged_statements(network, &(nonce, slot), &mut states);
     for signed in transfers.into_iter().take(network.get_committee().get_size()) {
         let status = SlotStatus::Open { lock: Some(signed.into()), proof: None };
         SlotEvidence::add_statuses(network.get_id(), [(&mut evidence, status)]);
     }
-    SlotReport::new(states, evidence.transfers.into_iter().map(|known| known.signed).collect())
+    let transfers = evidence.transfers.into_iter().map(|known| known.signed).collect();
+    SlotReport { max_lock_count, ..SlotReport::new(states, transfers) }
 }
 
 impl StateQuery {
@@ -135,6 +138,7 @@ impl StateQuery {
             )
         });
         verified.lock_counts = evidence.transfers.iter().map(|known| known.lock_count).collect();
+        verified.max_lock_count = verified.lock_counts.first().copied();
         verified.transfers = evidence.transfers.into_iter().map(|known| known.signed).collect();
         verified.balances.sort_by_key(|balance| Reverse(*balance));
         verified.signed_sequence = select_signed_sequence(network, sequences);
@@ -164,6 +168,7 @@ impl StateQuery {
             reply_count: unlocked_count + usize::from(report.gap_count),
             transfers: report.transfers,
             lock_counts: Vec::new(),
+            max_lock_count: report.max_lock_count.map(usize::from),
             balances,
             signed_sequence: select_signed_sequence(network, sequences),
             disclosed_count: unlocked_count,

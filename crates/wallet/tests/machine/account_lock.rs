@@ -150,6 +150,45 @@ fn conflict_that_leaves_a_quorum_is_completed() {
     }
 }
 
+/// A gateway refuses a transfer for one validator's conflict once the other votes are overdue.
+#[test]
+fn slow_validator_causes_no_lock_and_gets_no_second_transfer() {
+    // Validator 0 is slow. It answers state queries in time, or not at all.
+    for (first_locked, first_answering) in [(0, 0), (1, 0), (0, 1), (1, 1)] {
+        for (is_direct, has_count) in [(true, true), (false, true), (false, false)] {
+            // Without a count, that equals an even split.
+            if !has_count && (first_locked, first_answering) == (0, 0) {
+                continue;
+            }
+            let (mut model, transfers) =
+                lock_transfers([first_locked..QUORUM, QUORUM..VALIDATOR_COUNT]);
+            model.reachable = first_answering..VALIDATOR_COUNT;
+            let max_lock_count =
+                has_count.then_some((QUORUM - first_locked.max(first_answering)) as u16);
+            let mut machine = start_restore(&model);
+            run_with_route(&mut model, &mut machine, |model, action| match action {
+                Action::Submit(signed) => {
+                    assert_eq!(signed, transfers[0]);
+                    let refusal = Refusal::Equivocation(transfers[1].clone().into());
+                    ActionResult::Submit(Outcome::Refused(refusal))
+                }
+                action if is_direct => model.perform_action(action),
+                action => match forward_action(model, &transfers, action) {
+                    ActionResult::QueryGateway { reads, report } => {
+                        let report = SlotReport { max_lock_count, ..report };
+                        ActionResult::QueryGateway { reads, report }
+                    }
+                    result => result,
+                },
+            });
+            assert_eq!(machine.get_account_lock(), None);
+            model.set_down_count(0);
+            model.run_machine(&mut machine);
+            assert_eq!(model.certified[&0].transfer, transfers[0].transfer);
+        }
+    }
+}
+
 #[test]
 fn faulty_validators_and_gateway_cannot_fake_a_lock() {
     for is_forged in [false, true] {
