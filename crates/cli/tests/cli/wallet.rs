@@ -83,12 +83,13 @@ fn wallet_killed_at_any_point_pays_exactly_once() {
 /// Runs `pay` exclusively while no gateway answers, until it signs before its timeout. An attempt that
 /// does not sign pays nothing, so the result is the same on a slow machine.
 fn leave_payment_pending(shell: &Shell, pay: &str) {
-    const NOT_SENT_EXIT_CODE: i32 = 14;
+    const UNSIGNED_EXIT_CODES: [Option<i32>; 2] = [Some(7), Some(14)];
     // After 5 s, the wallet would start moving to other routes.
     let mut outputs = [1, 2, 4, 4, 4, 4, 4, 4].into_iter().map(|timeout_s| {
         shell.build_command(&format!("{pay} --exclusive --timeout {timeout_s}")).output().unwrap()
     });
-    let output = outputs.find(|output| output.status.code() != Some(NOT_SENT_EXIT_CODE)).unwrap();
+    let output =
+        outputs.find(|output| !UNSIGNED_EXIT_CODES.contains(&output.status.code())).unwrap();
     assert_eq!(output.status.code(), Some(6), "{output:?}");
     assert!(String::from_utf8_lossy(&output.stdout).contains("wallet resume"));
 }
@@ -688,11 +689,28 @@ fn backup_reports_no_paid_row_as_cancelled() {
 
 #[test]
 fn offline_backup_does_not_report_a_paid_row_as_cancelled() {
-    let shell = Shell::start_devnet();
+    let mut shell = Shell::start_devnet();
     shell.create_funded_wallet("alice", 100);
     assert_eq!(cancel_in_backup(&shell, ("alice", "a"), false), Some(7));
     let unfinished = &shell.run_command("wallet pending --wallet backup")["unfinished"];
     assert_eq!(unfinished[0]["is_cancelling"], true);
+    shell.stop_devnet(Signal::TERM);
+    shell.run_devnet();
+    shell.expect_error(9, "wallet cancel --wallet backup a");
+}
+
+/// An empty account proves that no copy has proposed, and the earlier payment waits for a credit.
+#[test]
+fn payment_behind_an_unfunded_one_is_not_sent() {
+    let shell = Shell::start_devnet();
+    let alice = shell.create_wallet("alice");
+    let pay = format!("wallet pay --wallet alice --to {alice} --amount 2 --timeout 1");
+    // On a slow machine, the first state query or the refusal can outlast or precede the timeout.
+    let mut exit_codes = (0..8).map(|attempt| {
+        enqueue_payments(&shell, "alice", &alice, &[&attempt.to_string()]);
+        shell.build_command(&pay).output().unwrap().status.code()
+    });
+    assert_eq!(exit_codes.find(|code| !matches!(code, Some(5 | 7))), Some(Some(14)));
 }
 
 #[test]

@@ -6,7 +6,10 @@ use quorumpay_protocol::{
 };
 use quorumpay_wallet::*;
 
-use crate::model::*;
+use crate::{
+    devices::{open_device, pay_key},
+    model::*,
+};
 
 fn open_old_store(
     model: &Model,
@@ -186,6 +189,42 @@ fn store_without_checksums_makes_only_signed_or_confirmed_payments() {
     machine.enqueue(&payments[1..2]).unwrap();
     model.run_machine(&mut machine);
     assert_eq!(model.get_paid_memos(), ["signed", "confirmed", "cancelled"]);
+}
+
+#[test]
+fn restore_cancellation_and_other_device_confirm_no_payment() {
+    for is_signed_repeat in [false, true] {
+        let (mut model, store, payments) = create_store_with_a_misread_fee(is_signed_repeat);
+        let store = match is_signed_repeat {
+            true => store,
+            false => {
+                model = Model::new(100);
+                create_old_store(&model, |contents| {
+                    (contents.queue, contents.lacks_checksums) = (payments.to_vec(), true);
+                })
+            }
+        };
+        let paid_count = model.get_paid_memos().len();
+        let mut machine = model.open_machine(store.clone()).unwrap();
+        machine.enqueue(&[build_payment("cancelled", 1)]).unwrap();
+        model.check_copies(&mut machine);
+        machine.cancel_payments(&["cancelled".parse().unwrap()]).unwrap();
+        machine.request_restore(RestorePolicy::AllValidators);
+        model.run_machine(&mut machine);
+        assert_eq!(model.get_paid_memos().len(), paid_count);
+
+        let mut other = open_device(&mut model, create_store(KeyOrigin::Generated), 1);
+        other.request_restore(RestorePolicy::AllValidators);
+        model.run_machine(&mut other);
+        other.accept_missing_history();
+        pay_key(&mut model, &mut other, "other").unwrap();
+        // The signed repeat is resent for the used slot, which the model would refuse.
+        model.sent.clear();
+        let mut machine = model.open_machine(store).unwrap();
+        machine.request_restore(RestorePolicy::AllValidators);
+        model.run_machine(&mut machine);
+        assert_eq!(model.get_paid_memos()[paid_count..], ["other"]);
+    }
 }
 
 #[test]
