@@ -25,12 +25,24 @@ A payroll's keys end with an index in each store's own order, so a file with reo
 
 The scenario above now pays 4,200 and 20, and the second device exits with code 11.
 
+## Payrolls under another run id
+
+The tag alone was a regression for a restored store and its original. Release 0.4.0 stopped the original with exit code 9. As a device it followed, and paid the same file
+under the run id `may` after `2027-05`: 8,400 for 4,200, with exit code 0. A corrected amount under the same run id was paid on top of the first.
+
+A device already stores each certificate that it follows, and the command line has the validators' time. So a payroll reads those of the last 20 days, and asks for
+`--allow-repeat` for an equal row, or an address that a transfer with the run's tag has paid. The store's format is unchanged.
+
+The wallet does not do the latter for single keys: after 10,000 payments of another device to one shop, 14% of the new keys would match a tag.
+
 ## Cost
 
 - Distinct keys collide with a probability of 2^-16 for each earlier equal payment of another device, which costs a confirmation.
 - A transfer of several keys matches every key with their prefix, which is empty for random keys. An equal output then needs a confirmation. The alternative, ignoring such
   transfers, pays a retried order twice in silence.
-- A nonce has no random bits left, and a seed 88 instead of 112. Whoever guesses a transfer's contents and key can confirm that from its id.
+- A nonce has no random bits left, and a seed 88 instead of 112. Whoever guesses a single payment can confirm that from its id with 2^16 hashes instead of 2^32, and with one if
+  the guess has the key. Keying the tag with a secret of the account would only restore 2^16, a few milliseconds. Devices would have to derive that secret from a signature,
+  and a signer with randomized signatures would then silently lose the check for repeats. Only a longer nonce, in a new transfer kind, hides a guess.
 - A device stores one entry for each output of the others.
 
 ## Not fixed

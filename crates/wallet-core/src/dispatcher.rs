@@ -5,13 +5,13 @@
 
 use std::{collections::HashMap, time::Duration};
 
-use quorumpay_protocol::{Certificate, CertificateFile, limits::MAX_OUTPUTS};
+use quorumpay_protocol::{Certificate, CertificateFile, Sequence, limits::MAX_OUTPUTS};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::{
     Action, ActionResult, Effects, FailedPayment, IdempotencyKey, Payment, PaymentStatus,
-    PendingPayment, Progress, Receipt, RestorePolicy, Store, UnfinishedPayment, WalletError,
-    WalletHandle, WalletMachine,
+    PendingPayment, Progress, Receipt, RestorePolicy, Store, StoredTransfer, UnfinishedPayment,
+    WalletError, WalletHandle, WalletMachine,
 };
 
 /// The commands of one step: enough to fill a transfer. Further callers wait.
@@ -24,6 +24,7 @@ pub(crate) enum Command {
     EnqueueWithDeadline(Payment, Duration),
     ListUnfinished(oneshot::Sender<Vec<UnfinishedPayment>>),
     ListFailed(oneshot::Sender<Vec<FailedPayment>>),
+    ReadTransfer(Sequence, oneshot::Sender<Option<StoredTransfer>>),
     ForgetFailed(Vec<IdempotencyKey>),
     Cancel(Vec<IdempotencyKey>),
     ConfirmRepeats(Vec<IdempotencyKey>),
@@ -134,6 +135,7 @@ impl<S: Store> Dispatcher<S> {
                 Command::Cancel(keys) => keys.iter().for_each(|key| state.prefetch_number(key)),
                 Command::Import(certificates) => (certificates.iter())
                     .for_each(|each| state.prefetch_unresolved(each.transfer.get_slot().sequence)),
+                Command::ReadTransfer(sequence, _) => drop(self.machine.read_transfer(*sequence)),
                 Command::ListUnfinished(_)
                 | Command::ListFailed(_)
                 | Command::ForgetFailed(_)
@@ -216,6 +218,9 @@ impl<S: Store> Dispatcher<S> {
                 drop(responder.send(self.machine.list_unfinished()))
             }
             Command::ListFailed(responder) => drop(responder.send(self.machine.list_failed())),
+            Command::ReadTransfer(sequence, responder) => {
+                drop(responder.send(self.machine.read_transfer(sequence)?))
+            }
             Command::ForgetFailed(keys) => self.machine.forget_failed(&keys),
             Command::Cancel(keys) => self.machine.cancel_payments(&keys)?,
             Command::ConfirmRepeats(keys) => self.machine.confirm_repeats(keys),

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use quorumpay_protocol::{Certificate, CertificateFile, Slot};
+use quorumpay_protocol::{Certificate, CertificateFile, Sequence, Slot};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
     FailedPayment, IdempotencyKey, Payment, Progress, Receipt, RestorePolicy, RestoreState,
-    UnfinishedPayment, WalletError,
+    StoredTransfer, UnfinishedPayment, WalletError,
     dispatcher::{Call, Command},
     pending_payment::{PendingPayment, ProgressReceiver, get_stop_reason},
 };
@@ -78,6 +78,16 @@ impl WalletHandle {
         let (responder, payments) = oneshot::channel();
         self.send_command(Command::ListFailed(responder)).await?;
         payments.await.map_err(|_| get_stop_reason(&self.progress))
+    }
+
+    /// Like [`WalletMachine::read_transfer`](crate::WalletMachine::read_transfer).
+    pub async fn read_transfer(
+        &self,
+        sequence: Sequence,
+    ) -> Result<Option<StoredTransfer>, WalletError> {
+        let (responder, transfer) = oneshot::channel();
+        self.send_command(Command::ReadTransfer(sequence, responder)).await?;
+        transfer.await.map_err(|_| get_stop_reason(&self.progress))
     }
 
     /// Durably removes the payments with `keys` from [`Self::list_failed`].

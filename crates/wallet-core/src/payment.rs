@@ -153,6 +153,13 @@ impl Receipt {
     }
 }
 
+/// A final transfer of the account whose certificate the wallet has stored.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredTransfer {
+    pub certificate: Arc<Certificate>,
+    pub is_from_other_device: bool,
+}
+
 /// What a wallet knows about a payment.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum PaymentStatus {

@@ -112,6 +112,32 @@ fn simultaneous_devices_pay_one_key_and_one_payroll_run_once() {
 }
 
 #[test]
+fn device_confirms_rows_that_another_has_paid_under_another_run_id_or_with_another_amount() {
+    let shell = Shell::start_devnet();
+    shell.create_funded_wallet("phone", 100);
+    let [shop, clerk] = ["shop", "clerk"].map(|name| shell.create_wallet(name));
+    restore_laptop(&shell);
+    let build_command = |wallet, run_id, address: &str, amount| {
+        shell.write_file("rows.csv", format!("address,amount,memo\n{address},{amount},salary\n"));
+        let options = format!("--run-id {run_id} --expected-total {amount} --wallet {wallet}");
+        format!("wallet payroll rows.csv {options}")
+    };
+    shell.run_command(&format!("{} --yes", build_command("laptop", "may", &shop, 10)));
+    shell.run_command(&format!("wallet pay --wallet laptop --to {clerk} --amount 1"));
+    for option in ["--dry-run", "--yes"] {
+        for (run_id, amount) in [("2027-05", 10), ("may", 11)] {
+            let command = format!("{} {option}", build_command("phone", run_id, &shop, amount));
+            assert!(shell.expect_error(11, &command).contains("row 2: "), "{command}");
+        }
+    }
+    shell.run_command(&format!("{} --yes", build_command("phone", "may", &clerk, 10)));
+    shell.run_command(&format!("{} --yes", build_command("phone", "bonus", &shop, 11)));
+    let confirmed = build_command("phone", "2027-05", &shop, 10);
+    shell.run_command(&format!("{confirmed} --yes --allow-repeat"));
+    shell.wait_for_balance("shop", 31);
+}
+
+#[test]
 fn simultaneous_copies_leave_the_account_unlocked() {
     let (shell, shop, _runtime) = start_distant_network();
     let pay = format!("wallet pay --to {shop} --amount 1");

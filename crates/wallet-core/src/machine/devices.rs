@@ -16,7 +16,7 @@ use super::{
     RestoreState, RetryReason, WalletMachine, key_tag::KeyTag, payment_state::QueuedPayment,
     state_query::VerifiedAccountState,
 };
-use crate::{Store, WalletError};
+use crate::{IdempotencyKey, Store, StoredTransfer, WalletError};
 
 /// A store of release 0.4.0 without a device number never has this as the second byte of a nonce or seed.
 /// The other values are unassigned.
@@ -30,6 +30,25 @@ pub(crate) struct Device {
     pub number: u8,
     /// This wallet's earlier transfers have another number, or none.
     pub first_sequence: Sequence,
+}
+
+fn find_key_tag(transfer: &Transfer) -> Option<KeyTag> {
+    let SlotOperation::Payment(body) = transfer.get_operation();
+    match &body.get_randomness() {
+        Randomness::Nonce([_, DEVICE_MARKER, bytes @ ..]) => Some(KeyTag::parse(bytes)),
+        Randomness::Seed([_, DEVICE_MARKER, bytes @ ..]) => Some(KeyTag::parse(bytes)),
+        _ => None,
+    }
+}
+
+impl StoredTransfer {
+    /// Returns whether all of its payments have `key`, or its payroll run. Another key matches with a
+    /// probability of 2^-16.
+    pub fn has_tag_of_key(&self, key: &IdempotencyKey) -> bool {
+        let transfer = &self.certificate.transfer;
+        find_key_tag(transfer)
+            .is_some_and(|tag| tag.matches_whole_key(&transfer.get_slot().sender, key))
+    }
 }
 
 impl<S: Store> WalletMachine<S> {
@@ -157,16 +176,20 @@ impl<S: Store> WalletMachine<S> {
         self.state.is_from_other_device(transfer)
     }
 
+    /// Returns the transfer with `sequence`, unless it is missing or was imported by a restore.
+    pub fn read_transfer(&self, sequence: Sequence) -> Result<Option<StoredTransfer>, WalletError> {
+        Ok(self.state.find_certificate(sequence)?.map(|certificate| StoredTransfer {
+            is_from_other_device: self.is_from_other_device(&certificate.transfer),
+            certificate,
+        }))
+    }
+
     /// Takes a locked or certified `transfer` for which [`Self::is_from_other_device`] holds. Records its
     /// payments, and ends the unsigned, unconfirmed ones that may repeat one. Without [`DEVICE_MARKER`], it
     /// has no key tag, and any key may have paid an output.
     pub(super) fn record_followed_transfer(&mut self, transfer: &Transfer) {
         let SlotOperation::Payment(body) = transfer.get_operation();
-        let tag = match &body.get_randomness() {
-            Randomness::Nonce([_, DEVICE_MARKER, bytes @ ..]) => Some(KeyTag::parse(bytes)),
-            Randomness::Seed([_, DEVICE_MARKER, bytes @ ..]) => Some(KeyTag::parse(bytes)),
-            _ => None,
-        };
+        let tag = find_key_tag(transfer);
         match tag {
             Some(tag) => self.state.record_tagged_outputs(transfer, tag),
             None => self.state.record_foreign_outputs(transfer),

@@ -59,6 +59,11 @@ impl KeyTag {
         [self.hash[0], self.hash[1], self.prefix_length]
     }
 
+    /// Returns whether the tag names all of `key`, and not a prefix that other keys share.
+    pub fn matches_whole_key(self, account: &Address, key: &IdempotencyKey) -> bool {
+        self.prefix_length == WHOLE_KEY && self.matches_key(account, key)
+    }
+
     pub fn matches_key(self, account: &Address, key: &IdempotencyKey) -> bool {
         Self::from_prefix(account, key, self.prefix_length) == Some(self)
     }

@@ -93,14 +93,12 @@ impl Session {
         machine: WalletMachine<FileStore>,
         operation: impl AsyncFnOnce(&Wallet) -> CommandResult<T>,
     ) -> CommandResult<T> {
-        self.runtime
-            .block_on(async {
-                let wallet = Wallet::start(machine, self.client.clone());
-                let result = operation(&wallet).await;
-                wallet.close().await;
-                result
-            })
-            .map_err(|error| self.explain_timeout(error))
+        self.run_future(async {
+            let wallet = Wallet::start(machine, self.client.clone());
+            let result = operation(&wallet).await;
+            wallet.close().await;
+            result
+        })
     }
 
     /// Reads the transfers that `machine` lacks into its memory, and repeats an incomplete check until
@@ -192,35 +190,47 @@ impl Session {
 
     /// Returns the validators' Unix time. If too few of them answer, it returns the earlier of the local
     /// time and a gateway's, so that neither alone can make a payment appear old.
-    pub fn fetch_time(&self) -> CommandResult<Duration> {
+    pub async fn fetch_time(&self) -> CommandResult<Duration> {
         let local_time = std::time::UNIX_EPOCH.elapsed()?;
-        self.retry_on_routes(async |client| match fetch_network_time(&self.network).await {
+        self.rotate_routes(async |client| match fetch_network_time(&self.network).await {
             Some(time) => Ok(time),
             None => Ok(fetch_gateway_time(&client).await.ok_or(Failure::NoQuorum)?.min(local_time)),
         })
+        .await
     }
 
     /// Repeats `operation` until it succeeds or the timeout has passed, each time on the next route.
     pub fn retry_on_routes<T>(
         &self,
+        operation: impl AsyncFnMut(Client) -> Result<T, Failure>,
+    ) -> CommandResult<T> {
+        self.run_future(self.rotate_routes(operation))
+    }
+
+    /// Blocks until `future` has a result. It must not be called within [`Self::run_wallet`].
+    pub fn run_future<T>(
+        &self,
+        future: impl Future<Output = CommandResult<T>>,
+    ) -> CommandResult<T> {
+        self.runtime.block_on(future).map_err(|error| self.explain_timeout(error))
+    }
+
+    async fn rotate_routes<T>(
+        &self,
         mut operation: impl AsyncFnMut(Client) -> Result<T, Failure>,
     ) -> CommandResult<T> {
         let deadline = std::time::Instant::now() + self.timeout;
         let mut routes = RouteRotation::new(self.client.clone(), &self.directory.get_address());
-        self.runtime
-            .block_on(async {
-                loop {
-                    match operation(routes.select_client()).await {
-                        Ok(value) => return Ok(value),
-                        Err(failure) if std::time::Instant::now() >= deadline => {
-                            return Err(self.report_unavailable(failure));
-                        }
-                        Err(_) => routes.advance_route(),
-                    }
-                    tokio::time::sleep(CLIENT_TIMEOUT / 10).await;
+        loop {
+            match operation(routes.select_client()).await {
+                Ok(value) => return Ok(value),
+                Err(failure) if std::time::Instant::now() >= deadline => {
+                    return Err(self.report_unavailable(failure));
                 }
-            })
-            .map_err(|error| self.explain_timeout(error))
+                Err(_) => routes.advance_route(),
+            }
+            tokio::time::sleep(CLIENT_TIMEOUT / 10).await;
+        }
     }
 
     /// Adds to a timeout that servers speak another protocol version, if they do.

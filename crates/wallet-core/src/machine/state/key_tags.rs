@@ -1,6 +1,8 @@
 //! The payments of the other devices, by [`KeyTag`].
 
-use quorumpay_protocol::Transfer;
+use std::sync::Arc;
+
+use quorumpay_protocol::{Certificate, Sequence, Transfer, TransferId};
 
 use super::{KeyTag, State, StoreKey};
 use crate::{IdempotencyKey, Payment, Store, WalletError};
@@ -14,6 +16,16 @@ impl<S: Store> State<S> {
         for output in transfer.split_opening_fee().0 {
             self.staged.write(StoreKey::TaggedOutput(tag, output), &true);
         }
+    }
+
+    /// Returns the certificate of an own or a followed transfer.
+    pub fn find_certificate(
+        &self,
+        sequence: Sequence,
+    ) -> Result<Option<Arc<Certificate>>, WalletError> {
+        let key = StoreKey::Certificate(sequence.0.to_be_bytes());
+        let entry: Option<(TransferId, _)> = self.staged.read(&self.store, key)?;
+        Ok(entry.map(|(_, certificate)| certificate))
     }
 
     /// Returns whether another device has paid the output of `payment`, and may have used its key.

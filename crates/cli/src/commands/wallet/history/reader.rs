@@ -252,7 +252,8 @@ impl<'a> HistoryReader<'a> {
                     self.key = Some(read_key(&self.session.directory)?);
                 }
                 Err(ClientError::Problem { status: 401, .. }) if self.validator_time.is_none() => {
-                    self.validator_time = Some((self.session.fetch_time()?, Instant::now()));
+                    let time = self.session.run_future(self.session.fetch_time())?;
+                    self.validator_time = Some((time, Instant::now()));
                 }
                 result => return Ok(result?),
             }

@@ -16,11 +16,8 @@ impl Run<'_> {
         &mut self,
         machine: &mut WalletMachine<FileStore>,
     ) -> CommandResult {
-        let (account, progress) = (self.session.read_account()?, machine.get_progress());
-        // This copy has signed at most one transfer whose certificate it lacks.
-        let max_sequence = progress.next_sequence + u64::from(progress.unfinished_count > 0);
-        let is_outdated = account.next_sequence > max_sequence && !machine.is_following_devices();
-        if progress.restore != RestoreState::NotNeeded || is_outdated {
+        let account = self.session.read_account()?;
+        if machine.get_progress().restore != RestoreState::NotNeeded {
             return Err(WalletError::NeedsRestore.into());
         }
         self.check_other_copies(machine)?;
@@ -60,7 +57,9 @@ impl Run<'_> {
         }
         let payments = Vec::from_iter(self.payments.values().cloned());
         let statuses = machine.read_statuses(&payments)?;
-        confirm_repeats(machine, &payments, &statuses, self.arguments.allow_repeat)
+        confirm_repeats(machine, &payments, &statuses, self.arguments.allow_repeat)?;
+        let read_transfer = async |sequence| machine.read_transfer(sequence);
+        self.session.run_future(self.check_other_devices(progress.next_sequence, read_transfer))
     }
 
     /// Fails unless `balance` covers the `unfinished` payments, the unpaid rows, and the fees of both.

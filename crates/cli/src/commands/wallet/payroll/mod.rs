@@ -232,8 +232,8 @@ impl<'a> Run<'a> {
             comparison.check_new_addresses(run_id)?;
         }
         if !arguments.allow_repeat {
-            equal_payments
-                .check_rows(comparison.iter_new_rows(), machine, || session.fetch_time())?;
+            let fetch_time = || session.run_future(session.fetch_time());
+            equal_payments.check_rows(comparison.iter_new_rows(), machine, fetch_time)?;
             comparison.check_replaced_addresses()?;
         }
 
@@ -285,6 +285,13 @@ impl<'a> Run<'a> {
         check_balance(unpaid.amount, unpaid_opening_fees, balance)
     }
 
+    /// Takes the `balance` of a `wallet` that has just synchronized.
+    async fn check_unpaid_rows(&self, wallet: &Wallet, balance: Amount) -> CommandResult {
+        let read_transfer = async |sequence| wallet.read_transfer(sequence).await;
+        self.check_other_devices(wallet.get_progress()?.next_sequence, read_transfer).await?;
+        self.check_funds(balance)
+    }
+
     async fn pay_rows(&mut self, wallet: &Wallet, console: Console) -> CommandResult {
         self.enqueue_rows(wallet, &[RowStatus::Unfinished, RowStatus::Indeterminate]).await?;
         if self.compute_subtotal(RowStatus::Unpaid).row_count > 0 {
@@ -306,7 +313,7 @@ impl<'a> Run<'a> {
             let failed = wallet.list_failed().await?;
             let failed_keys = BTreeSet::from_iter(failed.iter().map(|each| &each.payment.key));
             self.earlier_payments.retain(|payment| !failed_keys.contains(&payment.key));
-            self.check_funds(balance)?;
+            self.check_unpaid_rows(wallet, balance).await?;
             if !self.arguments.yes {
                 let summary = self.summarize();
                 console.print_notice(format_args!("{summary}\nbalance: {balance}"));
@@ -316,7 +323,7 @@ impl<'a> Run<'a> {
                     "pass --yes and --expected-total AMOUNT to confirm",
                 )?;
                 // Another device may have paid during the prompt.
-                self.check_funds(self.synchronize_balance(wallet).await?)?;
+                self.check_unpaid_rows(wallet, self.synchronize_balance(wallet).await?).await?;
             }
         }
 

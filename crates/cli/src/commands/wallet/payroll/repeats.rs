@@ -1,12 +1,20 @@
-//! Finds the rows of a file that the wallet has paid recently, as after a mistyped run id or in
-//! two exports that overlap.
+//! Finds the rows of a file that the wallet or another device has paid recently, as after a mistyped
+//! run id or in two exports that overlap.
 
-use std::{collections::HashMap, time::Duration};
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    time::Duration,
+};
 
-use quorumpay_protocol::Output;
-use quorumpay_wallet::{IdempotencyKey, Payment, PaymentStatus, Store, WalletMachine};
+use quorumpay_protocol::{Certificate, Output, Sequence};
+use quorumpay_wallet::{
+    IdempotencyKey, Payment, PaymentStatus, Store, StoredTransfer, WalletError, WalletMachine,
+};
 
-use super::rows::{describe_row, list_lines};
+use super::{
+    RowStatus, Run,
+    rows::{describe_row, list_lines},
+};
 use crate::error::{CommandError, CommandResult, ErrorKind};
 
 /// Shorter than February with a payday that moves by a week, so a monthly payroll never matches.
@@ -67,13 +75,83 @@ impl<'a> EqualPayments<'a> {
     }
 }
 
-/// A final payment's time is the median timestamp of its votes, which f validators cannot move
-/// beyond the honest ones. Any other payment may have become final just now.
+impl Run<'_> {
+    /// Fails if another device has recently paid an unpaid row, or its address in this run. It reads the
+    /// certificates that the wallet has followed, from `next_sequence` backward.
+    pub(super) async fn check_other_devices(
+        &self,
+        next_sequence: Sequence,
+        read_transfer: impl AsyncFn(Sequence) -> Result<Option<StoredTransfer>, WalletError>,
+    ) -> CommandResult {
+        let is_unpaid =
+            |(index, _): &(&usize, _)| self.results[**index].status == RowStatus::Unpaid;
+        let unpaid = Vec::from_iter(self.payments.iter().filter(is_unpaid));
+        let Some((_, first)) = unpaid.first().filter(|_| !self.arguments.allow_repeat) else {
+            return Ok(());
+        };
+        let recipients: HashSet<_> = unpaid.iter().map(|(_, row)| row.output.recipient).collect();
+        let (mut output_times, mut run_times) = (HashMap::new(), HashMap::new());
+        let (mut sequence, mut latest_time) = (next_sequence, None);
+        while let Some(previous) = sequence.get_previous()
+            && let Some(stored) = read_transfer(previous).await?
+            && let time = compute_vote_time(&stored.certificate)
+            && is_within_window(time, *latest_time.get_or_insert(time))
+        {
+            sequence = previous;
+            if !stored.is_from_other_device {
+                continue;
+            }
+            let is_same_run = stored.has_tag_of_key(&first.key);
+            let outputs = stored.certificate.transfer.split_opening_fee().0.iter();
+            for output in outputs.filter(|output| recipients.contains(&output.recipient)) {
+                output_times.entry(output.clone()).or_insert(time);
+                if is_same_run {
+                    run_times.entry(output.recipient).or_insert(time);
+                }
+            }
+        }
+        let find_time = |row: &Output| output_times.get(row).max(run_times.get(&row.recipient));
+        let mut repeated = BTreeMap::from_iter(
+            unpaid.iter().filter_map(|(index, row)| Some((**index, *find_time(&row.output)?))),
+        );
+        if !repeated.is_empty() {
+            let now = self.session.fetch_time().await?;
+            repeated.retain(|_, time| is_within_window(*time, now));
+        }
+        if repeated.is_empty() {
+            return Ok(());
+        }
+        let lines = repeated.keys().map(|&index| {
+            let row = describe_row(&self.payroll.outputs[index]);
+            format!("row {}: {row}", self.payroll.row_numbers[index])
+        });
+        let message = format!(
+            "within {REPEAT_WINDOW_DAYS} days, another device has paid {} row(s), or their addresses in \
+             this run, so this command paid no new row. Check `quorumpay wallet history`. Only if they are \
+             owed again, pass --allow-repeat; --yes does not confirm them{}",
+            repeated.len(),
+            list_lines(lines),
+        );
+        Err(CommandError::new(ErrorKind::NotConfirmed, message))
+    }
+}
+
+/// A payment that is not final may have become final just now.
 fn is_recent(status: &PaymentStatus, now: Duration) -> bool {
     let PaymentStatus::Final(receipt) = status else { return true };
-    let votes = &receipt.certificate.proof.votes;
-    let times = votes.iter().map(|vote| Duration::from_millis(vote.body.timestamp_ms));
-    2 * times.filter(|time| now.saturating_sub(*time) <= REPEAT_WINDOW).count() >= votes.len()
+    is_within_window(compute_vote_time(&receipt.certificate), now)
+}
+
+fn is_within_window(time: Duration, now: Duration) -> bool {
+    now.saturating_sub(time) <= REPEAT_WINDOW
+}
+
+/// Returns the median timestamp of the votes, which f validators cannot move beyond the honest ones.
+fn compute_vote_time(certificate: &Certificate) -> Duration {
+    let votes = certificate.proof.votes.iter();
+    let mut timestamps = Vec::from_iter(votes.map(|vote| vote.body.timestamp_ms));
+    timestamps.sort_unstable();
+    Duration::from_millis(timestamps[timestamps.len() / 2])
 }
 
 #[cfg(test)]
