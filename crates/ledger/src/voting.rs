@@ -17,6 +17,7 @@ use crate::{
     local::{
         LocalState,
         change_log::ChangeLog,
+        lock_allowance::LockAllowance,
         locks::{LockTable, RecentLock},
         openings::OpeningAllowance,
     },
@@ -79,12 +80,13 @@ fn precheck_resolved(
 
 pub fn lock_batch(
     accounts: &mut AccountStore,
-    LocalState { locks, log, opening_allowance, inherited_allowance, lock_allowance, .. }: &mut LocalState,
+    local: &mut LocalState,
     fee: &OpeningFee,
     hashed: &Arc<HashedBatch>,
     precheck: &PrecheckResult,
     now: Duration,
 ) -> (IndexSet, Vec<RefusalReason>) {
+    let LocalState { locks, log, .. } = local;
     let transfers = precheck.resolved_accounts.attach_transfers(hashed.iter_transfers());
     let (mut refused, mut reasons) = (IndexSet::default(), Vec::new());
     let mut logged = LoggedLocks {
@@ -102,7 +104,8 @@ pub fn lock_batch(
             locks.get_state(accounts, sender, &hashed.ids[index])
         });
         let decision = decide_vote(resolved.transfer, &state, &lock);
-        let mut find_refusal = |allowance: &mut OpeningAllowance| {
+        let find_refusal = |allowance: &mut OpeningAllowance,
+                            lock_allowance: &mut LockAllowance| {
             if precheck.endorsed_indexes.contains(index) {
                 return None;
             }
@@ -121,7 +124,9 @@ pub fn lock_batch(
         };
         match (precheck.refusals[index], decision) {
             (None, VoteDecision::LockAndAccept) => {
-                if let Some(reason) = find_refusal(opening_allowance) {
+                if let Some(reason) =
+                    find_refusal(&mut local.opening_allowance, &mut local.lock_allowance)
+                {
                     refused.push(index);
                     reasons.push(reason);
                     continue;
@@ -146,7 +151,10 @@ pub fn lock_batch(
                 {
                     continue;
                 }
-                if let Some(reason) = find_refusal(inherited_allowance) {
+                if let Some(reason) = find_refusal(
+                    &mut local.inherited_allowance,
+                    &mut local.inherited_lock_allowance,
+                ) {
                     refused.push(index);
                     reasons.push(reason);
                 } else {

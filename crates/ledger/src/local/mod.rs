@@ -29,6 +29,8 @@ pub struct LocalState {
     /// For the locks that a recovery has inherited, so that new transfers cannot delay a final one.
     pub inherited_allowance: OpeningAllowance,
     pub lock_allowance: LockAllowance,
+    /// Like `inherited_allowance`.
+    pub inherited_lock_allowance: LockAllowance,
     pub incarnations: IncarnationTable,
     pub checkpoints: CheckpointTable,
     pub proposals: ProposalTable,
@@ -45,6 +47,7 @@ impl LocalState {
             opening_allowance: OpeningAllowance::default(),
             inherited_allowance: OpeningAllowance::default(),
             lock_allowance: LockAllowance::default(),
+            inherited_lock_allowance: LockAllowance::default(),
             incarnations: IncarnationTable::default(),
             checkpoints: CheckpointTable::default(),
             proposals: ProposalTable::default(),

@@ -10,7 +10,10 @@ use quorumpay_protocol::{
     testing::TestNetwork,
 };
 
-use crate::support::{apply_batch, create_ledger, hash_batch, vote_on};
+use crate::{
+    openings::inherit_locks,
+    support::{apply_batch, create_ledger, hash_batch, vote_on},
+};
 
 /// It covers 2,000 outputs, and funds `MAX_OUTPUTS` of 1.
 const BALANCE: u64 = 5000;
@@ -71,13 +74,22 @@ fn charge_is_refunded_when_its_slot_is_applied_or_after_a_week() {
 }
 
 #[test]
-fn recovery_adopts_an_uncovered_lock_but_does_not_endorse_it() {
+fn new_locks_cannot_exhaust_the_allowance_of_inherited_ones() {
     let (network, mut ledger) = create_fixture();
+    let reported = [sign_outputs(&network, 0, MAX_OUTPUTS)];
+    inherit_locks(&mut ledger, &reported);
+    exhaust_allowance(&network, &mut ledger);
+    assert_eq!(vote_on(&mut ledger, &reported), [None]);
+}
+
+#[test]
+fn recovery_adopts_any_uncovered_lock_but_endorses_only_an_allowance_of_them() {
+    let (network, mut ledger) = create_fixture();
+    for sender in [0].into_iter().chain(FIRST_ATTACKER..FIRST_ATTACKER + ATTACKER_COUNT) {
+        inherit_locks(&mut ledger, &[sign_outputs(&network, sender, MAX_OUTPUTS)]);
+    }
     exhaust_allowance(&network, &mut ledger);
     let reported = [sign_outputs(&network, 0, MAX_OUTPUTS)];
-    ledger.set_recovering(true);
-    assert_eq!(ledger.adopt_locks(&hash_batch(&ledger, &reported), Duration::ZERO), []);
-    ledger.set_recovering(false);
     assert_eq!(vote_on(&mut ledger, &reported), [Some(OpeningFee)]);
     assert_eq!(vote_on(&mut ledger, &[sign_outputs(&network, 0, 1)]), [Some(Conflict)]);
 }

@@ -18,7 +18,7 @@ fn create_fixture(burst_count: u32, fee_account: usize) -> (TestNetwork, Ledger)
     (network, ledger)
 }
 
-fn inherit_locks(ledger: &mut Ledger, reported: &[SignedTransfer]) {
+pub fn inherit_locks(ledger: &mut Ledger, reported: &[SignedTransfer]) {
     ledger.set_recovering(true);
     assert_eq!(ledger.adopt_locks(&hash_batch(ledger, reported), Duration::ZERO), []);
     ledger.set_recovering(false);
