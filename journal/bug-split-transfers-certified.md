@@ -45,7 +45,8 @@ If one is missing, the relay asks all peers again, at most three times and 3 s a
 Test: `conflicting_lock_at_an_active_validator_that_misses_queries_prevents_completion`. `active_liars_that_answer_no_slot_query_cannot_prevent_completion` bounds the delay.
 A test with a merely slow holder passed without the fix, because one of the earlier rounds reached it.
 
-**Cost.** Active liars delay the completion of a minority lock by 9 s, and cause three more queries of such slots. No voting rule changes.
+**Cost.** Active liars delay the completion of a minority lock by 9 s, and cause three more queries of such slots. No voting rule changes. On a slow link, those queries
+[prevented the completion](bug-completion-of-large-transfers.md) at first.
 
 **Limits.** A holder that is down, or misses four queries in a row, counts as faulty. A transfer that arrives after the last query, at least 8 s after the first lock, is too late.
 A gateway acts for the sender and reads no slot first; its certificate shows that a quorum holds the lock.

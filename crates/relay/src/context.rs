@@ -152,6 +152,7 @@ impl<K> Context<K> {
                 | Request::FetchRecords(_)
                 | Request::FetchCompactRecords(_)
                 | Request::FetchChunk { .. }
+                | Request::QuerySlots(_)
                 | Request::Report { .. }
                 | Request::ReportEntries { .. }
         );

@@ -10,14 +10,14 @@ mod retries;
 mod schedule;
 
 use std::{
-    collections::{BTreeMap, VecDeque, btree_map::Entry},
+    collections::{BTreeMap, HashSet, VecDeque, btree_map::Entry},
     time::Duration,
 };
 
 use quorumpay_driver::{Driver, DriverConfig, Operation, Outcome, verify_operations};
 use quorumpay_protocol::{
     EquivocationProof, SignedTransfer, Slot, codec,
-    limits::{MAX_BATCH_OUTPUTS, TARGET_LIST_BYTES},
+    limits::{MAX_BATCH_OUTPUTS, OUTPUTS_PER_OPENING_FEE, TARGET_LIST_BYTES},
     message::{Rejection, Request, Response},
 };
 use rand::{Rng, seq::SliceRandom};
@@ -40,7 +40,7 @@ const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(1);
 /// equivocations with a third of the relays down. Each slot costs every validator a read, and an
 /// overloaded network has far more old locks than that, most of which their gateways will finish.
 const MAX_NETWORK_QUERY_SLOTS: usize = 12_800;
-/// The retries of proven slots add at most one part in this many to that load.
+/// The retries add at most one part in this many to that load.
 const RETRY_LOAD_DIVISOR: usize = 10;
 /// Enough for queries that all wait for a silent peer.
 const MAX_QUERIES: usize = 4;
@@ -49,6 +49,8 @@ const MAX_QUERIES: usize = 4;
 const MAX_DUE_QUERIES: usize = 4;
 /// Outputs of the transfers in the driver. A transfer beyond the bound waits for its next round.
 const MAX_COMPLETING_OUTPUTS: usize = 4 * MAX_BATCH_OUTPUTS;
+/// About 10 MB, and twice the uncovered locks that a validator's allowance admits.
+const MAX_LARGE_PROOF_SLOTS: usize = 110_000;
 
 pub(crate) enum RequestKind {
     ListLocks(ListKind),
@@ -80,6 +82,9 @@ pub(crate) struct StaleLockResolver {
     /// By the id of the query that found their transfers. Each ends within one request timeout.
     collections: BTreeMap<u64, Collection>,
     next_query_id: u64,
+    /// The slots with a submitted proof that validators may have dropped for its size. The own validator
+    /// then keeps listing them, and they get no further round.
+    large_proof_slots: HashSet<Slot>,
 }
 
 impl StaleLockResolver {
@@ -96,6 +101,7 @@ impl StaleLockResolver {
             queries: BTreeMap::new(),
             collections: BTreeMap::new(),
             next_query_id: 0,
+            large_proof_slots: HashSet::new(),
         }
     }
 
@@ -107,6 +113,7 @@ impl StaleLockResolver {
         self.due_slots.clear();
         self.queries.clear();
         self.collections.clear();
+        self.large_proof_slots.clear();
     }
 
     /// Finds and queries old locks. It needs an active own validator.
@@ -127,7 +134,7 @@ impl StaleLockResolver {
             if query.kind == QueryKind::Retry {
                 self.retries.finish_query(&query.list_resolved_slots(committee));
             }
-            submit_proofs(context, query.take_proofs());
+            submit_proofs(context, &mut self.large_proof_slots, query.take_proofs());
             let locks = query.list_quorum_locks(committee, context.own_validator);
             self.start_collection(context, query_id, locks);
             let peers = context.iter_peers().collect();
@@ -153,8 +160,22 @@ impl StaleLockResolver {
             && self.driver.get_connected_validators().len() >= committee.get_quorum()
             && self.query_time.is_some_and(|time| context.timer.poll_deadline(time))
         {
+            self.start_round(context);
+        }
+    }
+
+    /// Queries the own validator about the next due slots. It omits those that an earlier round has passed
+    /// to a recheck or the driver, whose responses further queries would delay on a slow link.
+    fn start_round(&mut self, context: &mut Context<impl From<RequestKind>>) {
+        let rechecks =
+            self.queries.values().filter(|query| matches!(query.kind, QueryKind::Recheck { .. }));
+        let rechecked: HashSet<Slot> = rechecks.flat_map(|query| query.get_slots(0)).collect();
+        self.due_slots.retain(|DueSlot { slot, .. }| {
+            !rechecked.contains(slot) && !self.completing.contains_key(slot)
+        });
+        let count = self.due_slots.len().min(get_max_query_slots(context));
+        if count > 0 {
             self.query_time = None;
-            let count = self.due_slots.len().min(get_max_query_slots(context));
             let due: Vec<_> = self.due_slots.drain(..count).collect();
             let request = build_slot_request(due.iter().map(|due| due.slot));
             context.send_own_request(&request, RequestKind::QueryOwn(due));
@@ -224,7 +245,8 @@ impl StaleLockResolver {
             // A validator that missed a proof still lists the slot to its own relay.
             RequestKind::Submit => return,
         };
-        self.due_slots.extend(due);
+        let is_unproven = |due: &DueSlot| !self.large_proof_slots.contains(&due.slot);
+        self.due_slots.extend(due.into_iter().filter(is_unproven));
         self.due_slots.truncate(MAX_DUE_QUERIES * get_max_query_slots(context));
     }
 
@@ -336,20 +358,20 @@ impl StaleLockResolver {
             Some(Response::Slots(statuses)) if !statuses.is_empty() => statuses,
             // The peer cannot read the first slot, and is asked for the others.
             Some(Response::Rejected(Rejection::Unreadable)) => Vec::new(),
-            _ => return query.finish_peer(reply.validator, false),
+            _ => return query.finish_peer(reply.validator, false, context.timer.now),
         };
         let end = offset + statuses.len().max(1);
         let result =
             query.record_statuses(context.network.get_id(), reply.validator, offset, statuses);
         if query.has_full_proof_list() {
-            submit_proofs(context, query.take_proofs());
+            submit_proofs(context, &mut self.large_proof_slots, query.take_proofs());
         }
         let remaining = query.get_slots(end);
         if result.is_err() {
             context.record_peer_failure(reply.validator);
-            query.finish_peer(reply.validator, false);
+            query.finish_peer(reply.validator, false, context.timer.now);
         } else if remaining.is_empty() {
-            query.finish_peer(reply.validator, true);
+            query.finish_peer(reply.validator, true, context.timer.now);
         } else {
             let kind = RequestKind::QueryPeer { query_id, offset: end };
             context.send_request(reply.validator, &build_slot_request(remaining), kind);
@@ -361,8 +383,20 @@ fn get_max_query_slots<K>(context: &Context<K>) -> usize {
     MAX_NETWORK_QUERY_SLOTS / context.network.get_committee().get_size()
 }
 
-/// Sends `proofs` to every validator, whose relay then stops querying their slots.
-fn submit_proofs(context: &mut Context<impl From<RequestKind>>, proofs: Vec<EquivocationProof>) {
+/// Sends `proofs` to every validator, whose relay then stops querying their slots. One that validators may
+/// drop is sent only if its slot is new to `large_proof_slots`.
+fn submit_proofs(
+    context: &mut Context<impl From<RequestKind>>,
+    large_proof_slots: &mut HashSet<Slot>,
+    mut proofs: Vec<EquivocationProof>,
+) {
+    if large_proof_slots.len() >= MAX_LARGE_PROOF_SLOTS {
+        large_proof_slots.clear();
+    }
+    proofs.retain(|EquivocationProof(pair)| {
+        pair.iter().all(|signed| signed.transfer.count_outputs() <= OUTPUTS_PER_OPENING_FEE)
+            || large_proof_slots.insert(*pair[0].transfer.get_slot())
+    });
     context.statistics.proof_count += proofs.len() as u64;
     let mut proofs = proofs.into_iter().peekable();
     while proofs.peek().is_some() {

@@ -7,6 +7,7 @@
 use std::{mem, time::Duration};
 
 use quorumpay_driver::ValidatorSet;
+use quorumpay_follower::MAX_RESPONSE_DURATION;
 use quorumpay_protocol::{
     Committee, EquivocationProof, NetworkId, SignedTransfer, Slot, SlotEvidence, ValidatorIndex,
     codec, limits::TARGET_LIST_BYTES, message::SlotStatus,
@@ -28,7 +29,7 @@ const MAX_RECHECK_COUNT: u32 = 3;
 pub(super) enum QueryKind {
     /// Of the slots that the schedule has made due.
     Round,
-    /// Of proven slots.
+    /// Of the slots that are still open after their first rounds.
     Retry,
     /// Of transfers that less than a quorum has locked, after a query that an active peer has missed.
     /// `number` counts from 1.
@@ -68,6 +69,8 @@ pub(super) struct Query {
     pub(super) kind: QueryKind,
     slots: Vec<StaleLock>,
     start_time: Duration,
+    /// When a peer has last answered for every slot, or failed.
+    finish_time: Duration,
     /// Peers that have yet to answer for every slot.
     unanswered: ValidatorSet,
     /// The number of those whose requests have not failed.
@@ -82,6 +85,7 @@ impl Query {
             kind,
             slots,
             start_time: now,
+            finish_time: now,
             unanswered: peers,
             awaited_count: peers.len(),
             proofs: Vec::new(),
@@ -107,18 +111,19 @@ impl Query {
         Self::new(QueryKind::Round, slots.collect(), peers, now)
     }
 
-    /// Starts a query for those of `slots` that the own validator's `statuses` show as locked and proven.
+    /// Starts a query for those of `slots` that the own validator's `statuses` show as locked. A stored
+    /// proof is not required, because a validator drops one whose outputs the sender's balance does not cover.
     pub(super) fn new_retry(
         slots: &[Slot],
         statuses: Vec<SlotStatus>,
         peers: ValidatorSet,
         now: Duration,
     ) -> Self {
-        let (due, statuses): (Vec<_>, _) = (slots.iter())
-            .map(|slot| DueSlot { slot: *slot, needs_quorum_of_locks: true, is_first_round: true })
-            .zip(statuses)
-            .filter(|(_, status)| matches!(status, SlotStatus::Open { proof: Some(_), .. }))
-            .unzip();
+        let due = Vec::from_iter(slots.iter().map(|slot| DueSlot {
+            slot: *slot,
+            needs_quorum_of_locks: true,
+            is_first_round: true,
+        }));
         Self { kind: QueryKind::Retry, ..Self::new_round(&due, statuses, peers, now) }
     }
 
@@ -157,7 +162,8 @@ impl Query {
         if is_valid { Ok(()) } else { Err(InvalidTransfer) }
     }
 
-    pub(super) fn finish_peer(&mut self, peer: ValidatorIndex, has_answered: bool) {
+    pub(super) fn finish_peer(&mut self, peer: ValidatorIndex, has_answered: bool, now: Duration) {
+        self.finish_time = now;
         self.awaited_count -= 1;
         if has_answered {
             self.unanswered.remove(peer);
@@ -179,6 +185,11 @@ impl Query {
         committee: &Committee,
         active: ValidatorSet,
     ) -> Option<Duration> {
+        // A quorum's answers may take long on a slow link. The last f peers may be liars that imitate one.
+        if self.awaited_count > 0 && !self.has_quorum(committee) {
+            let may_await_only_liars = self.awaited_count <= committee.get_max_faulty();
+            return may_await_only_liars.then(|| self.finish_time + MAX_RESPONSE_DURATION);
+        }
         // It also waits after a rejection, so that the next recheck does not meet the same overload.
         if matches!(self.kind, QueryKind::Recheck { .. }) && self.lacks_active_peer(active) {
             return Some(self.start_time + RECHECK_TIMEOUT);
@@ -190,7 +201,7 @@ impl Query {
             QueryKind::Round | QueryKind::Recheck { .. } => STRAGGLER_TIMEOUT,
             QueryKind::Retry => RETRY_STRAGGLER_TIMEOUT,
         };
-        self.has_quorum(committee).then(|| self.start_time + timeout)
+        Some(self.start_time + timeout)
     }
 
     /// Returns whether the proofs fill a request. One reply adds at most a frame to them.

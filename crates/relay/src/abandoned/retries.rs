@@ -19,7 +19,7 @@ use quorumpay_sansio::Timer;
 const RETRY_DELAY: Duration = Duration::from_secs(10);
 /// The shortest interval between two lists of one queue. Each takes a few milliseconds of a worker.
 pub(super) const MIN_LIST_INTERVAL: Duration = Duration::from_millis(100);
-/// The shortest interval between two queries of proven slots.
+/// The shortest interval between two queries.
 const QUERY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) type LockRange = Range<LockPosition>;
@@ -60,7 +60,7 @@ impl RangeQueue {
     }
 }
 
-/// Queries every proven slot that the own validator has locked, one page and one query at a time. Every
+/// Queries every slot that the own validator has still locked, one page and one query at a time. Every
 /// holder of a lock does, because the relay of the first round may be faulty, or lack that lock.
 #[derive(Default)]
 pub(super) struct ProvenSlotRetries {

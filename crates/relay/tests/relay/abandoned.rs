@@ -3,9 +3,10 @@
 use std::{ops::Range, time::Duration};
 
 use quorumpay_protocol::{
-    EquivocationProof, SignedTransfer,
-    limits::MAX_OUTPUTS,
+    Amount, EquivocationProof, SignedTransfer,
+    limits::{MAX_OUTPUTS, OUTPUTS_PER_OPENING_FEE},
     message::{Rejection, Request, Response, SlotStatus},
+    testing::TestNetwork,
 };
 use quorumpay_testkit::{
     MAX_RECENT_LOCK_AGE, build_vote_request,
@@ -183,6 +184,32 @@ fn active_liars_that_answer_no_slot_query_cannot_prevent_completion() {
 }
 
 #[test]
+fn minority_lock_is_completed_although_a_quorums_answers_outlast_a_recheck() {
+    let mut cluster = Cluster::start(7);
+    // The first answer of a holder takes over 3 s, because the three share the link.
+    cluster.bytes_per_second = Some(250_000);
+    cluster.lock_transfers(0..4, &[cluster.sign_large_transfer(1, 0, MAX_OUTPUTS)]);
+    for index in 5..7 {
+        cluster.stop_relay(index);
+        replace_slot_responses(&mut cluster, index, None);
+    }
+    cluster.wait_until_applied(60 * SECOND, 0..4, 1);
+}
+
+#[test]
+fn liar_that_answers_slot_by_slot_cannot_hold_a_query_that_lacks_a_quorum() {
+    let mut cluster = Cluster::start(4);
+    (1..4).for_each(|index| _ = cluster.stop_relay(index));
+    cluster.lock_transfers(0..1, &sign_transfers(&cluster, 0..250, 1));
+    cluster.set_mutation(3, ReadMutation::TruncateSlots(1));
+    cluster.step_intervals.insert(3, 2 * SECOND);
+    replace_slot_responses(&mut cluster, 2, Some(Response::Rejected(Rejection::Overloaded)));
+    cluster.run_for(30 * SECOND);
+    cluster.nodes[2].interceptor = None;
+    cluster.wait_until_applied(70 * SECOND, 0..3, 250);
+}
+
+#[test]
 fn truncated_replies_are_continued() {
     let mut cluster = Cluster::start(4);
     for index in 0..4 {
@@ -280,6 +307,40 @@ fn proven_transfer_locked_at_a_quorum_is_completed_after_a_holders_outage() {
     cluster.run_for(60 * SECOND);
     cluster.nodes[0].interceptor = None;
     cluster.wait_until_applied(20 * SECOND, 1..4, 30);
+}
+
+/// Locks one transfer at the first `holder_count` of four validators, and another at the rest. The sender's
+/// balance covers neither, so no validator stores their proof.
+fn start_with_uncovered_equivocation(holder_count: usize) -> Cluster {
+    let test = TestNetwork::new(4, &[5000; 2]).with_opening_fee(Amount(5000), 0);
+    let mut cluster = Cluster::start_network(test);
+    let [large, small] = [MAX_OUTPUTS, OUTPUTS_PER_OPENING_FEE + 1]
+        .map(|output_count| [cluster.sign_large_transfer(1, 0, output_count)]);
+    cluster.lock_transfers(0..holder_count, &large);
+    cluster.lock_transfers(holder_count..4, &small);
+    cluster
+}
+
+#[test]
+fn quorum_lock_without_a_stored_proof_is_completed_despite_a_slow_holder() {
+    let mut cluster = start_with_uncovered_equivocation(3);
+    cluster.stop_relay(2);
+    // The holders' answers take over a second, and that of validator 2 arrives last.
+    cluster.bytes_per_second = Some(500_000);
+    cluster.step_intervals.insert(2, SECOND / 3);
+    cluster.wait_until_applied(40 * SECOND, 0..2, 1);
+}
+
+#[test]
+fn equivocation_without_a_stored_proof_is_not_queried_for_ever() {
+    let mut cluster = start_with_uncovered_equivocation(2);
+    cluster.run_for(30 * SECOND);
+    assert_eq!(cluster.get_status(0).proof_count, 0);
+    assert_eq!(cluster.sum_statistics(|statistics| statistics.proof_count), 4);
+    cluster.requests.clear();
+    cluster.run_for(30 * SECOND);
+    let mut requests = cluster.requests.iter().map(|sent| &sent.request);
+    assert!(!requests.any(|request| matches!(request, Request::QuerySlots(_))));
 }
 
 #[test]

@@ -78,7 +78,11 @@ impl Cluster {
     }
 
     pub fn start_with_accounts(validator_count: usize, account_count: usize) -> Self {
-        let test = TestNetwork::new(validator_count, &vec![1 << 40; account_count]);
+        Self::start_network(TestNetwork::new(validator_count, &vec![1 << 40; account_count]))
+    }
+
+    pub fn start_network(test: TestNetwork) -> Self {
+        let validator_count = test.network.get_committee().get_size();
         let mut validators = testkit::Cluster::create(test);
         validators.nodes.iter_mut().for_each(|node| node.poll_interval = TICK);
         let mut cluster = Self {
