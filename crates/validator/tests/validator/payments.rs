@@ -3,7 +3,7 @@
 use quorumpay_protocol::{
     Amount, Incarnation, Memo, Output, PaymentCertificate, SignedTransfer, Transfer,
     codec::get_encoded_length,
-    limits::{MAX_FRAME_BYTES, MAX_OUTPUTS},
+    limits::{MAX_FRAME_BYTES, MAX_OUTPUTS, TARGET_LIST_BYTES},
     message::{ApplyResult, Request, Response},
     recovery::{
         EntryPage, EntryQuery, LockVote, Phase, RecoveryInput, ReportEntry, ReportPage, ReportStep,
@@ -218,6 +218,98 @@ fn faulty_reporter_stores_only_one_funded_and_signed_transfer_under_its_own_vote
     }
 }
 
+fn sign_largest_transfer(cluster: &Cluster, sender: usize, amount: u64) -> SignedTransfer {
+    let (recipient, memo) = (TestNetwork::derive_address(0), Memo::new(&[7; 64]).unwrap());
+    let outputs = vec![Output { recipient, amount: Amount(amount), memo }; MAX_OUTPUTS];
+    let transfer = Transfer::new(*cluster.sign_transfer(sender, 1).transfer.get_slot(), outputs);
+    transfer.unwrap().sign(cluster.test.network.get_id(), &TestNetwork::derive_account_key(sender))
+}
+
+/// A recovering validator does not compact its lock archive, and needs free space to become active.
+#[test]
+fn faulty_reporter_cannot_fill_the_disk_by_replacing_its_lock_vote() {
+    let mut cluster = Cluster::start_network(TestNetwork::new(7, &[1 << 40]));
+    let (paid, _) = split_votes(&mut cluster, [5, 6, 7]);
+    let honest = [1, 2, 3, 4];
+    cluster.wipe_and_start_second_round(0, &honest);
+    let archive = cluster.nodes[0].archive.clone();
+    let initial_bytes = archive.get_used_bytes();
+    let transfer_bytes = get_encoded_length(&sign_largest_transfer(&cluster, 0, 1)) as u64;
+    for round in 1..20 {
+        // A wrong chain hash restarts the report.
+        if cluster.find_step(0, 6)
+            == Some(ReportStep::Page { start: ReportPage::AFTER_ENTRIES_START })
+        {
+            let mut page = cluster.fetch_page(0, 6, ReportPage::AFTER_ENTRIES_START).body;
+            page.archive.chain.0[0] ^= 1;
+            let (challenge, _) = cluster.get_challenge(0);
+            let page = cluster.forge_statement(6, &challenge, page);
+            cluster.submit_input(0, RecoveryInput::Page(page.into()));
+        }
+        let next = Some(ReportPage::AFTER_ENTRIES_START);
+        report_locks(&mut cluster, (0, 6), std::slice::from_ref(&paid), next);
+        let transfers = [0, 100].map(|offset| sign_largest_transfer(&cluster, 0, offset + round));
+        let votes = transfers.each_ref().map(|transfer| (6, round as u32, transfer));
+        report_lock_votes(&mut cluster, (0, 6), &votes);
+    }
+    let copy_count = (archive.get_used_bytes() - initial_bytes) / transfer_bytes;
+    assert_eq!(copy_count, 3);
+    cluster.deliver_reports(0, &[1, 2, 3, 4, 5]);
+    assert_eq!(cluster.get_phase(0), Phase::Active);
+}
+
+/// The reporter reads and hashes each lock that it signs, and the relay waits only 3 s for a page.
+#[test]
+fn entry_page_ends_after_as_many_lock_bytes_as_a_page_of_locks() {
+    const SENDER_COUNT: usize = 8;
+    let mut cluster = Cluster::start_network(TestNetwork::new(4, &[1 << 40; SENDER_COUNT]));
+    let locks =
+        Vec::from_iter((0..SENDER_COUNT).map(|sender| sign_largest_transfer(&cluster, sender, 1)));
+    locks.iter().for_each(|lock| cluster.collect_votes(&[1], lock));
+    cluster.wipe_and_start_second_round(0, &[1, 2]);
+    let max_entry_count = TARGET_LIST_BYTES.div_ceil(get_encoded_length(&locks[0]));
+    let (mut query, mut slots) = (Some(EntryQuery::FIRST), Vec::new());
+    while let Some(current) = query {
+        let EntryPage { entries, next, .. } = cluster.fetch_entry_page(0, 1, current).body;
+        assert!(entries.len() <= max_entry_count, "entry_count={}", entries.len());
+        slots.extend(entries.into_iter().map(|ReportEntry::Slot(each)| each.slot));
+        query = next.map(|start| EntryQuery { start, ..current });
+    }
+    assert_eq!(slots.len(), SENDER_COUNT);
+    assert!(locks.iter().all(|lock| slots.contains(lock.transfer.get_slot())));
+}
+
+#[test]
+fn restart_of_either_side_between_entry_pages_keeps_the_transfer() {
+    for (restarted, page_count) in
+        [0, 1].into_iter().flat_map(|index| [(index, 0), (index, 1), (index, 2)])
+    {
+        let mut cluster = Cluster::start(4, 1);
+        let (paid, decoys) = split_votes(&mut cluster, [5, 6, 7]);
+        cluster.wipe_and_start_second_round(0, &[1, 2]);
+        report_locks(&mut cluster, (0, 3), &decoys, None);
+        let page = cluster.fetch_page(0, 1, 0);
+        cluster.submit_input(0, RecoveryInput::Page(page));
+        for _ in 0..page_count {
+            let Some(ReportStep::Entries(query)) = cluster.find_step(0, 1) else {
+                panic!("expected an entry page after the page of locks")
+            };
+            let page = cluster.fetch_entry_page(0, 1, query);
+            cluster.submit_input(0, RecoveryInput::Entries(page));
+        }
+        cluster.restart_node(restarted);
+        if restarted == 0 {
+            cluster.recover_node(0, &[1, 2]);
+        } else {
+            cluster.pass_start_up_check(1);
+            cluster.deliver_reports(0, &[1, 2]);
+        }
+        assert_eq!(cluster.get_phase(0), Phase::Active);
+        cluster.restart_node(0);
+        assert!(is_payment_applied(&mut cluster, 0, &paid), "{restarted}, {page_count}");
+    }
+}
+
 #[test]
 fn transfers_of_one_slot_that_exceed_a_frame_are_reported_in_several_pages() {
     const VALIDATOR_COUNT: usize = 25;
@@ -225,11 +317,7 @@ fn transfers_of_one_slot_that_exceed_a_frame_are_reported_in_several_pages() {
     let mut cluster = Cluster::start_network(test);
     let honest = Vec::from_iter(1..cluster.nodes.len());
     let transfers = Vec::from_iter(honest.iter().map(|&voter| {
-        let (recipient, memo) = (TestNetwork::derive_address(0), Memo::new(&[7; 64]).unwrap());
-        let outputs = vec![Output { recipient, amount: Amount(voter as u64), memo }; MAX_OUTPUTS];
-        let transfer = Transfer::new(*cluster.sign_transfer(0, 1).transfer.get_slot(), outputs);
-        let key = TestNetwork::derive_account_key(0);
-        let signed = transfer.unwrap().sign(cluster.test.network.get_id(), &key);
+        let signed = sign_largest_transfer(&cluster, 0, voter as u64);
         cluster.collect_votes(&[voter], &signed);
         signed
     }));

@@ -266,7 +266,7 @@ impl Recovery {
     pub fn restart_reports(&mut self, context: &mut Context) {
         if let Stage::Reporting { challenge, reports } = &mut self.stage {
             challenge.nonce = context.rng.random();
-            reports.values_mut().for_each(|report| *report = Report::default());
+            reports.values_mut().for_each(Report::restart);
         }
     }
 

@@ -5,13 +5,21 @@
 //! reported lock and entry is adopted. Adopting a validly signed lock early, or from a report that never completes,
 //! is as safe as voting for it.
 
-use std::{collections::HashSet, mem, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
 
 use quorumpay_ledger::HashedBatch;
 use quorumpay_protocol::{
     ArchivePosition, Batch, Incarnation, IncarnationVector, IndexSet, RecordId, SenderSignatures,
-    Signed, SignedTransfer,
-    recovery::{ArchiveCursor, EntryPage, EntryQuery, ReportEntry, ReportPage, ReportStep},
+    Signed, SignedTransfer, Slot, ValidatorIndex,
+    recovery::{
+        ArchiveCursor, EntryPage, EntryQuery, ReportEntry, ReportPage, ReportStep, SlotEntry,
+        TransferEntries,
+    },
 };
 
 use crate::machine::{
@@ -24,6 +32,10 @@ use crate::machine::{
 
 /// Three of the relay's request timeouts. A needless restart costs only the report's pages.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(9);
+/// How many transfers one reporter can add to the lock archive for the lock votes of one slot and signer.
+/// A replaced transfer stays there until the validator is active, so a faulty signer could otherwise fill the
+/// disk. An honest report needs one, or two for its signer's own votes, and its signer may recover meanwhile.
+const MAX_COPY_COUNT: u8 = 3;
 
 pub(super) struct Report {
     /// The reporter's incarnation on the first page.
@@ -37,6 +49,8 @@ pub(super) struct Report {
     /// The end of the prefix of the reporter's archive that is applied here.
     applied_prefix: ArchiveCursor,
     catch_up: Option<CatchUp>,
+    /// See [`MAX_COPY_COUNT`]. It outlasts [`Self::restart`], which a faulty reporter can cause.
+    copy_counts: HashMap<(Slot, ValidatorIndex), u8>,
 }
 
 /// A page that needs the reporter's archive: the last one, the one before the entry pages, or one with locks
@@ -61,6 +75,7 @@ impl Default for Report {
             reported_end: ArchivePosition::ZERO,
             applied_prefix: ArchiveCursor::default(),
             catch_up: None,
+            copy_counts: HashMap::new(),
         }
     }
 }
@@ -79,10 +94,15 @@ impl Report {
         }
     }
 
+    /// Has the report requested again from its first page.
+    pub fn restart(&mut self) {
+        *self = Self { copy_counts: mem::take(&mut self.copy_counts), ..Self::default() };
+    }
+
     /// Starts the report again if its signer has since announced the incarnation `latest`.
     pub fn reset_if_superseded(&mut self, latest: Incarnation) {
         if self.incarnation.is_some_and(|incarnation| incarnation < latest) {
-            *self = Self::default();
+            self.restart();
         }
     }
 
@@ -167,10 +187,22 @@ impl Report {
             return;
         }
         let mut includes_transfers = false;
-        for offered in slot_entries {
-            includes_transfers |=
-                !context.ledger.get_locks().has_transfer(&offered.slot, &offered.transfer_id);
+        for mut offered in slot_entries {
+            // An earlier entry of this page may have superseded these.
+            context.ledger.get_locks().retain_new_entries(&mut offered);
+            let Some(SlotEntry::LockVote(vote)) = offered.entries.first() else { continue };
+            let TransferEntries { slot, transfer_id, .. } = offered;
+            let key = (slot, vote.signer);
+            let needs_copy = !context.ledger.get_locks().has_transfer(&slot, &transfer_id);
+            // Skipping only this entry could complete a report without a certified transfer.
+            if needs_copy && self.copy_counts.get(&key) == Some(&MAX_COPY_COUNT) {
+                return;
+            }
+            includes_transfers |= needs_copy;
             context.ledger.store_entries(offered);
+            if needs_copy && context.ledger.get_locks().has_transfer(&slot, &transfer_id) {
+                *self.copy_counts.entry(key).or_default() += 1;
+            }
         }
         let is_repeated = includes_transfers && !page.query.includes_transfers;
         let start = if is_repeated { Some(page.query.start) } else { page.next };
@@ -186,7 +218,7 @@ impl Report {
         let is_ordered = *self.incarnation.get_or_insert(incarnation) == incarnation
             && archive_end >= mem::replace(&mut self.reported_end, archive_end);
         if !is_ordered {
-            *self = Self::default();
+            self.restart();
         }
         is_ordered
     }
@@ -222,7 +254,7 @@ impl Report {
             context.ledger.adopt_locks(&locks, context.now);
             self.catch_up = None;
         } else if self.applied_prefix.position >= catch_up.target.position {
-            *self = Self::default();
+            self.restart();
         }
     }
 }

@@ -32,6 +32,11 @@ pub(crate) fn fill_entry_page(
     let (network_id, mut byte_count) = (signer.network.get_id(), 0);
     let lock_vote = LockVote { incarnation: page.view.get_incarnation(signer.index) };
     for slot in slots {
+        // A lock vote is short, but its lock is read and hashed within the relay's request timeout.
+        if archives.get_read_bytes() >= TARGET_LIST_BYTES {
+            page.next = Some(EntryCursor::from_account(slot.account.0));
+            break;
+        }
         let mut transfers = BTreeMap::from_iter(slot.entries.iter().map(|stored| {
             let location = stored.position.map(TransferLocation::Archive);
             (stored.id, (location.unwrap_or(slot.locations[0].clone()), stored.entries.clone()))
