@@ -1,5 +1,5 @@
-//! Who waits for each transfer. An attempt outlives its submitters' deadlines, so that a late vote still
-//! counts and a resubmission causes no second request.
+//! Who waits for each transfer. The attempt of a transfer in a batch outlives its submitters' deadlines, so
+//! that a late vote still counts and a resubmission causes no second request.
 
 use std::{
     collections::{HashMap, HashSet, hash_map::Entry},
@@ -155,6 +155,16 @@ impl<T: Clone> Attempts<T> {
         self.attempts.remove(id).map(|attempt| attempt.submitters).unwrap_or_default()
     }
 
+    /// Ends the attempt unless it has a submitter. Returns whether it has ended.
+    pub fn end_abandoned_attempt(&mut self, id: &TransferId) -> bool {
+        let is_abandoned = !self.attempts.get(id).is_some_and(Attempt::has_submitters);
+        if is_abandoned {
+            self.attempts.remove(id);
+            self.overdue.remove(id);
+        }
+        is_abandoned
+    }
+
     /// Ends the attempt with `outcome`.
     pub fn send_outcome(
         &mut self,
@@ -177,16 +187,17 @@ impl<T: Clone> Attempts<T> {
     }
 
     /// Answers the submitters whose deadline has passed, and returns the attempts that end with that.
-    pub fn poll_deadlines(&mut self, context: &mut Context<T>) -> Vec<TransferId> {
+    /// Returns `None` if no scan is due.
+    pub fn poll_deadlines(&mut self, context: &mut Context<T>) -> Option<Vec<TransferId>> {
         if self.overdue.capacity() > 0 && context.get_time() >= self.overdue_expiry_time {
             self.overdue = HashSet::default();
         }
         self.scan_time.take_if(|_| self.attempts.is_empty());
         if !self.scan_time.is_some_and(|time| context.timer.poll_deadline(time)) {
-            return Vec::new();
+            return None;
         }
         let (now, mut expired, mut ended) = (context.get_time(), Vec::new(), Vec::new());
-        let is_quorum_connected = context.peers.get_connected().len() >= context.get_quorum();
+        let is_quorum_connected = context.is_quorum_connected();
         self.attempts.retain(|id, attempt| {
             if is_quorum_connected && now < attempt.transit_deadline {
                 return true;
@@ -212,6 +223,6 @@ impl<T: Clone> Attempts<T> {
         let deadline = submitters.map(|submitter| submitter.deadline).min();
         self.scan_time = deadline.map(|time| time.max(now + MIN_SCAN_INTERVAL));
         self.scan_time.inspect(|time| context.timer.arm_timeout(*time));
-        ended
+        Some(ended)
     }
 }

@@ -40,6 +40,10 @@ impl<I> Batcher<I> {
         self.items.push_back((item, output_count));
     }
 
+    pub fn retain_items(&mut self, mut is_retained: impl FnMut(&I) -> bool) {
+        self.items.retain(|(item, _)| is_retained(item));
+    }
+
     pub fn get_next_batch_time(&self) -> Duration {
         self.next_batch_time
     }

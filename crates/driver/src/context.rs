@@ -36,6 +36,10 @@ impl<T> Context<T> {
         self.network.get_committee().get_quorum()
     }
 
+    pub fn is_quorum_connected(&self) -> bool {
+        self.peers.get_connected().len() >= self.get_quorum()
+    }
+
     pub fn get_max_faulty(&self) -> usize {
         self.network.get_committee().get_max_faulty()
     }

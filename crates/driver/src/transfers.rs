@@ -112,7 +112,11 @@ impl<T: Clone> Transfers<T> {
     /// Certificates leave before vote requests, so that a sender's next transfer finds its predecessor
     /// applied.
     pub fn poll(&mut self, context: &mut Context<T>) {
-        self.attempts.poll_deadlines(context).iter().for_each(|id| self.voting.remove_transfer(id));
+        if let Some(ended) = self.attempts.poll_deadlines(context) {
+            ended.iter().for_each(|id| self.voting.remove_transfer(id));
+            // No transfer enters a batch after its last submitter has been answered.
+            self.voting.drop_queued_transfers(|id| self.attempts.end_abandoned_attempt(id));
+        }
         self.poll_lookups(context);
         for decision in self.voting.poll_decisions(context) {
             self.handle_decision(context, decision);

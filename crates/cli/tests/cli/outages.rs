@@ -1,7 +1,9 @@
 //! The network through crashes, partitions and lost disks.
 
+use std::time::Duration;
+
 use futures::future::{join_all, try_join_all};
-use quorumpay_client::Route;
+use quorumpay_client::{Client, ClientConfig, Outcome, Route};
 use quorumpay_harness::{
     cluster::{Impairment, Process},
     faults::disk::{DataCopy, wipe_data},
@@ -39,6 +41,30 @@ async fn all_validators_killed_at_once_under_load_lose_nothing() {
     for validator in 0..4 {
         assert_eq!(test.wait_for_status(validator, is_voting).await.incarnation.0, 0);
     }
+}
+
+#[tokio::test]
+async fn payment_leaves_no_lock_without_a_quorum_and_completes_when_it_returns() {
+    let test = TestCluster::start(&[100; 2]).await;
+    let stopped = (2..4).map(|index| test.get_validator(index));
+    try_join_all(stopped.clone().map(Process::kill)).await.unwrap();
+    let payments = [(Route::Direct, 0), (Route::Gateways, 1)].map(|(route, sender)| {
+        let config = ClientConfig { timeout: Duration::from_secs(3), ..ClientConfig::new(route) };
+        let client = Client::connect(test.get_network().clone(), config);
+        (client, test.keys.sign_transfer(sender, 0, &[(2, 1)]))
+    });
+    for (client, transfer) in &payments {
+        let outcome = client.submit(transfer.clone()).await;
+        assert!(matches!(outcome, Outcome::Pending(_)), "{outcome:?}");
+        for validator in 0..2 {
+            assert_eq!(test.wait_for_status(validator, is_voting).await.lock_count, 0);
+        }
+    }
+    stopped.clone().try_for_each(Process::start).unwrap();
+    for (client, transfer) in payments {
+        settle_transfer(&client, transfer).await;
+    }
+    test.assert_converges(2).await;
 }
 
 #[tokio::test]

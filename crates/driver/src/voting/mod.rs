@@ -98,6 +98,17 @@ impl Voting {
         self.batcher.push_item(candidate, output_count);
     }
 
+    /// Drops the queued transfers for which `is_dropped` returns true.
+    pub fn drop_queued_transfers(&mut self, mut is_dropped: impl FnMut(&TransferId) -> bool) {
+        self.batcher.retain_items(|candidate| {
+            let is_dropped = is_dropped(&candidate.id);
+            if is_dropped {
+                self.results.open_bytes.remove_charge(candidate.charge);
+            }
+            !is_dropped
+        });
+    }
+
     /// Stops collecting votes for a disputed or suspended transfer.
     pub fn remove_transfer(&mut self, id: &TransferId) {
         let batches = self.batches.values_mut();
@@ -177,6 +188,10 @@ impl Voting {
         for batch in self.batches.values_mut() {
             batch.request_votes(context);
             batch.poll_retry(context, &mut self.results, &mut disputes);
+        }
+        // A new batch would only leave locks (journal/no-transfer-without-a-quorum.md).
+        if !context.is_quorum_connected() {
+            return disputes;
         }
         let queued_batches = self
             .batches

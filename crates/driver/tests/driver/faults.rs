@@ -1,6 +1,6 @@
 //! Validators that crash, stall, shed load or lie.
 
-use quorumpay_driver::{Outcome, PendingReason, Reply};
+use quorumpay_driver::{Outcome, PendingReason, Reply, TransferClass};
 use quorumpay_protocol::{
     Announcement, Incarnation, ValidatorIndex,
     message::{RefusalReason, Rejection, Request},
@@ -110,6 +110,59 @@ fn transfer_is_pending_at_the_deadline_without_a_quorum() {
         Reply::Outcome(Outcome::Pending(PendingReason::NoQuorum))
     );
     assert_eq!(simulation.get_latency(tag), to_duration(2000));
+}
+
+#[test]
+fn transfer_is_not_sent_without_a_connected_quorum_or_after_its_pending_reply() {
+    let mut simulation = Simulation::new(40);
+    simulation.disconnect_validators(0..14);
+    let transfer = simulation.sign_transfer(0, 0, &[(1, 1)]);
+    let tag = simulation.submit_transfer(&transfer);
+    simulation.run_for(2000);
+    let expected = Reply::Outcome(Outcome::Pending(PendingReason::NoQuorum));
+    assert_eq!(simulation.get_reply(tag), expected);
+    assert_eq!(simulation.count_requests(|_| true), 0);
+    assert_eq!(simulation.driver.get_open_bytes(TransferClass::Regular), 0);
+    assert!(!simulation.driver.take_overdue(&transfer.transfer));
+
+    simulation.connect_validators(0..14);
+    simulation.run_until_idle();
+    assert_eq!(simulation.count_requests(|_| true), 0);
+    let tag = simulation.submit_transfer(&transfer);
+    simulation.run_until_idle();
+    simulation.get_certificate(tag);
+}
+
+#[test]
+fn queued_transfer_is_sent_when_a_quorum_connects_before_its_last_deadline() {
+    let mut simulation = Simulation::new(4);
+    simulation.disconnect_validators(0..4);
+    let transfer = simulation.sign_transfer(0, 0, &[(1, 1)]);
+    simulation.submit_transfer(&transfer);
+    simulation.submit_payment();
+    simulation.run_for(1500);
+    simulation.connect_validators(0..2);
+    let tag = simulation.submit_transfer(&transfer);
+    simulation.run_for(1000);
+    simulation.connect_validators(2..3);
+    simulation.run_until_idle();
+    assert_eq!(simulation.get_final_latencies(tag..tag + 1), [to_duration(1000 + 2)]);
+    assert_eq!(simulation.get_applied_counts(), [1, 1, 1, 0]);
+}
+
+#[test]
+fn retry_is_not_sent_after_its_pending_reply() {
+    let mut simulation = Simulation::new(4);
+    let tag = simulation.submit_transfer(&simulation.sign_transfer(0, 1, &[(1, 1)]));
+    simulation.run_for(3);
+    simulation.disconnect_validators(0..2);
+    let request_count = simulation.requests.len();
+    simulation.run_for(2000);
+    let expected = Reply::Outcome(Outcome::Pending(PendingReason::SequenceGap));
+    assert_eq!(simulation.get_reply(tag), expected);
+    simulation.connect_validators(0..2);
+    simulation.run_until_idle();
+    assert_eq!(simulation.requests.len(), request_count);
 }
 
 #[test]
