@@ -20,6 +20,7 @@ The first three were rejected by reasoning, and not built.
 
 A thread defers its open slots unless all validators have answered its last scan, and the applied ones that its votes do not identify. The audit first waits for
 the audited validators, and resolves those slots again. All credits are known by then, and the conflicting amounts are distinct, so a balance fits at most one transfer.
+An attacker that has drawn itself as the recipient keeps its balance, whichever transfer is applied; the first version reported such a slot as unresolved.
 
 The audit is as strict as before. A balance that fits no signed transfer is a violation, and so is an applied slot whose honest votes exclude every
 transfer. The recipient's credit, and every other validator's state, must still equal the generator's ledger.

@@ -337,12 +337,15 @@ async fn apply_deferred(
 }
 
 /// Returns the position of the transfer that leaves the sender of `slot` with `balance`, unless the votes
-/// exclude every transfer. The amounts are distinct.
+/// exclude every transfer. The amounts are distinct, and payments to the sender itself all give the same state.
 fn find_debited_position(plan: &Plan, slot: &AttackedSlot, balance: Amount) -> Option<usize> {
     let funds = plan.sender_states.get_certified_funds(slot.arrival.sender);
     let debit = Amount(funds.checked_sub(balance.0)?);
     let conflicts = sign_conflicts(plan, &slot.arrival);
-    let position = conflicts.iter().position(|(signed, _)| signed.transfer.get_total() == debit);
+    let position = conflicts.iter().position(|(signed, recipient)| {
+        let is_to_sender = *recipient == Some(slot.arrival.sender);
+        debit == if is_to_sender { Amount::ZERO } else { signed.transfer.get_total() }
+    });
     position.filter(|_| !slot.is_uncertifiable)
 }
 
@@ -589,6 +592,19 @@ mod tests {
         assert_eq!(find_positions(&slot), [None, None, Some(0), Some(1), None]);
         slot.is_uncertifiable = true;
         assert_eq!(find_positions(&slot), [None; 5]);
+    }
+
+    #[test]
+    fn unchanged_balance_identifies_a_payment_to_the_sender_itself() {
+        let (mut plan, slot) = (create_plan(), create_slot());
+        while sign_conflicts(&plan, &slot.arrival)[0].1 != Some(slot.arrival.sender) {
+            plan.traffic_seed += 1;
+        }
+        let funds = plan.sender_states.get_certified_funds(slot.arrival.sender);
+        let amount = sign_conflicts(&plan, &slot.arrival)[0].0.transfer.get_total().0;
+        let positions =
+            [0, amount].map(|debit| find_debited_position(&plan, &slot, Amount(funds - debit)));
+        assert_eq!(positions, [Some(0), None]);
     }
 
     #[tokio::test(start_paused = true)]
