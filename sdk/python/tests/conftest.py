@@ -203,6 +203,6 @@ def expect_error(code):
     return pytest.raises(qp.WalletError, match=f"^{code}:")
 
 
-def sign_payment(devnet, key, payment):
+def sign_payment(devnet, key, payment, nonce: bytes | None = None):
     output = qp.Output(devnet.network.parse_address(payment.recipient), payment.amount)
-    return qp.Transfer(key.public_key, 0, (output,)).sign(devnet.network, key)
+    return qp.Transfer(key.public_key, 0, (output,), nonce=nonce).sign(devnet.network, key)

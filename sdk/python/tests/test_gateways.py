@@ -74,7 +74,9 @@ def locked_transfer(devnet, key, payment, proxy):
 
     A vote for a new recipient takes two requests, so two gateways each get half of the votes.
     """
-    signed, client = sign_payment(devnet, key, payment), qp.Client(devnet.network, [proxy.url])
+    # The first byte of the nonce is the device number of a new store.
+    signed = sign_payment(devnet, key, payment, nonce=bytes(4))
+    client = qp.Client(devnet.network, [proxy.url])
     try:
         with run_extra_gateway(devnet) as extra_client:
             devnet.signal_processes(("relay", "validator-2", "validator-3"), signal.SIGSTOP)

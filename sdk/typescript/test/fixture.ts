@@ -66,12 +66,21 @@ export async function createFixture(context: TestContext) {
   return { key, payment, proxy, urls: rankedUrls, directory, openWallet, payerArguments };
 }
 
-export function signPayment(key: qp.SigningKey, credit: qp.Credit): qp.SignedTransfer {
+export function signPayment(
+  key: qp.SigningKey,
+  credit: qp.Credit,
+  nonce?: Uint8Array,
+): qp.SignedTransfer {
   const output = {
     recipient: network.parseAddress(credit.recipient),
     amount: credit.amount,
     memo: new Uint8Array(),
   };
-  const transfer = { sender: key.publicKey, sequence: 0n, outputs: [output] };
+  const transfer = {
+    sender: key.publicKey,
+    sequence: 0n,
+    outputs: [output],
+    ...(nonce && { nonce }),
+  };
   return qp.signTransfer(network, transfer, key);
 }

@@ -105,7 +105,8 @@ function testBothRecipients(
 testBothRecipients("hidden lock causes no conflicting signature", async (context, payeeKey) => {
   const { key, payment, proxy, urls, openWallet } = await createFixture(context);
   payment.recipient = network.formatAddress(payeeKey.publicKey);
-  await lockTransfer(context, key, signPayment(key, payment));
+  // The first byte of the nonce is the device number of a new store, so this is a copy's transfer.
+  await lockTransfer(context, key, signPayment(key, payment, new Uint8Array(4)));
   const hideTransfers = (body: string) =>
     JSON.stringify({ ...JSON.parse(body || "{}"), transfers: [] });
   const changeStates = (body: string) => hideTransfers(body).replaceAll('"locked"', '"unlocked"');
