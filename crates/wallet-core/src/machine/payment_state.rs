@@ -155,3 +155,34 @@ impl QueuedPayment {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::panic::{AssertUnwindSafe, catch_unwind};
+
+    use quorumpay_protocol::{Address, Amount, Memo, Output};
+
+    use super::{PaymentEvent::*, PaymentState::*, *};
+
+    #[test]
+    fn no_payment_is_both_signed_and_reported_as_unpaid() {
+        let freeing_events = [
+            Expire(WalletError::NotSent(None)),
+            RequestCancellation,
+            Cancel { is_verified: true },
+            Refuse(FailureCause::InvalidRecipient),
+        ];
+        let unsignable_states = [Blocked, Cancelling { is_blocked: false }, Unresolved];
+        let cases = (freeing_events.into_iter())
+            .flat_map(|event| [(Signed, event.clone()), (Unresolved, event)])
+            .chain(unsignable_states.map(|state| (state, Select)));
+        for (state, event) in cases {
+            let output =
+                Output { recipient: Address([1; 32]), amount: Amount(1), memo: Memo::default() };
+            let payment = Payment { key: "a".parse().unwrap(), output };
+            let entry = QueuedPayment { payment, state, is_loaded: false };
+            let result = catch_unwind(AssertUnwindSafe(|| entry.compute_transition(event.clone())));
+            assert!(result.is_err(), "{state:?} accepts {event:?}");
+        }
+    }
+}
