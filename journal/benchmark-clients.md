@@ -31,3 +31,11 @@ queries after its drain, took 225 s, and failed its audit with 51 open transfers
 `wallets` with 10 validators, of which 3 are down, and 4 million accounts, in the development profile on 4 cores of a busy machine.
 At `--rate-scale 0.002`, 2,616 `"wallet"` payments sent 3,887 state queries and 2,616 of each of the five other requests: 6.49 per payment.
 12 `"sdk"` payments sent 6.5 each. Latencies and rates of that machine say nothing about the product.
+
+## First figures
+
+[Performance](../docs/performance.md#real-wallets) has the runs: about 750 payments/s through two gateways, against all 67,300 with raw clients. More offered load lowers
+that: 731, 738 and 741 payments/s at scale 0.03, and 610, 609 and 610 at 0.045, where the reads take more of the same budget.
+
+The estimate had been 1,000 to 4,000 for two gateways, but it was for wallets without the agreement. The machine was half idle, so CPU time is not the limit. The probable
+one is a gateway's admission of about 2,100 singly signed requests per second: two gateways admit 4,200, and a payment with its share of the reads needs about 5. That is not traced.
