@@ -452,3 +452,28 @@ tests:
           - exp_labels: {instance: bad, severity: warning}
             exp_annotations:
               summary: The indexer's retention has waited an hour for a resubmission or a Parquet file.
+
+  - interval: 1m
+    input_series:
+      - series: quorumpay_validator_rejected_requests_total{instance="validator",reason="wrong_store"}
+        values: 1+4x10 41x20
+      - series: quorumpay_validator_rejected_requests_total{instance="once",reason="wrong_store"}
+        values: 1x2 2x28
+      - series: quorumpay_validator_rejected_requests_total{instance="good",reason="not_active"}
+        values: 0+4x30
+      - series: quorumpay_indexer_store_refused{instance="indexer",source="0"}
+        values: 1x10 0x20
+      - series: quorumpay_indexer_store_refused{instance="indexer",source="1"}
+        values: 0x30
+    alert_rule_test:
+      - {alertname: QuorumPayHistoryStoreRefused, eval_time: 4m}
+      - alertname: QuorumPayHistoryStoreRefused
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {instance: validator, reason: wrong_store, severity: warning}
+            exp_annotations:
+              summary: A validator refuses the store of an indexer or exporter, so its pruning waits.
+          - exp_labels: {instance: indexer, source: "0", severity: warning}
+            exp_annotations:
+              summary: A validator refuses the store of an indexer or exporter, so its pruning waits.
+      - {alertname: QuorumPayHistoryStoreRefused, eval_time: 15m}

@@ -69,6 +69,16 @@ groups:
         annotations:
           summary: Over half of archive_limit_bytes waits for a checkpoint, an exporter or an indexer.
 
+      # A refused indexer or exporter retries at least every 15 s.
+      - alert: QuorumPayHistoryStoreRefused
+        expr: >-
+          increase(quorumpay_validator_rejected_requests_total{reason="wrong_store"}[3m]) > 0
+          or quorumpay_indexer_store_refused == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A validator refuses the store of an indexer or exporter, so its pruning waits.
+
       - alert: QuorumPayCheckpointOverdue
         expr: quorumpay_validator_checkpoint_overdue_seconds > 3600 and increase(quorumpay_validator_applied_transfers_total[1h]) > 0
         labels: {severity: warning}

@@ -99,6 +99,7 @@ struct Link {
     /// The last position that the source has accepted, and the connection. Its restart forgets the position.
     acknowledged: Option<(ArchivePosition, Option<ConnectionId>)>,
     is_store_refused: bool,
+    refusal_gauge: Gauge,
     lag_gauge: Gauge,
     error_counter: Counter,
 }
@@ -138,6 +139,7 @@ impl Follower {
                 acknowledgment_time: Some(Duration::ZERO),
                 acknowledged: None,
                 is_store_refused: false,
+                refusal_gauge: gauge!("quorumpay_indexer_store_refused", &labels),
                 lag_gauge: gauge!("quorumpay_indexer_lag_records", &labels),
                 error_counter: counter!("quorumpay_indexer_source_errors_total", &labels),
             };
@@ -348,6 +350,7 @@ impl Follower {
             }
             Outcome::Ignored => {}
         }
+        link.refusal_gauge.set(u8::from(link.is_store_refused));
     }
 
     fn finish_job(

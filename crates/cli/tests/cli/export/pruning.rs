@@ -222,6 +222,7 @@ async fn pruning_waits_for_a_listed_indexer() {
     let has_refusal = || fs::read_to_string(indexer.get_log_path()).unwrap().contains("--adopt");
     wait_until(async || has_refusal().then_some(())).await;
     assert!(cluster.count_pruned_records(0).await <= stored_count);
+    assert_eq!(indexer.fetch_metric("quorumpay_indexer_store_refused").await.unwrap(), 1.0);
     indexer.kill().await.unwrap();
     indexer.initialize_store().unwrap();
     indexer.start().unwrap();
