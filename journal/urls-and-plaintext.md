@@ -23,4 +23,13 @@ The embedded WebAssembly grows from 0.92 to 1.01 MB with gzip.
 
 `httpx` logs each request's URL at the level INFO, so the Python SDK filters that logger in its own tasks.
 
+## What the first version missed
+
+| leak | fix |
+| --- | --- |
+| With `http_proxy` or `ALL_PROXY` set, the CLI, the Python SDK and the S3 client sent plain requests for loopback to that proxy, credentials included. The guard checked the URL's host, not the peer. | Loopback bypasses the proxy. Bypassing it for all plain HTTP would break `allow_plaintext` behind one. |
+| A server's error quoted the request: ours for the query `?KEY`, a proxy's for any. | Clients remove the URL's path and query from a server's text. A quotation in another encoding remains. |
+| `httpcore` logged the `Location` of a redirect at the level DEBUG. | The same filter. |
+| `indexers = "URL"`, without brackets, was quoted by the parser's type error. | Lists of URLs have an error that quotes nothing. |
+
 The Rust wallet still signs history queries. It takes a time other than its own only from validators' signed statements.

@@ -26,6 +26,8 @@ use tokio::task::spawn_blocking;
 
 use crate::volume::{DataLayout, VolumeBinding};
 
+/// In the syntax of `NO_PROXY`.
+const LOOPBACK_HOSTS: &str = "localhost,127.0.0.0/8,::1,::ffff:127.0.0.0/104";
 /// The largest object takes this long at 2 Mbit/s.
 const REQUEST_TIMEOUT: Duration = Duration::from_mins(5);
 /// Callers retry without limit, and report each failure. So the client's own retries stay short.
@@ -85,8 +87,13 @@ impl StoreConfig {
                  `use_environment_credentials = true`"
             ),
         };
+        let mut options = ClientOptions::new().with_allow_http(true).with_timeout(REQUEST_TIMEOUT);
         if let Some(endpoint) = &self.endpoint {
             match ServerUrl::parse(endpoint, self.allow_plaintext) {
+                // Only an explicit proxy disables that of the environment, so this one excludes loopback.
+                Ok(url) if url.is_loopback() => {
+                    options = options.with_proxy_url(endpoint).with_proxy_excludes(LOOPBACK_HOSTS)
+                }
                 Ok(_) => {}
                 Err(UrlError::Plaintext) => bail!(
                     "`endpoint` is plain HTTP outside loopback, which exposes every payment; use \
@@ -107,7 +114,6 @@ impl StoreConfig {
         if let Some(region) = &self.region {
             builder = builder.with_region(region);
         }
-        let options = ClientOptions::new().with_allow_http(true).with_timeout(REQUEST_TIMEOUT);
         Ok(builder
             .with_bucket_name(bucket)
             .with_client_options(options)

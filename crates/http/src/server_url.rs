@@ -35,12 +35,7 @@ impl ServerUrl {
     /// Without `allow_plaintext`, an `http://` URL must name `localhost` or a loopback address.
     pub fn parse(text: &str, allow_plaintext: bool) -> Result<Self, UrlError> {
         let mut url = parse_http_url(text)?;
-        let is_loopback = match url.host() {
-            Some(Host::Ipv4(address)) => address.is_loopback(),
-            Some(Host::Ipv6(address)) => address.to_canonical().is_loopback(),
-            host => host == Some(Host::Domain("localhost")),
-        };
-        if url.scheme() == "http" && !is_loopback && !allow_plaintext {
+        if url.scheme() == "http" && !has_loopback_host(&url) && !allow_plaintext {
             return Err(UrlError::Plaintext);
         }
         let user_information = format!("{}:{}", url.username(), url.password().unwrap_or_default());
@@ -54,6 +49,23 @@ impl ServerUrl {
 
     pub fn is_plaintext(&self) -> bool {
         self.url.scheme() == "http"
+    }
+
+    /// A request to loopback must bypass the proxy that the environment names, which may be remote.
+    pub fn is_loopback(&self) -> bool {
+        has_loopback_host(&self.url)
+    }
+
+    /// Removes this URL's path and query from `text`, in which a server may have quoted the request.
+    pub fn redact_text(&self, text: &str) -> String {
+        let text = match self.url.query() {
+            None | Some("") => text.into(),
+            Some(query) => text.replace(query, "..."),
+        };
+        match self.url.path().trim_end_matches('/') {
+            "" => text,
+            prefix => text.replace(&format!("{prefix}/v1/"), "/.../v1/"),
+        }
     }
 
     /// Returns the URL of `route`, which is the text after `/v1/` and may have a query.
@@ -78,6 +90,14 @@ pub fn redact_url(text: &str) -> String {
     let Ok(url) = parse_http_url(text) else { return "(invalid URL)".into() };
     let suffix = if url.path() == "/" && url.query().is_none() { "" } else { "/..." };
     format!("{}{suffix}", url.origin().ascii_serialization())
+}
+
+fn has_loopback_host(url: &Url) -> bool {
+    match url.host() {
+        Some(Host::Ipv4(address)) => address.is_loopback(),
+        Some(Host::Ipv6(address)) => address.to_canonical().is_loopback(),
+        host => host == Some(Host::Domain("localhost")),
+    }
 }
 
 fn parse_http_url(text: &str) -> Result<Url, UrlError> {

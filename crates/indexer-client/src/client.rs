@@ -93,6 +93,7 @@ impl IndexerClient {
 
     fn from_url(base_url: ServerUrl, timeout: Duration) -> Result<Self, ClientError> {
         let builder = reqwest::Client::builder().redirect(Policy::none());
+        let builder = if base_url.is_loopback() { builder.no_proxy() } else { builder };
         // Loading the system's root certificates fails on a machine that has none.
         let is_plain = base_url.is_plaintext();
         let http = if is_plain { builder.tls_certs_only([]) } else { builder }.build()?;
@@ -160,7 +161,7 @@ impl IndexerClient {
         duration: Duration,
     ) -> Result<T, ClientError> {
         let body = self.fetch_body(&format!("accounts/{path}"), query, duration).await?;
-        serde_json::from_slice(&body).map_err(|error| report_malformed(StatusCode::OK, error))
+        serde_json::from_slice(&body).map_err(|error| self.report_malformed(StatusCode::OK, error))
     }
 
     async fn fetch_body(
@@ -179,7 +180,7 @@ impl IndexerClient {
                 }
                 let response = request.send().await?;
                 if response.status() != StatusCode::TOO_MANY_REQUESTS {
-                    return read_response(response, &self.received_bytes).await;
+                    return self.read_response(response).await;
                 }
                 sleep(RETRY_DELAY).await;
             }
@@ -195,28 +196,27 @@ impl IndexerClient {
             }
         }
     }
-}
 
-async fn read_response(
-    mut response: reqwest::Response,
-    received_bytes: &AtomicU64,
-) -> Result<Vec<u8>, ClientError> {
-    let (status, mut body) = (response.status(), Vec::new());
-    while let Some(chunk) = response.chunk().await? {
-        received_bytes.fetch_add(chunk.len() as u64, Relaxed);
-        body.extend_from_slice(&chunk);
-        if body.len() > MAX_RESPONSE_BYTES {
-            return Err(ClientError::TooLarge);
+    async fn read_response(&self, mut response: reqwest::Response) -> Result<Vec<u8>, ClientError> {
+        let (status, mut body) = (response.status(), Vec::new());
+        while let Some(chunk) = response.chunk().await? {
+            self.received_bytes.fetch_add(chunk.len() as u64, Relaxed);
+            body.extend_from_slice(&chunk);
+            if body.len() > MAX_RESPONSE_BYTES {
+                return Err(ClientError::TooLarge);
+            }
         }
+        if status.is_success() {
+            return Ok(body);
+        }
+        let ProblemDocument { code, detail } =
+            serde_json::from_slice(&body).map_err(|error| self.report_malformed(status, error))?;
+        let detail = self.base_url.redact_text(&detail);
+        Err(ClientError::Problem { status: status.as_u16(), code, detail })
     }
-    if status.is_success() {
-        return Ok(body);
-    }
-    let ProblemDocument { code, detail } =
-        serde_json::from_slice(&body).map_err(|error| report_malformed(status, error))?;
-    Err(ClientError::Problem { status: status.as_u16(), code, detail })
-}
 
-fn report_malformed(status: StatusCode, cause: impl Display) -> ClientError {
-    ClientError::Malformed { status: status.as_u16(), cause: cause.to_string() }
+    fn report_malformed(&self, status: StatusCode, cause: impl Display) -> ClientError {
+        let cause = self.base_url.redact_text(&cause.to_string());
+        ClientError::Malformed { status: status.as_u16(), cause }
+    }
 }

@@ -57,7 +57,9 @@ pub use hash::{
 };
 pub use incarnation::{Announcement, Incarnation, IncarnationVector};
 pub use index_set::IndexSet;
-pub use network::{GatewayEntry, Network, NetworkError, NetworkFile, ValidatorEntry};
+pub use network::{
+    GatewayEntry, Network, NetworkError, NetworkFile, ValidatorEntry, deserialize_urls,
+};
 pub use opening_fee::OpeningFee;
 pub use operation::{BalanceChange, Direction, PaymentBody, SlotOperation};
 pub use position::{ArchivePosition, CheckpointRank, LockPosition, LogPosition, Sequence};

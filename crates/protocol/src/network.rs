@@ -6,7 +6,7 @@ use std::{
 };
 
 use quorumpay_input::{ConfigError, TomlError, load_toml, parse_toml};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::{
     Address, AddressError, AddressPrefix, Amount, Committee, Domain, NetworkId, OpeningFee, codec,
@@ -29,7 +29,7 @@ pub struct NetworkFile {
     #[serde(default = "get_default_opening_fee")]
     pub opening_fee: Amount,
     /// Base URLs of indexers.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "deserialize_urls")]
     pub indexers: Vec<String>,
     /// Lets clients use `http://` URLs of gateways and indexers outside loopback.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -39,6 +39,11 @@ pub struct NetworkFile {
     pub validators: Vec<ValidatorEntry>,
     #[serde(default)]
     pub gateways: Vec<GatewayEntry>,
+}
+
+/// Unlike the error of `Vec`, its error quotes no URL, which may hold a secret.
+pub fn deserialize_urls<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<String>, D::Error> {
+    Vec::deserialize(input).map_err(|_| de::Error::custom("expected a list of URLs"))
 }
 
 fn get_default_opening_fee() -> Amount {

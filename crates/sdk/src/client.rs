@@ -34,6 +34,7 @@ pub const NOT_RETAINED: &str = "not_retained";
 #[derive(Deserialize)]
 #[cfg_attr(target_family = "wasm", serde(rename_all = "camelCase"))]
 pub struct ClientOptions {
+    #[serde(deserialize_with = "quorumpay_protocol::deserialize_urls")]
     gateway_urls: Vec<String>,
     timeout_ms: f64,
 }

@@ -46,7 +46,13 @@ pub enum Event {
 #[cfg_attr(target_family = "wasm", serde(rename_all_fields = "camelCase"))]
 pub enum Request {
     /// A POST with a body, and otherwise a GET. Answered by `Head`, each `Chunk`, and `Done`.
-    Http { url: String, headers: Vec<(&'static str, String)>, body: Option<String> },
+    /// With `is_loopback`, it must bypass any proxy.
+    Http {
+        url: String,
+        is_loopback: bool,
+        headers: Vec<(&'static str, String)>,
+        body: Option<String>,
+    },
     /// Answered by `Values`.
     Read { wallet: Id, keys: Vec<String> },
     /// Answered by `Keys`.

@@ -156,7 +156,13 @@ impl Transport<'_> {
     }
 
     fn report_error(&self, code: &str, cause: impl Display) -> RequestError {
+        let cause = self.redact_text(cause.to_string());
         RequestError::new(code, format_args!("{}: {cause}", redact_url(self.url)))
+    }
+
+    /// A URL that does not parse has sent no request, so `text` cannot quote one.
+    fn redact_text(&self, text: String) -> String {
+        ServerUrl::parse(self.url, true).map(|url| url.redact_text(&text)).unwrap_or(text)
     }
 
     fn parse_response<T: DeserializeOwned>(
@@ -180,7 +186,7 @@ impl Transport<'_> {
         // The problem `superseded` has the certificate of the slot.
         match problem.filter(|problem| problem.code != "superseded") {
             Some(Problem { code, detail, .. }) => {
-                Err(RequestError::new(&code, format_args!("{detail:?}")))
+                Err(RequestError::new(&code, format_args!("{:?}", self.redact_text(detail))))
             }
             None => serde_json::from_slice(body).map_err(report_malformed),
         }
@@ -200,13 +206,14 @@ impl Transport<'_> {
             body.as_ref().map(|_| ("content-type", "application/json".into())),
         ];
         headers.extend(other_headers.into_iter().flatten());
-        let url = server_url.build_request_url(path);
+        let (url, is_loopback) = (server_url.build_request_url(path), server_url.is_loopback());
         let sent_length = body.as_ref().map_or(0, String::len);
         let request = self.link.open_request(sent_length as u64);
         let mut request = (self.host.run_until(self.host.get_time() + self.timeout, request).await)
             .ok_or_else(|| self.report_error("unreachable", "earlier requests are unanswered"))?;
         let start_time = self.host.get_time();
-        let mut responses = self.host.start_request(Request::Http { url, headers, body });
+        let mut responses =
+            self.host.start_request(Request::Http { url, is_loopback, headers, body });
         let (mut response, max_length) =
             (HttpResponse::default(), sent_length + self.max_extra_bytes);
         while response.body.len() <= max_length {

@@ -76,3 +76,43 @@ def test_plain_indexer_gets_no_credential(devnet, key, plain_url, proxy):
     with pytest.raises(qp.GatewayError, match="allow_plaintext"):
         qp.Client(devnet.build_network(indexers=[plain_url])).fetch_certificate(key, 0)
     assert proxy.request_headers == []
+
+
+@pytest.mark.parametrize("host", ["127.0.0.1", "localhost"])
+def test_loopback_bypasses_the_proxy_of_the_environment(monkeypatch, devnet, key, proxy, host):
+    proxy.intercept = lambda *_: None
+    monkeypatch.setenv("http_proxy", proxy.url)
+    monkeypatch.setenv("no_proxy", "")
+    url = devnet.network.gateway_urls[0].replace("127.0.0.1", host)
+    qp.Client(devnet.network, [url]).query_slot(key, 0)
+    assert proxy.request_headers == []
+
+
+def test_other_host_uses_the_proxy_of_the_environment(monkeypatch, devnet, key, plain_url, proxy):
+    paths = []
+    proxy.intercept = lambda path, _: paths.append(path)
+    monkeypatch.setenv("http_proxy", proxy.url)
+    monkeypatch.setenv("no_proxy", "")
+    with pytest.raises(qp.GatewayError):
+        qp.Client(devnet.build_network(allow_plaintext=True), [plain_url]).query_slot(key, 0)
+    assert paths[0].startswith(plain_url)
+
+
+@pytest.mark.parametrize("is_problem", [False, True])
+def test_secret_that_a_server_quotes_is_redacted(caplog, devnet, key, proxy, is_problem):
+    caplog.set_level(logging.DEBUG)
+    url = f"{proxy.url}/{SECRET}?api_key={SECRET}"
+    proxy.status, proxy.response_headers = 307, {"location": url}
+    proxy.intercept = lambda path, _: {"code": "moved", "detail": path} if is_problem else path
+    with pytest.raises(qp.GatewayError, match="/v1/accounts") as info:
+        qp.Client(devnet.network, [url]).query_slot(key, 0)
+    assert SECRET not in str(info.value)
+    assert SECRET not in caplog.text
+    assert len(proxy.request_headers) == 1
+
+
+def test_url_in_place_of_a_list_is_not_quoted(devnet, proxy):
+    for build_network in (devnet.build_network, devnet.build_network_from_bytes):
+        with pytest.raises(qp.FormatError, match="list of URLs") as info:
+            build_network(indexers=add_secrets(proxy.url))
+        assert SECRET not in str(info.value)

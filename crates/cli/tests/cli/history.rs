@@ -258,6 +258,26 @@ async fn plain_indexer_outside_loopback_needs_allow_plaintext_and_errors_quote_n
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn indexer_on_loopback_bypasses_the_proxy_of_the_environment() {
+    let (test, shell) = start_cluster(None).await;
+    test.settle_transfer(test.keys.sign_transfer(0, 0, &[(1, 1)])).await;
+    test.assert_converges(1).await;
+    let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut command = shell.build_command("wallet history --wallet payee");
+    command.env("ALL_PROXY", format!("http://{}", proxy.local_addr().unwrap())).env("NO_PROXY", "");
+    assert_eq!(expect_exit_code(&mut command, 0)["entries"][0]["amount"], "0.000001");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn secret_that_an_indexer_quotes_is_redacted() {
+    let (test, shell) = start_cluster(None).await;
+    let url = &test.get_network().get_file().indexers[0];
+    let command = format!("wallet history --wallet payee --indexer {url}?s3cret");
+    let message = shell.expect_error(7, &command);
+    assert!(message.contains("unknown field") && !message.contains("s3cret"), "{message}");
+}
+
 /// Returns the URL of a proxy of `indexer_url` that omits the history entries with `amount`.
 fn start_omitting_indexer(indexer_url: &str, amount: &'static str) -> String {
     start_lying_indexer(indexer_url.into(), move |path, body| {

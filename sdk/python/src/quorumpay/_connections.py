@@ -11,10 +11,12 @@ import httpx
 
 _MAX_IDLE_PER_SERVER = 32
 
-# httpx logs the URL of each request, whose path or query may hold an API key. Each request of
-# the SDK runs in its own task, so the application's requests are still logged.
+# httpx logs the URL of each request, whose path or query may hold an API key, and httpcore logs
+# the `Location` that repeats it. Each request of the SDK runs in its own task, so the application's
+# requests are still logged.
 _IS_SDK_TASK = ContextVar("is_sdk_task", default=False)
-logging.getLogger("httpx").addFilter(lambda _: not _IS_SDK_TASK.get())
+for _name in ("httpx", "httpcore.http11"):
+    logging.getLogger(_name).addFilter(lambda _: not _IS_SDK_TASK.get())
 
 
 class ConnectionPool:
@@ -30,12 +32,14 @@ class ConnectionPool:
         self._is_closed = False
 
     @asynccontextmanager
-    async def acquire_connection(self, url: str) -> AsyncIterator[httpx.AsyncClient]:
+    async def acquire_connection(
+        self, url: str, is_loopback: bool
+    ) -> AsyncIterator[httpx.AsyncClient]:
         if self._is_closed:
             raise RuntimeError("the client is closed")
         _IS_SDK_TASK.set(True)
         idle = self._idle[urlsplit(url).netloc]
-        connection = idle.pop() if idle else self._create_connection()
+        connection = idle.pop() if idle else self._create_connection(is_loopback)
         async with AsyncExitStack() as resources:
             resources.push_async_callback(connection.aclose)
             yield connection
@@ -50,6 +54,8 @@ class ConnectionPool:
             while idle:
                 await idle.pop().aclose()
 
-    def _create_connection(self) -> httpx.AsyncClient:
+    def _create_connection(self, is_loopback: bool) -> httpx.AsyncClient:
         headers = {"accept-encoding": "identity"}
-        return httpx.AsyncClient(headers=headers, timeout=None, verify=self._ssl_context)
+        return httpx.AsyncClient(
+            headers=headers, timeout=None, verify=self._ssl_context, trust_env=not is_loopback
+        )

@@ -124,7 +124,7 @@ class Engine:
         url, headers, body = request["url"], request["headers"], request["body"]
         method = "POST" if body else "GET"
         async with (
-            self.connections.acquire_connection(url) as connection,
+            self.connections.acquire_connection(url, request["is_loopback"]) as connection,
             connection.stream(method, url, content=body, headers=headers) as response,
         ):
             head = {"status": response.status_code, "headers": response.headers.multi_items()}

@@ -10,9 +10,10 @@ use std::{
 use quorumpay_harness::cluster::{Ports, fetch_page, spawn_child, sum_metric};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
+use tokio::{net::TcpListener, time::timeout};
 
 use crate::{
-    network::{TestCluster, wait_until},
+    network::{TIMEOUT, TestCluster, wait_until},
     shell::{Background, Shell},
 };
 
@@ -107,5 +108,30 @@ impl Exporter {
         .await;
         let metrics = fetch_page(self.admin_address, "/metrics").await.unwrap();
         assert!(sum_metric(&metrics, "quorumpay_exporter_errors_total") > 0.0);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn s3_endpoint_on_loopback_bypasses_the_proxy_of_the_environment() {
+    let (test, exporter) = (TestCluster::start(&[1]).await, Exporter::new());
+    exporter.shell.write_file("secret", "dummy");
+    for host in ["127.0.0.1", "localhost"] {
+        let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let endpoint = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let store = toml::toml! {
+            location = "s3://history"
+            endpoint = (format!("http://{host}:{}", endpoint.local_addr().unwrap().port()))
+            access_key_id = "dummy"
+            secret_access_key_file = "secret"
+        };
+        exporter.write_config(&test, &store);
+        let mut command = exporter.shell.build_command(INIT_COMMAND);
+        let proxy_url = format!("http://{}", proxy.local_addr().unwrap());
+        command.env("ALL_PROXY", proxy_url).env("NO_PROXY", "");
+        let _process = Background(spawn_child(&mut command).unwrap());
+        tokio::select! {
+            _ = proxy.accept() => panic!("the request for {host} went to the proxy"),
+            result = timeout(TIMEOUT, endpoint.accept()) => drop(result.unwrap().unwrap()),
+        }
     }
 }
