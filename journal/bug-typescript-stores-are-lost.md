@@ -15,3 +15,8 @@ names both. The token and the abstract socket only served that fallback, and are
 test sees the denial first, and then grants the permission.
 
 Both failures are a plain `QuorumPayError`, because they describe the environment and no state of a wallet.
+
+## The lock ended too early
+
+`close` closed LevelDB and the locked file concurrently, so the lock could end during a compaction. With five contending writers, an opening failed with `ENOENT`
+for a deleted table in 2 of 8 runs of 30 s. None lost a commit, but after a copy nothing else excludes a second writer. The locked file now closes last.

@@ -76,7 +76,7 @@ export class FileStore implements Store {
       }
       return new FileStore(database, countFile, commitCount);
     } catch (error) {
-      await Promise.allSettled([database?.close(), countFile?.close()]);
+      await closeFiles(database, countFile).catch(() => undefined);
       openDirectories.delete(path);
       throw translateError(error, path);
     }
@@ -101,11 +101,9 @@ export class FileStore implements Store {
   }
 
   close(): Promise<void> {
-    this.closing ??= Promise.all([this.database.close(), this.countFile.close()])
-      .then(() => undefined)
-      .finally(() => {
-        openDirectories.delete(this.database.location);
-      });
+    this.closing ??= closeFiles(this.database, this.countFile).finally(() => {
+      openDirectories.delete(this.database.location);
+    });
     return this.closing;
   }
 
@@ -137,6 +135,15 @@ async function lockFile(file: FileHandle, directory: string): Promise<void> {
   if (child.exitCode === 1) throw buildInUse(directory);
   if (child.exitCode !== 0) {
     throw buildFailure(`flock ended with ${String(child.exitCode ?? child.signalCode)}`);
+  }
+}
+
+/** `countFile` holds the lock, and LevelDB's compaction writes and deletes files until it has closed. */
+async function closeFiles(database?: ClassicLevel, countFile?: FileHandle): Promise<void> {
+  try {
+    await database?.close();
+  } finally {
+    await countFile?.close();
   }
 }
 

@@ -236,6 +236,23 @@ test("copied store stays locked for another network namespace", async (context) 
   assert.match(runSecondWriter(directory), /in_use/);
 });
 
+test("copied store stays locked until LevelDB has closed, and so ended its compaction", async () => {
+  const directory = mkdtempSync(`${devnet.directory}/store-`);
+  const store = await FileStore.open(directory);
+  cpSync(directory, `${directory}-copy`, { recursive: true });
+  const { database } = store as unknown as { database: { close(): Promise<void> } };
+  const closeDatabase = database.close.bind(database);
+  let errorOutput = "";
+  database.close = async () => {
+    await Promise.resolve();
+    errorOutput = runSecondWriter(directory);
+    await closeDatabase();
+  };
+  await store.close();
+  assert.match(errorOutput, /in_use/);
+  assert.equal(runSecondWriter(directory), "");
+});
+
 test("known issue: table that is corrupted while its store is open aborts the process", async () => {
   const directory = mkdtempSync(`${devnet.directory}/store-`);
   const store = await FileStore.open(directory);
