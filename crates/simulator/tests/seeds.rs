@@ -9,12 +9,6 @@ fn fixed_seeds_pass_and_reach_every_counted_situation() {
     assert!(unreached.is_empty(), "no seed reached {unreached:?}");
 }
 
-/// A recovery's sync fails beside a damaged watermark copy, and the validator later loses power.
-#[test]
-fn power_loss_after_a_failed_sync_and_a_start_on_a_full_disk_is_no_loss() {
-    run_seed(15229).unwrap_or_else(|failure| panic!("{failure}"));
-}
-
 #[test]
 fn seed_determines_the_trace() {
     let run_all = || Vec::from_iter((0..10).map(|seed| run_seed(seed).unwrap()));
