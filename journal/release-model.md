@@ -1,5 +1,7 @@
 # Model checking releases
 
+[cancellation-model.md](cancellation-model.md) replaces this design, whose models and options are deleted.
+
 ## Problem
 
 Two signed transfers for one slot can lock an account for ever. The planned remedy is a **release**: the owner signs

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::scenario::Request;
+use crate::operation::Request;
 
 /// One atomic step, chosen by the adversary.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,17 +29,15 @@ pub enum Action {
     StartNextRound { validator: usize },
     /// `validator` catches up, adopts the reported views and locks, and becomes active.
     Finish { validator: usize },
-    /// `validator` gains a lock or a reserve that adds no vote to a certificate: by a vote that the
+    /// `validator` stores `request` without adding a vote to a certificate: by a vote that the
     /// adversary discards or, while recovering, from its old disk or a Byzantine report.
     Lock { validator: usize, request: Request },
     /// `validator` records an announcement of `subject`, current or abandoned.
     Record { validator: usize, subject: usize, incarnation: u8 },
     /// `validator` applies the certificate of `request`.
     Apply { validator: usize, request: Request },
-    /// `validator` applies a late certificate for the previous slot, whose refund funds this one.
-    Refund { validator: usize },
-    /// `validator`, which abstains, replaces its pair with the transfers of an equivocation proof.
-    ReplacePair { validator: usize, proof: [Request; 2] },
+    /// The honest owner signs `request`, which is its cancellation or its confirmation.
+    Decide { request: Request },
     /// The disk of `validator` is rolled back to its watermark, which it cannot detect.
     RollBackToWatermark { validator: usize },
     /// `validator` restarts on a wrong directory and begins a recovery attempt. Its log still exists.
@@ -85,12 +83,7 @@ impl fmt::Display for Action {
                 write!(f, "v{validator} records incarnation {incarnation} of v{subject}")
             }
             Self::Apply { validator, request } => write!(f, "v{validator} applies {request}"),
-            Self::Refund { validator } => {
-                write!(f, "v{validator} applies the previous slot's refund")
-            }
-            Self::ReplacePair { validator, proof: [first, second] } => {
-                write!(f, "v{validator} replaces its pair with {first} and {second}")
-            }
+            Self::Decide { request } => write!(f, "the owner signs {request}"),
             Self::RollBackToWatermark { validator } => {
                 write!(f, "v{validator} is rolled back to its watermark")
             }

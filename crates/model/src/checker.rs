@@ -5,10 +5,10 @@ use std::num::NonZeroUsize;
 use stateright::{Model, Property};
 
 use crate::action::Action;
+use crate::index_set::IndexSet;
 use crate::invariant;
 use crate::operation::Operation;
 use crate::protocol::Protocol;
-use crate::scenario::Request;
 use crate::search::{Outcome, Search, search_model};
 use crate::state::{Phase, State, Validator};
 use crate::symmetry::SymmetricState;
@@ -25,58 +25,40 @@ type Condition = fn(&ProtocolModel, &SymmetricState) -> bool;
 const INVARIANTS: [(&str, Condition); 5] = [
     (invariant::SINGLE_TRANSFER, has_at_most_one_transfer),
     (invariant::CANCELLATION, is_cancellation_exclusive),
-    (invariant::COVERAGE, is_transfer_covered),
+    (invariant::CLOSABLE_SLOT, is_slot_closable),
     (invariant::AVAILABILITY, is_transfer_available),
     (invariant::PROGRESS, can_make_progress),
 ];
 
 impl ProtocolModel {
-    /// The pairs of distinct funded requests whose first takes a lock.
-    fn list_request_pairs(&self) -> impl Iterator<Item = [Request; 2]> {
-        let Protocol { requests, scenario, .. } = &self.0;
-        (self.0.get_locking_requests().iter())
-            .flat_map(|&first| {
-                requests[first.index + 1..].iter().map(move |&second| [first, second])
-            })
-            .filter(|pair| {
-                pair.iter().all(|request| request.operation.get_debit() <= scenario.balance)
-            })
-    }
-
     /// The reachability properties that need certain requests in the scenario.
     fn list_scenario_properties(&self) -> Vec<Property<Self>> {
-        let has_pair = |predicate: fn(Operation, Operation) -> bool| {
-            self.list_request_pairs()
-                .any(|[first, second]| predicate(first.operation, second.operation))
-        };
-        let mut properties = Vec::new();
+        let (protocol, mut properties) = (&self.0, Vec::new());
         let mut add_property =
             |name, condition: Condition| properties.push(Property::sometimes(name, condition));
-        if has_pair(|_, second| second.takes_lock()) {
+        let transfers = protocol.get_transfers().iter();
+        if transfers.filter(|transfer| protocol.is_funded(transfer.index)).count() > 1 {
             add_property("a recovered validator abstains", has_abstaining_validator);
+            add_property("a validator votes for two transfers", has_double_voter);
         }
-        if has_pair(Operation::excludes_operation) {
-            add_property("a validator votes for two conflicting requests", has_double_voter);
-        }
-        if has_pair(|first, second| !second.takes_lock() && first.excludes_operation(second)) {
-            add_property("a validator inherits a lock above its reserve", has_lock_above_reserve);
-        }
-        if has_pair(|first, second| !first.excludes_operation(second)) {
-            add_property("a transfer and a release are both certified", has_transfer_and_release);
-            if self.0.applies_certificates() {
-                add_property("a late transfer is payable from a hold", has_late_transfer);
+        if protocol.scenario.has_expiry {
+            add_property("the slot is cancelled beside a lock", is_cancelled_beside_lock);
+            add_property("a revoked transfer is paid", is_revoked_transfer_paid);
+            if !protocol.scenario.has_honest_owner {
+                add_property("a validator inherits both decisions", has_both_decisions);
             }
         }
         properties
     }
 
-    /// The certified transfers and signer changes.
-    fn list_certified_transfers(&self, state: &State) -> impl Iterator<Item = Request> {
-        self.0.list_certificates(state).filter(|request| request.operation.takes_lock())
+    /// The indexes of the transfers that have a certificate, or whose confirmation has one.
+    fn find_paid_transfers(&self, state: &State) -> IndexSet {
+        self.0.list_certificates(state).filter_map(|request| request.get_transfer_index()).collect()
     }
 
-    fn find_lowest_certified_reserve(&self, state: &State) -> Option<u8> {
-        self.0.list_certificates(state).filter_map(|request| request.operation.get_reserve()).min()
+    fn is_cancelled(&self, state: &State) -> bool {
+        (self.0.list_certificates(state))
+            .any(|request| request.get_transfer_index().is_none() && self.0.closes_slot(request))
     }
 }
 
@@ -85,7 +67,7 @@ impl Model for ProtocolModel {
     type Action = Action;
 
     fn init_states(&self) -> Vec<SymmetricState> {
-        let has_equal_transfers = match self.0.get_locking_requests() {
+        let has_equal_transfers = match &self.0.requests[..] {
             [first, second] => first.operation == second.operation && !self.0.models_lock_votes(),
             _ => false,
         };
@@ -142,49 +124,50 @@ impl Model for ProtocolModel {
 }
 
 fn has_at_most_one_transfer(model: &ProtocolModel, current: &SymmetricState) -> bool {
-    model.list_certified_transfers(&current.state).count() < 2
+    model.find_paid_transfers(&current.state).len() < 2
 }
 
 fn is_cancellation_exclusive(model: &ProtocolModel, current: &SymmetricState) -> bool {
-    model.find_lowest_certified_reserve(&current.state) != Some(0) || !has_transfer(model, current)
+    !(model.is_cancelled(&current.state) && is_paid(model, current))
 }
 
-fn is_transfer_covered(model: &ProtocolModel, current: &SymmetricState) -> bool {
-    model.find_lowest_certified_reserve(&current.state).is_none_or(|reserve| {
-        let mut transfers = model.list_certified_transfers(&current.state);
-        transfers.all(|transfer| transfer.operation.is_covered_by(reserve))
-    })
+fn is_slot_closable(model: &ProtocolModel, current: &SymmetricState) -> bool {
+    !model.0.scenario.has_honest_owner
+        || has_inactive_validator(&current.state)
+        || model.0.can_close_slot(&current.state)
 }
 
 fn is_transfer_available(model: &ProtocolModel, current: &SymmetricState) -> bool {
-    let validators = &current.state.validators;
     !model.0.scenario.checks_availability
-        || validators.iter().any(|validator| validator.phase != Phase::Active)
-        || (model.list_certified_transfers(&current.state))
-            .all(|transfer| model.0.is_transfer_retained(&current.state, transfer.index))
+        || has_inactive_validator(&current.state)
+        || (model.find_paid_transfers(&current.state).iter())
+            .all(|index| model.0.is_transfer_retained(&current.state, index))
 }
 
 fn can_make_progress(model: &ProtocolModel, current: &SymmetricState) -> bool {
     !model.0.config.checks_progress || model.0.can_activate_all(current.state)
 }
 
-fn has_transfer(model: &ProtocolModel, current: &SymmetricState) -> bool {
-    model.list_certified_transfers(&current.state).next().is_some()
+fn has_inactive_validator(state: &State) -> bool {
+    state.validators.iter().any(|validator| validator.phase != Phase::Active)
 }
 
-fn has_transfer_and_release(model: &ProtocolModel, current: &SymmetricState) -> bool {
-    has_transfer(model, current) && model.find_lowest_certified_reserve(&current.state).is_some()
+fn is_paid(model: &ProtocolModel, current: &SymmetricState) -> bool {
+    model.find_paid_transfers(&current.state).len() > 0
 }
 
-fn has_late_transfer(model: &ProtocolModel, current: &SymmetricState) -> bool {
-    has_transfer(model, current)
-        && current.state.validators.iter().any(|validator| validator.slot.status.get_hold() > 0)
+fn is_cancelled_beside_lock(model: &ProtocolModel, current: &SymmetricState) -> bool {
+    model.is_cancelled(&current.state)
+        && current.state.validators.iter().any(|validator| validator.slot.locks.len() > 0)
 }
 
-fn has_lock_above_reserve(model: &ProtocolModel, current: &SymmetricState) -> bool {
-    list_recovered(&current.state).any(|(_, Validator { slot, .. })| {
-        let mut locks = slot.locks.iter().map(|index| model.0.requests[index].operation);
-        slot.lowest_reserve.is_some_and(|reserve| locks.any(|lock| !lock.is_covered_by(reserve)))
+fn is_revoked_transfer_paid(model: &ProtocolModel, current: &SymmetricState) -> bool {
+    model.0.is_revocation_certified(&current.state) && is_paid(model, current)
+}
+
+fn has_both_decisions(model: &ProtocolModel, current: &SymmetricState) -> bool {
+    list_recovered(&current.state).any(|(_, &Validator { slot, .. })| {
+        model.0.stores_confirmation(slot) && model.0.stores_operation(slot, Operation::Cancellation)
     })
 }
 
@@ -208,11 +191,9 @@ fn has_abstaining_validator(_: &ProtocolModel, current: &SymmetricState) -> bool
 }
 
 fn has_double_voter(model: &ProtocolModel, current: &SymmetricState) -> bool {
-    model.list_request_pairs().any(|pair| {
-        let [first, second] = pair.map(|request| &current.state.votes[request.index].signers);
-        pair[0].operation.excludes_operation(pair[1].operation)
-            && (0..model.0.honest_count).any(|signer| first[signer] && second[signer])
-    })
+    let votes = &current.state.votes[..model.0.get_transfers().len()];
+    (0..model.0.honest_count)
+        .any(|signer| votes.iter().filter(|set| set.signers[signer]).count() > 1)
 }
 
 /// Whether two recovering validators hold a quorum of reports at the same time.

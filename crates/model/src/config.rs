@@ -57,36 +57,48 @@ pub enum Rule {
     ForwardLockVotes,
     /// Of two lock votes of one validator, that of the higher incarnation is stored.
     KeepLatestLockVote,
-    /// A release is accepted only if its reserve covers every locked or inherited transfer.
-    ReserveCoversLocks,
-    /// The reserve must cover the locks even if the validator already stores that release.
-    RecheckKnownRelease,
-    /// No transfer above the lowest accepted or inherited reserve is accepted.
-    ReserveLimitsTransfers,
-    /// The lowest reserve limits even a transfer that is already locked.
-    RecheckLockedTransfer,
-    /// Accepting a higher release does not replace a lower reserve.
-    KeepLowestReserve,
-    /// A signer change is larger than any reserve, although it debits nothing.
-    SignerChangeExceedsReserves,
-    /// A report includes the reporter's lowest accepted or inherited release.
-    ReportReleases,
-    /// A recovering validator adopts the lowest reported reserve, instead of the highest.
-    AdoptLowestReserve,
-    /// Catch-up ends when every reported record is settled, not when its sequence has passed.
-    CatchUpUntilSettled,
-    /// The pair of an abstaining validator includes its largest locked or inherited transfer.
-    PairHasLargest,
     /// Unfunded transfers, and those with other signers, are discarded before the pair is selected.
     PairIsFunded,
-    /// A reported transfer that is larger than both of an existing pair enters that pair.
-    ReportsRaisePair,
-    /// An equivocation proof never changes the pair.
-    ProofsKeepPair,
-    /// Applying a release keeps the locked transfers that its hold covers.
-    HoldKeepsLocks,
-    /// The locks of a held slot are reported and inherited.
-    InheritHeldLocks,
+    /// A validator with a lock or an abstention refuses a revocation.
+    LockRefusesRevocation,
+    /// A validator with a revocation refuses a transfer.
+    RevocationRefusesTransfer,
+    /// It does so even if f + 1 votes endorse the transfer.
+    RevocationOverridesEndorsements,
+    /// A revocation's certificate does not close the slot.
+    RevocationIsNeverApplied,
+    /// A revocation takes no entry of an abstention's pair.
+    RevocationIsOutsidePair,
+    /// A cancellation needs the certificate of a revocation.
+    CancellationNeedsCertificate,
+    /// A validator with a confirmation refuses a cancellation.
+    ConfirmationRefusesCancellation,
+    /// A validator with a lock accepts a cancellation.
+    CancellationIgnoresLocks,
+    /// A validator with a cancellation refuses a confirmation.
+    CancellationRefusesConfirmation,
+    /// A validator with the lock of another transfer refuses a confirmation.
+    OtherLockRefusesConfirmation,
+    /// A confirmation locks its transfer.
+    ConfirmationTakesLock,
+    /// A confirmation does not delete a stored revocation.
+    ConfirmationKeepsRevocation,
+    /// Votes for a confirmation never form a certificate together with votes for its transfer.
+    ConfirmationVotesAreSeparate,
+    /// The vote rule also applies to a revocation, cancellation or confirmation that is stored.
+    RecheckStoredRequest,
+    /// A report includes the stored revocation.
+    ReportRevocation,
+    /// A report includes the stored cancellation.
+    ReportCancellation,
+    /// A report includes the stored confirmations.
+    ReportConfirmations,
+    /// An honest owner may decide to confirm its transfer.
+    OwnerConfirms,
+    /// An honest owner signs no confirmation after a cancellation.
+    CancellationIsFinalDecision,
+    /// An honest owner signs no cancellation after a confirmation.
+    ConfirmationIsFinalDecision,
 }
 
 /// The bounds of one check.
@@ -176,10 +188,10 @@ pub enum ConfigError {
     /// An incarnation could overflow its `u8`.
     #[error("the bounds must allow at most {MAX_ATTEMPT_COUNT} recovery attempts, but allow {0}")]
     AttemptCount(u16),
-    /// The scenario has too many transfers, releases and signer changes.
+    /// The scenario has too many requests.
     #[error("the request count must be at most {MAX_REQUEST_COUNT}, but is {0}")]
     RequestCount(usize),
-    /// A bound of the ledger model is out of range.
-    #[error("the {name} must be from 1 to {maximum}, but is {value}")]
-    LedgerBound { name: &'static str, value: u8, maximum: u8 },
+    /// The scenario contradicts its honest owner.
+    #[error("an honest owner needs expiry and exactly one transfer, which the balance covers")]
+    HonestOwner,
 }

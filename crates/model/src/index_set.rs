@@ -6,6 +6,7 @@ pub struct IndexSet(u8);
 
 impl IndexSet {
     pub const CAPACITY: usize = u8::BITS as usize;
+    pub const EMPTY: Self = Self(0);
 
     pub fn insert(&mut self, index: usize) {
         self.0 |= 1 << index;
@@ -25,6 +26,10 @@ impl IndexSet {
 
     pub fn union(self, other: Self) -> Self {
         Self(self.0 | other.0)
+    }
+
+    pub fn filter_indexes(self, is_retained: impl FnMut(&usize) -> bool) -> Self {
+        self.iter().filter(is_retained).collect()
     }
 
     /// The indexes in ascending order.

@@ -1,13 +1,12 @@
 //! Explicit-state models of the protocol, checked with [`stateright`]. The crate root models voting
-//! and disk-loss recovery for one slot, [`ledger`] the apply rules, [`checkpoint`] the signing of
-//! checkpoints, [`pruning`] their use, and [`devices`] the agreement among one account's devices.
-//! Releases and signer changes are designs that the product does not implement
-//! (journal/release-model.md).
+//! and disk-loss recovery for one slot, [`checkpoint`] the signing of checkpoints, [`pruning`] their
+//! use, and [`devices`] the agreement among one account's devices. Revocations, cancellations and
+//! confirmations are a design that the product does not implement (journal/cancellation-model.md).
 //!
-//! A dishonest owner has signed the transfers and releases of a [`Scenario`] for one slot. The
-//! adversary controls the owner, every client and relay, and f validators, and chooses when honest
-//! validators lose their disks. Two transfers must never both be certified, and every certified
-//! reserve must cover the certified transfer ([`invariant`]). [`Action`] lists the steps, and
+//! An owner has signed the requests of a [`Scenario`] for one slot. The adversary controls every
+//! client and relay, f validators and, unless [`Scenario::has_honest_owner`] is set, the owner. It
+//! chooses when honest validators lose their disks. Two transfers must never both be certified, and
+//! a slot never be both paid and cancelled ([`invariant`]). [`Action`] lists the steps, and
 //! `protocol/` is their specification. Removing a [`Rule`] yields a counterexample.
 //!
 //! # Abstractions
@@ -29,20 +28,21 @@
 //! 4. **A report starts at the page that covers the slot.** Views and archives only grow within an
 //!    incarnation, so earlier pages add nothing to the maximum over pages.
 //! 5. **Symmetry.** Honest validators are interchangeable, and so are two equal transfers.
-//! 6. **Monotonicity**, unless [`Config::all_actions`] is set. A lock, a reserve, an applied
+//! 6. **Monotonicity**, unless [`Config::all_actions`] is set. A stored request, an applied
 //!    certificate or a higher entry for another validator in a view never enables a step. Deleting
 //!    the actions that only add those leaves a valid execution with the same certificates, so they
 //!    are omitted. The exception is a third lock, which displaces one from an abstaining
-//!    validator's pair: with three transfers, every recovery may inherit any of them. The
-//!    availability invariant needs every lock, because a lock vote displaces its signer's earlier one.
+//!    validator's pair: with three transfers, every recovery may inherit any of them. So may
+//!    one with [`Scenario::has_expiry`]. The availability invariant needs every lock, because a lock
+//!    vote displaces its signer's earlier one, and [`invariant::CLOSABLE_SLOT`] every stored request.
 //!
 //! # Assumptions
 //!
 //! Signatures cannot be forged, nonces do not repeat, and a validator remembers across a restart
 //! that it is recovering. Every loss of signed state is detected. A restart without a loss changes
 //! nothing outside recovery, because state is durable before a signature leaves. Of liveness, only
-//! [`invariant::PROGRESS`] is checked. A validator's two hosts never run together, and a watermark is
-//! copied or restored only beside an empty disk.
+//! [`invariant::PROGRESS`] and [`invariant::CLOSABLE_SLOT`] are checked. A validator's two hosts never
+//! run together, and a watermark is copied or restored only beside an empty disk.
 
 mod action;
 mod checker;
@@ -51,7 +51,6 @@ mod config;
 pub mod devices;
 mod index_set;
 pub mod invariant;
-pub mod ledger;
 mod operation;
 mod protocol;
 pub mod pruning;
@@ -63,7 +62,7 @@ mod symmetry;
 pub use action::Action;
 pub use checker::check_model;
 pub use config::{Config, ConfigError, Rule};
-pub use operation::Operation;
+pub use operation::{Operation, Request};
 pub use protocol::{Protocol, Replay};
-pub use scenario::{Request, Scenario};
+pub use scenario::Scenario;
 pub use search::{Outcome, Search};

@@ -8,7 +8,6 @@ use std::time::Instant;
 use clap::error::ErrorKind;
 use clap::{CommandFactory, Parser, Subcommand};
 use quorumpay_model::checkpoint::{SigningModel, check_signing};
-use quorumpay_model::ledger::{self, LedgerModel, check_ledger};
 use quorumpay_model::pruning::{PruningModel, check_pruning};
 use quorumpay_model::{Config, ConfigError, Outcome, Protocol, Scenario, Search, check_model};
 
@@ -34,8 +33,6 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Checks that every order of applying a set of certificates gives the same accounts.
-    Ledger(ledger::Config),
     /// Checks that one of two certified checkpoints includes the other, across disk losses.
     Checkpoint(SigningModel),
     /// Checks that pruning and installing checkpoints hide no transfer from a recovery.
@@ -51,9 +48,6 @@ fn run_check(arguments: Arguments) -> Result<ExitCode, ConfigError> {
     let Arguments { command, config, scenario, search, thread_count } = arguments;
     let start_time = Instant::now();
     Ok(match command {
-        Some(Command::Ledger(config)) => {
-            print_outcome(check_ledger(LedgerModel::new(config)?, search, thread_count), start_time)
-        }
         Some(Command::Checkpoint(model)) => {
             print_outcome(check_signing(model, search, thread_count), start_time)
         }

@@ -1,7 +1,6 @@
 //! The global state: the honest validators, and the signed messages that the adversary holds.
 
 use crate::index_set::IndexSet;
-use crate::operation::SlotStatus;
 use crate::scenario::MAX_REQUEST_COUNT;
 
 const _: () = assert!(MAX_REQUEST_COUNT <= IndexSet::CAPACITY);
@@ -15,13 +14,12 @@ pub type PerValidator<T> = [T; MAX_HONEST_COUNT];
 /// What a validator or a set of reports holds for the slot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Slot {
-    pub status: SlotStatus,
-    /// The indexes of the locked or inherited requests. An active validator has at most two.
+    /// Whether a certificate of the slot is applied.
+    pub is_closed: bool,
+    /// The indexes of the locked or inherited transfers. An active validator has at most two.
     pub locks: IndexSet,
-    /// The lowest reserve of the accepted or inherited releases.
-    pub lowest_reserve: Option<u8>,
-    /// Whether the late certificate of the previous slot, whose refund funds this one, is applied.
-    pub has_refund: bool,
+    /// The indexes of the accepted or inherited revocation, cancellation and confirmations.
+    pub expiry_requests: IndexSet,
     /// The latest reported lock vote of each validator.
     pub lock_votes: PerValidator<Option<LockVote>>,
 }
@@ -34,15 +32,16 @@ pub struct LockVote {
 }
 
 impl Slot {
+    pub const CLOSED: Self = Self {
+        is_closed: true,
+        locks: IndexSet::EMPTY,
+        expiry_requests: IndexSet::EMPTY,
+        lock_votes: [None; MAX_HONEST_COUNT],
+    };
+
     /// Whether the locks conflict, so that a validator votes for no transfer.
     pub fn has_conflict(self) -> bool {
         self.locks.len() > 1
-    }
-
-    /// Lowers `lowest_reserve` to at most `reserve`.
-    pub fn lower_reserve(&mut self, reserve: u8) {
-        self.lowest_reserve =
-            Some(self.lowest_reserve.map_or(reserve, |lowest| lowest.min(reserve)));
     }
 }
 
@@ -197,6 +196,8 @@ pub struct State {
     pub validators: PerValidator<Validator>,
     /// The votes that the adversary holds, by request index.
     pub votes: [MessageSet; MAX_REQUEST_COUNT],
+    /// The indexes of the cancellation and the confirmation that an honest owner has signed.
+    pub decisions: IndexSet,
     /// Each validator's highest announcement.
     pub announced: View,
     pub loss_count: u8,

@@ -17,7 +17,7 @@ use crate::state::{Log, MessageSet, PerValidator, Slot, State, Validator, View};
 pub struct SymmetricState {
     pub state: State,
     pub honest_count: usize,
-    /// Whether requests 0 and 1 are transfers of equal amounts, no other request takes a lock, and
+    /// Whether requests 0 and 1 are transfers of equal amounts, there is no other request, and
     /// the state has no lock votes.
     pub has_equal_transfers: bool,
 }

@@ -4,14 +4,13 @@
 
 use super::Protocol;
 use crate::config::Rule;
-use crate::operation::SlotStatus;
 use crate::state::{LockVote, PerValidator, Phase, State, Validator};
 
 type LockVotes = PerValidator<Option<LockVote>>;
 
 impl Protocol {
     pub(crate) fn models_lock_votes(&self) -> bool {
-        self.scenario.checks_availability && self.get_locking_requests().len() > 1
+        self.scenario.checks_availability && self.get_transfers().len() > 1
     }
 
     /// The lock vote that `validator`, which has `index`, would sign now.
@@ -71,7 +70,7 @@ impl Protocol {
                 })
         };
         state.validators.iter().any(|Validator { slot, .. }| {
-            slot.status == SlotStatus::Closed
+            slot.is_closed
                 || slot.locks.contains(request_index) && !slot.has_conflict()
                 || (slot.lock_votes.into_iter().zip(&state.validators))
                     .any(|(vote, signer)| vote.is_some_and(|vote| is_latest(vote, signer)))

@@ -1,14 +1,15 @@
 //! The specification: when each action is enabled, and what it changes.
 
 mod lock_votes;
+mod owner;
 mod progress;
 mod resumption;
 mod slot;
 
 use crate::action::Action;
 use crate::config::{Config, ConfigError, MAX_ATTEMPT_COUNT, Rule};
-use crate::operation::SlotStatus;
-use crate::scenario::{MAX_REQUEST_COUNT, Request, Scenario};
+use crate::operation::{Operation, Request};
+use crate::scenario::{MAX_REQUEST_COUNT, Scenario};
 use crate::state::{Host, MessageSet, Phase, Slot, State, Validator, View};
 
 /// The transition system of one [`Config`] and one [`Scenario`].
@@ -33,7 +34,7 @@ pub enum Replay {
 }
 
 impl Protocol {
-    /// The protocol with the default [`Scenario`]: two transfers and no release.
+    /// The protocol with the default [`Scenario`]: two transfers without expiry.
     pub fn new(config: Config) -> Result<Self, ConfigError> {
         Self::with_scenario(config, Scenario::default())
     }
@@ -43,6 +44,11 @@ impl Protocol {
         let requests = scenario.list_requests();
         if requests.len() > MAX_REQUEST_COUNT {
             return Err(ConfigError::RequestCount(requests.len()));
+        }
+        let has_one_funded_transfer =
+            matches!(scenario.amounts[..], [amount] if amount <= scenario.balance);
+        if scenario.has_honest_owner && !(scenario.has_expiry && has_one_funded_transfer) {
+            return Err(ConfigError::HonestOwner);
         }
         if !(4..=7).contains(&config.validator_count) {
             return Err(ConfigError::ValidatorCount(config.validator_count));
@@ -77,9 +83,30 @@ impl Protocol {
         requests.filter(|request| state.votes[request.index].count_signers() == self.honest_quorum)
     }
 
-    /// The transfers and the signer change, in ascending order.
-    pub(crate) fn get_locking_requests(&self) -> &[Request] {
-        &self.requests[..self.requests.partition_point(|request| request.operation.takes_lock())]
+    /// The transfers by ascending amount.
+    pub(crate) fn get_transfers(&self) -> &[Request] {
+        &self.requests[..self.scenario.amounts.len()]
+    }
+
+    pub(crate) fn is_revocation_certified(&self, state: &State) -> bool {
+        self.list_certificates(state).any(|request| request.operation == Operation::Revocation)
+    }
+
+    /// Whether the certificate of `request` can be applied.
+    pub(crate) fn closes_slot(&self, request: Request) -> bool {
+        request.operation != Operation::Revocation || !self.has_rule(Rule::RevocationIsNeverApplied)
+    }
+
+    /// The index of the request whose certificate a vote for `request` can join.
+    fn get_vote_index(&self, request: Request) -> usize {
+        match request.operation {
+            Operation::Confirmation(index)
+                if !self.has_rule(Rule::ConfirmationVotesAreSeparate) =>
+            {
+                index
+            }
+            _ => request.index,
+        }
     }
 
     fn has_rule(&self, rule: Rule) -> bool {
@@ -102,18 +129,18 @@ impl Protocol {
             self.list_operator_steps(state, validator, actions);
             self.list_apply_steps(state, validator, actions);
             self.list_lock_steps(state, validator, actions);
-            self.list_proof_steps(state, validator, actions);
             self.list_record_steps(state, validator, actions);
         }
+        self.list_decisions(state, actions);
     }
 
     fn list_votes(&self, state: &State, validator: usize, actions: &mut Vec<Action>) {
         let Validator { slot, view, .. } = state.validators[validator];
-        for &request in &self.requests {
-            let votes = &state.votes[request.index];
+        for request in self.list_signed_requests(state) {
+            let votes = &state.votes[self.get_vote_index(request)];
             let is_needed = !votes.signers[validator] && votes.count_signers() < self.honest_quorum;
             if is_needed
-                && self.accepts_request(slot, request)
+                && self.accepts_request(state, slot, request)
                 && (votes.is_compatible(validator, view) || !self.has_rule(Rule::CompatibleVotes))
             {
                 actions.push(Action::Vote { validator, request });
@@ -208,55 +235,32 @@ impl Protocol {
     /// Applying a certificate of the slot only makes `validator` refuse more, unless it hides a
     /// lock from a recovery that does not catch up, or from the availability invariant.
     fn list_apply_steps(&self, state: &State, validator: usize, actions: &mut Vec<Action>) {
-        let slot = state.validators[validator].slot;
-        if self.scenario.is_funded_by_refund && !slot.has_refund {
-            actions.push(Action::Refund { validator });
-        }
-        if self.applies_certificates() {
-            let certificates = self.list_certificates(state);
-            let applicable = certificates.filter(|&request| self.is_applicable(slot, request));
+        let applies_certificates = self.config.all_actions
+            || self.scenario.checks_availability
+            || !self.has_rule(Rule::CatchUp);
+        if applies_certificates && !state.validators[validator].slot.is_closed {
+            let applicable =
+                self.list_certificates(state).filter(|&request| self.closes_slot(request));
             actions.extend(applicable.map(|request| Action::Apply { validator, request }));
         }
     }
 
-    pub(crate) fn applies_certificates(&self) -> bool {
-        self.config.all_actions
-            || self.scenario.checks_availability
-            || !self.has_rule(Rule::CatchUp)
-    }
-
-    /// A lock or a reserve only makes `validator` refuse more, unless it displaces another lock
-    /// from the pair. That needs three locks, and happens at the end of a recovery. The lock of an
-    /// active validator can also displace its earlier lock vote.
+    /// A stored request only makes `validator` refuse more, unless it displaces a lock from the pair.
+    /// That needs three requests, and happens at the end of a recovery. The lock of an active validator
+    /// can also displace its earlier lock vote, and any refusal can keep an honest owner's slot open.
     fn list_lock_steps(&self, state: &State, validator: usize, actions: &mut Vec<Action>) {
         let Validator { phase, slot, replies, .. } = state.validators[validator];
-        let requests = if self.config.all_actions {
-            &self.requests
-        } else if replies.count_signers() == self.honest_quorum
-            && (self.get_locking_requests().len() > 2 || self.models_lock_votes())
-            || phase == Phase::Active && self.models_lock_votes()
-        {
-            self.get_locking_requests()
-        } else {
+        let is_every_lock_relevant = self.models_lock_votes() || self.scenario.has_honest_owner;
+        let is_relevant = self.config.all_actions
+            || replies.count_signers() == self.honest_quorum
+                && (self.requests.len() > 2 || is_every_lock_relevant)
+            || phase == Phase::Active && is_every_lock_relevant;
+        if !is_relevant || slot.is_closed {
             return;
-        };
-        for &request in requests {
-            let is_inheritable = phase != Phase::Active && slot.status != SlotStatus::Closed;
-            if is_inheritable || self.accepts_request(slot, request) {
+        }
+        for request in self.list_signed_requests(state) {
+            if phase != Phase::Active || self.accepts_request(state, slot, request) {
                 actions.push(Action::Lock { validator, request });
-            }
-        }
-    }
-
-    /// Any two signed transfers, funded or not, form an equivocation proof. With all rules, no vote
-    /// or report depends on a stored proof, so storing one is not a step.
-    fn list_proof_steps(&self, state: &State, validator: usize, actions: &mut Vec<Action>) {
-        if self.has_rule(Rule::ProofsKeepPair) || !state.validators[validator].slot.has_conflict() {
-            return;
-        }
-        for &second in self.get_locking_requests() {
-            for &first in &self.requests[..second.index] {
-                actions.push(Action::ReplacePair { validator, proof: [first, second] });
             }
         }
     }
@@ -287,7 +291,7 @@ impl Protocol {
                 let voter = &mut validators[validator];
                 self.store_request(&mut voter.slot, request);
                 self.sync_watermark(voter);
-                state.votes[request.index].add_message(validator, voter.view);
+                state.votes[self.get_vote_index(request)].add_message(validator, voter.view);
             }
             Action::LoseDisk { validator } => {
                 state.loss_count += 1;
@@ -370,14 +374,8 @@ impl Protocol {
             Action::Record { validator, subject, incarnation } => {
                 validators[validator].view.record_incarnation(subject, incarnation);
             }
-            Action::Apply { validator, request } => {
-                self.apply_certificate(&mut validators[validator].slot, request);
-            }
-            Action::Refund { validator } => validators[validator].slot.has_refund = true,
-            Action::ReplacePair { validator, proof } => {
-                validators[validator].slot.locks =
-                    proof.iter().map(|request| request.index).collect();
-            }
+            Action::Apply { validator, .. } => validators[validator].slot = Slot::CLOSED,
+            Action::Decide { request } => state.decisions.insert(request.index),
             Action::RollBackToWatermark { validator } => {
                 state.loss_count += 1;
                 validators[validator].view = validators[validator].watermark_view;
