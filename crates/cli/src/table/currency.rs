@@ -31,8 +31,15 @@ const OTHER_CODES: [&str; 14] = [
     "XRP",
 ];
 /// The letters beside a symbol that name its country, as in `R$` or `JP¥`.
-const SYMBOL_QUALIFIERS: [&str; 15] =
-    ["A", "AU", "C", "CA", "CN", "E", "HK", "JP", "MX", "NT", "NZ", "R", "S", "SG", "US"];
+const SYMBOL_QUALIFIERS: [&str; 23] = [
+    "A", "AU", "BZ", "C", "CA", "CN", "E", "EC", "GH", "HK", "J", "JP", "MX", "N", "NT", "NZ", "R",
+    "RD", "S", "SG", "TT", "U", "US",
+];
+/// The units that number formats display instead of a symbol, in lower case and without punctuation.
+/// `K`, `L`, `M` and `T` are currencies too, but also multipliers.
+const LOCAL_UNITS: &str = "br bs coin coins dh din dollar dollars euro euros fcfa fr ft gs kc km kn kr \
+    ksh kč lei lekë lv q r rm rp rs s sfr tk tl tsh ush zl zł đ грн ден дин лв р руб сом тг שח \
+    جم دإ دك رس رق ريال रु บาท 元 円 圓 원";
 /// A [`CandidateColumn`] is no longer read once other values outnumber its currencies by this much.
 const MAX_EXCESS_COUNT: i64 = 100;
 
@@ -56,6 +63,23 @@ fn is_currency(text: &str) -> bool {
     Currency::from_code(letters).is_some()
         || OTHER_CODES.contains(&letters)
         || (has_symbol && (letters.is_empty() || SYMBOL_QUALIFIERS.contains(&letters)))
+}
+
+/// Returns whether the letters and symbols on each side of the digits of `text` are a currency. `text`
+/// is an amount under the number format `code`, whose tag such as `[$Ksh-441]` can name any other unit.
+pub fn has_only_currency_affixes(text: &str, code: &str) -> bool {
+    let (prefix, _, suffix) = split_affixes(text);
+    let is_tagged = |unit: &str| {
+        let mut tags = code.split("[$").skip(1).filter_map(|rest| rest.split(['-', ']']).next());
+        !unit.contains(is_currency_symbol) && tags.any(|tag| extract_currency(tag) == unit)
+    };
+    [prefix, suffix].map(extract_currency).iter().all(|unit| {
+        let lowercase = unit.to_lowercase();
+        unit.is_empty()
+            || is_currency(&unit.to_uppercase())
+            || LOCAL_UNITS.split(' ').any(|local| local == lowercase)
+            || is_tagged(unit)
+    })
 }
 
 /// Removes from `text` a currency before or after its digits.

@@ -7,7 +7,7 @@ use ssfmt::{DateSystem, FormatOptions, NumberFormat, ast::FormatPart};
 
 use super::{
     amount::{CellAmountError, DecimalSeparator, GROUP_SEPARATORS, parse_amount},
-    currency::extract_currency,
+    currency::{extract_currency, has_only_currency_affixes},
     error::RowError,
 };
 
@@ -163,13 +163,16 @@ pub fn display_amount(
         return Err(CellAmountError::Malformed(stored.to_string()).into());
     }
     let (mut amount, mut currency) = (stored, String::new());
-    if format.is_some() && stored != 0.0 {
-        let text = display_number(value, format)?;
+    if let Some(format) = format.filter(|_| stored != 0.0) {
+        let text = display_number(value, Some(format))?;
         currency = extract_currency(&text);
         let is_close =
             |number: &f64| *number > 0.0 && (number - stored).abs() <= MAX_ROUNDING_ERROR;
         amount = (extract_number(&text, stored < 1.0).filter(is_close))
             .ok_or_else(|| RowError::MisleadingFormat { stored, displayed: text.trim().into() })?;
+        if !has_only_currency_affixes(&text, &format.code) {
+            return Err(RowError::UnknownUnit(text.trim().into()));
+        }
     }
     // Removes the binary error of a result such as 4200.1 - 4150, which is 50.1000000000004.
     let nearest: f64 = format!("{amount:.6}").parse().expect("a formatted number parses");

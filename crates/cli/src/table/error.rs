@@ -37,6 +37,11 @@ pub enum RowError {
         "the amount is {stored}, but is displayed as {displayed:?}; change its number format, or use ROUND"
     )]
     MisleadingFormat { stored: f64, displayed: String },
+    #[error(
+        "the amount is displayed as {0:?}, whose text is no known currency and may be a multiplier; \
+         store the whole amount, and remove that text from its number format"
+    )]
+    UnknownUnit(String),
     #[error("the number format {0:?} is not supported for this value; change it, or enter text")]
     UnsupportedFormat(String),
     #[error(

@@ -26,6 +26,9 @@ pub struct RowParser<'a, F> {
     consume: F,
     errors: RowErrors,
     amount_currency: ColumnCurrency,
+    /// The amounts that lack the first row's currency. They are valid if the total row has that currency,
+    /// as in the accounting style.
+    missing_currency_errors: RowErrors,
     /// One for each of [`Header::currencies`].
     column_currencies: Vec<ColumnCurrency>,
     /// Those of [`Header::candidate_currencies`] that are still read. `None` before the first payment.
@@ -44,6 +47,7 @@ impl<'a, F: FnMut(u64, Output) -> Result<(), RowError>> RowParser<'a, F> {
             consume,
             errors: RowErrors::default(),
             amount_currency: ColumnCurrency::default(),
+            missing_currency_errors: RowErrors::default(),
             column_currencies: Vec::new(),
             candidate_columns: None,
             rounded_row_count: 0,
@@ -91,11 +95,10 @@ impl<'a, F: FnMut(u64, Output) -> Result<(), RowError>> RowParser<'a, F> {
     ) -> Result<TableSummary, TableError> {
         let Self { options, errors, rounded_row_count, sum, total_row, has_control_total, .. } =
             self;
-        if errors.count > 0 {
-            return Err(TableError::InvalidRows(errors));
-        }
-        let mut candidate_columns = self.candidate_columns.into_iter().flatten();
-        if let Some(errors) = candidate_columns.find_map(CandidateColumn::into_errors) {
+        let candidate_columns = self.candidate_columns.into_iter().flatten();
+        let mut error_lists = ([errors, self.missing_currency_errors].into_iter())
+            .chain(candidate_columns.filter_map(CandidateColumn::into_errors));
+        if let Some(errors) = error_lists.find(|errors| errors.count > 0) {
             return Err(TableError::InvalidRows(errors));
         }
         if let Some(expected) = options.expected_total.filter(|expected| *expected != sum) {
@@ -125,7 +128,11 @@ impl<'a, F: FnMut(u64, Output) -> Result<(), RowError>> RowParser<'a, F> {
         if is_total_row(header, row) {
             self.total_row = Some(row.number);
             self.has_control_total |= !may_have_split_number(header, row);
-            let stated = self.parse_amount_cell(row, header.amount)?.amount;
+            let DisplayedAmount { amount: stated, currency, .. } =
+                self.parse_amount_cell(row, header.amount)?;
+            if self.amount_currency.clone().check_row(row.number, &currency).is_ok() {
+                self.missing_currency_errors = RowErrors::default();
+            }
             // The sum lacks the invalid rows, which have their own errors.
             let is_wrong = stated != self.sum && self.errors.count == 0;
             return if is_wrong {
@@ -145,9 +152,13 @@ impl<'a, F: FnMut(u64, Output) -> Result<(), RowError>> RowParser<'a, F> {
             self.parse_amount_cell(row, header.amount)?;
         // Number formats often display zero as a dash.
         if amount != Amount::ZERO {
-            row.parse_cell(header.amount, || {
-                self.amount_currency.check_row(row.number, &currency)
-            })?;
+            let check_currency = || self.amount_currency.check_row(row.number, &currency);
+            match row.parse_cell(header.amount, check_currency) {
+                Err(error) if currency.is_empty() => {
+                    self.missing_currency_errors.push(row.number, error)
+                }
+                result => result?,
+            }
             self.check_currency_columns(header, row)?;
         }
         let memo = header.memo.map(|index| parse_memo_cell(row, index)).transpose()?;

@@ -300,6 +300,24 @@ fn one_currency_is_accepted_and_shown() {
 }
 
 #[test]
+fn currency_of_only_the_first_row_needs_a_total_row_with_it() {
+    let rows = "address,amount\n$A,$25\n$B,5.50\n$A,1";
+    let summary = summarize_template(&format!("{rows}\nTotal,$31.50"));
+    assert_eq!(summary.sum, Amount(31_500_000));
+    assert_eq!(Vec::from_iter(summary.currencies), ["$"]);
+    for (last_rows, expected) in [
+        ("", "2 invalid row(s)\n  row 3: the currency is \"\""),
+        ("Total,31.50", "2 invalid row(s)\n  row 3: the currency is \"\""),
+        ("Total,€31.50", "2 invalid row(s)\n  row 3: the currency is \"\""),
+        ("$B,€1\nTotal,$32.50", "1 invalid row(s)\n  row 5: the currency is \"€\""),
+        ("Total,$25", "1 invalid row(s)\n  row 5: "),
+    ] {
+        let message = parse_template(&format!("{rows}\n{last_rows}")).unwrap_err();
+        assert!(message.starts_with(expected), "{message}");
+    }
+}
+
+#[test]
 fn option_selects_the_currency_column() {
     let text =
         expand_addresses("address,amount,Home currency,unit,paid in\n$A,1,EUR,A,X\n$B,2,JPY,B,X");

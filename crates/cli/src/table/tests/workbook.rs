@@ -300,6 +300,40 @@ fn number_format_can_group_digits_with_any_separator() {
 }
 
 #[test]
+fn number_format_displays_no_text_but_a_currency() {
+    use crate::table::display::{CellFormat, display_amount};
+    let display_with = |code: &str| {
+        let format = CellFormat::parse(code, None, ssfmt::DateSystem::Date1900);
+        display_amount(4.2, format.as_ref()).map(|displayed| displayed.amount)
+    };
+    for unit in ["K€", "k$", "M", "Mio", "Mio. €", "TEUR", "tkr", "тыс. руб.", "万円", "L", "¢"]
+    {
+        for code in [format!("0.0\" {unit}\""), format!("\"{unit} \"General")] {
+            let result = display_with(&code);
+            assert!(matches!(result, Err(RowError::UnknownUnit(_))), "{code}: {result:?}");
+        }
+    }
+    for code in [r#""$"0.0\K"#, r#"[$$-409]0.0"M""#, r"0.0\ [$K€-40C]", r#"0.0" k"[$kr-41D]"#] {
+        assert!(matches!(display_with(code), Err(RowError::UnknownUnit(_))), "{code}");
+    }
+    let units =
+        ["€", "zł", "Kč", "kr.", "Ft", "Fr.", "р.", "S/", "R$", "円", "usd", "Euro", "ر.س."];
+    let literal_codes = units.map(|unit| format!("#,##0.00\\ \"{unit}\""));
+    let codes = [
+        r#"_("$"* #,##0.00_);_("$"* \(#,##0.00\);_("$"* "-"??_);_(@_)"#,
+        r#"_-* #,##0.00\ _K_č_-;\-* #,##0.00\ _K_č_-"#,
+        r#"[$$-409]#,##0.00\ "USD";[Red]0.00" DR""#,
+        r"[$CHF-807]\ #,##0.00",
+        r"[$Nfk-473]#,##0.00",
+        r"#,##0.00\ [$Lekë-41C]",
+        r"#,##0.00\ [$L-818]",
+    ];
+    for code in literal_codes.iter().map(String::as_str).chain(codes) {
+        assert_eq!(display_with(code).ok(), Some(Amount(4_200_000)), "{code}");
+    }
+}
+
+#[test]
 fn literals_around_general_are_displayed() {
     use crate::table::display::{CellFormat, display_number};
     for (code, value, expected) in [
