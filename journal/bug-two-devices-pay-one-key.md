@@ -47,5 +47,4 @@ The wallet does not do the latter for single keys: after 10,000 payments of anot
 
 ## Not fixed
 
-The bytes of a numbered device of 0.4.0, and of one in 256 transfers of 0.3.0, look like the tag of another key. Any nonce is possible in 0.3.0, so only confirming all equal outputs would cover
-them: `known_issue_device_repeats_one_in_256_transfers_of_an_unnumbered_wallet_of_0_3`.
+The nonce of a numbered device of 0.4.0, and one in 256 of 0.3.0, looks like the tag of another key. [A checksum](bug-random-bytes-look-like-a-key-tag.md) excludes that for seeds, which keep 64 random bits.

@@ -5,7 +5,7 @@ with `--direct`, each 50 ms from half of four honest validators, locked the acco
 A state query leaves no trace at a validator, so [no wallet rule without an agreement](bug-two-devices-freeze-an-account.md) can order two stores.
 
 **Decision.** Every store agrees before it signs. `exclusive` skips only that, so the mode without a number is gone: all transfers have a number, the marker and a
-[key tag](bug-two-devices-pay-one-key.md). The marker has one assigned value, which leaves the others to a later claim of the next slot.
+[key tag](bug-two-devices-pay-one-key.md). The marker has one assigned value, and [a second one has a cost](bug-random-bytes-look-like-a-key-tag.md).
 
 ## The automatic number
 

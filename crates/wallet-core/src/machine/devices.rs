@@ -2,13 +2,14 @@
 //!
 //! A device's number is the first byte of the nonce or the seed of its transfers. So it can tell another
 //! device's transfer, which it follows, from one of a newer copy of its own store, which stops it.
-//! The second byte is [`DEVICE_MARKER`], and a [`KeyTag`] follows.
+//! The second byte is [`DEVICE_MARKER`], and a [`KeyTag`] follows. A seed also has a checksum.
 
-use std::collections::HashSet;
+use std::{collections::HashSet, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use quorumpay_crypto::sha256;
 use quorumpay_protocol::{
-    Randomness, Seed, Sequence, SlotOperation, Transfer, proposal::get_device_number,
+    Output, Randomness, Seed, Sequence, SlotOperation, Transfer, proposal::get_device_number,
 };
 use rand::{Rng, seq::IteratorRandom};
 
@@ -19,8 +20,10 @@ use super::{
 use crate::{IdempotencyKey, Store, StoredTransfer, WalletError};
 
 /// A store of release 0.4.0 without a device number never has this as the second byte of a nonce or seed.
-/// The other values are unassigned.
+/// It has each other value, so a second marker would hide one in 255 of its transfers from the repeat check.
 const DEVICE_MARKER: u8 = 0xde;
+/// The indexes of a seed's checksum. Release 0.4.0 and earlier have random bytes there, and no key tag.
+const CHECKSUM_RANGE: Range<usize> = 5..8;
 /// The number of a store until a restore or [`WalletMachine::set_device`] changes it. It is constant, so
 /// that a backup from before the first state query recognizes its newer copy.
 const INITIAL_NUMBER: u8 = 0;
@@ -32,11 +35,21 @@ pub(crate) struct Device {
     pub first_sequence: Sequence,
 }
 
+/// Returns `seed` with its checksum, which covers all `outputs` so that a payee cannot compute it.
+fn add_checksum(mut seed: Seed, outputs: &[Output]) -> Seed {
+    let outputs = borsh::to_vec(outputs).expect("writing to a vector succeeds");
+    let hash = sha256(&[&seed[CHECKSUM_RANGE.end..], &outputs]);
+    seed[CHECKSUM_RANGE].copy_from_slice(&hash[..CHECKSUM_RANGE.len()]);
+    seed
+}
+
 fn find_key_tag(transfer: &Transfer) -> Option<KeyTag> {
     let SlotOperation::Payment(body) = transfer.get_operation();
     match &body.get_randomness() {
         Randomness::Nonce([_, DEVICE_MARKER, bytes @ ..]) => Some(KeyTag::parse(bytes)),
-        Randomness::Seed([_, DEVICE_MARKER, bytes @ ..]) => Some(KeyTag::parse(bytes)),
+        Randomness::Seed(seed @ [_, DEVICE_MARKER, bytes @ ..]) => {
+            (add_checksum(*seed, body.get_outputs()) == *seed).then(|| KeyTag::parse(bytes))
+        }
         _ => None,
     }
 }
@@ -185,8 +198,8 @@ impl<S: Store> WalletMachine<S> {
     }
 
     /// Takes a locked or certified `transfer` for which [`Self::is_from_other_device`] holds. Records its
-    /// payments, and ends the unsigned, unconfirmed ones that may repeat one. Without [`DEVICE_MARKER`], it
-    /// has no key tag, and any key may have paid an output.
+    /// payments, and ends the unsigned, unconfirmed ones that may repeat one. Without a key tag, any key may
+    /// have paid an output.
     pub(super) fn record_followed_transfer(&mut self, transfer: &Transfer) {
         let SlotOperation::Payment(body) = transfer.get_operation();
         let tag = find_key_tag(transfer);
@@ -204,13 +217,14 @@ impl<S: Store> WalletMachine<S> {
         self.unblock_payments();
     }
 
-    /// Returns the nonce or seed for a transfer of the first `payment_count` payments.
-    pub(super) fn draw_random_bytes(&mut self, payment_count: usize) -> Seed {
+    /// Returns the nonce or seed for a transfer of the first `payment_count` payments. `outputs` includes
+    /// the opening fee.
+    pub(super) fn draw_random_bytes(&mut self, payment_count: usize, outputs: &[Output]) -> Seed {
         let mut bytes: Seed = self.nonce_generator.random();
         let keys = self.state.queue.iter_payments().take(payment_count).map(|payment| &payment.key);
         let [low, high, prefix_length] = KeyTag::from_keys(&self.get_address(), keys).to_bytes();
         let header = [self.get_own_number(), DEVICE_MARKER, low, high, prefix_length];
         bytes[..header.len()].copy_from_slice(&header);
-        bytes
+        add_checksum(bytes, outputs)
     }
 }

@@ -492,8 +492,9 @@ impl<S: Store> WalletMachine<S> {
     fn build_funded_transfer(&mut self) -> Result<Option<Transfer>, WalletError> {
         let (mut outputs, fee) = self.select_funded_outputs()?;
         Ok((!outputs.is_empty()).then(|| {
-            let random_bytes = self.draw_random_bytes(outputs.len());
+            let payment_count = outputs.len();
             outputs.extend(fee);
+            let random_bytes = self.draw_random_bytes(payment_count, &outputs);
             let transfer = Transfer::new_randomized(self.get_next_slot(), outputs, random_bytes)
                 .expect("queued amounts are positive, and their sum is at most the balance");
             let payment_count = self.state.count_payments(&transfer);

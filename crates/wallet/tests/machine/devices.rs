@@ -36,9 +36,18 @@ pub fn pay_key(
 
 /// Returns a transfer of the payment `key` for the next slot, which no ballot has chosen.
 pub fn sign_without_agreement(model: &Model, key: &str, random_bytes: Seed) -> SignedTransfer {
+    sign_batch_without_agreement(model, &[key], random_bytes)
+}
+
+fn sign_batch_without_agreement(
+    model: &Model,
+    keys: &[&str],
+    random_bytes: Seed,
+) -> SignedTransfer {
     let sequence = Sequence(model.certified.len() as u64);
     let slot = Slot { sender: TestNetwork::derive_address(0), sequence };
-    let transfer = Transfer::new_randomized(slot, vec![build_payment(key, 1).output], random_bytes);
+    let outputs = Vec::from_iter(keys.iter().map(|key| build_payment(key, 1).output));
+    let transfer = Transfer::new_randomized(slot, outputs, random_bytes);
     transfer.unwrap().sign(model.cluster.test.network.get_id(), &TestNetwork::derive_account_key(0))
 }
 
@@ -361,6 +370,40 @@ fn blocked_payment_is_not_made_if_the_missing_transfer_of_an_unnumbered_wallet_h
     let results = model.run_machine(&mut device);
     assert_eq!(model.get_paid_memos(), ["a", "b"]);
     assert!(matches!(results[..], [(_, Err(WalletError::Indeterminate(_))), (_, Ok(_))]));
+}
+
+#[test]
+fn device_repeats_no_batch_of_an_earlier_release_that_has_the_marker() {
+    let (mut model, [mut device, _]) = create_devices();
+    model.submit_transfer(sign_batch_without_agreement(&model, &["a", "b"], [0xde; _]));
+    assert!(matches!(pay_key(&mut model, &mut device, "a"), Err(WalletError::Indeterminate(_))));
+    let result = pay_key(&mut model, &mut device, "b");
+    assert!(matches!(result, Err(WalletError::PossibleRepeat { .. })), "{result:?}");
+    pay_key(&mut model, &mut device, "c").unwrap();
+    assert_eq!(model.get_paid_memos(), ["a", "b", "c"]);
+}
+
+#[test]
+fn output_of_a_batch_with_a_key_tag_needs_no_confirmation_under_another_key() {
+    let (mut model, [mut first, mut second]) = create_devices();
+    first.enqueue(&["a1", "a2"].map(|key| build_payment(key, 1))).unwrap();
+    model.run_machine(&mut first);
+    assert_eq!(model.certified.len(), 1);
+    second.enqueue(&[Payment { key: "b".parse().unwrap(), ..build_payment("a1", 1) }]).unwrap();
+    model.run_machine(&mut second);
+    assert_eq!(model.get_paid_memos(), ["a1", "a2", "a1"]);
+}
+
+#[test]
+fn device_repeats_no_payment_of_an_unnumbered_wallet_of_0_4_whatever_its_second_byte() {
+    for byte in (0..=u8::MAX).filter(|byte| *byte != 0xde) {
+        let (mut model, [mut device, _]) = create_devices();
+        let mut random_bytes = [7; _];
+        random_bytes[1] = byte;
+        model.submit_transfer(sign_without_agreement(&model, "a", random_bytes));
+        pay_key(&mut model, &mut device, "a").unwrap_err();
+        assert_eq!(model.get_paid_memos(), ["a"], "{byte}");
+    }
 }
 
 #[test]
