@@ -20,4 +20,5 @@ cannot grow for 0.4.0 clients, so there the first option applies, to a Rust wall
 
 ## Cost
 
-A 2 to 2 split with one validator down looks like 3 to 1, and gets no verdict until that validator returns.
+A 2 to 2 split with one validator down looks like 3 to 1, and gets no verdict until that validator returns. A validator that withholds the account refuses the direct read, so its
+lock is not counted either: after one recovery among four, Python reported `account_locked`, and the CLI timed out with the equivocation as the cause.
