@@ -238,7 +238,8 @@ async fn archives_move_to_a_second_directory_without_a_recovery() {
     deployment.stop_process(0, "validator");
     deployment.run_script(
         STATE_DIRECTORY,
-        "mkdir archive && find data -name 'archive.*' -o -name 'retained.archive*' -o -name 'checkpoint.*' | xargs mv -t archive \
+        "mkdir archive && find data -name 'archive.*' -o -name 'retained.archive*' -o -name 'checkpoint.*' \
+         -o -name 'history-store.*' | xargs mv -t archive \
          && sync archive/*",
     );
     deployment.set_config_value(0, "validator", "archive_directory", archive_directory);
