@@ -1,6 +1,6 @@
 # Reproductions that no longer fitted the product
 
-Each of these four testers' scripts failed in its control too, for a reason in its set-up. An adapted copy keeps the trigger and the limits. Each copy shows its bug in 0.3.0 and not in 0.4.0,
+Each of these four reproduction scripts failed in its control too, for a reason in its set-up. An adapted copy keeps the trigger and the limits. Each copy shows its bug in 0.3.0 and not in 0.4.0,
 and its control passes in both, in one run each.
 
 | bug | why the original failed | adaptation |

@@ -28,5 +28,5 @@ The times are those of single runs on a busy machine; the first two failures wer
 - `new_locks_cannot_exhaust_the_allowance_of_inherited_ones`
 - `quorum_lock_without_a_stored_proof_is_completed_despite_a_slow_holder`
 - `minority_lock_is_completed_although_a_quorums_answers_outlast_a_recheck`
-- `liar_that_answers_slot_by_slot_cannot_hold_a_query_that_lacks_a_quorum`
+- `faulty_peer_that_answers_slot_by_slot_cannot_hold_a_query_that_lacks_a_quorum`
 - `equivocation_without_a_stored_proof_is_not_queried_for_ever`

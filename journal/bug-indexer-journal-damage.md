@@ -37,4 +37,4 @@ Test: `damage_before_an_intact_commit_is_refused_without_a_synced_end`.
 **Cost: a copy of a running indexer is refused.** A model that tested the operator's tools showed that `tar` reads `synced_end`
 after the journal, so the copy names a commit that it lacks. Release 0.3.0 opened such a copy. Its files equal those of a log that
 has lost synced commits, so no check can accept one and refuse the other. The error names the remedy, deleting `synced_end`,
-after which each of the tester's copies served a complete feed.
+after which each damaged copy served a complete feed.

@@ -15,4 +15,4 @@ cursor, so a restart on an emptied store starts at 0, as in 0.3.0. docs/history.
 **Test.** `export_has_no_hole_after_its_directory_was_empty_or_outdated`, whose last assertion fails without the fix.
 
 **Found with it.** The documented `docker run --read-only` gave an exporter no writable `TMPDIR`, so it exported no checkpoint.
-The tester showed that with a read-only mount. The command now has a volume at `/tmp`; it was not run under Docker.
+A model showed that with a read-only mount. The command now has a volume at `/tmp`; it was not run under Docker.

@@ -72,7 +72,7 @@ repair still has this effect, and counts as one of the f faults.
 
 ## An export that was incomplete 10 s after its load
 
-A tester once saw 1,673 of 1,880 transfers, and the conditions of that run are unknown. These runs had 20 s of payments and `segment_interval_s = 1`, once each. All ended with every transfer and no discontinuity.
+A model once saw 1,673 of 1,880 transfers, and the conditions of that run are unknown. These runs had 20 s of payments and `segment_interval_s = 1`, once each. All ended with every transfer and no discontinuity.
 
 | fault | complete after | `/ready` at 10 s |
 | --- | --: | --- |

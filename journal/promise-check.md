@@ -1,6 +1,6 @@
 # An independent check of the promises
 
-The other tests share code, and so mistakes, with the product. `checker/` was written by a model that read the brief, the
+The other tests share code, and so mistakes, with the product. `checker/` was written by a model that read the requirements, the
 docs and `--help`, and no source of the crates or the SDKs.
 
 ## Promises and their checks
@@ -51,7 +51,7 @@ edge cases; rate and size limits. The bounds on a quorum read's balance are uppe
    now name its type.
 4. `sequence_not_reached` named no sequence, and the error for a short `nonce` no length. They now name `min_sequence` and
    the 32 digits.
-5. Two statements of the brief hold with documented limits. One of two conflicting transfers may gain a quorum, and "one vote
+5. Two of the requirements hold with documented limits. One of two conflicting transfers may gain a quorum, and "one vote
    per slot" holds per incarnation, so a disk loss may change a vote.
 
 ## Review of the exemption
@@ -63,7 +63,7 @@ A model that did not write `b2df737` reviewed its change to `check_sequences_nev
 - Equivocators are still compared between disk losses, per validator, and so across kills and restarts. Only a read that
   overlaps the start of that validator's disk loss is compared with nothing.
 - Unit tests cover both sides: an honest sender's decrease across a wipe is a violation, and an equivocator's is not.
-- The check is weaker than before, as is the promise: the brief has no such exception, and guarantee 5 states it. The
+- The check is weaker than before, as is the promise: the requirements have no such exception, and guarantee 5 states it. The
   exemption is also slightly wider than that limit, since it does not require that the lost disk was the only one with the
   certificate. `reads_reflect_certificates` and `certificates_are_applied_everywhere` still cover those accounts.
 

@@ -17,7 +17,7 @@ what is proven, names both transfer ids, and a restore checks again.
 | **That, and the validators' direct replies leave no transfer a quorum** | Chosen. With f liars, an honest validator still opposes each transfer. |
 | **That, more than f signed locks, and both transfers refused** | Chosen for gateways and abstentions. A signed slot state does not name its lock, so it cannot be counted. |
 | Validators sign the id of their lock | It would make the third rule work through gateways. It needs a new request on three interfaces, and was not built. |
-| A public flag in account reads | Would warn payers too, but tells strangers that an account has pending transfers. Rejected. |
+| A public flag in account reads | Would warn payers too, but discloses to anyone that an account has pending transfers. Rejected. |
 
 The fourth rule trusts unsigned refusals, but only for an account that has really signed twice. Python and TypeScript submit to every gateway, and Rust changes its
 route after each refusal, so a reachable honest route completes a transfer that can complete. The wallet submits the second transfer only after the first is refused,

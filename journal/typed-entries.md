@@ -1,7 +1,7 @@
 # Typed entries and lock votes in recovery reports
 
 **Problem.** [Recoveries could drop a certified transfer](bug-abstention-drops-a-certified-transfer.md), and the modelled fix needs signed votes in reports, in the log and in snapshots.
-Cancellations, issuer orders and key changes will need the same three places, so the formats should change once.
+Cancellations, issuer orders and key changes will need entries in all three, so the formats should change once.
 
 ## Formats
 
@@ -58,5 +58,5 @@ The last rule first seemed unnecessary, because the invariant still assumed that
 
 ## Simulator
 
-A script collects a certificate's votes, and wipes the voters while the liars report two decoys first. The checker requires that each recovery ends with a copy of every certifiable transfer with several outputs.
+A script collects a certificate's votes, and wipes the voters while the Byzantine validators report two conflicting transfers first. The checker requires that each recovery ends with a copy of every certifiable transfer with several outputs.
 In seeds 500 to 2,999, 1,409 of those copies existed only through lock votes.

@@ -90,7 +90,7 @@ fn recipient_read_waits_for_a_fee_that_more_than_f_validators_state() {
     let test = TestNetwork::new(7, &[100; 2]).with_opening_fee(FEE, 1);
     let (network, cluster) = (test.network.clone(), Cluster::start_with_settings(test, |_, _| {}));
     let mut simulation = Simulation::from_cluster(cluster, DriverConfig::default());
-    // The first quorum has two liars, and one validator that has already changed its fee.
+    // The first quorum has two Byzantine validators, and one validator that has already changed its fee.
     for (validator, amount) in [(0, 999), (1, 999), (2, 20)] {
         let fee = OpeningFee { amount: Amount(amount), ..*network.get_opening_fee() };
         simulation.cluster.set_mutation(validator, ReadMutation::ReplaceRecipients(true, fee));

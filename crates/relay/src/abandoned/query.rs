@@ -22,7 +22,7 @@ const RETRY_STRAGGLER_TIMEOUT: Duration = Duration::from_secs(9);
 
 /// How long a recheck waits for an active peer: one request timeout.
 const RECHECK_TIMEOUT: Duration = Duration::from_secs(3);
-/// An active peer that misses this many rechecks counts as faulty, so that liars cannot prevent a completion.
+/// An active peer that misses this many rechecks counts as faulty, so that Byzantine peers cannot prevent a completion.
 const MAX_RECHECK_COUNT: u32 = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -185,10 +185,10 @@ impl Query {
         committee: &Committee,
         active: ValidatorSet,
     ) -> Option<Duration> {
-        // A quorum's answers may take long on a slow link. The last f peers may be liars that imitate one.
+        // A quorum's answers may take long on a slow link. The last f peers may be faulty, and imitate one.
         if self.awaited_count > 0 && !self.has_quorum(committee) {
-            let may_await_only_liars = self.awaited_count <= committee.get_max_faulty();
-            return may_await_only_liars.then(|| self.finish_time + MAX_RESPONSE_DURATION);
+            let may_await_only_faulty = self.awaited_count <= committee.get_max_faulty();
+            return may_await_only_faulty.then(|| self.finish_time + MAX_RESPONSE_DURATION);
         }
         // It also waits after a rejection, so that the next recheck does not meet the same overload.
         if matches!(self.kind, QueryKind::Recheck { .. }) && self.lacks_active_peer(active) {

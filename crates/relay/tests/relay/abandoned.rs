@@ -197,7 +197,7 @@ fn minority_lock_is_completed_although_a_quorums_answers_outlast_a_recheck() {
 }
 
 #[test]
-fn liar_that_answers_slot_by_slot_cannot_hold_a_query_that_lacks_a_quorum() {
+fn faulty_peer_that_answers_slot_by_slot_cannot_hold_a_query_that_lacks_a_quorum() {
     let mut cluster = Cluster::start(4);
     (1..4).for_each(|index| _ = cluster.stop_relay(index));
     cluster.lock_transfers(0..1, &sign_transfers(&cluster, 0..250, 1));

@@ -218,18 +218,18 @@ fn check_imitated_slow_link(
     (1..validator_count).for_each(|index| _ = cluster.stop_relay(index));
     cluster.bytes_per_second = bytes_per_second;
     let records = build_records(&cluster);
-    let liars = 1..1 + cluster.test.network.get_committee().get_max_faulty();
-    for node in &mut cluster.nodes[liars.clone()] {
+    let faulty = 1..1 + cluster.test.network.get_committee().get_max_faulty();
+    for node in &mut cluster.nodes[faulty.clone()] {
         node.interceptor = Some(Box::new(|_, response| {
             (!matches!(response, Response::CompactRecords(_))).then_some(response)
         }));
     }
     // A publisher has 10 s to fetch what any signer had at the start of the turn.
-    for (holders, duration_s) in [(liars.clone(), 3), (liars.end..validator_count, 10)] {
+    for (holders, duration_s) in [(faulty.clone(), 3), (faulty.end..validator_count, 10)] {
         cluster.apply_records(holders, &records);
         for _ in 0..10 * duration_s {
             let (now, host) = (cluster.now, cluster.relays[0].as_mut().unwrap());
-            for peer in liars.clone() {
+            for peer in faulty.clone() {
                 host.relay.handle_progress(now, ValidatorIndex(peer as u8));
             }
             cluster.run_for(SECOND / 10);

@@ -75,7 +75,7 @@ pub struct Script {
     pub batches: Vec<Arc<Batch>>,
     pub steps: VecDeque<Step>,
     /// The locks in the reports of Byzantine validators, once the script restricts the reporters.
-    pub decoy_locks: Vec<SignedTransfer>,
+    pub reported_locks: Vec<SignedTransfer>,
 }
 
 pub struct Attack {
@@ -125,7 +125,7 @@ impl Attack {
         !self.is_finished() && allowed.is_some_and(|reporters| !reporters.contains(&validator))
     }
 
-    /// Returns the report with the script's decoys, if `validator` answers `request` with that.
+    /// Returns the report with `reported_locks`, if `validator` answers `request` with that.
     pub fn forge_report(
         &self,
         scenario: &Scenario,
@@ -133,7 +133,7 @@ impl Attack {
         request: &Request,
     ) -> Option<Response> {
         let Request::Report { challenge, start: 0, .. } = request else { return None };
-        if self.script.decoy_locks.is_empty()
+        if self.script.reported_locks.is_empty()
             || self.is_finished()
             || scenario.is_honest(validator)
             || !self.allowed_reporters.contains_key(&challenge.subject.into())
@@ -142,7 +142,7 @@ impl Attack {
         }
         let mutator = scenario.create_mutator(validator);
         let Response::Report(page) = mutator.forge_response(request)? else { return None };
-        let page = ReportPage { locks: self.script.decoy_locks.clone(), ..page.body };
+        let page = ReportPage { locks: self.script.reported_locks.clone(), ..page.body };
         Some(Response::Report(mutator.sign_statement(challenge, page).into()))
     }
 

@@ -124,13 +124,13 @@ impl Builder<'_> {
     /// Collects a certificate's votes for a transfer with two outputs, and wipes the voters one after the
     /// other. Each then adopts two other transfers of that slot from the Byzantine validators first.
     fn displace_transfer(&mut self) {
-        let [paid, decoys @ ..] = [1, 2, 3].map(|amount| self.sign_outputs(0, 0, &[amount, 1]));
+        let [paid, conflicts @ ..] = [1, 2, 3].map(|amount| self.sign_outputs(0, 0, &[amount, 1]));
         let honest = self.shuffle_honest();
         let (voters, others) = honest.split_at(self.environment.scenario.get_honest_quorum());
         self.add_batch(vec![paid]);
-        self.add_batch(vec![decoys[0].clone()]);
-        self.submit_proof(decoys.clone(), &honest);
-        self.script.decoy_locks = decoys.into();
+        self.add_batch(vec![conflicts[0].clone()]);
+        self.submit_proof(conflicts.clone(), &honest);
+        self.script.reported_locks = conflicts.into();
         self.request_votes(A, voters);
         self.request_votes(B, others);
         for &subject in voters.iter().take(MAX_WIPED_VOTER_COUNT) {

@@ -93,29 +93,29 @@ fn report_locks(
     cluster.submit_input(subject, RecoveryInput::Page(page.into()));
 }
 
-/// Wipes `subject`, to which validator 3 reports `decoys` before or after the honest reporters.
-fn recover_with_decoys(
+/// Wipes `subject`, to which validator 3 reports `conflicts` before or after the honest reporters.
+fn recover_with_conflicts(
     cluster: &mut Cluster,
     subject: usize,
-    decoys: &[SignedTransfer],
-    are_decoys_first: bool,
+    conflicts: &[SignedTransfer],
+    are_conflicts_first: bool,
 ) {
     let reporters = [1 - subject, 2];
     cluster.wipe_and_start_second_round(subject, &reporters);
-    if !are_decoys_first {
+    if !are_conflicts_first {
         cluster.deliver_reports(subject, &reporters);
     }
-    report_locks(cluster, (subject, 3), decoys, None);
+    report_locks(cluster, (subject, 3), conflicts, None);
     cluster.deliver_reports(subject, &reporters);
     assert_eq!(cluster.get_phase(subject), Phase::Active);
 }
 
-/// Returns a transfer that validators 0 and 1 have voted for, and two decoys, of which 2 has voted for one.
+/// Returns a transfer that validators 0 and 1 have voted for, and two conflicting ones, of which 2 has voted for one.
 fn split_votes(cluster: &mut Cluster, amounts: [u64; 3]) -> (SignedTransfer, [SignedTransfer; 2]) {
-    let [paid, decoys @ ..] = amounts.map(|amount| sign_with_two_outputs(cluster, amount));
+    let [paid, conflicts @ ..] = amounts.map(|amount| sign_with_two_outputs(cluster, amount));
     cluster.collect_votes(&[0, 1], &paid);
-    cluster.collect_votes(&[2], &decoys[1]);
-    (paid, decoys)
+    cluster.collect_votes(&[2], &conflicts[1]);
+    (paid, conflicts)
 }
 
 #[test]
@@ -124,10 +124,10 @@ fn recoveries_of_all_voters_keep_the_transfer_of_a_payment_certificate() {
     for amounts in [[5, 6, 7], [6, 7, 5], [7, 5, 6]] {
         for order in [[true, true], [true, false], [false, true], [false, false]] {
             let mut cluster = Cluster::start(4, 1);
-            let (paid, decoys) = split_votes(&mut cluster, amounts);
+            let (paid, conflicts) = split_votes(&mut cluster, amounts);
             // The third recovery gets only a forwarded lock vote.
             for subject in [0, 1, 0] {
-                recover_with_decoys(&mut cluster, subject, &decoys, order[subject]);
+                recover_with_conflicts(&mut cluster, subject, &conflicts, order[subject]);
             }
             for index in [0, 1] {
                 cluster.restart_node(index);
@@ -142,8 +142,8 @@ fn transfer_of_a_lock_vote_survives_snapshots_and_compaction_and_its_damage_bloc
     for is_damaged in [false, true] {
         let mut cluster = Cluster::start(4, 4);
         enable_compaction(&mut cluster);
-        let (paid, decoys) = split_votes(&mut cluster, [5, 6, 7]);
-        recover_with_decoys(&mut cluster, 0, &decoys, true);
+        let (paid, conflicts) = split_votes(&mut cluster, [5, 6, 7]);
+        recover_with_conflicts(&mut cluster, 0, &conflicts, true);
         let find_copy = |(name, bytes): (String, Vec<u8>)| {
             Some((name, bytes.windows(64).position(|window| window == paid.signature)?))
         };
@@ -153,7 +153,7 @@ fn transfer_of_a_lock_vote_survives_snapshots_and_compaction_and_its_damage_bloc
             let file = archive.open_file(&file_name, OpenMode::Write).unwrap();
             file.write_all_at(&[0; 64], offset as u64).unwrap();
         }
-        recover_with_decoys(&mut cluster, 1, &decoys, true);
+        recover_with_conflicts(&mut cluster, 1, &conflicts, true);
         settle_late_transfers(&mut cluster, 60);
         assert!(!archive.save_image().contains_key(&file_name));
         cluster.restart_node(0);
@@ -198,12 +198,12 @@ fn report_lock_votes(
 #[test]
 fn faulty_reporter_stores_only_one_funded_and_signed_transfer_under_its_own_vote() {
     let mut cluster = Cluster::start(4, 1);
-    let (paid, decoys) = split_votes(&mut cluster, [5, 6, 7]);
+    let (paid, conflicts) = split_votes(&mut cluster, [5, 6, 7]);
     let [earlier, later, overdraft] =
         [8, 9, BALANCE].map(|amount| sign_with_two_outputs(&cluster, amount));
     let unsigned = SignedTransfer { signature: paid.signature, ..earlier.clone() };
     cluster.wipe_and_start_second_round(0, &[1, 2]);
-    report_locks(&mut cluster, (0, 3), &decoys, Some(ReportPage::AFTER_ENTRIES_START));
+    report_locks(&mut cluster, (0, 3), &conflicts, Some(ReportPage::AFTER_ENTRIES_START));
     cluster.deliver_reports(0, &[1, 2]);
 
     report_lock_votes(&mut cluster, (0, 3), &[(1, 9, &earlier)]);
@@ -285,9 +285,9 @@ fn restart_of_either_side_between_entry_pages_keeps_the_transfer() {
         [0, 1].into_iter().flat_map(|index| [(index, 0), (index, 1), (index, 2)])
     {
         let mut cluster = Cluster::start(4, 1);
-        let (paid, decoys) = split_votes(&mut cluster, [5, 6, 7]);
+        let (paid, conflicts) = split_votes(&mut cluster, [5, 6, 7]);
         cluster.wipe_and_start_second_round(0, &[1, 2]);
-        report_locks(&mut cluster, (0, 3), &decoys, None);
+        report_locks(&mut cluster, (0, 3), &conflicts, None);
         let page = cluster.fetch_page(0, 1, 0);
         cluster.submit_input(0, RecoveryInput::Page(page));
         for _ in 0..page_count {
