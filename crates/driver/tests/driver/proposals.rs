@@ -10,7 +10,7 @@ use quorumpay_protocol::{
     testing::TestNetwork,
 };
 
-use crate::simulation::Simulation;
+use crate::{behavior::Behavior, simulation::Simulation};
 
 fn sign_proposal(simulation: &Simulation, signer: usize) -> Box<SignedProposal> {
     let transfer = simulation.sign_transfer(0, 0, &[(1, 1)]).transfer;
@@ -42,6 +42,16 @@ fn proposal_is_the_only_request_to_each_validator() {
     let mut simulation = Simulation::new(4);
     assert_eq!(count_acceptors(&mut simulation), Ok(4));
     assert_eq!(simulation.count_requests(|_| true), 4);
+}
+
+#[test]
+fn unsupported_proposal_is_not_repeated_and_needs_a_supporting_quorum() {
+    for (unsupported_count, expected) in [(1, Ok(3)), (2, Err(Failure::Unsupported))] {
+        let mut simulation = Simulation::new(4);
+        simulation.set_behavior(0..unsupported_count, Behavior::Reject(Rejection::Unsupported));
+        assert_eq!(count_acceptors(&mut simulation), expected);
+        assert_eq!(simulation.count_requests(|_| true), 4);
+    }
 }
 
 #[test]
