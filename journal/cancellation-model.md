@@ -66,14 +66,16 @@ cargo run --release -p quorumpay-model -- --expiry --transfers 1 --losses 2 --ho
 | 4 | 2 | 1 | `--honest-owner` | 444,004 | 7 s | yes |
 | 4 | 3 | 1 | | 4,223,555 | 56 s | no |
 | 4 | 2 | 1,2 | | 8,665,893 | 146 s | no |
+| 4 | 3 | 1 | `--honest-owner` | 4,055,402 | 66 s | no |
 | 7 | 1 | 1 | `--honest-owner` | 1,994,185 | 56 s | no |
 
+A search with n = 7, two losses and one transfer had no result after 358 s, so overlapping recoveries are not checked with these requests.
 Without `--expiry`, the two searches that we compared visit exactly as many states as before (325,219 and 621,521).
 
 ## Modelling choices
 
 - **The existing slot model got the new requests**, instead of a second model with a simpler recovery. So they meet the same statuses,
-  incarnations and overlapping recoveries as transfers. Releases, holds, signer changes and the ledger model, which checked only their apply rules, are deleted.
+  incarnations and reports as transfers. Releases, holds, signer changes and the ledger model, which checked only their apply rules, are deleted.
 - **A faulty reporter may add any signed request** to a recovery, also a cancellation without a certificate.
 - **The honest owner may confirm at any step**, which covers every timeout.
 - **A slot can be closed** if an honest validator has applied a certificate, or all honest validators accept the requests that remain: the owner's
