@@ -230,7 +230,7 @@ async fn validator_moves_to_another_host_and_the_network_id_stays() {
 
 #[tokio::test]
 async fn archives_move_to_a_second_directory_without_a_recovery() {
-    let deployment = Deployment::install();
+    let deployment = Deployment::install().install_exporter(0);
     let archive_directory = deployment.read_config(0, "validator")["archive_directory"].clone();
     deployment.edit_config(0, "validator", |config| drop(config.remove("archive_directory")));
     let (mut deployment, payments) = start_with_snapshot(deployment).await;
@@ -240,7 +240,7 @@ async fn archives_move_to_a_second_directory_without_a_recovery() {
         STATE_DIRECTORY,
         "mkdir archive && find data -name 'archive.*' -o -name 'retained.archive*' -o -name 'checkpoint.*' \
          -o -name 'history-store.*' | xargs mv -t archive \
-         && sync archive/*",
+         && sync archive/* archive && ls archive/history-store.*",
     );
     deployment.set_config_value(0, "validator", "archive_directory", archive_directory);
     deployment.start_process(0, "validator");
@@ -249,7 +249,8 @@ async fn archives_move_to_a_second_directory_without_a_recovery() {
         matches!(fetch_first_record(&deployment).await, Response::Records(list) if list.len() == 1)
     );
     payments.finish(&deployment).await;
-    deployment.run_script(STATE_DIRECTORY, "! ls data | grep archive");
+    // The validator would create a new `history-store.KEY` in `data` if it read that file there.
+    deployment.run_script(STATE_DIRECTORY, "! ls data | grep -e archive -e history-store");
 }
 
 async fn send_request(deployment: &Deployment, request: Request) -> Response {
