@@ -10,7 +10,7 @@ caused 11 context switches.
 
 ## Method
 
-[The replay](../experiments/validator-replay) gives one real validator of 40 the traffic of six gateways: 200,000 transfers/s in batches of 333
+The replay (`experiments/validator-replay` at commit `0cc215ce`) gives one real validator of 40 the traffic of six gateways: 200,000 transfers/s in batches of 333
 with address prefixes, 27 votes per certificate, TLS and `fdatasync`. The validator has 16 million accounts, `worker_threads = 4`, and three cores
 of a virtual AMD EPYC with IFMA, because a network tunnel takes the fourth between machines. **Mixed** adds 260,000 reads, 25,000 replays,
 1,200 certificate lookups and 5,000 direct votes per second. There is no relay.
