@@ -15,5 +15,6 @@ damaged after the failed sync of any other commit, as by a second corruption aft
 `restart_rewrites_the_unsynced_frame_of_a_recovery_beside_a_damaged_watermark_copy` and
 `start_rewrites_the_unsynced_last_frame_of_a_recovery_beside_a_damaged_watermark_copy`. With and without the rewrite, the seed's traces are equal up to the start
 that failed, so no change of the schedule hides it. It has not been shown on real processes.
+Later changes gave the seed another trace, which passes without the rewrite, so these three tests replace its regression test.
 
 **Cost.** A start beside a damaged watermark copy copies one segment, of 16 MiB by default.

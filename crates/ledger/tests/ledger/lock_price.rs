@@ -83,6 +83,14 @@ fn new_locks_cannot_exhaust_the_allowance_of_inherited_ones() {
 }
 
 #[test]
+fn recovery_adopts_an_uncovered_lock_after_new_locks_have_exhausted_the_allowance() {
+    let (network, mut ledger) = create_fixture();
+    exhaust_allowance(&network, &mut ledger);
+    inherit_locks(&mut ledger, &[sign_outputs(&network, 0, MAX_OUTPUTS)]);
+    assert_eq!(vote_on(&mut ledger, &[sign_outputs(&network, 0, 1)]), [Some(Conflict)]);
+}
+
+#[test]
 fn recovery_adopts_any_uncovered_lock_but_endorses_only_an_allowance_of_them() {
     let (network, mut ledger) = create_fixture();
     for sender in [0].into_iter().chain(FIRST_ATTACKER..FIRST_ATTACKER + ATTACKER_COUNT) {
