@@ -50,3 +50,29 @@ A test with a merely slow holder passed without the fix, because one of the earl
 
 **Limits.** A holder that is down, or misses four queries in a row, counts as faulty. A transfer that arrives after the last query, at least 8 s after the first lock, is too late.
 A gateway acts for the sender and reads no slot first; its certificate shows that a quorum holds the lock.
+
+## Sustained overload
+
+After both fixes, two runs at about twice the capacity still certified 43,201 and 52,769 of 264,171 attacked slots. The suspicion was that overloaded validators
+miss the rechecks or shed the status requests, so that a relay ignores a holder. The trace refutes it for this load.
+
+A temporary patch recorded every lock at every validator, and every decision of a relay to complete a transfer, with the peers that had not answered. The runs have 4 validators,
+426,400 accounts, 8,000 equivocations/s and 80,000 offered payments/s for 30 s. They use the development profile, and all processes share four cores of a busy machine.
+
+| | run 1 | run 2 | validators paused in turn for 1.5 s of every 3 |
+| --- | --: | --: | --: |
+| Completed payments/s | 41,508 | 36,325 | 27,519 |
+| Slots with no lock | 50,720 | 52,532 | 26,158 |
+| Slots with locks of both transfers | 98,445 | 90,860 | 135,332 |
+| Of those, completed by a relay | **0** | **0** | **0** |
+| Slots with locks of only one transfer | 115,006 | 120,779 | 102,681 |
+| Of those, completed by a relay | 47,424 | 70,125 | 33,592 |
+| Certified, as `bench` reports it | 47,424 | 70,125 | 33,592 |
+| First completions for which a peer had not answered | 0 | 0 | 0 |
+| Age of the first lock at the deciding query, minimum and median | 10.5 s, 16.1 s | 9.1 s, 15.5 s | 11.1 s, 16.9 s |
+
+No validator ever locked the rival of a completed transfer, before the decision or after it. This is cause 1 again: one validator shed 848,904 requests in run 1, and the
+generator stops resending 5 s after an attack is due. The other transfer is then an abandoned one, which must complete. So the relay is unchanged, and
+[the guarantees](../docs/guarantees.md#requirements-that-are-not-met) state the limit.
+
+The ages omit 11,177 and 19,538 slots of the first two runs, which the generator resolved after the patch had listed the certified slots. The other rows include them.
