@@ -337,7 +337,10 @@ impl<S: Store> WalletMachine<S> {
         self.end_expired_payments(now);
         self.finish_cancellations()?;
         self.refresh_pauses(now);
-        let may_sign = self.state.get_pending().is_none() && !self.restore.is_stopped();
+        // `accept_missing_history` can close a used slot while a proposal or a signature for it is in flight.
+        let may_sign = self.state.get_pending().is_none()
+            && !self.restore.is_stopped()
+            && !self.is_next_slot_used();
         self.agreement.discard_outdated_progress(self.state.header.next_sequence, may_sign);
         let is_due = self.get_next_action_time().is_some_and(|time| time <= now);
         let action = match is_due.then(|| self.start_action(now)).transpose() {

@@ -1,7 +1,7 @@
 //! A pending transfer whose slot is used, after the validators have pruned its certificate.
 
 use quorumpay_client::{Outcome, PendingReason};
-use quorumpay_protocol::{Amount, Sequence};
+use quorumpay_protocol::{Amount, Sequence, testing::TestNetwork};
 use quorumpay_testkit::byzantine::ReadMutation::ReplaceSequences;
 use quorumpay_wallet::*;
 
@@ -201,5 +201,42 @@ fn cancellation_fails_if_an_unknown_transfer_may_have_made_the_payment() {
         let result = machine.cancel_payments(&["a".parse().unwrap()]);
         assert!(matches!(result, Err(WalletError::Indeterminate(_))));
         assert_eq!(machine.list_unfinished(), []);
+    }
+}
+
+/// A cancellation's check runs between two steps of an agreement, and finds that the slot is used.
+#[test]
+fn accepting_the_missing_history_leaves_no_transfer_for_a_closed_slot() {
+    for has_transfer in [false, true] {
+        let (mut model, key) =
+            (Model::new(100), AccountKey::External(TestNetwork::derive_address(0)));
+        let mut other = open_device(&mut model, create_store(KeyOrigin::Generated), 1);
+        let (network, store) =
+            (model.cluster.test.network.clone(), create_store(KeyOrigin::Generated));
+        let mut machine = WalletMachine::open(network, key, store, [0; 32]).unwrap();
+        machine.enqueue(&[build_payment("a", 1)]).unwrap();
+        let mut is_last_step = false;
+        while !is_last_step {
+            let action = machine.poll(model.now).unwrap().action.unwrap();
+            is_last_step = matches!(&action, Action::Propose { proposal, .. }
+                if proposal.transfer.is_some() == has_transfer);
+            machine.handle_result(model.now, model.perform_action(action));
+        }
+        pay_key(&mut model, &mut other, "b").unwrap();
+        (model.is_pruned, model.is_indexer_down) = (true, true);
+        machine.prepare_cancellation(&["unused".parse().unwrap()]).unwrap();
+        while machine.is_checking_copies() {
+            model.run_actions(&mut machine, 1).unwrap();
+        }
+
+        model.now = machine.get_next_timeout().unwrap();
+        let action = machine.poll(model.now).unwrap().action.unwrap();
+        machine.accept_missing_history();
+        machine.poll(model.now).unwrap();
+        machine.handle_result(model.now, model.perform_action(action));
+        machine.enqueue(&[build_payment("c", 1)]).unwrap();
+        model.run_actions(&mut machine, 60).unwrap();
+        assert_eq!(model.get_paid_memos().last(), Some(&"c"), "has_transfer={has_transfer}");
+        assert_eq!(model.get_paid_memos().iter().filter(|memo| **memo == "a").count(), 1);
     }
 }
