@@ -44,7 +44,7 @@ refusal penalties, forger quarantine and batch expiry are deleted, as are the ga
 
 | symptom | cause | change |
 | --- | --- | --- |
-| Validators idled for a round trip after each batch | Batches that completed together merged until one filled the window | A batch is at most a quarter of the window |
+| Validators idled for a round trip after each batch | Batches that completed together merged until one filled the window | A batch is at most a quarter of the window. That also limited the rate, until [full batches](full-batches.md) got their own delay. |
 | The base latency grew with the load | Status requests waited behind batches at the validator | They bypass the windows and that queue |
 | Batches stayed small behind a slow validator | The interval followed a latency rank, which liars hold down | It follows the age of open batches. Recovery from a 3 s stall: 8.4 s, against 10 to 11 s for rules that count batches. |
 | A validator that was rarely needed fell ever further behind | It had a full window of votes that came too late | It gets two batches at a time. A minimum window of 8 kB also worked, but starved long routes and small batches. |

@@ -20,6 +20,9 @@ const QUEUED_BATCH_COUNT: u32 = 2;
 const MAX_TRANSIT_TIME: Duration = Duration::from_millis(200);
 /// A gateway sends a quarter of its window at once, so a longer interval would limit its rate.
 const MAX_INTERVAL: Duration = Duration::from_millis(40);
+/// The batching delay of a full batch, so that a longer one limits no rate. It is not zero, so the refusals
+/// of a burst's first batch can restrict its client before the burst has filled the gateway's window.
+const FULL_BATCH_DELAY: Duration = Duration::from_millis(5);
 /// Twice this many transfers are divided, so that sending, verifying and applying them overlap.
 const MIN_DIVIDED_BATCH_TRANSFERS: usize = 512;
 
@@ -29,11 +32,18 @@ pub struct Batcher<I> {
     /// Each item with its output count.
     items: VecDeque<(I, usize)>,
     next_batch_time: Duration,
+    next_full_batch_time: Duration,
 }
 
 impl<I> Batcher<I> {
     pub fn new(class: RequestClass, delay: Duration) -> Self {
-        Self { class, delay, items: VecDeque::new(), next_batch_time: Duration::ZERO }
+        Self {
+            class,
+            delay,
+            items: VecDeque::new(),
+            next_batch_time: Duration::ZERO,
+            next_full_batch_time: Duration::ZERO,
+        }
     }
 
     pub fn push_item(&mut self, item: I, output_count: usize) {
@@ -44,8 +54,15 @@ impl<I> Batcher<I> {
         self.items.retain(|(item, _)| is_retained(item));
     }
 
-    pub fn get_next_batch_time(&self) -> Duration {
-        self.next_batch_time
+    pub fn get_next_batch_time(&self, is_full: bool) -> Duration {
+        if is_full { self.next_full_batch_time } else { self.next_batch_time }
+    }
+
+    /// Schedules the waiting items, if there are any, as a full batch.
+    pub fn mark_batch_full(&mut self) {
+        if !self.items.is_empty() {
+            self.next_batch_time = self.next_full_batch_time;
+        }
     }
 
     /// Returns all waiting items, as batches, if it is time. `open_batches` has the start times of the
@@ -64,8 +81,9 @@ impl<I> Batcher<I> {
         // The oldest may be a lone transfer that waits for a lagging validator.
         let age = open_batches.nth(1).map_or(Duration::ZERO, |time| now.saturating_sub(time));
         let interval = (age.saturating_sub(transit_time) / QUEUED_BATCH_COUNT).min(MAX_INTERVAL);
-        let skipped = round_down(interval.saturating_sub(self.delay), self.delay);
-        self.next_batch_time = round_down(now, self.delay) + self.delay + skipped;
+        self.next_batch_time = compute_batch_time(now, self.delay, interval);
+        self.next_full_batch_time =
+            compute_batch_time(now, FULL_BATCH_DELAY, interval).min(self.next_batch_time);
         std::iter::from_fn(|| (!self.items.is_empty()).then(|| self.take_batch())).collect()
     }
 
@@ -86,6 +104,11 @@ impl<I> Batcher<I> {
         }
         items
     }
+}
+
+/// Returns the first multiple of `delay` after `now`, or a later one if `interval` spans several.
+fn compute_batch_time(now: Duration, delay: Duration, interval: Duration) -> Duration {
+    round_down(now, delay) + delay + round_down(interval.saturating_sub(delay), delay)
 }
 
 /// Returns the greatest multiple of `interval` up to `time`, or `time` if `interval` is zero.

@@ -232,9 +232,15 @@ impl<T: Clone> Driver<T> {
         self.transfers.attempts.take_overdue(|| transfer.compute_id(self.context.network.get_id()))
     }
 
-    /// Returns the time from which a poll sends the submitted transfers.
-    pub fn get_next_batch_time(&self) -> Duration {
-        self.transfers.voting.get_next_batch_time()
+    /// Returns the time from which a poll sends the submitted transfers. With `is_full`, that is the time
+    /// after [`Self::mark_batch_full`].
+    pub fn get_next_batch_time(&self, is_full: bool) -> Duration {
+        self.transfers.voting.get_next_batch_time(is_full)
+    }
+
+    /// Schedules the waiting transfers as a full batch, which does not wait for a long batching delay.
+    pub fn mark_batch_full(&mut self) {
+        self.transfers.voting.mark_batch_full();
     }
 
     pub fn get_connected_validators(&self) -> ValidatorSet {

@@ -82,8 +82,12 @@ impl Voting {
         self.results.open_bytes.get_total(class)
     }
 
-    pub fn get_next_batch_time(&self) -> Duration {
-        self.batcher.get_next_batch_time()
+    pub fn get_next_batch_time(&self, is_full: bool) -> Duration {
+        self.batcher.get_next_batch_time(is_full)
+    }
+
+    pub fn mark_batch_full(&mut self) {
+        self.batcher.mark_batch_full();
     }
 
     /// Returns whether a vote in response to `request_id` can still help.

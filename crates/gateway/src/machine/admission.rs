@@ -20,7 +20,8 @@ pub const PAYMENT_BYTES: usize = 160;
 /// The minimum windows of 48 gateways are 60 ms of the peak rate.
 const MIN_WINDOW: usize = 256 * PAYMENT_BYTES;
 /// Batches that complete together are replaced by one. Without this limit they would merge until one
-/// fills the window, and validators would idle for a round trip after each.
+/// fills the window, and validators would idle for a round trip after each. A batch at the limit is full,
+/// and does not wait for a long batching delay (journal/full-batches.md).
 const MIN_BATCHES_PER_WINDOW: usize = 4;
 /// Restricted clients together may waste 4,000 payments per second, and one for this many certified.
 const CERTIFIED_PER_RESTRICTED: usize = 8;
@@ -125,6 +126,7 @@ impl Admission {
         &self,
         now: Duration,
         class: Class,
+        queued_cost: usize,
         driver: &Driver<T>,
     ) -> Option<Duration> {
         let budget_time =
@@ -133,17 +135,25 @@ impl Admission {
             None => Some(budget_time),
             Some(0) => None,
             // Signatures are verified just before their batch leaves, and so all together.
-            Some(_) => Some(budget_time.max(driver.get_next_batch_time())),
+            Some(room) => {
+                let is_full = self.is_full_batch(now, class, room.min(queued_cost));
+                Some(budget_time.max(driver.get_next_batch_time(is_full)))
+            }
         }
     }
 
     /// Returns the cost that `class` can admit at its admission time.
     pub fn get_room<T: Clone>(&self, now: Duration, class: Class, driver: &Driver<T>) -> usize {
         let balance = self.budgets[class as usize].map(|budget| budget.get_balance(now));
-        let batch_limit = self.get_window(now).div_ceil(MIN_BATCHES_PER_WINDOW);
+        let batch_limit = self.get_batch_limit(now);
         let window_room =
             self.get_window_room(now, class, driver).map(|room| room.min(batch_limit));
         balance.into_iter().chain(window_room).min().unwrap_or(usize::MAX)
+    }
+
+    /// Returns whether `cost` fills a batch of payments, which does not wait for a long batching delay.
+    pub fn is_full_batch(&self, now: Duration, class: Class, cost: usize) -> bool {
+        class == Class::Payment && cost >= self.get_batch_limit(now)
     }
 
     pub fn withdraw_cost(&mut self, now: Duration, class: Class, cost: usize) {
@@ -164,6 +174,10 @@ impl Admission {
     pub fn record_certified(&mut self, now: Duration, record: &RecordStatistics) {
         self.earned_window.record_completion(now, record.byte_count, record.base_latency);
         self.deposit_restricted(record.byte_count / CERTIFIED_PER_RESTRICTED);
+    }
+
+    fn get_batch_limit(&self, now: Duration) -> usize {
+        self.get_window(now).div_ceil(MIN_BATCHES_PER_WINDOW)
     }
 
     /// Restricted clients have a window of their own, so they never take the room of others.

@@ -22,6 +22,10 @@ impl<I> FairQueue<I> {
         self.total_cost == 0
     }
 
+    pub fn get_total_cost(&self) -> usize {
+        self.total_cost
+    }
+
     /// Returns `item` if there is no room.
     pub fn push_item(&mut self, client: ClientId, item: I, cost: usize) -> Option<I> {
         if !self.has_room(client) {

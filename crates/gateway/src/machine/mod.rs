@@ -204,9 +204,10 @@ impl<T: Clone + Send> GatewayMachine<T> {
     }
 
     fn get_admission_time(&self, class: Class) -> Option<Duration> {
-        let has_operations = !self.queues[class as usize].is_empty();
-        has_operations
-            .then(|| self.admission.get_admission_time(self.timer.now, class, &self.driver))?
+        let queued_cost = self.queues[class as usize].get_total_cost();
+        (queued_cost > 0).then(|| {
+            self.admission.get_admission_time(self.timer.now, class, queued_cost, &self.driver)
+        })?
     }
 
     /// While the next batch is scheduled, short requests wait to precede it in the same packets. That halves
@@ -242,6 +243,9 @@ impl<T: Clone + Send> GatewayMachine<T> {
         self.completions.append(&mut invalid);
         for (open, operation) in valid {
             self.driver.submit_in_class(now, open, operation, class.get_transfer_class());
+        }
+        if self.admission.is_full_batch(now, class, cost) {
+            self.driver.mark_batch_full();
         }
     }
 

@@ -59,9 +59,14 @@ impl Simulation {
 
 impl<const N: usize> Simulation<N> {
     pub fn start() -> Self {
+        Self::start_with_batch_delay(DriverConfig::default().batch_delay)
+    }
+
+    pub fn start_with_batch_delay(batch_delay: Duration) -> Self {
         let mut cluster = Cluster::start(TestNetwork::new(N, &[10_000; ACCOUNT_COUNT]));
         cluster.nodes.iter_mut().for_each(|node| node.poll_interval = Duration::from_millis(1));
         let config = DriverConfig {
+            batch_delay,
             monitors_activity: true,
             cancels_deferred_requests: true,
             ..DriverConfig::default()

@@ -1,0 +1,87 @@
+//! The batching delay adds latency to payments, and does not limit their rate.
+
+use std::time::Duration;
+
+use quorumpay_client::driver::TransferClass;
+
+use crate::simulation::Simulation;
+
+fn start_simulation(batch_delay_ms: u64) -> Simulation {
+    Simulation::start_with_batch_delay(Duration::from_millis(batch_delay_ms))
+}
+
+/// Submits `count_per_ms` payments in each millisecond, waits for all replies, and returns the tags.
+fn run_payments(
+    simulation: &mut Simulation,
+    duration_ms: usize,
+    count_per_ms: usize,
+) -> Vec<usize> {
+    let mut tags = Vec::new();
+    for _ in 0..duration_ms {
+        tags.extend((0..count_per_ms).map(|_| simulation.submit_payment()));
+        simulation.run_for(1);
+    }
+    simulation.run_until_idle();
+    tags
+}
+
+fn count_batches(simulation: &Simulation) -> usize {
+    simulation.sum_requests(0, |request| request.get_batch().is_some().into())
+}
+
+#[test]
+fn every_batch_delay_admits_a_step_to_10_000_payments_per_second() {
+    for batch_delay_ms in [20, 40, 60, 255] {
+        let mut simulation = start_simulation(batch_delay_ms);
+        let tags = run_payments(&mut simulation, 700, 10);
+        let latency = simulation.get_max_final_latency(&tags);
+        // The batching delay, and a round trip with its service time.
+        let max_latency = Duration::from_millis(batch_delay_ms + 10);
+        assert!(latency <= max_latency, "batch_delay_ms {batch_delay_ms}: {latency:?}");
+    }
+}
+
+#[test]
+fn partial_batch_waits_for_the_batch_delay() {
+    let mut simulation = start_simulation(40);
+    simulation.run_load(400, |_, _| {});
+    simulation.run_until_idle();
+    // The first payment follows an idle interval, and leaves at once.
+    assert_eq!(count_batches(&simulation), 1 + 400 / 40);
+}
+
+#[test]
+fn full_batches_leave_5_ms_apart_until_the_window_is_full() {
+    let mut simulation = start_simulation(100);
+    simulation.queueing_delays_ms = [200; 4];
+    (0..1000).for_each(|_| _ = simulation.submit_payment());
+    let open_bytes = [4, 5, 5, 5, 100].map(|duration_ms| {
+        simulation.run_for(duration_ms);
+        simulation.machine.get_driver().get_open_bytes(TransferClass::Regular)
+    });
+    let batch_limit = simulation.machine.get_window(simulation.now) as f64 / 4.0;
+    let batch_counts = open_bytes.map(|bytes| (bytes as f64 / batch_limit).round() as usize);
+    assert_eq!(batch_counts, [1, 2, 3, 4, 4]);
+}
+
+#[test]
+fn interval_behind_slow_validators_lets_payments_fill_the_window() {
+    for delay_ms in [60, 90, 120, 150] {
+        let mut simulation = Simulation::new();
+        simulation.run_for(500);
+        simulation.queueing_delays_ms = [delay_ms; 4];
+        let mut max_window_use: f64 = 0.0;
+        for time_ms in 0..700 {
+            (0..10).for_each(|_| _ = simulation.submit_payment());
+            simulation.run_for(1);
+            if time_ms >= 400 {
+                let machine = &simulation.machine;
+                let open_bytes = machine.get_driver().get_open_bytes(TransferClass::Regular);
+                let window_use = open_bytes as f64 / machine.get_window(simulation.now) as f64;
+                max_window_use = max_window_use.max(window_use);
+            }
+        }
+        // Admission leaves up to an eighth of the window unused.
+        assert!(max_window_use >= 0.875, "delay_ms {delay_ms}: {max_window_use} of the window");
+    }
+}
