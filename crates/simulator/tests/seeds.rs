@@ -9,6 +9,12 @@ fn fixed_seeds_pass_and_reach_every_counted_situation() {
     assert!(unreached.is_empty(), "no seed reached {unreached:?}");
 }
 
+/// The seed corrupts the only copy of an abandoned transfer, and only `ListLocks` reads that entry.
+#[test]
+fn operator_replaces_the_disks_after_a_failed_read_of_a_lock() {
+    run_seeds(11_594..11_595).unwrap_or_else(|failure| panic!("{failure}"));
+}
+
 #[test]
 fn seed_determines_the_trace() {
     let run_all = || Vec::from_iter((0..10).map(|seed| run_seed(seed).unwrap()));

@@ -2,6 +2,7 @@
 //! so jobs, commits and snapshot steps finish in any order and a crash can fall between any two.
 
 mod checkpoints;
+mod corrupt_archive;
 mod replies;
 mod standby;
 mod wrong_path;
@@ -458,6 +459,7 @@ impl Host {
     }
 
     fn run_maintenance(&mut self, environment: &mut Environment) -> Checked {
+        self.replace_disks_with_damaged_lock(environment);
         let Some(process) = &mut self.process else { return Ok(()) };
         match process.run_maintenance_step() {
             Ok((events, delay)) => {

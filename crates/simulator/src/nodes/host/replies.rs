@@ -13,7 +13,6 @@ use crate::{
     checker::{Checked, has_accepted_leaves},
     environment::Environment,
     network::ClientId,
-    nodes::Damage,
 };
 
 impl Host {
@@ -132,8 +131,7 @@ impl Host {
             (_, Response::Rejected(Rejection::Unreadable))
                 if self.disks.has_corrupt_archive && !is_fault_period =>
             {
-                coverage.increment(Counter::ReplacedArchives);
-                self.damage_disks(environment, Damage::WipeData);
+                self.replace_disks(environment)
             }
             _ => {}
         }
