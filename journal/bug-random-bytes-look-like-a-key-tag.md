@@ -32,5 +32,8 @@ The shares are those of the transfers that can be repeated, and are computed. An
 `device_repeats_no_payment_of_an_unnumbered_wallet_of_0_4_whatever_its_second_byte`. It would add a double payment under default settings, which 0.4.0 excluded, to remove one that needs
 explicit device numbers and that 0.4.0 has too. A later flag in the second byte, such as a claim of the next slot, has the same cost of 1/255.
 
-Only a new transfer kind, which no earlier release writes, separates the runs. Payees must upgrade before payers use it.
-Until then, `known_issue_device_repeats_one_in_256_transfers_of_an_unnumbered_wallet_of_0_3` remains; its transfer is also one of a numbered device of 0.4.0.
+Only a new transfer kind, which no earlier release writes, separates the runs. With a nonce of 11 bytes, which still fits two SHA-256 blocks, it would also
+hide a guess of the payment behind its id. Release 0.5.0 cannot sign one: the decoder of 0.4.0 rejects every kind above 1, and wallets upgrade one at a time, in any order.
+The first upgraded payer would stop the feed of each payee that has not upgraded, and the other devices of its own account. That needs two releases, of which the first only verifies the kind.
+
+So `known_issue_device_repeats_one_in_256_transfers_of_an_unnumbered_wallet_of_0_3` remains; its transfer is also one of a numbered device of 0.4.0.
