@@ -12,7 +12,7 @@ mod msm;
 mod point;
 mod scalar;
 mod sha512;
-#[cfg(feature = "disposable-keys")]
+#[cfg_attr(not(feature = "disposable-keys"), allow(dead_code, reason = "only IFMA signs then"))]
 pub mod signing;
 #[cfg(test)]
 pub mod tests;

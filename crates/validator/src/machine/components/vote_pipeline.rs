@@ -219,7 +219,7 @@ impl VotePipeline {
             let signer = context.signer.clone();
             let barrier = context.outbox.group_commit.create_barrier(&context.ledger);
             context.outbox.queue_job_after_commit(Job::new(self.class, move || {
-                let replies: Vec<_> = votes.iter().map(|vote| vote.sign(&signer)).collect();
+                let replies = UnsignedVote::sign_all(&votes, &signer);
                 JobResult::SignedVotes(barrier, votes.into_iter().zip(replies).collect())
             }));
         }
