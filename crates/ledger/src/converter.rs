@@ -1,9 +1,10 @@
 //! Converts between the compact form of transfers and their addresses, on any thread.
 
 use quorumpay_protocol::{
-    Record, Transfer,
+    ArchivePosition, BLOCK_LENGTH, Record, RecordBlock, Slot, Transfer,
     compact::{
         AccountIndex, AccountIndexes, CompactRecord, RecordHeader, push_transfer, read_transfer,
+        skip_transfer,
     },
 };
 
@@ -32,9 +33,51 @@ impl RecordConverter {
         }
     }
 
+    /// Returns the `sender` for [`Self::expand_block`], and the result of [`AccountStore::find_last_record`].
+    pub fn locate_slot(
+        accounts: &AccountStore,
+        slot: &Slot,
+    ) -> Option<(AccountIndex, ArchivePosition)> {
+        accounts.get_table().find(&slot.sender).zip(accounts.find_last_record(slot))
+    }
+
     /// Restores the record that an entry of the record archive holds.
     pub fn expand_record(&self, payload: &[u8]) -> Result<Record, LoadError> {
         Ok(self.decode_record(payload)?.0)
+    }
+
+    /// Restores only the block with `slot` from an entry of the record archive, or returns `None` if the record
+    /// lacks that slot. `sender` is the index of the slot's account.
+    pub fn expand_block(
+        &self,
+        payload: &[u8],
+        slot: &Slot,
+        sender: AccountIndex,
+    ) -> Result<Option<RecordBlock>, LoadError> {
+        let (header, mut bytes) = split_record_entry(payload)?;
+        let (account_count, mut accounts) = (self.addresses.len(), Vec::new());
+        let (mut block, mut block_bytes, mut found_index) = (0, bytes, None);
+        for index in header.indexes.iter() {
+            if index / BLOCK_LENGTH != block {
+                (block, block_bytes) = (index / BLOCK_LENGTH, bytes);
+            }
+            accounts.clear();
+            let stored = skip_transfer(&mut bytes, account_count, &mut accounts)?;
+            if stored.sequence == slot.sequence
+                && accounts[0].map_or(stored.sender == slot.sender, |account| account == sender)
+            {
+                found_index = Some(index);
+                break;
+            }
+        }
+        let Some(index) = found_index else { return Ok(None) };
+        accounts.clear();
+        let mut transfers = (block * BLOCK_LENGTH..(block + 1) * BLOCK_LENGTH)
+            .filter(|index| header.indexes.contains(*index))
+            .map(|_| read_transfer(&mut block_bytes, account_count, &mut accounts))
+            .collect::<Result<Vec<_>, _>>()?;
+        restore_addresses(&self.addresses, &mut transfers, &accounts);
+        Ok(Some(RecordBlock { header, index, transfers }))
     }
 
     /// Returns the length of the entry of the record archive with which `bytes` start.

@@ -152,6 +152,10 @@ impl BatchTree {
         self.tree.get_leaf_count() as u16
     }
 
+    pub(crate) fn get_node(&self, height: usize, index: usize) -> Option<Hash> {
+        self.tree.get_node(height, index)
+    }
+
     /// Returns the hashes that cover the leaves outside `indexes`, which are ascending and among
     /// those that built the tree. For one index, that is its Merkle path.
     pub fn get_cover(&self, indexes: impl IntoIterator<Item = usize>) -> Vec<Hash> {

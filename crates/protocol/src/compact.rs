@@ -16,8 +16,8 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Address, Amount, Hash, IndexSet, KEY_PREFIX_BYTES, Memo, Output, Outputs, Record, Slot,
-    SlotOperation, Transfer, TransferHeader, TransferKind, VoteList,
+    Address, Amount, Hash, IndexSet, KEY_PREFIX_BYTES, Memo, Output, Outputs, Randomness, Record,
+    Slot, SlotOperation, Transfer, TransferHeader, TransferKind, VoteList,
     batch::check_output_total,
     codec::{
         self, DecodeError, build_decode_error, encode_into, read_list, read_sequence, read_varint,
@@ -165,15 +165,7 @@ pub fn read_transfer(
 ) -> io::Result<Transfer> {
     let sender = read_account(bytes, account_count, accounts)?;
     let sequence = read_sequence(bytes)?;
-    let shape = match read_varint(bytes)? {
-        0 => PAYMENT_SHAPE,
-        PAYMENT_SHAPE => {
-            return Err(build_decode_error("kind 1 with one output needs the shape 0"));
-        }
-        shape => shape,
-    };
-    let (kind, output_count) = TransferKind::split_shape(shape, bytes)?;
-    let randomness = kind.read_randomness(bytes)?;
+    let (randomness, output_count) = read_shape(bytes)?;
     let mut outputs = Outputs::new();
     for _ in 0..output_count {
         let recipient = read_account(bytes, account_count, accounts)?;
@@ -182,6 +174,38 @@ pub fn read_transfer(
     }
     let slot = Slot { sender: Address(*sender), sequence };
     Transfer::from_parts(slot, outputs, randomness).map_err(build_decode_error)
+}
+
+/// Consumes a transfer like [`read_transfer`] without building it, and returns its slot.
+#[inline]
+pub fn skip_transfer(
+    bytes: &mut &[u8],
+    account_count: u32,
+    accounts: &mut AccountIndexes,
+) -> io::Result<Slot> {
+    let sender = read_account(bytes, account_count, accounts)?;
+    let sequence = read_sequence(bytes)?;
+    for _ in 0..read_shape(bytes)?.1 {
+        read_account(bytes, account_count, accounts)?;
+        Amount::deserialize(bytes)?;
+        let memo_length = u8::deserialize(bytes)?;
+        bytes.split_off(..usize::from(memo_length)).ok_or(io::ErrorKind::UnexpectedEof)?;
+    }
+    Ok(Slot { sender: Address(*sender), sequence })
+}
+
+/// Reads the shape and the nonce or seed, and returns the latter with the output count.
+#[inline(always)]
+fn read_shape(bytes: &mut &[u8]) -> io::Result<(Randomness, u16)> {
+    let shape = match read_varint(bytes)? {
+        0 => PAYMENT_SHAPE,
+        PAYMENT_SHAPE => {
+            return Err(build_decode_error("kind 1 with one output needs the shape 0"));
+        }
+        shape => shape,
+    };
+    let (kind, output_count) = TransferKind::split_shape(shape, bytes)?;
+    Ok((kind.read_randomness(bytes)?, output_count))
 }
 
 /// Returns the address by reference, because moving it out of a `Result` stalls store forwarding.

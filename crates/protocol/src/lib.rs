@@ -33,6 +33,7 @@ mod prefixed_batch;
 pub mod proposal;
 mod ranking;
 mod record;
+mod record_block;
 pub mod recovery;
 pub mod repair;
 mod slot_evidence;
@@ -67,6 +68,7 @@ pub use prefixed_batch::{KEY_PREFIX_BYTES, KeyPrefix, PrefixedBatch};
 pub use quorumpay_crypto::{CoordinateHint, MISSING_HINT, PreparedSignature, SigningKey};
 pub use ranking::GatewayRanking;
 pub use record::{EncodedRecord, HashedRecord, Record};
+pub use record_block::{BLOCK_LENGTH, BlockRoots, RecordBlock};
 pub use slot_evidence::{ReportedTransfer, SlotEvidence};
 pub use statement::{Signature, Signed, Statement};
 pub use transfer::{

@@ -60,6 +60,11 @@ impl MerkleTree {
         self.leaf_count
     }
 
+    /// Returns the node at `index` of the level `height` above the leaves, if the tree knows it.
+    pub fn get_node(&self, height: usize, index: usize) -> Option<Hash> {
+        find_node(self.levels.get(height)?, index)
+    }
+
     /// Returns the cover of ascending `indexes`, which are among the leaves that built the tree.
     pub fn get_cover(&self, indexes: impl Iterator<Item = usize>) -> Vec<Hash> {
         let mut indexes: Vec<usize> = indexes.collect();

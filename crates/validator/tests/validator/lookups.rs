@@ -1,8 +1,10 @@
 //! Certificate lookups: what they hash, and what they wait for.
 
 use quorumpay_protocol::{
-    ArchivePosition, IndexSet, Record, SignedTransfer,
+    Amount, ArchivePosition, IndexSet, Memo, Output, Randomness, Record, Sequence, SignedTransfer,
+    Slot, Transfer,
     message::{Envelope, Request, Response},
+    testing::TestNetwork,
 };
 use quorumpay_validator::{Action, Effect, RequestSource, Role, TrafficClass};
 
@@ -44,8 +46,39 @@ fn lookup_hashes_one_block_except_for_the_first_of_an_uncached_record() {
     let remainder = LEAF_COUNT - indexes.len();
     for expected_long_counts in [vec![remainder], vec![remainder, indexes.len()]] {
         let counts = transfers.iter().map(|signed| look_up_certificate(&mut cluster, signed));
-        assert_eq!(Vec::from_iter(counts.filter(|count| *count > 64)), expected_long_counts);
+        assert_eq!(Vec::from_iter(counts.filter(|count| *count > 16)), expected_long_counts);
         cluster.restart_node(0);
+    }
+}
+
+#[test]
+fn lookup_skips_transfers_of_any_length_and_earlier_slots_of_its_sender() {
+    const SENDER_COUNT: usize = 40;
+    let mut cluster = Cluster::start(4, SENDER_COUNT);
+    let sign_transfer = |number: usize| {
+        let sender = number % SENDER_COUNT;
+        let build_output = |index: usize| Output {
+            // Every other recipient has no account yet, so the record holds its address.
+            recipient: TestNetwork::derive_address(index + number * (index % 2) * SENDER_COUNT),
+            amount: Amount(1),
+            memo: Memo::new(&vec![7; number % 30]).unwrap(),
+        };
+        let sequence = Sequence((number / SENDER_COUNT) as u64);
+        let slot = Slot { sender: TestNetwork::derive_address(sender), sequence };
+        let randomness = match (number % 2, number % 3) {
+            (0, _) => Randomness::None,
+            (_, 0) => Randomness::Nonce([9; 4]),
+            _ => Randomness::Seed([9; 16]),
+        };
+        let outputs = Vec::from_iter((0..=number % 3).map(build_output));
+        let transfer = Transfer::from_parts(slot, outputs, randomness).unwrap();
+        transfer.sign(cluster.test.network.get_id(), &TestNetwork::derive_account_key(sender))
+    };
+    let transfers = Vec::from_iter((0..2 * SENDER_COUNT).map(sign_transfer));
+    let record = cluster.test.certify_batch(&transfers);
+    cluster.send_request(0, Request::Apply(vec![record.encode()]));
+    for signed in &transfers[SENDER_COUNT..] {
+        assert_eq!(look_up_certificate(&mut cluster, signed), 16);
     }
 }
 

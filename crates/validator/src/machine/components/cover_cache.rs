@@ -1,67 +1,26 @@
-//! Hashes of recent records, with which a certificate lookup hashes one block of its record.
-//!
-//! A whole tree takes 80 bytes per transfer, so a cache of trees would hold a few seconds of records.
-//! The cover of each block of leaves takes 1.5 to 3 bytes per transfer, and about 32 for each leaf
-//! that the record omits.
+//! The block roots of recent records, with which a certificate lookup decodes and hashes one block of its record.
 
 use std::sync::Arc;
 
 use flume::{Receiver, Sender};
 use lru::LruCache;
+use quorumpay_ledger::{AccountIndex, RecordConverter};
 use quorumpay_protocol::{
-    ArchivePosition, BatchTree, Certificate, Hash, IndexSet, NetworkId, Record, Slot,
+    ArchivePosition, BatchTree, BlockRoots, Certificate, IndexSet, NetworkId, Slot,
 };
 
-/// Hashing this many transfers takes less time than decoding a record of 512.
-const BLOCK_LENGTH: usize = 64;
-/// Three minutes of records of 512 at 230,000 transfers/s, or one if a tenth of the leaves is refused.
+/// Two minutes of records of 512 at 230,000 transfers/s.
 const MAX_BYTES: usize = 64 << 20;
 /// The allocations of an entry.
 const ENTRY_BYTES: usize = 128;
 
-/// For each block of one record's leaves, the cover of the record's transfers in that block.
-struct BlockCovers(Box<[Box<[Hash]>]>);
-
-impl BlockCovers {
-    /// Returns `None` for a record that is no longer than a block.
-    fn build(tree: &BatchTree, indexes: &IndexSet) -> Option<Self> {
-        if indexes.len() <= BLOCK_LENGTH {
-            return None;
-        }
-        let mut covers = vec![Box::default(); indexes.get_end().div_ceil(BLOCK_LENGTH)];
-        let indexes: Vec<usize> = indexes.iter().collect();
-        for block in indexes.chunk_by(|left, right| left / BLOCK_LENGTH == right / BLOCK_LENGTH) {
-            covers[block[0] / BLOCK_LENGTH] = tree.get_cover(block.iter().copied())[..].into();
-        }
-        Some(Self(covers.into()))
-    }
-
-    fn count_bytes(&self) -> usize {
-        ENTRY_BYTES
-            + size_of_val(&*self.0)
-            + self.0.iter().map(|cover| size_of_val(&**cover)).sum::<usize>()
-    }
-
-    /// Reduces `record` to the block of its transfer at `offset`, and returns that transfer's new offset.
-    fn select_block(&self, record: &mut Record, offset: usize) -> Option<usize> {
-        let block = record.indexes.iter().nth(offset)? / BLOCK_LENGTH;
-        let start = record.indexes.iter().position(|index| index / BLOCK_LENGTH == block)?;
-        record.indexes =
-            record.indexes.iter().filter(|index| index / BLOCK_LENGTH == block).collect();
-        record.transfers.truncate(start + record.indexes.len());
-        record.transfers.drain(..start);
-        record.cover = self.0.get(block)?.to_vec();
-        Some(offset - start)
-    }
-}
-
-/// It belongs to the state machine. Jobs send it the covers that they had to compute, because a lock
+/// It belongs to the state machine. Jobs send it the roots that they had to compute, because a lock
 /// would let a low-priority worker block the state machine.
 pub(crate) struct CoverCache {
-    entries: LruCache<ArchivePosition, Arc<BlockCovers>>,
+    entries: LruCache<ArchivePosition, Arc<BlockRoots>>,
     byte_count: usize,
-    sender: Sender<(ArchivePosition, BlockCovers)>,
-    computed: Receiver<(ArchivePosition, BlockCovers)>,
+    sender: Sender<(ArchivePosition, BlockRoots)>,
+    computed: Receiver<(ArchivePosition, BlockRoots)>,
 }
 
 impl Default for CoverCache {
@@ -79,30 +38,36 @@ impl CoverCache {
         tree: &BatchTree,
         indexes: &IndexSet,
     ) {
-        if let Some(covers) = BlockCovers::build(tree, indexes) {
-            self.insert_covers(position, covers);
+        if let Some(roots) = BlockRoots::new(tree, indexes) {
+            self.insert_roots(position, roots);
         }
     }
 
-    pub(super) fn start_lookup(&mut self, position: ArchivePosition) -> CertificateLookup {
-        while let Ok((position, covers)) = self.computed.try_recv() {
-            self.insert_covers(position, covers);
+    /// `sender` is the account whose last debit is in the record at `position`.
+    pub(super) fn start_lookup(
+        &mut self,
+        sender: AccountIndex,
+        position: ArchivePosition,
+    ) -> CertificateLookup {
+        while let Ok((position, roots)) = self.computed.try_recv() {
+            self.insert_roots(position, roots);
         }
         CertificateLookup {
             position,
-            covers: self.entries.get(&position).cloned(),
-            sender: self.sender.clone(),
+            roots: self.entries.get(&position).cloned(),
+            sender,
+            computed: self.sender.clone(),
         }
     }
 
-    fn insert_covers(&mut self, position: ArchivePosition, covers: BlockCovers) {
-        self.byte_count += covers.count_bytes();
+    fn insert_roots(&mut self, position: ArchivePosition, roots: BlockRoots) {
+        self.byte_count += count_bytes(&roots);
         self.byte_count -=
-            self.entries.put(position, covers.into()).map_or(0, |old| old.count_bytes());
+            self.entries.put(position, roots.into()).map_or(0, |old| count_bytes(&old));
         while self.byte_count > MAX_BYTES
             && let Some((_, oldest)) = self.entries.pop_lru()
         {
-            self.byte_count -= oldest.count_bytes();
+            self.byte_count -= count_bytes(&oldest);
         }
     }
 }
@@ -110,29 +75,39 @@ impl CoverCache {
 /// The part of a lookup that runs in a job.
 pub(super) struct CertificateLookup {
     pub position: ArchivePosition,
-    covers: Option<Arc<BlockCovers>>,
-    sender: Sender<(ArchivePosition, BlockCovers)>,
+    roots: Option<Arc<BlockRoots>>,
+    sender: AccountIndex,
+    computed: Sender<(ArchivePosition, BlockRoots)>,
 }
 
 impl CertificateLookup {
-    /// Returns the certificate of `slot` from the `record` at [`Self::position`].
+    /// Returns the certificate of `slot` from `payload`, the archive's entry at [`Self::position`].
     pub fn extract_certificate(
         self,
         network_id: &NetworkId,
-        mut record: Record,
+        converter: &RecordConverter,
+        payload: &[u8],
         slot: &Slot,
-    ) -> Option<Certificate> {
-        let mut offset =
-            record.transfers.iter().position(|transfer| transfer.get_slot() == slot)?;
-        if let Some(covers) = &self.covers {
-            offset = covers.select_block(&mut record, offset)?;
+    ) -> anyhow::Result<Option<Certificate>> {
+        let rehashed_transfers = metrics::counter!("quorumpay_validator_rehashed_transfers_total");
+        if let Some(roots) = &self.roots {
+            let Some(block) = converter.expand_block(payload, slot, self.sender)? else {
+                return Ok(None);
+            };
+            rehashed_transfers.increment(block.transfers.len() as u64);
+            return Ok(Some(block.extract_certificate(network_id, roots)?));
         }
-        metrics::counter!("quorumpay_validator_rehashed_transfers_total")
-            .increment(record.transfers.len() as u64);
-        let hashed = record.compute_hashes(network_id).ok()?;
-        if let Some(covers) = BlockCovers::build(&hashed.tree, &hashed.record.indexes) {
-            self.sender.send((self.position, covers)).ok();
+        let hashed = converter.expand_record(payload)?.compute_hashes(network_id)?;
+        let transfers = &hashed.record.transfers;
+        rehashed_transfers.increment(transfers.len() as u64);
+        if let Some(roots) = BlockRoots::new(&hashed.tree, &hashed.record.indexes) {
+            self.computed.send((self.position, roots)).ok();
         }
-        hashed.extract_certificate(offset)
+        let offset = transfers.iter().position(|transfer| transfer.get_slot() == slot);
+        Ok(offset.and_then(|offset| hashed.extract_certificate(offset)))
     }
+}
+
+fn count_bytes(roots: &BlockRoots) -> usize {
+    ENTRY_BYTES + size_of_val(&*roots.0)
 }

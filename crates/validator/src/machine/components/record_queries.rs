@@ -106,8 +106,8 @@ pub(crate) fn find_certificate(
     query: SlotQuery,
 ) {
     let (accounts, network_id) = (context.ledger.get_accounts(), *context.signer.network.get_id());
-    let lookup =
-        accounts.find_last_record(&query.slot).map(|position| covers.start_lookup(position));
+    let lookup = RecordConverter::locate_slot(accounts, &query.slot)
+        .map(|(sender, position)| covers.start_lookup(sender, position));
     let converter = RecordConverter::new(accounts);
     let check_proof = create_proof_check(context, permit.role, vec![query]);
     server.queue_query_after_commit(context, permit, move |archives| {
@@ -118,8 +118,8 @@ pub(crate) fn find_certificate(
             anyhow::ensure!(archives.is_pruned(position), "record {position} is not written");
             return Ok(Response::Certificate(None));
         };
-        let record = converter.expand_record(&payload)?;
-        let certificate = lookup.extract_certificate(&network_id, record, &query.slot);
+        let certificate =
+            lookup.extract_certificate(&network_id, &converter, &payload, &query.slot)?;
         Ok(Response::Certificate(certificate.map(Box::new)))
     });
 }
