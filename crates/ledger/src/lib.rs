@@ -61,6 +61,6 @@ pub use crate::{
     },
     replicated::{AccountStore, ResolvedAccounts},
     snapshot::count_base_rows,
-    table::{AccountFinder, get_loader_count},
+    table::{AccountFinder, AccountView, SharedAccountFinder, get_loader_count},
     voting::PrecheckResult,
 };

@@ -172,7 +172,7 @@ impl LedgerLoader {
                     local.locks.entries.set_slot(account, entries);
                 }
                 SnapshotItem::Withheld(account) => {
-                    accounts.get_annotations_mut(check_index(account)?).set_flag(Flag::MayBeStale);
+                    accounts.set_flag(check_index(account)?, Flag::MayBeStale);
                 }
                 SnapshotItem::ListsWithheldAccounts => {
                     self.withheld_listing = WithheldListing::Complete
@@ -269,7 +269,7 @@ impl LedgerLoader {
         let accounts = &mut self.ledger.accounts;
         accounts.get_table().prefetch(rows.iter().map(|(index, _)| *index));
         for (index, row) in rows.drain(..) {
-            let account = accounts.get_account_mut(index);
+            let mut account = accounts.get_account_mut(index);
             account.set_state(&row.state);
             account.set_last_record(ArchivePosition(row.last_record));
         }

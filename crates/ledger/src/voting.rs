@@ -158,7 +158,7 @@ pub fn lock_batch(
                     refused.push(index);
                     reasons.push(reason);
                 } else {
-                    accounts.get_annotations_mut(account).set_flag(Flag::IsAdmitted);
+                    accounts.set_flag(account, Flag::IsAdmitted);
                 }
             }
             // A transfer that failed the precheck has no verified signature, so it stays refused. Only

@@ -85,7 +85,7 @@ impl DeferredSet {
                 if slot.sequence < accounts.get_table()[sender].get_next_sequence() {
                     continue;
                 }
-                accounts.get_annotations_mut(sender).set_flag(Flag::MayHaveDeferred);
+                accounts.set_flag(sender, Flag::MayHaveDeferred);
             }
             self.slots.entry(*slot).or_insert(DeferredPosition { record_id: id, offset });
         }
@@ -139,7 +139,7 @@ impl DeferredSet {
     /// Flags an `account` that may be new: a transfer can be deferred before its sender has a row.
     pub fn handle_new_account(&self, accounts: &mut AccountStore, account: AccountIndex) {
         if !self.is_empty() {
-            accounts.get_annotations_mut(account).set_flag(Flag::MayHaveDeferred);
+            accounts.set_flag(account, Flag::MayHaveDeferred);
         }
     }
 
@@ -147,11 +147,11 @@ impl DeferredSet {
     /// saves most lookups during a catch-up, throughout which the set is occupied.
     #[inline]
     fn refresh_flag(&self, accounts: &mut AccountStore, account: AccountIndex) -> bool {
-        let annotations = accounts.get_annotations_mut(account);
-        if self.is_empty() {
-            annotations.clear_flag(Flag::MayHaveDeferred);
+        let has_flag = accounts.get_annotations(account).has_flag(Flag::MayHaveDeferred);
+        if has_flag && self.is_empty() {
+            accounts.get_local_mut(account).annotations.clear_flag(Flag::MayHaveDeferred);
         }
-        annotations.has_flag(Flag::MayHaveDeferred)
+        has_flag && !self.is_empty()
     }
 
     fn find_next_slot(

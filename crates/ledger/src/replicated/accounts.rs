@@ -13,7 +13,9 @@ use quorumpay_protocol::{
 use super::scan::{Scan, ScanProgress};
 use crate::{
     error::{Inconsistency, LoadError},
-    table::{Account, AccountFinder, AccountTable, Annotations, Flag},
+    table::{
+        Account, AccountFinder, AccountMut, AccountTable, Annotations, Flag, SharedAccountFinder,
+    },
 };
 
 /// Accounts in one audit page: about 0.3 ms of work, and 64 accounts per bucket on average.
@@ -44,7 +46,11 @@ impl AccountStore {
     }
 
     pub fn create_finder(&self) -> AccountFinder {
-        self.table.get_view().to_finder()
+        self.get_shared_finder().get_latest()
+    }
+
+    pub fn get_shared_finder(&self) -> &SharedAccountFinder {
+        self.table.get_shared_finder()
     }
 
     /// Returns the archive position of the record with `slot`, if it is its sender's last debit.
@@ -107,16 +113,21 @@ impl AccountStore {
 impl AccountStore {
     /// The only mutable access to an account's state. It first copies the row for a scan in progress.
     #[inline]
-    pub(crate) fn get_account_mut(&mut self, index: AccountIndex) -> &mut Account {
-        let account = &mut self.table[index];
-        self.scan.copy_on_write(index, account);
+    pub(crate) fn get_account_mut(&mut self, index: AccountIndex) -> AccountMut<'_> {
+        let mut account = self.table.get_account_mut(index);
+        self.scan.copy_on_write(index, &mut account);
         account
     }
 
-    /// Lends the local part of a row, which no snapshot contains.
+    /// Lends a row to change only its local part, which no snapshot contains.
     #[inline]
-    pub(crate) fn get_annotations_mut(&mut self, account: AccountIndex) -> &mut Annotations {
-        &mut self.table[account].annotations
+    pub(crate) fn get_local_mut(&mut self, account: AccountIndex) -> AccountMut<'_> {
+        self.table.get_account_mut(account)
+    }
+
+    #[inline]
+    pub(crate) fn set_flag(&mut self, account: AccountIndex, flag: Flag) {
+        self.get_local_mut(account).annotations.set_flag(flag);
     }
 
     /// Returns the account of `address`, which it creates with the default state if needed.
@@ -135,7 +146,8 @@ impl AccountStore {
         transfer: &Transfer,
         record_position: ArchivePosition,
     ) {
-        let account = self.get_account_mut(sender);
+        self.applied_count += 1;
+        let mut account = self.get_account_mut(sender);
         assert!(
             transfer.get_slot().sequence == account.get_next_sequence()
                 && transfer.get_total().0 <= account.balance,
@@ -145,19 +157,20 @@ impl AccountStore {
         account.balance -= transfer.get_total().0;
         account.advance_sequence();
         account.set_last_record(record_position);
-        self.applied_count += 1;
     }
 
     /// Replaces the state of `index` by `state`, which follows from further transfers that the archive
     /// lacks. Returns whether those include a debit.
     pub(crate) fn advance_state(&mut self, index: AccountIndex, state: &AccountState) -> bool {
-        let account = self.get_account_mut(index);
+        let mut account = self.get_account_mut(index);
         let debit_count = (state.next_sequence.get_distance_from(account.get_next_sequence()))
             .expect("a sequence never decreases");
         account.set_state(state);
         if debit_count > 0 {
             account.set_last_record(NO_RECORD);
+            account.set_slot_used(false);
         }
+        drop(account);
         self.applied_count += debit_count;
         debit_count > 0
     }

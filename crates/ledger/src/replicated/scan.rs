@@ -67,7 +67,7 @@ impl Scan {
         }
         for index in self.remaining.by_ref().take(ROWS_PER_STEP).map(AccountIndex) {
             if table[index].annotations.has_flag(Flag::IsCopied) {
-                table[index].annotations.clear_flag(Flag::IsCopied);
+                table.get_account_mut(index).annotations.clear_flag(Flag::IsCopied);
             } else {
                 visit(index, table.get_address(index), &table[index]);
             }

@@ -1,10 +1,6 @@
 //! The rows and their hash index, kept consistent.
 
-use std::{
-    io::Read,
-    ops::{Index, IndexMut},
-    sync::mpsc::Receiver,
-};
+use std::{io::Read, ops::Index, sync::mpsc::Receiver};
 
 use quorumpay_protocol::{
     Address, Amount,
@@ -14,11 +10,11 @@ use quorumpay_protocol::{
 
 use super::{
     account::Account,
-    finder::{AddressHasher, IndexView},
+    finder::{AddressHasher, IndexView, SharedAccountFinder},
     index::{AccountRun, BulkInsertion, HashIndex, Splits},
     memory::{Block, PREFETCH_GROUP_LENGTH, prefetch},
     parallel::get_loader_count,
-    rows::{AddressReader, ROWS_PER_BLOCK, Rows},
+    rows::{AccountMut, AddressReader, ROWS_PER_BLOCK, Rows},
 };
 use crate::error::{Inconsistency, LoadError};
 
@@ -39,6 +35,7 @@ pub struct AccountTable {
     prefaulted_blocks: Option<Receiver<Block<u8>>>,
     hasher: AddressHasher,
     is_huge: bool,
+    shared_finder: SharedAccountFinder,
 }
 
 impl AccountTable {
@@ -59,14 +56,21 @@ impl AccountTable {
     }
 
     fn with_capacity(capacity: usize) -> Self {
+        let (rows, index) = (Rows::default(), HashIndex::with_capacity(capacity));
+        let (hasher, addresses) = (AddressHasher::default(), rows.get_address_reader());
         Self {
-            rows: Rows::default(),
+            shared_finder: SharedAccountFinder::new(IndexView {
+                index: &index,
+                hasher: &hasher,
+                addresses,
+            }),
+            rows,
             length: 0,
-            index: HashIndex::with_capacity(capacity),
+            index,
             splits: Splits::default(),
             insertion: None,
             prefaulted_blocks: None,
-            hasher: AddressHasher::default(),
+            hasher,
             is_huge: capacity >= MIN_HUGE_PAGE_ACCOUNTS,
         }
     }
@@ -87,6 +91,15 @@ impl AccountTable {
     #[inline]
     pub fn get_view(&self) -> IndexView<'_> {
         IndexView { index: &self.index, hasher: &self.hasher, addresses: self.get_address_reader() }
+    }
+
+    pub fn get_shared_finder(&self) -> &SharedAccountFinder {
+        &self.shared_finder
+    }
+
+    #[inline]
+    pub fn get_account_mut(&mut self, account: AccountIndex) -> AccountMut<'_> {
+        self.rows.get_account_mut(account)
     }
 
     pub fn find(&self, address: &Address) -> Option<AccountIndex> {
@@ -130,11 +143,18 @@ impl AccountTable {
     pub fn find_or_create(&mut self, address: &Address) -> AccountIndex {
         self.get_view().find_address(address).unwrap_or_else(|hash| {
             let account = AccountIndex(self.length);
+            let get_layout =
+                |table: &Self| (table.rows.get_capacity(), table.index.get_shard_count());
+            let previous_layout = get_layout(self);
             self.length += 1;
             self.map_rows(self.length);
             self.rows.set_address(account, *address);
             self.rows.publish_addresses(self.length);
             self.index_account(hash, account);
+            if get_layout(self) != previous_layout {
+                self.shared_finder.publish_layout(self.get_view());
+            }
+            self.shared_finder.publish_length(self.length);
             account
         })
     }
@@ -208,7 +228,7 @@ impl AccountTable {
         self.map_rows(end);
         for (account, (address, balance)) in (start..end).map(AccountIndex).zip(accounts) {
             self.rows.set_address(account, address);
-            load_balance(&mut self.rows[account], balance);
+            load_balance(&mut self.rows.get_account_mut(account), balance);
         }
         self.index_accounts(start, end);
     }
@@ -239,6 +259,8 @@ impl AccountTable {
                 Err(hash) => self.index_account(hash, account),
             }
         }
+        self.shared_finder.publish_layout(self.get_view());
+        self.shared_finder.publish_length(self.length);
         Ok(())
     }
 
@@ -265,15 +287,13 @@ impl Index<AccountIndex> for AccountTable {
     }
 }
 
-impl IndexMut<AccountIndex> for AccountTable {
-    #[inline]
-    fn index_mut(&mut self, account: AccountIndex) -> &mut Account {
-        &mut self.rows[account]
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{
+        AtomicU32,
+        Ordering::{Acquire, Release},
+    };
+
     use quorumpay_protocol::{
         Amount,
         genesis::{GenesisError, write_genesis},
@@ -359,7 +379,7 @@ mod tests {
             scope.spawn(check_addresses);
             for number in 0..3 * COUNT {
                 let account = table.find_or_create(&make_address(number));
-                table[account].add_credit(Amount(u64::MAX));
+                table.get_account_mut(account).add_credit(Amount(u64::MAX));
             }
         });
         assert!(table.load_address(AccountIndex(0), make_address(1)).is_err());
@@ -372,7 +392,7 @@ mod tests {
         const COUNT: u32 = 10_000;
         let mut table = AccountTable::with_capacity(0);
         (0..COUNT).for_each(|number| _ = table.find_or_create(&make_address(number)));
-        let finder = table.get_view().to_finder();
+        let finder = table.get_shared_finder().get_latest();
         let check_lookups = || {
             for number in 0..2 * COUNT {
                 let (address, account) = (make_address(number), AccountIndex(number));
@@ -388,6 +408,57 @@ mod tests {
         });
         drop(table);
         check_lookups();
+    }
+
+    #[test]
+    fn latest_finder_has_every_account_that_was_created_before_it() {
+        const COUNT: u32 = 500_000;
+        let mut table = AccountTable::with_capacity(0);
+        let (shared, created_count) = (table.get_shared_finder().clone(), AtomicU32::new(0));
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                let mut count = 0;
+                while count < COUNT {
+                    count = created_count.load(Acquire);
+                    let newest = Vec::from_iter((count.saturating_sub(8)..count).map(make_address));
+                    assert!(!shared.get_latest().read_accounts(&newest).contains(&None));
+                }
+            });
+            for number in 0..COUNT {
+                table.find_or_create(&make_address(number));
+                created_count.store(number + 1, Release);
+            }
+        });
+    }
+
+    #[test]
+    fn reader_sees_no_partial_debit_or_credit() {
+        const STEP_COUNT: u64 = 2_000_000;
+        let mut table = AccountTable::with_capacity(0);
+        let index = table.find_or_create(&make_address(1));
+        let finder = table.get_shared_finder().get_latest();
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                let mut view = finder.read_account(index);
+                while view.state.next_sequence.0 < STEP_COUNT {
+                    view = finder.read_account(index);
+                    let (debit_count, credit_count) =
+                        (view.state.next_sequence.0, view.state.credit_count);
+                    assert_eq!(view.state.balance.0, 7 * credit_count - 3 * debit_count);
+                    assert_eq!(view.is_slot_used, credit_count > 2 * debit_count);
+                }
+            });
+            for _ in 0..STEP_COUNT {
+                for _ in 0..2 {
+                    let mut account = table.get_account_mut(index);
+                    account.add_credit(Amount(7));
+                    account.set_slot_used(true);
+                }
+                let mut account = table.get_account_mut(index);
+                account.balance -= 3;
+                account.advance_sequence();
+            }
+        });
     }
 
     #[test]

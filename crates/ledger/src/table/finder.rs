@@ -1,14 +1,24 @@
-//! Finds accounts by address or by prefix, on any thread.
+//! Finds accounts by address or by prefix, and reads them, on any thread.
 //!
 //! The index holds the oldest account with each prefix under the hash of that prefix, and the others under
 //! the hash of their address. So chosen prefixes neither lengthen a probe sequence nor change the account
 //! that an existing prefix resolves to.
 
-use std::hash::{BuildHasher, RandomState};
+use std::{
+    hash::{BuildHasher, RandomState},
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{
+            AtomicU32,
+            Ordering::{Acquire, Release},
+        },
+    },
+};
 
 use quorumpay_protocol::{Address, KEY_PREFIX_BYTES, compact::AccountIndex};
 
 use super::{
+    account::AccountView,
     index::HashIndex,
     memory::{PREFETCH_GROUP_LENGTH, prefetch},
     rows::AddressReader,
@@ -32,15 +42,72 @@ impl AddressHasher {
     }
 }
 
-/// A read-only copy of the index that finds the accounts that existed when it was created. It shares the
+/// Gives any thread a finder of all accounts that the table has at the time of the call.
+#[derive(Clone)]
+pub struct SharedAccountFinder(Arc<Publication>);
+
+struct Publication {
+    /// Replaced when the table gets a block of rows or a shard of the index, before `length` covers them.
+    finder: Mutex<AccountFinder>,
+    length: AtomicU32,
+}
+
+impl SharedAccountFinder {
+    pub(super) fn new(view: IndexView) -> Self {
+        let (finder, length) = (Mutex::new(view.to_finder()), view.addresses.len().into());
+        Self(Arc::new(Publication { finder, length }))
+    }
+
+    pub fn get_latest(&self) -> AccountFinder {
+        let length = self.0.length.load(Acquire);
+        let AccountFinder { index, hasher, addresses } = &*self.lock_finder();
+        AccountFinder {
+            index: index.clone(),
+            hasher: hasher.clone(),
+            addresses: addresses.with_length(length),
+        }
+    }
+
+    pub(super) fn publish_layout(&self, view: IndexView) {
+        let finder = view.to_finder();
+        *self.lock_finder() = finder;
+    }
+
+    /// The last published layout has the rows and the index entries of `length` accounts.
+    pub(super) fn publish_length(&self, length: u32) {
+        self.0.length.store(length, Release);
+    }
+
+    fn lock_finder(&self) -> MutexGuard<'_, AccountFinder> {
+        self.0.finder.lock().expect("no thread panics while it holds the lock")
+    }
+}
+
+/// Finds the accounts that existed when it was created, and reads their present state. It shares the
 /// table's memory, and takes no lock.
+#[derive(Clone)]
 pub struct AccountFinder {
-    index: HashIndex,
+    index: Arc<HashIndex>,
     hasher: AddressHasher,
     addresses: AddressReader,
 }
 
 impl AccountFinder {
+    /// Returns the account of each of `addresses` that has one. Each is read at an instant of its own, so a
+    /// result may show a transfer's debit without its credit.
+    pub fn read_accounts<'a>(
+        &self,
+        addresses: impl IntoIterator<Item = &'a Address>,
+    ) -> Vec<Option<AccountView>> {
+        let keys = addresses.into_iter().map(|address| (address, false));
+        self.get_view().map_accounts(keys, |account| self.read_account(account))
+    }
+
+    #[inline]
+    pub(crate) fn read_account(&self, account: AccountIndex) -> AccountView {
+        self.addresses.load_account(account).get_view()
+    }
+
     pub(crate) fn get_view(&self) -> IndexView<'_> {
         IndexView { index: &self.index, hasher: &self.hasher, addresses: &self.addresses }
     }
@@ -59,9 +126,10 @@ pub struct IndexView<'a> {
 }
 
 impl<'a> IndexView<'a> {
-    pub fn to_finder(self) -> AccountFinder {
+    fn to_finder(self) -> AccountFinder {
         let Self { index, hasher, addresses } = self;
-        AccountFinder { index: index.clone(), hasher: hasher.clone(), addresses: addresses.clone() }
+        let index = Arc::new(index.clone());
+        AccountFinder { index, hasher: hasher.clone(), addresses: addresses.clone() }
     }
 
     /// Returns the account of `address`, or else the hash under which to insert it.
@@ -80,6 +148,15 @@ impl<'a> IndexView<'a> {
         self,
         keys: impl IntoIterator<Item = (&'b Address, bool)>,
     ) -> Vec<Option<AccountIndex>> {
+        self.map_accounts(keys, |account| account)
+    }
+
+    /// Like [`Self::find_many`], but passes each account to `read` while its row is in the cache.
+    fn map_accounts<'b, T>(
+        self,
+        keys: impl IntoIterator<Item = (&'b Address, bool)>,
+        read: impl Fn(AccountIndex) -> T,
+    ) -> Vec<Option<T>> {
         let mut keys = keys.into_iter();
         let mut accounts = Vec::with_capacity(keys.size_hint().0);
         let mut group = Vec::with_capacity(PREFETCH_GROUP_LENGTH);
@@ -94,7 +171,7 @@ impl<'a> IndexView<'a> {
                 group.iter().filter_map(|(hash, _)| Some(self.iter_candidates(*hash).next()?.1)),
             );
             accounts.extend(group.drain(..).map(|(hash, (address, is_truncated))| {
-                self.find_hashed(hash, address, is_truncated).ok()
+                self.find_hashed(hash, address, is_truncated).ok().map(&read)
             }));
         }
     }

@@ -246,6 +246,10 @@ impl HashIndex {
         Self { shards, directory: (0..shard_count as u32).collect(), depth }
     }
 
+    pub fn get_shard_count(&self) -> usize {
+        self.shards.len()
+    }
+
     #[inline]
     fn find_shard(&self, hash: u32) -> usize {
         self.directory[get_prefix(hash, self.depth)] as usize

@@ -10,11 +10,11 @@ mod parallel;
 mod rows;
 
 pub use self::{
-    account::Account,
+    account::{Account, AccountView},
     account_table::AccountTable,
     annotations::{Annotations, Flag},
-    finder::{AccountFinder, IndexView},
+    finder::{AccountFinder, IndexView, SharedAccountFinder},
     memory::{PREFETCH_GROUP_LENGTH, prefetch},
     parallel::get_loader_count,
-    rows::AddressReader,
+    rows::{AccountMut, AddressReader},
 };

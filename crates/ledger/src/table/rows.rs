@@ -1,20 +1,26 @@
-//! The table's rows: one thread changes their accounts while other threads read their addresses.
+//! The table's rows: one thread changes their accounts while other threads read them.
 //!
-//! An address shares a cache line with its account, so that a lookup costs one miss. Safe Rust cannot
-//! lend the two halves to different threads, so this module does, under these invariants:
+//! An address shares a cache line with its account, so that a lookup costs one miss. The invariants are:
 //!
 //! 1. No reference covers a whole row, or a whole block.
-//! 2. Only [`Rows`] accesses accounts, and it is not `Clone`, so the borrow rules apply to them.
+//! 2. Only [`Rows`] writes accounts, with atomic stores, and it is not `Clone`. So it may read them through
+//!    plain references. Every other thread uses atomic loads.
 //! 3. An [`AddressReader`] reads only *published* addresses, and a published address is never written.
-//!    A reader reaches another thread after the publication, which orders its reads after the write.
+//!    A reader learns the length after the publication, which orders its reads after the write.
 //! 4. Every reader keeps its blocks mapped.
+//!
+//! A row has no room for a sequence lock's counter, and needs none: each change of a balance raises the
+//! next sequence or the credit count, so those two are the row's version.
 #![allow(unsafe_code)]
 
 use std::{
-    ops::{Index, IndexMut},
+    ops::{Deref, DerefMut, Index},
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{
+            AtomicU64,
+            Ordering::{Acquire, Relaxed, Release},
+        },
     },
 };
 
@@ -30,7 +36,81 @@ use super::{
 #[repr(C, align(64))]
 struct Row {
     address: Address,
-    account: Account,
+    account: SharedAccount,
+}
+
+/// The words of an [`Account`].
+#[repr(C)]
+struct SharedAccount {
+    balance: AtomicU64,
+    /// [`WRITE_IN_PROGRESS`] while the other words change.
+    sequence: AtomicU64,
+    /// Starts with the credit count.
+    credits: AtomicU64,
+    annotations: AtomicU64,
+}
+
+/// No account has this sequence, because the loader bounds the sum of all sequences by 2^63.
+const WRITE_IN_PROGRESS: u64 = u64::MAX;
+
+impl SharedAccount {
+    #[inline]
+    fn store(&self, account: Account) {
+        let [balance, sequence, credits, annotations]: [u64; 4] = bytemuck::cast(account);
+        self.sequence.store(WRITE_IN_PROGRESS, Relaxed);
+        self.balance.store(balance, Release);
+        self.credits.store(credits, Release);
+        self.annotations.store(annotations, Release);
+        self.sequence.store(sequence, Release);
+    }
+
+    /// The loads of `credits` enclose those of `sequence`. So `balance` is at least as new as the first
+    /// `credits`, whose write has ended, and the second `credits` at least as new as `balance`.
+    #[inline]
+    fn load(&self) -> Account {
+        loop {
+            let (credits, sequence) = (self.credits.load(Acquire), self.sequence.load(Acquire));
+            let words =
+                [self.balance.load(Acquire), sequence, credits, self.annotations.load(Acquire)];
+            if sequence != WRITE_IN_PROGRESS
+                && self.sequence.load(Acquire) == sequence
+                && self.credits.load(Acquire) == credits
+            {
+                return bytemuck::cast(words);
+            }
+            // The writer may have been preempted.
+            std::thread::yield_now();
+        }
+    }
+}
+
+/// A copy of an account, which replaces the row's value in one write when it is dropped.
+pub struct AccountMut<'a> {
+    value: Account,
+    row: &'a SharedAccount,
+}
+
+impl Deref for AccountMut<'_> {
+    type Target = Account;
+
+    #[inline]
+    fn deref(&self) -> &Account {
+        &self.value
+    }
+}
+
+impl DerefMut for AccountMut<'_> {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut Account {
+        &mut self.value
+    }
+}
+
+impl Drop for AccountMut<'_> {
+    #[inline]
+    fn drop(&mut self) {
+        self.row.store(self.value);
+    }
 }
 
 const _: () = assert!(size_of::<Row>() == 64);
@@ -51,7 +131,7 @@ unsafe impl Send for SharedBlock {}
 // SAFETY: as above.
 unsafe impl Sync for SharedBlock {}
 
-/// Reads the addresses that were published when it was cloned from [`Rows`].
+/// Reads the rows that were published when it was cloned from [`Rows`].
 #[derive(Clone, Default)]
 pub struct AddressReader {
     blocks: Arc<Vec<SharedBlock>>,
@@ -68,6 +148,23 @@ impl AddressReader {
         assert!(account.0 < self.length, "the address of {account:?} is not published");
         // SAFETY: the row is mapped while `self` lives, and its address is no longer written.
         unsafe { &(*self.locate_row(account)).address }
+    }
+
+    /// Returns the present value of `account`.
+    #[inline]
+    pub fn load_account(&self, account: AccountIndex) -> Account {
+        self.get_shared_account(account).load()
+    }
+
+    /// Returns a reader of the first `length` rows, which [`Rows`] has published before this call.
+    pub(super) fn with_length(&self, length: u32) -> Self {
+        Self { blocks: self.blocks.clone(), length }
+    }
+
+    #[inline]
+    fn get_shared_account(&self, account: AccountIndex) -> &SharedAccount {
+        // SAFETY: the row is mapped while `self` lives, and every write to its account is atomic.
+        unsafe { &(*self.locate_row(account)).account }
     }
 
     /// Returns whether another account has the same prefix as `account`.
@@ -123,6 +220,11 @@ impl Rows {
         unsafe { (*self.0.locate_row(account)).address = address };
     }
 
+    #[inline]
+    pub fn get_account_mut(&mut self, account: AccountIndex) -> AccountMut<'_> {
+        AccountMut { value: self[account], row: self.0.get_shared_account(account) }
+    }
+
     pub fn mark_ambiguous_prefix(&mut self, account: AccountIndex) {
         let (word, mask) = self.0.locate_ambiguity_bit(account);
         word.fetch_or(mask, Relaxed);
@@ -139,15 +241,8 @@ impl Index<AccountIndex> for Rows {
 
     #[inline]
     fn index(&self, account: AccountIndex) -> &Account {
-        // SAFETY: the row is mapped, and a write to an account needs `&mut self`.
-        unsafe { &(*self.0.locate_row(account)).account }
-    }
-}
-
-impl IndexMut<AccountIndex> for Rows {
-    #[inline]
-    fn index_mut(&mut self, account: AccountIndex) -> &mut Account {
-        // SAFETY: the row is mapped, and every reference to an account borrows `self`.
-        unsafe { &mut (*self.0.locate_row(account)).account }
+        // SAFETY: the row is mapped, and a write to an account needs `&mut self`. Both types
+        // have the same size, and any bytes are a valid `Account`.
+        unsafe { &*(&raw const (*self.0.locate_row(account)).account).cast() }
     }
 }

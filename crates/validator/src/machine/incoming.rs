@@ -3,7 +3,7 @@
 //! The thread that receives a listed gateway's requests verifies their certificates and looks up their
 //! accounts before it takes the state machine. Those of other clients wait for their admission.
 
-use quorumpay_ledger::ResolvedAccounts;
+use quorumpay_ledger::{ResolvedAccounts, SharedAccountFinder};
 use quorumpay_protocol::{
     Network, PrefixedBatch,
     message::{Envelope, Request},
@@ -12,7 +12,6 @@ use quorumpay_protocol::{
 use super::{
     admission::RequestCost,
     client::{RequestSource, Role},
-    shared_finder::SharedAccountFinder,
     work::certificates::{PendingCertificate, VerifiedRecord, verify_records},
 };
 

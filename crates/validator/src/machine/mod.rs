@@ -32,11 +32,12 @@ mod policy;
 mod scheduler;
 pub(crate) mod sentinels;
 mod settings;
-mod shared_finder;
 mod signer;
 mod stage_times;
 mod validator;
 mod work;
+
+pub use quorumpay_ledger::SharedAccountFinder;
 
 pub use self::{
     client::{ClientId, ConnectionId, RequestSource, Role, TrafficClass},
@@ -44,7 +45,6 @@ pub use self::{
     incoming::IncomingRequest,
     job::{Completion, Job},
     settings::Settings,
-    shared_finder::SharedAccountFinder,
     validator::Validator,
 };
 pub(crate) use self::{

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use quorumpay_ledger::{InstallationPlan, Ledger, ResolvedAccounts};
+use quorumpay_ledger::{InstallationPlan, Ledger, ResolvedAccounts, SharedAccountFinder};
 use quorumpay_protocol::{
     AccountState, Address, Hash, HintedBatch, Incarnation, ValidatorIndex,
     message::{ReadReply, RecipientsReply, Rejection, Request, Response, Status},
@@ -42,7 +42,6 @@ use super::{
     scheduler::{Scheduler, Step, Task},
     sentinels,
     settings::{Settings, SnapshotInterval},
-    shared_finder::SharedAccountFinder,
     signer::Signer,
     work::{archives::Archives, batches::VoteRequest, certificates::PendingCertificate},
 };
@@ -67,7 +66,6 @@ pub(crate) struct StoredComponents {
 pub struct Validator {
     context: Context,
     scheduler: Scheduler,
-    account_finder: SharedAccountFinder,
     vote_pipelines: [VotePipeline; TrafficClass::COUNT],
     certificate_pipeline: CertificatePipeline,
     recovery: Recovery,
@@ -107,7 +105,6 @@ impl Validator {
             Context { now: Duration::ZERO, unix_time: None, ledger, signer, rng, outbox };
         Self {
             recovery: Recovery::start(&mut context, archives.clone(), recorded_incarnation, marker),
-            account_finder: SharedAccountFinder::new(context.ledger.get_accounts()),
             context,
             scheduler: Scheduler::default(),
             vote_pipelines: TrafficClass::ALL
@@ -240,7 +237,7 @@ impl Validator {
 
     /// Returns the argument for [`IncomingRequest::resolve_accounts`].
     pub fn get_account_finder(&self) -> &SharedAccountFinder {
-        &self.account_finder
+        self.context.ledger.get_accounts().get_shared_finder()
     }
 
     pub fn get_status(&self) -> Status {
@@ -671,7 +668,6 @@ impl Validator {
     fn run_housekeeping(&mut self) {
         let now = self.context.now;
         self.context.outbox.admission.expire_penalties(now);
-        self.account_finder.publish_accounts(self.context.ledger.get_accounts());
         // A complete download waits for its installation, however long the disk is full.
         if self.checkpoint_receiver.estimate_snapshot_bytes(&self.context.ledger) == 0 {
             self.checkpoint_receiver.drop_useless_download(&mut self.context);

@@ -14,7 +14,10 @@ use super::{
     slot::{LockedId, TransferLocation},
     table::LockTable,
 };
-use crate::{replicated::AccountStore, table::Flag};
+use crate::{
+    replicated::AccountStore,
+    table::{Account, Flag},
+};
 
 /// Archived slots that one page of locks scans: about 1 ms of work, at two cache misses each.
 const MAX_SCANNED_SLOTS: usize = 1 << 13;
@@ -69,12 +72,8 @@ impl LockReader<'_> {
     /// [`AccountState::new_withheld`]. See [`crate::Ledger::set_recovering`].
     pub fn read_public_accounts(&self, addresses: &[Address]) -> Vec<AccountState> {
         let table = self.accounts.get_table();
-        let states = table.read_many(&table.find_many(addresses), |account| {
-            match account.annotations.has_flag(Flag::MayBeStale) {
-                true => AccountState::new_withheld(account.get_next_sequence()),
-                false => account.get_state(),
-            }
-        });
+        let read_state = |account: &Account| account.get_view().get_public_state();
+        let states = table.read_many(&table.find_many(addresses), read_state);
         states.into_iter().map(Option::unwrap_or_default).collect()
     }
 

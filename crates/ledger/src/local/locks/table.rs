@@ -155,8 +155,9 @@ impl LockTable {
             !self.is_locked(accounts, account),
             "the next slot of {account:?} is already locked"
         );
-        let (annotations, key) =
-            (accounts.get_annotations_mut(account), self.recent.insert_lock(lock));
+        let (key, mut row) = (self.recent.insert_lock(lock), accounts.get_local_mut(account));
+        row.set_slot_used(true);
+        let annotations = &mut row.annotations;
         annotations.set_flag(Flag::HasRecentLock);
         match annotations.has_flag(Flag::HasArchivedSlot) {
             true => _ = self.displaced_keys.insert(account, key),
@@ -329,7 +330,9 @@ impl LockTable {
     ) {
         self.remove_archived_slot(accounts, account);
         self.archived_accounts.insert(account);
-        let (annotations, slot) = (accounts.get_annotations_mut(account), packed.unpack());
+        let mut row = accounts.get_local_mut(account);
+        row.set_slot_used(true);
+        let (annotations, slot) = (&mut row.annotations, packed.unpack());
         if let Some(recent_key) = annotations.get_lock_key() {
             self.displaced_keys.insert(account, recent_key);
         }
@@ -361,7 +364,7 @@ impl LockTable {
     /// Every change to an archived slot starts here. A snapshot stores the slot beside its account,
     /// so a snapshot in progress gets a copy of both.
     fn remove_archived_slot(&mut self, accounts: &mut AccountStore, account: AccountIndex) {
-        let key = get_archived_key(accounts, account);
+        let (key, is_scanning) = (get_archived_key(accounts, account), accounts.is_scanning());
         let annotations = &mut accounts.get_account_mut(account).annotations;
         let Some(key) = key else { return };
         annotations.set_lock_key(None);
@@ -371,17 +374,17 @@ impl LockTable {
         let packed = self.archived.remove_slot(key);
         self.archived_lock_count -= u64::from(packed.unpack().is_locked());
         self.proof_count -= u64::from(packed.unpack().proof.is_some());
-        if accounts.is_scanning() {
+        if is_scanning {
             self.snapshot_copies.entry(account).or_insert(packed);
         }
     }
 
     #[inline]
     fn remove_recent_lock(&mut self, accounts: &mut AccountStore, account: AccountIndex) {
-        let annotations = accounts.get_annotations_mut(account);
-        if !annotations.has_flag(Flag::HasRecentLock) {
+        if !accounts.get_annotations(account).has_flag(Flag::HasRecentLock) {
             return;
         }
+        let annotations = &mut accounts.get_local_mut(account).annotations;
         annotations.clear_flag(Flag::HasRecentLock);
         let mut key = annotations.get_lock_key();
         match annotations.has_flag(Flag::HasArchivedSlot) {
