@@ -7,6 +7,7 @@
 //! `QUORUMPAY_CPU` selects another: `avx2`, or `portable` for the libraries alone.
 
 mod backend;
+mod batch_cache;
 mod hash;
 mod hash_batch;
 #[cfg(target_arch = "x86_64")]

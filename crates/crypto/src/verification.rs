@@ -3,12 +3,12 @@
 //! Batch verification draws secret randomizers, but its result is a function of its input, except
 //! with probability `2^-127`. Deterministic state machines may therefore call it.
 
-use std::fmt;
+use std::{fmt, sync::OnceLock};
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use ed25519_zebra::{Signature, VerificationKeyBytes, batch};
 
-use crate::{Backend, CoordinateHint, PreparedSignature, SignedDigest};
+use crate::{Backend, CoordinateHint, PreparedSignature, SignedDigest, batch_cache::BatchCache};
 
 /// The number of signatures that the search for invalid ones tries to clear at once. Smaller groups
 /// cost more per signature, and larger ones more often contain an invalid signature.
@@ -177,7 +177,8 @@ pub struct PreparedKeys {
     backend: Backend,
     public_keys: Vec<[u8; 32]>,
     #[cfg(target_arch = "x86_64")]
-    table: std::sync::OnceLock<quorumpay_ed25519_simd::KeyTable>,
+    table: OnceLock<quorumpay_ed25519_simd::KeyTable>,
+    cache: OnceLock<BatchCache>,
 }
 
 impl PreparedKeys {
@@ -193,12 +194,27 @@ impl PreparedKeys {
             backend,
             public_keys: public_keys.to_vec(),
             #[cfg(target_arch = "x86_64")]
-            table: std::sync::OnceLock::new(),
+            table: OnceLock::new(),
+            cache: OnceLock::new(),
         }
+    }
+
+    /// Remembers recent valid batches, whose repeats then cost one hash. It is off by default, because it
+    /// adds that hash to every verification. Turn it on where many wallets of one process verify the same
+    /// votes. See `journal/wallet-service.md`.
+    pub fn enable_cache(&self) {
+        self.cache.get_or_init(BatchCache::new);
     }
 
     /// Returns whether all signatures are valid; true for an empty batch.
     pub fn verify_batch(&self, batch: &[PreparedSignature]) -> bool {
+        match self.cache.get() {
+            Some(cache) => cache.verify_once(batch, || self.verify_uncached(batch)),
+            None => self.verify_uncached(batch),
+        }
+    }
+
+    fn verify_uncached(&self, batch: &[PreparedSignature]) -> bool {
         match self.backend.select_for_size(batch.len()) {
             Backend::Portable => batch
                 .iter()

@@ -7,6 +7,7 @@ mod key_file;
 mod log_writer;
 mod logging;
 mod process;
+mod token;
 
 pub use admin::{AdminConfig, AdminError, AdminServer, Readiness};
 pub use clock::{Clock, read_unix_time};
@@ -23,3 +24,4 @@ pub use quorumpay_input::{
     ConfigError, TomlError, escape_controls, load_config, load_toml, parse_toml, read_file,
     read_to_limit, resolve_path, truncate_middle,
 };
+pub use token::AccessToken;

@@ -120,7 +120,7 @@ impl<S: Store> Dispatcher<S> {
     /// Reads or announces every entry of the store that the step of `input` will read. A read that
     /// fails hides those that depend on it.
     pub fn prefetch_input(&self, input: &StepInput) {
-        self.machine.prefetch_recipients(input.result.is_some());
+        self.machine.prefetch_step(input.result.is_some());
         let state = &self.machine.state;
         let cancelled_keys = self.cancellations.iter().flat_map(|(keys, _)| keys);
         cancelled_keys

@@ -11,6 +11,7 @@ mod limits;
 mod machine;
 mod payment;
 mod pending_payment;
+mod prefetch;
 mod request_window;
 mod signing;
 mod store;

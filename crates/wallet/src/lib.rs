@@ -54,4 +54,8 @@ pub use routes::RouteRotation;
 pub use signer::{Signer, SignerError};
 pub use wallet::Wallet;
 #[doc(hidden)]
-pub use worker::perform_action_with_key;
+pub use {
+    query_client::query_state_through_client,
+    signer::AccountSigner,
+    worker::{perform_action, perform_action_with_key},
+};

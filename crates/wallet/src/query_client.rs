@@ -6,11 +6,13 @@ use std::{
 };
 
 use futures::{StreamExt, future::try_join, stream::FuturesUnordered};
-use quorumpay_client::{Client, Failure, Route, VALIDATOR_OPTIONS, ValidatorConnection};
+use quorumpay_client::{
+    Client, Failure, Route, SlotReport, VALIDATOR_OPTIONS, ValidatorConnection,
+};
 use quorumpay_protocol::{
-    Certificate, Network, Sequence, Slot, ValidatorIndex,
+    Certificate, Network, Sequence, Signed, Slot, ValidatorIndex,
     access::{QueryScope, SlotProof, SlotQuery},
-    message::{ReadRequest, Rejection, Request, Response, SlotStatus},
+    message::{ReadReply, ReadRequest, Rejection, Request, Response, SlotStatus},
 };
 use quorumpay_service::Clock;
 use tokio::{
@@ -63,9 +65,8 @@ pub(crate) async fn collect_replies(
     state_query: &StateQuery,
     signed_count: usize,
 ) -> ActionResult {
-    let (StateQuery { read, slot, .. }, proofs) =
-        (state_query, SlotProofs { signer, signed: Mutex::default() });
-    let proof = match proofs.sign_once(slot.sequence, None).await {
+    let proofs = SlotProofs { signer, signed: Mutex::default() };
+    let proof = match proofs.sign_once(state_query.slot.sequence, None).await {
         Ok(proof) => proof,
         Err(error) => return ActionResult::Failed(error),
     };
@@ -73,21 +74,9 @@ pub(crate) async fn collect_replies(
     let query_timeout = if is_direct { DIRECT_QUERY_TIMEOUT } else { QUERY_TIMEOUT };
     let download = SharedDownload::new(network, if is_direct { signed_count } else { 0 });
     let replies = query_validators(network, &proofs, &download, state_query, query_timeout).await;
-    let forwarded =
-        try_join(client.read_signed_accounts(slot.sender, slot.sequence, read.nonce), async {
-            let mut report = client.query_signed_slot(*slot, proof, read.nonce).await;
-            // The gateway and each validator may need a query for its own clock.
-            for _ in 0..=network.get_committee().get_size() {
-                let Err(Failure::InvalidProof(error)) = report else { break };
-                let Some(time) = error.get_verifier_time() else { break };
-                let Ok(proof) = proofs.sign_once(slot.sequence, Some(time)).await else { break };
-                report = client.query_signed_slot(*slot, proof, read.nonce).await;
-            }
-            report
-        });
     if replies.len() < network.get_committee().get_quorum()
         && !is_direct
-        && let Ok((reads, mut report)) = forwarded.await
+        && let Ok((reads, mut report)) = forward_query(client, &proofs, state_query, proof).await
     {
         report.transfers.extend(replies.into_values().filter_map(|reply| match reply.status {
             SlotStatus::Open { lock, .. } => Some(*lock?),
@@ -96,6 +85,43 @@ pub(crate) async fn collect_replies(
         return ActionResult::QueryGateway { reads, report };
     }
     ActionResult::QueryState(replies)
+}
+
+/// Performs `state_query` on the connections of `client`, and opens no other.
+pub async fn query_state_through_client(
+    signer: &AccountSigner,
+    client: &Client,
+    state_query: &StateQuery,
+) -> ActionResult {
+    let proofs = SlotProofs { signer, signed: Mutex::default() };
+    let result = match proofs.sign_once(state_query.slot.sequence, None).await {
+        Ok(proof) => forward_query(client, &proofs, state_query, proof).await,
+        Err(error) => return ActionResult::Failed(error),
+    };
+    match result {
+        Ok((reads, report)) => ActionResult::QueryGateway { reads, report },
+        Err(failure) => ActionResult::Failed(RequestError::new("no_quorum", failure)),
+    }
+}
+
+async fn forward_query(
+    client: &Client,
+    proofs: &SlotProofs<'_>,
+    StateQuery { read, slot, .. }: &StateQuery,
+    proof: SlotProof,
+) -> Result<(Vec<Signed<ReadReply>>, SlotReport), Failure> {
+    try_join(client.read_signed_accounts(slot.sender, slot.sequence, read.nonce), async {
+        let mut report = client.query_signed_slot(*slot, proof, read.nonce).await;
+        // The gateway and each validator may need a query for its own clock.
+        for _ in 0..=client.get_network().get_committee().get_size() {
+            let Err(Failure::InvalidProof(error)) = report else { break };
+            let Some(time) = error.get_verifier_time() else { break };
+            let Ok(proof) = proofs.sign_once(slot.sequence, Some(time)).await else { break };
+            report = client.query_signed_slot(*slot, proof, read.nonce).await;
+        }
+        report
+    })
+    .await
 }
 
 /// Returns the verified certificate of the account's last transfer, if it has `sequence` and a validator

@@ -30,7 +30,7 @@ impl Signer for SigningKey {
 
 /// A [`Signer`] with its account and its timeout.
 #[derive(Clone)]
-pub(crate) struct AccountSigner {
+pub struct AccountSigner {
     pub network_id: NetworkId,
     pub address: Address,
     pub signer: Arc<dyn Signer>,

@@ -57,7 +57,8 @@ pub async fn perform_action_with_key(
     perform_action(network, &signer, client, action, signed_count).await
 }
 
-pub(crate) async fn perform_action(
+/// Like [`perform_action_with_key`], with any `signer`.
+pub async fn perform_action(
     network: Arc<Network>,
     signer: &AccountSigner,
     client: Client,

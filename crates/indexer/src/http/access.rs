@@ -1,25 +1,18 @@
 //! Who may read what: the checks of the credential in the `Authorization` header.
 
-use std::{path::Path, time::UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, bail, ensure};
 use axum::http::{HeaderMap, header::AUTHORIZATION};
-use quorumpay_crypto::sha256;
 use quorumpay_http::{Problem, ProblemCode};
 use quorumpay_indexer_client::Credential;
 use quorumpay_protocol::{
-    Address, Hash, NetworkId, Slot,
+    Address, NetworkId, Slot,
     access::{QueryScope, SlotProof},
 };
-use quorumpay_service::read_file;
-use subtle::ConstantTimeEq;
+use quorumpay_service::AccessToken;
 
 use crate::Config;
-
-/// 128 bits in hexadecimal.
-const MIN_TOKEN_LENGTH: usize = 32;
-/// Far above any token, and well within the limit of a request's headers.
-const MAX_TOKEN_FILE_BYTES: usize = 4096;
 
 /// What a request reads.
 #[derive(Clone, Copy)]
@@ -32,17 +25,16 @@ pub(crate) enum Resource {
 pub(crate) struct AccessPolicy {
     network_id: NetworkId,
     is_public: bool,
-    /// Comparing hashes hides the token's length too.
-    token_hash: Option<Hash>,
+    token: Option<AccessToken>,
 }
 
 impl AccessPolicy {
     pub fn load(config: &Config, network_id: NetworkId) -> anyhow::Result<Self> {
-        let token_hash = config.token_file.as_deref().map(|path| {
-            read_token_hash(path)
+        let token = config.token_file.as_deref().map(|path| {
+            AccessToken::load(path)
                 .with_context(|| format!("cannot use {} (`token_file`)", path.display()))
         });
-        Ok(Self { network_id, is_public: config.public, token_hash: token_hash.transpose()? })
+        Ok(Self { network_id, is_public: config.public, token: token.transpose()? })
     }
 
     /// Succeeds if `headers` open `resource`. The result does not depend on the store's contents.
@@ -67,8 +59,7 @@ impl AccessPolicy {
         let (network_id, now) = (&self.network_id, UNIX_EPOCH.elapsed()?);
         match (header.to_str()?.parse()?, resource) {
             (Credential::Token(token), _) => {
-                let actual = sha256(&[token.as_bytes()]);
-                let is_valid = self.token_hash.is_some_and(|hash| hash.ct_eq(&actual).into());
+                let is_valid = self.token.as_ref().is_some_and(|own| own.matches_text(&token));
                 ensure!(is_valid, "the token is not this indexer's");
             }
             (Credential::Query(query), Resource::Account(account)) => {
@@ -89,14 +80,4 @@ impl AccessPolicy {
         }
         Ok(())
     }
-}
-
-fn read_token_hash(path: &Path) -> anyhow::Result<Hash> {
-    let bytes = read_file(path, MAX_TOKEN_FILE_BYTES)?;
-    let token = bytes.trim_ascii();
-    ensure!(
-        token.len() >= MIN_TOKEN_LENGTH && token.iter().all(u8::is_ascii_graphic),
-        "expected one word of at least {MIN_TOKEN_LENGTH} ASCII characters, as from `openssl rand -hex 32`"
-    );
-    Ok(sha256(&[token]))
 }
