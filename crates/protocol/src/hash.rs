@@ -43,6 +43,11 @@ pub enum Domain {
     LockVote = 32,
     EntryPage = 33,
     PartialReadRequest = 34,
+    Preflight = 35,
+    PreflightNode = 36,
+    PreflightBatch = 37,
+    PreflightAnswer = 38,
+    PreflightAccess = 39,
 }
 
 impl Domain {

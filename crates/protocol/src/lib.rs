@@ -30,6 +30,7 @@ mod opening_fee;
 mod operation;
 mod position;
 mod prefixed_batch;
+pub mod preflight;
 pub mod proposal;
 mod ranking;
 mod record;

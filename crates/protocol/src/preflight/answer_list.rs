@@ -1,0 +1,128 @@
+//! The answers of a quorum to one batch, which all proofs of that batch can share.
+
+use std::{
+    io,
+    ops::Deref,
+    sync::{Arc, OnceLock},
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::PreflightAnswer;
+use crate::{
+    Committee, CommitteeId, Hash, IncarnationVector, IndexSet, OpeningFee, Signature, Signed,
+    ValidatorIndex,
+    codec::{build_decode_error, read_validator_list},
+    vote::prepare_quorum,
+};
+
+/// At most one answer for each validator. Its clones share one verification of the signatures.
+#[derive(Clone, Debug, Default)]
+pub struct AnswerList(Arc<SharedAnswers>);
+
+#[derive(Debug, Default)]
+struct SharedAnswers {
+    answers: Vec<Signed<PreflightAnswer>>,
+    /// The committee and the batch id for which they have been verified.
+    verified_context: OnceLock<(CommitteeId, Hash)>,
+}
+
+impl AnswerList {
+    /// Returns whether `other` is a clone of this list.
+    pub fn is_shared_with(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
+    /// Returns whether these are valid answers of a quorum, ascending by signer and with compatible views.
+    pub(super) fn verify(&self, committee: &Committee, batch_id: &Hash) -> bool {
+        let context = (*committee.get_id(), *batch_id);
+        if self.0.verified_context.get() == Some(&context) {
+            return true;
+        }
+        let is_valid = prepare_quorum(committee, batch_id, self, |answer| &answer.view)
+            .is_ok_and(|signatures| committee.get_prepared_keys().verify_batch(&signatures));
+        if is_valid {
+            self.0.verified_context.get_or_init(|| context);
+        }
+        is_valid
+    }
+}
+
+impl Deref for AnswerList {
+    type Target = [Signed<PreflightAnswer>];
+
+    fn deref(&self) -> &Self::Target {
+        &self.0.answers
+    }
+}
+
+impl FromIterator<Signed<PreflightAnswer>> for AnswerList {
+    fn from_iter<I: IntoIterator<Item = Signed<PreflightAnswer>>>(answers: I) -> Self {
+        let answers = answers.into_iter().collect();
+        Self(Arc::new(SharedAnswers { answers, verified_context: OnceLock::new() }))
+    }
+}
+
+impl PartialEq for AnswerList {
+    fn eq(&self, other: &Self) -> bool {
+        **self == **other
+    }
+}
+
+impl Eq for AnswerList {}
+
+/// The encoded form, which has each distinct value once, in the order of first appearance.
+#[derive(Default, PartialEq, BorshSerialize, BorshDeserialize)]
+struct AnswerTables {
+    #[borsh(deserialize_with = "read_validator_list")]
+    refused_sets: Vec<IndexSet>,
+    #[borsh(deserialize_with = "read_validator_list")]
+    terms: Vec<(IncarnationVector, OpeningFee)>,
+    /// The signer, the index into each table, and the signature.
+    #[borsh(deserialize_with = "read_validator_list")]
+    rows: Vec<(ValidatorIndex, u8, u8, Signature)>,
+}
+
+impl AnswerTables {
+    fn new(answers: &[Signed<PreflightAnswer>]) -> Self {
+        let mut tables = Self::default();
+        for Signed { signer, body, signature } in answers {
+            let set_index = find_or_insert(&mut tables.refused_sets, body.refused.clone());
+            let terms = (body.view.clone(), body.opening_fee);
+            let terms_index = find_or_insert(&mut tables.terms, terms);
+            tables.rows.push((*signer, set_index, terms_index, *signature));
+        }
+        tables
+    }
+
+    /// Returns `None` if an index is outside its table.
+    fn expand_rows(&self) -> Option<AnswerList> {
+        let expand_row = |&(signer, set_index, terms_index, signature): &(_, u8, u8, _)| {
+            let refused = self.refused_sets.get(usize::from(set_index))?.clone();
+            let (view, opening_fee) = self.terms.get(usize::from(terms_index))?.clone();
+            Some(Signed { signer, body: PreflightAnswer { refused, view, opening_fee }, signature })
+        };
+        self.rows.iter().map(expand_row).collect()
+    }
+}
+
+fn find_or_insert<T: PartialEq>(table: &mut Vec<T>, value: T) -> u8 {
+    let index = table.iter().position(|each| *each == value).unwrap_or(table.len());
+    table.extend((index == table.len()).then_some(value));
+    index as u8
+}
+
+impl BorshSerialize for AnswerList {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        AnswerTables::new(self).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for AnswerList {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let tables = AnswerTables::deserialize_reader(reader)?;
+        tables.expand_rows().filter(|answers| AnswerTables::new(answers) == tables).ok_or_else(
+            || build_decode_error("the tables of an answer list are not those of its rows"),
+        )
+    }
+}

@@ -1,0 +1,196 @@
+//! A batch of preflights, and one validator's answer to it.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use quorumpay_crypto::HashBatch;
+
+use super::{Preflight, PreflightLeaf};
+use crate::{
+    AccountState, Address, Announcement, Domain, Hash, IncarnationVector, IndexSet, OpeningFee,
+    Signed, Statement,
+    codec::{self, build_decode_error, read_list, read_validator_list},
+    limits::MAX_LIST_LENGTH,
+    merkle::MerkleTree,
+};
+
+/// Preflights with 1 to [`MAX_LIST_LENGTH`] predicates, which are numbered in order.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+pub struct PreflightBatch(pub Vec<Preflight>);
+
+impl BorshDeserialize for PreflightBatch {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let batch = Self(read_list(reader)?);
+        match batch.count_predicates() {
+            1..=MAX_LIST_LENGTH => Ok(batch),
+            count => Err(build_decode_error(format!(
+                "expected 1 to {MAX_LIST_LENGTH} predicates in a batch, found {count}"
+            ))),
+        }
+    }
+}
+
+impl PreflightBatch {
+    pub fn count_predicates(&self) -> usize {
+        self.0.iter().map(Preflight::count_predicates).sum()
+    }
+
+    /// Returns the address of each predicate.
+    pub fn list_addresses(&self) -> Vec<Address> {
+        let mut addresses = Vec::with_capacity(self.count_predicates());
+        addresses.extend(self.0.iter().flat_map(Preflight::iter_addresses));
+        addresses
+    }
+
+    /// Iterates over the preflights, each with the index of its first predicate.
+    pub fn iter_indexed(&self) -> impl Iterator<Item = (usize, &Preflight)> {
+        self.0.iter().scan(0, |end, preflight| {
+            let first_index = *end;
+            *end += preflight.count_predicates();
+            Some((first_index, preflight))
+        })
+    }
+
+    pub fn build_tree(&self) -> PreflightTree {
+        let leaves = hash_leaves(self.0.len(), self.iter_indexed());
+        PreflightTree(MerkleTree::build(Domain::PreflightNode, leaves.into_iter()))
+    }
+
+    /// Returns the refused indexes and their hints. `accounts` has an item for each of [`Self::list_addresses`].
+    pub fn evaluate_predicates(
+        &self,
+        accounts: &[AccountHint],
+    ) -> (IndexSet, Vec<(u16, AccountHint)>) {
+        let (mut refused, mut hints) = (IndexSet::default(), Vec::new());
+        for (first_index, preflight) in self.iter_indexed() {
+            let account = &accounts[first_index];
+            if preflight.get_predicate().is_some_and(|predicate| !predicate.is_met_by(account)) {
+                refused.push(first_index);
+                hints.push((first_index as u16, *account));
+            }
+            let end = first_index + preflight.count_predicates();
+            (end - preflight.recipients.len()..end)
+                .filter(|index| accounts[*index].state == AccountState::default())
+                .for_each(|index| refused.push(index));
+        }
+        (refused, hints)
+    }
+}
+
+/// A leaf covers the index of its first predicate, so a proof needs no other preflight to locate its refusals.
+fn hash_leaves<'a>(
+    leaf_count: usize,
+    preflights: impl IntoIterator<Item = (usize, &'a Preflight)>,
+) -> Vec<Hash> {
+    let (mut hashes, mut message) = (HashBatch::with_capacity(leaf_count), Vec::new());
+    for (first_index, preflight) in preflights {
+        message.clear();
+        let leaf = (Domain::Preflight as u8, first_index as u16, preflight);
+        codec::encode_into(&leaf, &mut message);
+        hashes.push(&[&message]);
+    }
+    hashes.finish()
+}
+
+/// The Merkle tree of a batch.
+pub struct PreflightTree(MerkleTree);
+
+impl PreflightTree {
+    /// Returns `None` if the path of `leaf` does not fit its position.
+    pub(super) fn from_leaf(leaf: &PreflightLeaf, preflight: &Preflight) -> Option<Self> {
+        let hash = hash_leaves(1, [(leaf.first_index.into(), preflight)])[0];
+        let (leaf_count, leaves) = (leaf.leaf_count.into(), vec![(leaf.index.into(), hash)]);
+        MerkleTree::build_partial(Domain::PreflightNode, leaf_count, leaves, &leaf.path)
+            .ok()
+            .map(Self)
+    }
+
+    /// Returns the context of the answers' signatures.
+    pub fn get_batch_id(&self) -> Hash {
+        let leaf_count = self.0.get_leaf_count() as u16;
+        Domain::PreflightBatch.hash(&[&leaf_count.to_le_bytes(), &self.0.get_root()])
+    }
+
+    /// Locates `preflight`, which is the leaf at `index` and has its first predicate at `first_index`.
+    pub fn build_leaf(
+        &self,
+        index: usize,
+        first_index: usize,
+        preflight: &Preflight,
+    ) -> PreflightLeaf {
+        PreflightLeaf {
+            predicate: preflight.get_predicate(),
+            first_index: first_index as u16,
+            leaf_count: self.0.get_leaf_count() as u16,
+            index: index as u16,
+            path: self.0.get_cover([index].into_iter()),
+        }
+    }
+}
+
+/// One account at one validator, as far as a predicate depends on it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AccountHint {
+    /// As in a partial read.
+    pub state: AccountState,
+    /// Whether the next slot may have a lock or an equivocation proof. It is always true for a client that
+    /// may not read locks.
+    pub is_locked: bool,
+}
+
+/// A validator's durable state meets each predicate of a batch outside `refused`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PreflightAnswer {
+    pub refused: IndexSet,
+    pub view: IncarnationVector,
+    /// What the validator charges for a recipient without an account.
+    pub opening_fee: OpeningFee,
+}
+
+impl Statement for PreflightAnswer {
+    const DOMAIN: Domain = Domain::PreflightAnswer;
+    /// [`PreflightTree::get_batch_id`].
+    type Context = Hash;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PreflightReply {
+    pub answer: Signed<PreflightAnswer>,
+    /// The unsigned state of the account of each refused [`super::Predicate`], ascending by its index.
+    #[borsh(deserialize_with = "read_list")]
+    pub hints: Vec<(u16, AccountHint)>,
+    /// The signature that proves each entry of the answer's view.
+    #[borsh(deserialize_with = "read_validator_list")]
+    pub announcements: Vec<Announcement>,
+}
+
+impl PreflightReply {
+    pub fn find_hint(&self, index: usize) -> Option<&AccountHint> {
+        let position = self.hints.binary_search_by_key(&index, |(each, _)| usize::from(*each));
+        Some(&self.hints[position.ok()?].1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::limits::MAX_SIGNED_READ_ADDRESSES;
+
+    #[test]
+    fn decoder_bounds_the_predicates_of_each_preflight_and_of_the_batch() {
+        let limit = MAX_SIGNED_READ_ADDRESSES;
+        for (recipient_counts, is_valid) in [
+            (vec![], false),
+            (vec![1, 0], false),
+            (vec![limit + 1], false),
+            (vec![limit; 4], true),
+            (vec![limit, limit, limit, limit, 1], false),
+        ] {
+            let build_preflight =
+                |count: &usize| Preflight::for_recipients([0; 16], vec![Address([1; 32]); *count]);
+            let batch = PreflightBatch(recipient_counts.iter().map(build_preflight).collect());
+            let decoded = codec::decode(&codec::encode(&batch)).ok();
+            assert_eq!(decoded, is_valid.then_some(batch), "{recipient_counts:?}");
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! The proof of one preflight, and what it establishes.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{AnswerList, Predicate, Preflight, PreflightAnswer, PreflightTree};
+use crate::{Address, Committee, Hash, OpeningFee, Signed, codec::read_list};
+
+/// The position of a preflight in its batch.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PreflightLeaf {
+    /// The account's predicate as the validators received it: the client's, or the gateway's correction.
+    pub predicate: Option<Predicate>,
+    /// The index of the preflight's first predicate among those of the batch.
+    pub first_index: u16,
+    pub leaf_count: u16,
+    pub index: u16,
+    #[borsh(deserialize_with = "read_list")]
+    pub path: Vec<Hash>,
+}
+
+/// A quorum's signed decision on each predicate of a preflight. It may refuse some.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PreflightProof {
+    pub leaf: PreflightLeaf,
+    pub answers: AnswerList,
+}
+
+/// What a [`PreflightProof`] establishes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct VerifiedPreflight {
+    /// The account's predicate or its correction, if [`Predicate::get_threshold`] validators accept it. `None`
+    /// proves nothing, because a gateway chooses the answers.
+    pub predicate: Option<Predicate>,
+    /// For each recipient, whether f + 1 validators, and so an honest one, have its account.
+    pub existence: Vec<(Address, bool)>,
+    /// What an honest validator charges. It is `None` only if every recipient has an account.
+    pub opening_fee: Option<OpeningFee>,
+}
+
+impl PreflightProof {
+    /// Returns `None` unless a quorum has answered `request`, so that a gateway cannot cause a fee by withholding
+    /// some answers. The signatures of a shared [`AnswerList`] are verified once.
+    pub fn verify(&self, committee: &Committee, request: &Preflight) -> Option<VerifiedPreflight> {
+        let account = match (request.account, self.leaf.predicate) {
+            (None, None) => None,
+            (Some((address, guess)), Some(predicate)) if guess.permits_correction(&predicate) => {
+                Some((address, predicate))
+            }
+            _ => return None,
+        };
+        let preflight = Preflight { account, ..request.clone() };
+        let batch_id = PreflightTree::from_leaf(&self.leaf, &preflight)?.get_batch_id();
+        self.answers.verify(committee, &batch_id).then(|| self.tally_answers(committee, request))?
+    }
+
+    /// The last step of [`Self::verify`], for a caller that has verified the proof or built it from valid answers.
+    pub fn tally_answers(
+        &self,
+        committee: &Committee,
+        request: &Preflight,
+    ) -> Option<VerifiedPreflight> {
+        let count_acceptances =
+            |index| self.answers.iter().filter(|each| !each.body.refused.contains(index)).count();
+        let first_index = usize::from(self.leaf.first_index);
+        let predicate = (self.leaf.predicate)
+            .filter(|each| count_acceptances(first_index) >= each.get_threshold(committee));
+        let flags = (first_index + usize::from(request.account.is_some())..)
+            .map(|index| count_acceptances(index) > committee.get_max_faulty());
+        let existence = Vec::from_iter(request.recipients.iter().copied().zip(flags));
+        let opening_fee = find_signed_fee(committee, &self.answers);
+        (opening_fee.is_some() || existence.iter().all(|(_, exists)| *exists))
+            .then_some(VerifiedPreflight { predicate, existence, opening_fee })
+    }
+}
+
+/// Returns the fee that f + 1 of the verified `answers` state, and so an honest validator charges. Of two
+/// such fees it returns the higher, which also satisfies the validators that charge the lower.
+fn find_signed_fee(
+    committee: &Committee,
+    answers: &[Signed<PreflightAnswer>],
+) -> Option<OpeningFee> {
+    let fees = answers.iter().map(|answer| &answer.body.opening_fee);
+    let mut highest = None;
+    for fee in fees.clone() {
+        if Some(fee) > highest
+            && fees.clone().filter(|other| *other == fee).count() > committee.get_max_faulty()
+        {
+            highest = Some(fee);
+        }
+    }
+    highest.copied()
+}
