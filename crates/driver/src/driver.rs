@@ -25,12 +25,18 @@ use crate::{
     transfers::Transfers,
 };
 
+/// Some state changes with time and arms no timer, such as the loss of a request. Polls at least this far
+/// apart evaluate it.
+const MAX_SKIPPED_DURATION: Duration = Duration::from_millis(5);
+
 /// `T` is the caller's tag for an operation. Methods panic if a validator index is outside the
 /// committee. Request ids stay below 2^63, so a caller can use the others on the same connections.
 pub struct Driver<T> {
     timeout: Duration,
     monitors_activity: bool,
     cancels_deferred_requests: bool,
+    /// Before this time a poll could find nothing to do. An input that may cause work sets it to zero.
+    evaluation_time: Duration,
     context: Context<T>,
     transfers: Transfers<T>,
     reads: Reads<T>,
@@ -46,6 +52,7 @@ impl<T: Clone> Driver<T> {
             timeout: config.timeout,
             monitors_activity: config.monitors_activity,
             cancels_deferred_requests: config.cancels_deferred_requests,
+            evaluation_time: Duration::ZERO,
             transfers: Transfers::new(&network, &config),
             reads: Reads::new(&config),
             queries: Queries::new(&config),
@@ -71,7 +78,7 @@ impl<T: Clone> Driver<T> {
         class: TransferClass,
     ) {
         let context = &mut self.context;
-        context.timer.now = now;
+        (context.timer.now, self.evaluation_time) = (now, Duration::ZERO);
         match operation.0 {
             Verified::Submit { id, transfer, coordinate_hint, notify_spendable } => {
                 let submitter = Submitter { tag, notify_spendable, deadline: now + self.timeout };
@@ -162,7 +169,8 @@ impl<T: Clone> Driver<T> {
         {
             context.cancel_deferred_requests(validator);
         }
-        context.peers.record_response(now, validator, id, kind);
+        let has_changed_windows = context.peers.record_response(now, validator, id, kind);
+        let is_vote = component == Component::Voting && matches!(body, Response::Vote(_));
         match component {
             Component::Voting => transfers.voting.handle_response(context, validator, id, body),
             Component::Delivery => {
@@ -176,20 +184,29 @@ impl<T: Clone> Driver<T> {
                 transfers.voting.double_votes.handle_response(validator, id, &body)
             }
         }
+        // These are nearly all responses. The scan of the deliveries has a timer of its own.
+        let needs_no_evaluation = (is_vote && transfers.voting.is_collecting_votes(context, id))
+            || (component == Component::Delivery && kind == ResponseKind::Useful);
+        if has_changed_windows || !needs_no_evaluation {
+            self.evaluation_time = Duration::ZERO;
+        }
     }
 
     /// Records that part of a response from `validator` has arrived. It has an effect only with a
     /// [`DriverConfig::output_upload_time`].
     pub fn handle_frame_progress(&mut self, now: Duration, validator: ValidatorIndex) {
+        self.evaluation_time = Duration::ZERO;
         self.transfers.handle_frame_progress(now, validator);
     }
 
     pub fn handle_connected(&mut self, now: Duration, validator: ValidatorIndex) {
+        self.evaluation_time = Duration::ZERO;
         self.context.peers.handle_connected(now, validator);
     }
 
     /// Requests that `validator` has not answered count as lost.
     pub fn handle_disconnected(&mut self, now: Duration, validator: ValidatorIndex) {
+        self.evaluation_time = Duration::ZERO;
         self.context.peers.handle_disconnected(now, validator);
         self.transfers.voting.handle_disconnected(&mut self.context, validator);
         self.transfers.deliveries.handle_disconnected(validator);
@@ -198,7 +215,17 @@ impl<T: Clone> Driver<T> {
         self.queries.handle_disconnected(validator);
     }
 
+    /// Costs nearly nothing after a vote that completes no quorum, or an acknowledgment.
     pub fn poll(&mut self, now: Duration) -> DriverOutput<T> {
+        if now >= self.evaluation_time {
+            self.poll_components(now);
+            let timeout = self.get_next_timeout().unwrap_or(Duration::MAX);
+            self.evaluation_time = timeout.min(now + MAX_SKIPPED_DURATION);
+        }
+        std::mem::take(&mut self.context.output)
+    }
+
+    fn poll_components(&mut self, now: Duration) {
         let context = &mut self.context;
         context.timer = Timer::new(now);
         context.peers.poll_windows(&mut context.timer);
@@ -208,7 +235,6 @@ impl<T: Clone> Driver<T> {
         self.transfers.poll(context);
         self.reads.poll(context);
         self.queries.poll(context);
-        std::mem::take(&mut context.output)
     }
 
     /// Returns when to poll next if no input follows the last poll. `None` means that the driver is idle.
@@ -240,7 +266,14 @@ impl<T: Clone> Driver<T> {
 
     /// Schedules the waiting transfers as a full batch, which does not wait for a long batching delay.
     pub fn mark_batch_full(&mut self) {
+        self.evaluation_time = Duration::ZERO;
         self.transfers.voting.mark_batch_full();
+    }
+
+    /// While `is_held` is true, no new batch of transfers leaves.
+    pub fn set_batch_held(&mut self, is_held: bool) {
+        self.evaluation_time = Duration::ZERO;
+        self.transfers.voting.is_batch_held = is_held;
     }
 
     pub fn get_connected_validators(&self) -> ValidatorSet {

@@ -81,6 +81,10 @@ impl Round {
         self.outstanding
     }
 
+    pub fn get_expected(&self) -> ValidatorSet {
+        self.expected
+    }
+
     /// Returns when the latest selection of validators is overdue.
     pub fn get_hedge_time(&self) -> Duration {
         self.hedge_time

@@ -6,10 +6,11 @@ use quorumpay_client::{ValidatorLinks, driver::TransferClass, stream::TaggedOper
 use quorumpay_protocol::Network;
 use quorumpay_service::{Readiness, read_unix_time};
 use quorumpay_transport::FramePermit;
+use rayon::ThreadPool;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
-    machine::{GatewayMachine, PAYMENT_BYTES},
+    machine::{GatewayMachine, PAYMENT_BYTES, VerificationResult},
     session::{ReplyAddress, Session, send_completions},
     telemetry::Telemetry,
 };
@@ -31,6 +32,7 @@ pub struct Engine {
     pub machine: GatewayMachine<ReplyAddress>,
     pub links: ValidatorLinks,
     pub submissions: mpsc::Receiver<Submission>,
+    pub verifier_threads: ThreadPool,
     pub telemetry: Telemetry,
     pub readiness: Readiness,
 }
@@ -40,11 +42,14 @@ impl Engine {
         let mut status_interval = tokio::time::interval(STATUS_INTERVAL);
         status_interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         let (mut submissions, mut drain_sender) = (Vec::new(), None);
+        // Bounded by one job for each class.
+        let (result_sender, mut results) = mpsc::unbounded_channel();
         loop {
             let timeout = self.machine.get_next_timeout();
             tokio::select! {
                 1.. = self.submissions.recv_many(&mut submissions, MAX_SUBMISSIONS_PER_POLL) => {}
                 () = self.links.wait_for_input(self.machine.get_driver_mut(), timeout) => {}
+                Some(result) = results.recv() => self.machine.handle_verification(self.links.get_time(), result),
                 _ = status_interval.tick() => self.update_status(),
             }
             let now = self.links.handle_queued_events(self.machine.get_driver_mut());
@@ -66,18 +71,36 @@ impl Engine {
                     }
                 }
             }
-            self.poll_machine(now);
+            self.start_jobs(now, &result_sender);
+            self.poll_machine();
             drain_sender.take_if(|_| self.machine.get_open_count() == 0);
         }
     }
 
-    fn poll_machine(&mut self, now: Duration) {
+    /// The engine never waits for another thread, which may have no core.
+    fn start_jobs(
+        &mut self,
+        now: Duration,
+        result_sender: &mpsc::UnboundedSender<VerificationResult<ReplyAddress>>,
+    ) {
         self.machine.set_unix_time(read_unix_time());
+        for job in self.machine.admit_operations(now) {
+            if job.is_short() {
+                let result = job.run();
+                self.machine.handle_verification(self.links.get_time(), result);
+            } else {
+                let result_sender = result_sender.clone();
+                self.verifier_threads.spawn(move || _ = result_sender.send(job.run_in_parallel()));
+            }
+        }
+    }
+
+    fn poll_machine(&mut self) {
+        let now = self.links.get_time();
         let mut output = self.machine.poll(now);
         self.links.send_frames(output.frames.drain(..));
-        if let Some(admission_delay) = self.machine.take_admission_delay() {
-            self.telemetry
-                .record_admission(admission_delay, self.links.get_time().saturating_sub(now));
+        if let Some(delays) = self.machine.take_payment_delays() {
+            self.telemetry.record_payment_delays(delays);
         }
         self.telemetry.record_output(now, &output);
         send_completions(output.completions, &self.telemetry);

@@ -3,8 +3,8 @@
 //!
 //! ```text
 //! connection tasks --operations--> engine task (machine) <--> validators
-//!        ^                              |
-//!        +---------- replies -----------+
+//!        ^                              |       ^
+//!        +---------- replies -----------+       +--long jobs--> verifier threads
 //! ```
 //!
 //! Each arrow carries many operations per message.
@@ -20,6 +20,8 @@ mod telemetry;
 
 pub use config::Config;
 pub use handle::GatewayHandle;
-pub use machine::{ClientId, GatewayMachine, OpenOperation};
+pub use machine::{
+    ClientId, GatewayMachine, OpenOperation, PaymentDelays, VerificationJob, VerificationResult,
+};
 pub use quorumpay_client::driver::SpareVotes;
 pub use server::{Gateway, run};

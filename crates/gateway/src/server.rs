@@ -117,11 +117,11 @@ impl Gateway {
                 network.clone(),
                 config.to_driver_config(network.get_file().gateways.len()),
                 config.get_max_in_flight(),
-                Some(verifier_threads),
                 rand::random(),
             ),
             links: ValidatorLinks::start(&network, Some(key)),
             submissions,
+            verifier_threads,
             telemetry: Telemetry::new(network.get_committee()),
             readiness,
         };

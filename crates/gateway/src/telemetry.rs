@@ -6,7 +6,7 @@ use metrics::{Counter, Gauge, Histogram, counter, gauge, histogram};
 use quorumpay_client::{Completion, Failure, Outcome, Reply, driver::DriverOutput};
 use quorumpay_protocol::{Committee, ValidatorIndex};
 
-use crate::machine::OpenOperation;
+use crate::machine::{OpenOperation, PaymentDelays};
 
 /// One latency sample for this many replies: a sample costs as much as the rest of a reply.
 const LATENCY_SAMPLE_INTERVAL: usize = 16;
@@ -88,9 +88,9 @@ impl Telemetry {
         }
     }
 
-    pub fn record_admission(&self, admission_delay: Duration, verification_duration: Duration) {
-        self.admission.record(admission_delay);
-        self.verification.record(verification_duration);
+    pub fn record_payment_delays(&self, delays: PaymentDelays) {
+        self.admission.record(delays.admission);
+        self.verification.record(delays.verification);
     }
 
     pub fn record_output<T>(&mut self, now: Duration, output: &DriverOutput<OpenOperation<T>>) {

@@ -186,19 +186,22 @@ impl Peers {
         }
     }
 
+    /// Returns whether the response has opened or closed a window.
     pub fn record_response(
         &mut self,
         now: Duration,
         validator: ValidatorIndex,
         request_id: u64,
         kind: ResponseKind,
-    ) {
+    ) -> bool {
+        let available = self.available;
         let Peer { windows, status, cancellation_id, .. } = self.get_peer_mut(validator);
         cancellation_id.take_if(|id| *id == request_id);
         let (mut windows, round_trip) = (windows.iter_mut(), status.get_round_trip());
         if windows.any(|window| window.record_response(now, request_id, kind, round_trip)) {
             self.update_availability(now, validator);
         }
+        self.available != available
     }
 
     /// Reopens the windows whose pause has ended or whose requests are lost.

@@ -161,6 +161,15 @@ impl OpenBatch {
             && (context.peers.get_connected() - self.tally.get_voters()).is_empty()
     }
 
+    /// Returns whether the expected votes would complete the first quorum, or are only spares.
+    pub fn is_collecting_votes(&self, quorum: usize) -> bool {
+        let (vote_count, expected_count) =
+            (self.tally.iter_votes().len(), self.round.get_expected().len());
+        let lacks_only_expected = vote_count < quorum && vote_count + expected_count >= quorum;
+        let awaits_spares = self.leaves.get_open_count() == 0 && expected_count > 0;
+        (lacks_only_expected || awaits_spares) && !self.needs_upload_estimate && !self.is_settled
+    }
+
     pub fn is_open(&self) -> bool {
         !self.is_settled || self.leaves.get_open_count() > 0
     }

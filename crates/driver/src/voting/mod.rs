@@ -56,6 +56,7 @@ pub struct Voting {
     sends_coordinate_hints: bool,
     output_upload_time: Duration,
     batcher: Batcher<Candidate>,
+    pub is_batch_held: bool,
     announcements: Announcements,
     /// Both by request id, and so oldest first. A batch with a few open transfers is in both.
     batches: BTreeMap<u64, Box<OpenBatch>>,
@@ -70,6 +71,7 @@ impl Voting {
             sends_coordinate_hints: config.coordinate_hints,
             output_upload_time: config.output_upload_time,
             batcher: Batcher::new(RequestClass::Vote, config.batch_delay),
+            is_batch_held: false,
             announcements: Announcements::default(),
             batches: BTreeMap::new(),
             settled: BTreeMap::new(),
@@ -93,6 +95,12 @@ impl Voting {
     /// Returns whether a vote in response to `request_id` can still help.
     pub fn is_awaiting(&self, request_id: u64) -> bool {
         self.batches.get(&request_id).is_some_and(|batch| batch.leaves.get_open_count() > 0)
+    }
+
+    /// Returns whether the batch of `request_id` has nothing to do before a further vote or a timeout.
+    pub fn is_collecting_votes<T>(&self, context: &Context<T>, request_id: u64) -> bool {
+        let batch = self.batches.get(&request_id);
+        batch.is_some_and(|batch| batch.is_collecting_votes(context.get_quorum()))
     }
 
     /// Queues `candidate` for the next batch.
@@ -194,7 +202,7 @@ impl Voting {
             batch.poll_retry(context, &mut self.results, &mut disputes);
         }
         // A new batch would only leave locks (journal/no-transfer-without-a-quorum.md).
-        if !context.is_quorum_connected() {
+        if !context.is_quorum_connected() || self.is_batch_held {
             return disputes;
         }
         let queued_batches = self

@@ -6,8 +6,9 @@
 //!                  +-> shed, when the queue is full or the operation has waited too long
 //! ```
 //!
-//! Its host passes in operations, passes validators' responses to [`GatewayMachine::get_driver_mut`], and
-//! calls [`GatewayMachine::poll`] after either and at [`GatewayMachine::get_next_timeout`].
+//! Its host passes in operations and verification results, and passes validators' responses to
+//! [`GatewayMachine::get_driver_mut`]. After any of them, and at [`GatewayMachine::get_next_timeout`], it starts
+//! the jobs of [`GatewayMachine::admit_operations`] and calls [`GatewayMachine::poll`].
 
 mod admission;
 mod clients;
@@ -30,8 +31,7 @@ use quorumpay_client::{
 };
 use quorumpay_protocol::{Network, codec::get_encoded_length};
 use quorumpay_sansio::Timer;
-use rayon::ThreadPool;
-use verification::verify_in_parallel;
+pub use verification::{VerificationJob, VerificationResult};
 
 /// An operation that has waited this long is shed. A pause of a needed validator rarely lasts longer, and
 /// the client can still finish at another gateway within a second.
@@ -57,6 +57,14 @@ pub struct OpenOperation<T> {
     notify_spendable: bool,
 }
 
+/// The stages of the payments of one admission.
+#[derive(Clone, Copy, Debug)]
+pub struct PaymentDelays {
+    /// How long the oldest had waited.
+    pub admission: Duration,
+    pub verification: Duration,
+}
+
 pub struct GatewayMachine<T> {
     network: Arc<Network>,
     driver: Driver<OpenOperation<T>>,
@@ -66,13 +74,15 @@ pub struct GatewayMachine<T> {
     clients: Clients,
     /// Indexed by whether the client is restricted.
     large_reply_budgets: [LargeReplyBudget; 2],
-    verifier_threads: Option<ThreadPool>,
+    /// Indexed by [`Class`]: whether its [`VerificationJob`] is running.
+    is_verifying: [bool; Class::ALL.len()],
     /// Replies that did not come from the driver.
     completions: Vec<Completion<OpenOperation<T>>>,
     /// Frames that wait for the next batch.
     deferred_frames: Vec<RequestFrame>,
-    /// How long the oldest of the last admitted payments had waited.
-    admission_delay: Option<Duration>,
+    /// The time of the last admission of payments, and the arrival time of its oldest.
+    payment_times: Option<(Duration, Duration)>,
+    payment_delays: Option<PaymentDelays>,
     open_count: usize,
     is_draining: bool,
     unix_time: Option<Duration>,
@@ -81,13 +91,11 @@ pub struct GatewayMachine<T> {
 }
 
 impl<T: Clone + Send> GatewayMachine<T> {
-    /// `max_in_flight` bounds the payment window, in payments. Without `verifier_threads`, every
-    /// signature is verified by the caller of [`Self::poll`].
+    /// `max_in_flight` bounds the payment window, in payments.
     pub fn new(
         network: Arc<Network>,
         config: DriverConfig,
         max_in_flight: usize,
-        verifier_threads: Option<ThreadPool>,
         seed: u64,
     ) -> Self {
         Self {
@@ -103,10 +111,11 @@ impl<T: Clone + Send> GatewayMachine<T> {
             admission: Admission::new(max_in_flight.saturating_mul(PAYMENT_BYTES)),
             clients: Clients::default(),
             large_reply_budgets: Default::default(),
-            verifier_threads,
+            is_verifying: Default::default(),
             completions: Vec::new(),
             deferred_frames: Vec::new(),
-            admission_delay: None,
+            payment_times: None,
+            payment_delays: None,
             open_count: 0,
             is_draining: false,
             unix_time: None,
@@ -143,13 +152,42 @@ impl<T: Clone + Send> GatewayMachine<T> {
         }
     }
 
-    pub fn poll(&mut self, now: Duration) -> DriverOutput<OpenOperation<T>> {
-        self.timer = Timer::new(now);
+    /// Returns a job for each class that admits operations now. The host passes every job's result to
+    /// [`Self::handle_verification`], before the next poll or later.
+    pub fn admit_operations(&mut self, now: Duration) -> Vec<VerificationJob<T>> {
+        self.timer.now = now;
+        let mut jobs = Vec::new();
         for class in Class::ALL {
             if self.get_admission_time(class).is_some_and(|time| time <= now) {
-                self.admit_operations(now, class);
+                jobs.push(self.admit_class(now, class));
             }
         }
+        jobs
+    }
+
+    pub fn handle_verification(&mut self, now: Duration, result: VerificationResult<T>) {
+        let VerificationResult { class, cost, chunks } = result;
+        self.set_verifying(class, false);
+        for (valid, mut invalid) in chunks {
+            self.completions.append(&mut invalid);
+            for (open, operation) in valid {
+                self.driver.submit_in_class(now, open, operation, class.get_transfer_class());
+            }
+        }
+        if self.admission.is_full_batch(now, class, cost) {
+            self.driver.mark_batch_full();
+        }
+        if let Some((time, arrival_time)) = self.payment_times.take_if(|_| class == Class::Payment)
+        {
+            self.payment_delays = Some(PaymentDelays {
+                admission: time.saturating_sub(arrival_time),
+                verification: now.saturating_sub(time),
+            });
+        }
+    }
+
+    pub fn poll(&mut self, now: Duration) -> DriverOutput<OpenOperation<T>> {
+        self.timer = Timer::new(now);
         self.shed_expired_operations(now);
         let mut output = self.driver.poll(now);
         output.completions.append(&mut self.completions);
@@ -198,14 +236,14 @@ impl<T: Clone + Send> GatewayMachine<T> {
         self.admission.get_window(now)
     }
 
-    /// Returns how long the oldest payment had waited, if any were admitted since the last call.
-    pub fn take_admission_delay(&mut self) -> Option<Duration> {
-        self.admission_delay.take()
+    /// Returns the delays of the last verified payments, if any were verified since the last call.
+    pub fn take_payment_delays(&mut self) -> Option<PaymentDelays> {
+        self.payment_delays.take()
     }
 
     fn get_admission_time(&self, class: Class) -> Option<Duration> {
         let queued_cost = self.queues[class as usize].get_total_cost();
-        (queued_cost > 0).then(|| {
+        (queued_cost > 0 && !self.is_verifying[class as usize]).then(|| {
             self.admission.get_admission_time(self.timer.now, class, queued_cost, &self.driver)
         })?
     }
@@ -214,7 +252,9 @@ impl<T: Clone + Send> GatewayMachine<T> {
     /// the packets, and the wake-ups at both ends.
     fn defer_frames(&mut self, frames: &mut Vec<RequestFrame>) {
         let has_batch = frames.iter().any(|frame| frame.kind == FrameKind::Batch);
-        if has_batch || self.get_admission_time(Class::Payment).is_none() {
+        let is_batch_scheduled = self.is_verifying[Class::Payment as usize]
+            || self.get_admission_time(Class::Payment).is_some();
+        if has_batch || !is_batch_scheduled {
             frames.splice(..0, self.deferred_frames.drain(..));
         } else {
             let is_deferrable = |frame: &mut RequestFrame| frame.kind == FrameKind::Deferrable;
@@ -222,7 +262,7 @@ impl<T: Clone + Send> GatewayMachine<T> {
         }
     }
 
-    fn admit_operations(&mut self, now: Duration, class: Class) {
+    fn admit_class(&mut self, now: Duration, class: Class) -> VerificationJob<T> {
         let room = self.admission.get_room(now, class, &self.driver);
         let (mut operations, cost) = self.queues[class as usize].take_items(room);
         if class.is_restrictable() {
@@ -235,17 +275,18 @@ impl<T: Clone + Send> GatewayMachine<T> {
         }
         if class == Class::Payment {
             let oldest_time = operations.iter().map(|(open, _)| open.arrival_time).min();
-            self.admission_delay = oldest_time.map(|time| now.saturating_sub(time));
+            self.payment_times = oldest_time.map(|time| (now, time));
         }
-        let threads = self.verifier_threads.as_ref().filter(|_| class != Class::Read);
-        let (valid, mut invalid) =
-            verify_in_parallel(threads, &self.network, self.unix_time.unwrap_or(now), operations);
-        self.completions.append(&mut invalid);
-        for (open, operation) in valid {
-            self.driver.submit_in_class(now, open, operation, class.get_transfer_class());
-        }
-        if self.admission.is_full_batch(now, class, cost) {
-            self.driver.mark_batch_full();
+        self.set_verifying(class, true);
+        let (network, unix_time) = (self.network.clone(), self.unix_time.unwrap_or(now));
+        VerificationJob { network, unix_time, class, cost, operations }
+    }
+
+    /// The batch that is due waits for its payments. Otherwise a retry would use up their interval.
+    fn set_verifying(&mut self, class: Class, is_verifying: bool) {
+        self.is_verifying[class as usize] = is_verifying;
+        if class == Class::Payment {
+            self.driver.set_batch_held(is_verifying);
         }
     }
 

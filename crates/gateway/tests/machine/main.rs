@@ -6,3 +6,4 @@ mod delay;
 mod disputes;
 mod isolation;
 mod simulation;
+mod verification;

@@ -10,7 +10,7 @@ use quorumpay_client::{
     Operation, Outcome, Reply,
     driver::{DriverConfig, TransferClass},
 };
-use quorumpay_gateway::{ClientId, GatewayMachine};
+use quorumpay_gateway::{ClientId, GatewayMachine, VerificationResult};
 use quorumpay_protocol::{
     Certificate, SignedTransfer, ValidatorIndex, codec,
     cost::compute_request_cost,
@@ -33,6 +33,8 @@ pub struct Simulation<const N: usize = 4> {
     pub now: Duration,
     /// For each validator, the delay of every response but a status.
     pub queueing_delays_ms: [u64; N],
+    /// The duration of each verification job.
+    pub verification_delay_ms: u64,
     /// For each validator, its requests and the encoded length of each response.
     pub requests: [Vec<(Request, usize)>; N],
     /// By tag, with their latencies.
@@ -45,6 +47,8 @@ pub struct Simulation<const N: usize = 4> {
     idle_times: [Duration; N],
     /// By arrival time and then by send order.
     responses: BTreeMap<(Duration, usize, ValidatorIndex), Envelope<Response>>,
+    /// The running jobs, each with its end time.
+    verifications: Vec<(Duration, VerificationResult<usize>)>,
 }
 
 pub fn build_submission(transfer: SignedTransfer) -> Operation {
@@ -71,8 +75,7 @@ impl<const N: usize> Simulation<N> {
             cancels_deferred_requests: true,
             ..DriverConfig::default()
         };
-        let mut machine =
-            GatewayMachine::new(cluster.test.network.clone(), config, 1 << 16, None, 0);
+        let mut machine = GatewayMachine::new(cluster.test.network.clone(), config, 1 << 16, 0);
         for index in 0..N as u8 {
             machine.get_driver_mut().handle_connected(START_TIME, ValidatorIndex(index));
         }
@@ -81,6 +84,7 @@ impl<const N: usize> Simulation<N> {
             machine,
             now: START_TIME,
             queueing_delays_ms: [0; N],
+            verification_delay_ms: 0,
             requests: [const { Vec::new() }; N],
             replies: BTreeMap::new(),
             spendable_tags: BTreeSet::new(),
@@ -88,6 +92,7 @@ impl<const N: usize> Simulation<N> {
             payment_count: 0,
             idle_times: [START_TIME; N],
             responses: BTreeMap::new(),
+            verifications: Vec::new(),
         }
     }
 
@@ -127,7 +132,8 @@ impl<const N: usize> Simulation<N> {
         loop {
             self.poll_machine();
             let arrival = self.responses.first_key_value().map(|((time, ..), _)| *time);
-            let next = self.machine.get_next_timeout().into_iter().chain(arrival).min();
+            let end_times = self.verifications.iter().map(|(time, _)| *time);
+            let next = end_times.chain(self.machine.get_next_timeout()).chain(arrival).min();
             let Some(next) = next.filter(|time| *time <= end) else { break };
             self.now = self.now.max(next);
             if arrival == Some(next) {
@@ -170,6 +176,12 @@ impl<const N: usize> Simulation<N> {
 
     fn poll_machine(&mut self) {
         self.cluster.now = self.cluster.now.max(self.now);
+        let end_time = self.now + Duration::from_millis(self.verification_delay_ms);
+        let jobs = self.machine.admit_operations(self.now);
+        self.verifications.extend(jobs.into_iter().map(|job| (end_time, job.run())));
+        for (_, result) in self.verifications.extract_if(.., |(time, _)| *time <= self.now) {
+            self.machine.handle_verification(self.now, result);
+        }
         let output = self.machine.poll(self.now);
         for completion in output.completions {
             let (tag, latency) = (completion.tag.tag, self.now - completion.tag.arrival_time);

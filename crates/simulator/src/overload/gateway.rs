@@ -50,7 +50,7 @@ impl GatewayHost {
             * LINK_BYTES_PER_PAYMENT
             * scenario.get_validator_count() as f64;
         Self {
-            machine: GatewayMachine::new(network, config, 1 << 16, None, seed),
+            machine: GatewayMachine::new(network, config, 1 << 16, seed),
             processor: Resource::default(),
             link,
             link_bytes_per_s: total_bytes_per_s / scenario.gateway_count as f64,
@@ -70,6 +70,9 @@ impl GatewayHost {
 
     /// Polls the machine, and returns the frames with their departure times.
     pub fn poll_frames(&mut self, now: Duration) -> Vec<(Duration, Destination, Bytes)> {
+        for job in self.machine.admit_operations(START_TIME + now) {
+            self.machine.handle_verification(START_TIME + now, job.run());
+        }
         let output = self.machine.poll(START_TIME + now);
         let end = self
             .processor
