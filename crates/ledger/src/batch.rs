@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use quorumpay_protocol::{
-    Batch, NetworkId, Output, SignedTransfer, SlotOperation, Transfer, TransferId,
-    limits::MAX_MEMO_BYTES,
+    Batch, NetworkId, Output, SignedTransfer, Transfer, TransferId, limits::MAX_MEMO_BYTES,
 };
 
 /// A batch and the id of each of its transfers.
@@ -21,11 +20,9 @@ impl HashedBatch {
 
     /// Returns an upper bound on the memory that the transfers and their ids take.
     pub fn estimate_memory_bytes(&self) -> usize {
-        let estimate_outputs = |transfer: &Transfer| match transfer.get_operation() {
-            SlotOperation::Payment(body) => match body.get_outputs() {
-                [output] => output.memo.as_bytes().len(),
-                outputs => outputs.len() * (size_of::<Output>() + MAX_MEMO_BYTES),
-            },
+        let estimate_outputs = |transfer: &Transfer| match transfer.get_outputs() {
+            [output] => output.memo.as_bytes().len(),
+            outputs => outputs.len() * (size_of::<Output>() + MAX_MEMO_BYTES),
         };
         let output_bytes: usize = self.iter_transfers().map(estimate_outputs).sum();
         self.ids.len() * size_of::<(SignedTransfer, TransferId)>() + output_bytes

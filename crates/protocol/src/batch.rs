@@ -86,6 +86,7 @@ impl PartialBatch {
     /// Builds the tree from the `ids` of the transfers. It fails if the fields do not fit together.
     pub fn build_tree(&self, ids: &[TransferId]) -> Result<BatchTree, CertificateError> {
         let leaf_count = usize::from(self.leaf_count);
+        // This also rejects `CONFIRMATION_FLAG`.
         if leaf_count > MAX_BATCH_TRANSFERS {
             return Err(CertificateError::LeafOutOfRange { leaf_count });
         }
@@ -96,30 +97,52 @@ impl PartialBatch {
 pub(crate) fn check_batch_size<'a>(
     transfers: impl Iterator<Item = &'a Transfer>,
 ) -> io::Result<()> {
-    check_output_total(transfers.map(|transfer| transfer.count_outputs()).sum())
+    let output_count = transfers.map(|transfer| transfer.count_outputs()).reduce(|a, b| a + b);
+    check_output_total(output_count.ok_or_else(|| codec::build_decode_error("batch is empty"))?)
 }
 
 #[inline]
 pub(crate) fn check_output_total(output_count: usize) -> io::Result<()> {
     match output_count {
-        1..=MAX_BATCH_OUTPUTS => Ok(()),
+        ..=MAX_BATCH_OUTPUTS => Ok(()),
         count => Err(codec::build_decode_error(format!(
-            "batch has {count} outputs, expected 1 to {MAX_BATCH_OUTPUTS}"
+            "batch has {count} outputs, expected at most {MAX_BATCH_OUTPUTS}"
         ))),
     }
+}
+
+/// The bit of a `leaf_count` that marks a batch of [confirmations](crate::expiry::Confirmation). The batch
+/// id covers it, so votes on confirmations never combine with votes on the same transfers.
+pub const CONFIRMATION_FLAG: u16 = 1 << 15;
+
+/// Returns the number of leaves that a `leaf_count` field states.
+#[inline]
+pub fn count_leaves(leaf_count: u16) -> u16 {
+    leaf_count & !CONFIRMATION_FLAG
 }
 
 /// The Merkle tree over the transfer ids of a batch, or over some of them and their cover.
 #[derive(Clone, Debug)]
 pub struct BatchTree {
     tree: MerkleTree,
+    leaf_count: u16,
     batch_id: BatchId,
 }
 
 impl BatchTree {
     /// Builds the tree of a whole batch.
     pub fn build(ids: &[TransferId]) -> Self {
-        Self::from_tree(MerkleTree::build(Domain::BatchNode, ids.iter().map(|id| id.0)))
+        Self::build_with_flag(ids, 0)
+    }
+
+    /// Builds the tree of a batch that confirms the transfers with `ids`.
+    pub(crate) fn build_confirmations(ids: &[TransferId]) -> Self {
+        Self::build_with_flag(ids, CONFIRMATION_FLAG)
+    }
+
+    fn build_with_flag(ids: &[TransferId], flag: u16) -> Self {
+        let tree = MerkleTree::build(Domain::BatchNode, ids.iter().map(|id| id.0));
+        Self::from_tree(tree, ids.len() as u16 | flag)
     }
 
     /// Builds the tree from the `ids` of the transfers at `indexes`, and the cover of `indexes`.
@@ -134,22 +157,22 @@ impl BatchTree {
             return Err(CertificateError::WrongTransferCount { index_count, transfer_count });
         }
         let leaves = indexes.iter().zip(ids.iter().map(|id| id.0)).collect();
-        MerkleTree::build_partial(Domain::BatchNode, leaf_count.into(), leaves, cover)
-            .map(Self::from_tree)
+        MerkleTree::build_partial(Domain::BatchNode, count_leaves(leaf_count).into(), leaves, cover)
+            .map(|tree| Self::from_tree(tree, leaf_count))
     }
 
-    fn from_tree(tree: MerkleTree) -> Self {
-        let leaf_count = (tree.get_leaf_count() as u16).to_le_bytes();
-        let batch_id = BatchId(Domain::Batch.hash(&[&leaf_count, &tree.get_root()]));
-        Self { tree, batch_id }
+    fn from_tree(tree: MerkleTree, leaf_count: u16) -> Self {
+        let batch_id = BatchId(Domain::Batch.hash(&[&leaf_count.to_le_bytes(), &tree.get_root()]));
+        Self { tree, leaf_count, batch_id }
     }
 
     pub fn get_batch_id(&self) -> BatchId {
         self.batch_id
     }
 
+    /// Returns the `leaf_count` field of the batch's records, which may have [`CONFIRMATION_FLAG`].
     pub fn get_leaf_count(&self) -> u16 {
-        self.tree.get_leaf_count() as u16
+        self.leaf_count
     }
 
     pub(crate) fn get_node(&self, height: usize, index: usize) -> Option<Hash> {

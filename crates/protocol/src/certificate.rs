@@ -25,6 +25,12 @@ pub struct FinalityProof {
 }
 
 impl FinalityProof {
+    /// Builds the proof of the leaf at `index` of `tree`.
+    pub fn new(tree: &BatchTree, index: usize, votes: VoteList) -> Self {
+        let (leaf_count, path) = (tree.get_leaf_count(), tree.get_cover([index]));
+        Self { leaf_count, index: index as u16, path, votes }
+    }
+
     pub(crate) fn get_indexes(&self) -> Result<IndexSet, CertificateError> {
         match usize::from(self.index) {
             index @ ..MAX_BATCH_TRANSFERS => Ok(IndexSet::from_iter([index])),
@@ -45,7 +51,11 @@ impl FinalityProof {
         Ok((indexes, tree))
     }
 
-    fn verify(&self, network: &Network, id: TransferId) -> Result<TransferId, CertificateError> {
+    pub(crate) fn verify(
+        &self,
+        network: &Network,
+        id: TransferId,
+    ) -> Result<TransferId, CertificateError> {
         let (indexes, tree) = self.build_tree(id)?;
         tree.verify_certified(network.get_committee(), &indexes, &self.votes)?;
         Ok(id)
@@ -62,8 +72,7 @@ pub struct Certificate {
 impl Certificate {
     /// Builds the certificate of `transfer`, which is the leaf at `index` of `tree`.
     pub fn new(transfer: Transfer, tree: &BatchTree, index: usize, votes: VoteList) -> Self {
-        let (leaf_count, path) = (tree.get_leaf_count(), tree.get_cover([index]));
-        Self { transfer, proof: FinalityProof { leaf_count, index: index as u16, path, votes } }
+        Self { transfer, proof: FinalityProof::new(tree, index, votes) }
     }
 
     /// Returns the transfer id if the transfer is final on `network`.
@@ -81,9 +90,13 @@ impl Certificate {
         &self,
         indexes: impl Iterator<Item = usize>,
     ) -> impl Iterator<Item = PaymentCertificate> {
-        let SlotOperation::Payment(body) = self.transfer.get_operation();
-        let tree = body.build_output_tree();
-        indexes.map_while(move |index| self.build_payment(body, &tree, index))
+        let payment = match self.transfer.get_operation() {
+            SlotOperation::Payment(body) => Some((body, body.build_output_tree())),
+            SlotOperation::Cancellation => None,
+        };
+        indexes.map_while(move |index| {
+            payment.as_ref().and_then(|(body, tree)| self.build_payment(body, tree, index))
+        })
     }
 
     /// Returns a certificate that discloses the output at `index` alone, if there is that output.
@@ -212,9 +225,7 @@ impl CertificateFile {
     /// Iterates over the outputs that the file discloses, each with its index in the transfer.
     pub fn iter_outputs(&self) -> impl Iterator<Item = (u16, &Output)> {
         let (first_index, outputs) = match self {
-            Self::Transfer(certificate) => match certificate.transfer.get_operation() {
-                SlotOperation::Payment(body) => (0, body.get_outputs()),
-            },
+            Self::Transfer(certificate) => (0, certificate.transfer.get_outputs()),
             Self::Payment(payment) => (payment.output_index, std::slice::from_ref(&payment.output)),
         };
         (first_index..=u16::MAX).zip(outputs)

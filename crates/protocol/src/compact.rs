@@ -55,9 +55,9 @@ pub struct RecordHeader {
 pub struct CompactRecord(pub Vec<u8>);
 
 impl CompactRecord {
-    /// Reads [`RecordHeader::leaf_count`] from the start of `bytes`, and ignores the rest.
+    /// Reads the number of the batch's leaves from the start of `bytes`, and ignores the rest.
     pub fn read_leaf_count(mut bytes: &[u8]) -> Option<u16> {
-        u16::deserialize(&mut bytes).ok()
+        u16::deserialize(&mut bytes).ok().map(crate::count_leaves)
     }
 
     /// The inverse of [`Record::encode_compact`]. A truncated address is its prefix followed by zeros.
@@ -145,7 +145,10 @@ pub fn push_transfer(
     push_varint(slot.sequence.0, bytes);
     push_varint(if shape == PAYMENT_SHAPE { 0 } else { shape.into() }, bytes);
     kind.write_nonce(bytes).expect("writing to a vector cannot fail");
-    let SlotOperation::Payment(body) = transfer.get_operation();
+    let body = match transfer.get_operation() {
+        SlotOperation::Payment(body) => body,
+        SlotOperation::Cancellation => return,
+    };
     if let Some(seed) = body.get_seed() {
         bytes.extend_from_slice(seed);
     }
@@ -173,7 +176,7 @@ pub fn read_transfer(
         outputs.push(Output { recipient: Address(*recipient), amount, memo });
     }
     let slot = Slot { sender: Address(*sender), sequence };
-    Transfer::from_parts(slot, outputs, randomness).map_err(build_decode_error)
+    Transfer::from_certified_parts(slot, outputs, randomness).map_err(build_decode_error)
 }
 
 /// Consumes a transfer like [`read_transfer`] without building it, and returns its slot.

@@ -48,6 +48,8 @@ pub enum Domain {
     PreflightBatch = 37,
     PreflightAnswer = 38,
     PreflightAccess = 39,
+    Revocation = 40,
+    Confirmation = 41,
 }
 
 impl Domain {

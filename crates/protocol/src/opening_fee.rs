@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Address, Amount, Memo, Output, SlotOperation, Transfer};
+use crate::{Address, Amount, Memo, Output, Transfer};
 
 /// What a network charges for each recipient that has no account.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -50,8 +50,7 @@ impl OpeningFee {
 impl Transfer {
     /// Returns the payments, and the amount of a further output with [`OpeningFee::MEMO`] or zero.
     pub fn split_opening_fee(&self) -> (&[Output], Amount) {
-        let SlotOperation::Payment(body) = self.get_operation();
-        match body.get_outputs() {
+        match self.get_outputs() {
             [payments @ .., fee]
                 if !payments.is_empty() && fee.memo.as_bytes() == OpeningFee::MEMO.as_bytes() =>
             {

@@ -18,6 +18,8 @@ use crate::{
 pub enum SlotOperation {
     /// Kinds 0 and 1.
     Payment(PaymentBody),
+    /// Kind 2. It uses the slot and moves no money. See [`crate::expiry::Cancellation`].
+    Cancellation,
 }
 
 /// An atomic debit of the sender and 1 to [`MAX_OUTPUTS`](crate::limits::MAX_OUTPUTS) positive credits.
@@ -64,10 +66,10 @@ impl PaymentBody {
         }
     }
 
-    pub(crate) fn iter_outputs_mut(&mut self) -> std::slice::IterMut<'_, Output> {
+    pub(crate) fn get_outputs_mut(&mut self) -> &mut [Output] {
         match &mut self.0 {
-            Layout::Single { output, .. } => std::slice::from_mut(output).iter_mut(),
-            Layout::Multiple { outputs, .. } => outputs.iter_mut(),
+            Layout::Single { output, .. } => std::slice::from_mut(output),
+            Layout::Multiple { outputs, .. } => outputs,
         }
     }
 
@@ -162,10 +164,7 @@ impl Transfer {
     pub fn iter_credits(
         &self,
     ) -> impl ExactSizeIterator<Item = BalanceChange<'_>> + Clone + DoubleEndedIterator {
-        let outputs = match self.get_operation() {
-            SlotOperation::Payment(body) => body.get_outputs(),
-        };
-        outputs.iter().map(|Output { recipient, amount, .. }| BalanceChange {
+        self.get_outputs().iter().map(|Output { recipient, amount, .. }| BalanceChange {
             address: recipient,
             direction: Direction::Credit,
             amount: *amount,
@@ -177,15 +176,36 @@ impl Transfer {
     pub fn get_total(&self) -> Amount {
         match self.get_operation() {
             SlotOperation::Payment(body) => body.get_total(),
+            SlotOperation::Cancellation => Amount::ZERO,
         }
     }
 
     /// Returns the number of credits, by which most budgets of memory and work charge a transfer.
     #[inline]
     pub fn count_outputs(&self) -> usize {
+        self.get_outputs().len()
+    }
+
+    /// Returns the outputs, of which a cancellation has none.
+    #[inline]
+    pub fn get_outputs(&self) -> &[Output] {
         match self.get_operation() {
-            SlotOperation::Payment(body) => body.get_outputs().len(),
+            SlotOperation::Payment(body) => body.get_outputs(),
+            SlotOperation::Cancellation => &[],
         }
+    }
+
+    #[inline]
+    pub fn get_randomness(&self) -> Randomness {
+        match self.get_operation() {
+            SlotOperation::Payment(body) => body.get_randomness(),
+            SlotOperation::Cancellation => Randomness::None,
+        }
+    }
+
+    #[inline]
+    pub fn is_cancellation(&self) -> bool {
+        matches!(self.get_operation(), SlotOperation::Cancellation)
     }
 
     /// Iterates over the address of each credit.

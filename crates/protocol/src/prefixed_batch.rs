@@ -80,6 +80,7 @@ impl BorshDeserialize for PrefixedBatch {
             }
             let start = accounts.len();
             let mut transfer = read_transfer(&mut compact, 1, &mut accounts)?;
+            transfer.check_payment().map_err(build_decode_error)?;
             for (address, account) in transfer.iter_addresses_mut().zip(&accounts[start..]) {
                 if account.is_some() {
                     reader.read_exact(&mut address.0[..KEY_PREFIX_BYTES])?;

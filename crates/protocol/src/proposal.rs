@@ -10,7 +10,7 @@ use quorumpay_crypto::SignedDigest;
 
 use crate::{
     Domain, Hash, Network, NetworkId, Randomness, Sequence, Signature, Signed, SigningKey, Slot,
-    SlotOperation, Statement, Transfer, TransferId,
+    Statement, Transfer, TransferId,
     codec::{self, read_validator_list},
 };
 
@@ -25,8 +25,7 @@ pub struct Ballot {
 
 /// Returns the number of the device that built `transfer`, if a device did.
 pub fn get_device_number(transfer: &Transfer) -> Option<u8> {
-    let SlotOperation::Payment(body) = transfer.get_operation();
-    match body.get_randomness() {
+    match transfer.get_randomness() {
         Randomness::None => None,
         Randomness::Nonce([number, ..]) | Randomness::Seed([number, ..]) => Some(number),
     }

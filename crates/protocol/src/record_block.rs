@@ -6,7 +6,7 @@
 
 use crate::{
     BatchTree, Certificate, CertificateError, Domain, FinalityProof, Hash, IndexSet, NetworkId,
-    Transfer, compact::RecordHeader, compute_transfer_ids, merkle::MerkleTree,
+    Transfer, compact::RecordHeader, compute_transfer_ids, count_leaves, merkle::MerkleTree,
 };
 
 const BLOCK_HEIGHT: usize = 4;
@@ -48,7 +48,7 @@ impl RecordBlock {
     ) -> Result<Certificate, CertificateError> {
         let Self { header: RecordHeader { leaf_count, indexes, cover, votes }, index, transfers } =
             self;
-        let (block, width) = (index / BLOCK_LENGTH, usize::from(leaf_count));
+        let (block, width) = (index / BLOCK_LENGTH, usize::from(count_leaves(leaf_count)));
         let start = block * BLOCK_LENGTH;
         let offsets = (0..BLOCK_LENGTH).filter(|offset| indexes.contains(start + offset));
         let transfer = (offsets.clone().zip(&transfers))

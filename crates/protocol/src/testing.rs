@@ -13,14 +13,17 @@ use crate::{
         Row,
     },
     compute_transfer_ids,
+    expiry::{Cancellation, Certified, Confirmation, ExpiryBatch, ExpiryRequest, Revocation},
     genesis::write_genesis,
 };
 
 impl Transfer {
     /// Returns the body of a transfer that the test has built as a payment.
     pub fn expect_payment(&self) -> &PaymentBody {
-        let SlotOperation::Payment(body) = self.get_operation();
-        body
+        match self.get_operation() {
+            SlotOperation::Payment(body) => body,
+            SlotOperation::Cancellation => panic!("{self:?} is no payment"),
+        }
     }
 }
 
@@ -156,6 +159,45 @@ impl TestNetwork {
         let record = self.certify_batch(std::slice::from_ref(transfer));
         let hashed = record.compute_hashes(self.network.get_id()).expect("the batch is complete");
         hashed.extract_certificate(0).expect("the batch has one transfer")
+    }
+
+    pub fn sign_revocation(&self, sender: usize, sequence: u64) -> ExpiryRequest {
+        let key = Self::derive_account_key(sender);
+        let slot = Slot { sender: Address::from(&key), sequence: Sequence(sequence) };
+        ExpiryRequest::Revocation(Revocation::sign(self.network.get_id(), slot, &key))
+    }
+
+    /// Signs a cancellation, whose revocation the first quorum of validators certifies.
+    pub fn sign_cancellation(&self, sender: usize, sequence: u64) -> ExpiryRequest {
+        let revocation = self.sign_revocation(sender, sequence);
+        let (slot, key) = (*revocation.get_slot(), Self::derive_account_key(sender));
+        let Certified::Revocations(mut proofs) = self.certify_expiries(&revocation.into()) else {
+            unreachable!("the batch has a revocation")
+        };
+        let proof = proofs.remove(0).1;
+        ExpiryRequest::Cancellation(Cancellation::sign(self.network.get_id(), slot, proof, &key))
+    }
+
+    pub fn sign_confirmation(&self, sender: usize, signed: &SignedTransfer) -> ExpiryRequest {
+        let key = Self::derive_account_key(sender);
+        ExpiryRequest::Confirmation(Confirmation::sign(self.network.get_id(), signed.clone(), &key))
+    }
+
+    /// Certifies `batch` with the votes of the first quorum of validators.
+    pub fn certify_expiries(&self, batch: &ExpiryBatch) -> Certified {
+        let (tree, committee) =
+            (batch.build_tree(self.network.get_id()), self.network.get_committee());
+        let votes = (0..committee.get_quorum())
+            .map(|validator| self.sign_vote(validator, &tree.get_batch_id(), VoteBody::default()));
+        batch.build_certified(&tree, votes.collect(), committee).expect("a quorum accepts")
+    }
+
+    /// Certifies a cancellation or a confirmation in a batch of its own.
+    pub fn certify_decision(&self, decision: ExpiryRequest) -> Record {
+        match self.certify_expiries(&decision.into()) {
+            Certified::Record(record) => record,
+            Certified::Revocations(_) => panic!("a revocation has no record"),
+        }
     }
 
     /// Certifies the checkpoint of ascending `rows`, with the first quorum of validators.

@@ -133,6 +133,35 @@ impl Transfer {
         Ok(Self { slot, operation: SlotOperation::Payment(body) })
     }
 
+    /// Builds the transfer that uses `slot` without a payment. Only a certificate or a record has one.
+    pub fn new_cancellation(slot: Slot) -> Self {
+        Self { slot, operation: SlotOperation::Cancellation }
+    }
+
+    /// Builds a cancellation if there is no output and no randomness, and otherwise a payment. It serves the
+    /// decoders of certified transfers.
+    #[inline]
+    pub fn from_certified_parts(
+        slot: Slot,
+        outputs: impl Into<Outputs>,
+        randomness: Randomness,
+    ) -> Result<Self, TransferError> {
+        let outputs = outputs.into();
+        match (outputs.is_empty(), randomness) {
+            (true, Randomness::None) => Ok(Self::new_cancellation(slot)),
+            _ => Self::from_parts(slot, outputs, randomness),
+        }
+    }
+
+    /// Fails for a cancellation, which is valid only with the certificate of its revocation.
+    #[inline]
+    pub fn check_payment(&self) -> Result<(), TransferError> {
+        match self.operation {
+            SlotOperation::Payment(_) => Ok(()),
+            SlotOperation::Cancellation => Err(TransferError::UnexpectedCancellation),
+        }
+    }
+
     pub fn get_slot(&self) -> &Slot {
         &self.slot
     }
@@ -150,9 +179,11 @@ impl Transfer {
     /// Iterates over the sender and then each recipient, for a decoder that fills them in later.
     pub fn iter_addresses_mut(&mut self) -> impl Iterator<Item = &mut Address> {
         let outputs = match &mut self.operation {
-            SlotOperation::Payment(body) => body.iter_outputs_mut(),
+            SlotOperation::Payment(body) => body.get_outputs_mut(),
+            SlotOperation::Cancellation => &mut [],
         };
-        std::iter::once(&mut self.slot.sender).chain(outputs.map(|output| &mut output.recipient))
+        let recipients = outputs.iter_mut().map(|output| &mut output.recipient);
+        std::iter::once(&mut self.slot.sender).chain(recipients)
     }
 
     /// Returns whether anyone or nobody can spend one of the outputs: its recipient has small order, or
@@ -177,6 +208,7 @@ impl Transfer {
     pub fn get_header(&self) -> TransferHeader {
         let kind = match &self.operation {
             SlotOperation::Payment(body) => body.get_randomness().get_kind(),
+            SlotOperation::Cancellation => TransferKind::Cancellation,
         };
         TransferHeader { kind, slot: self.slot, output_count: self.count_outputs() as u16 }
     }
@@ -185,17 +217,16 @@ impl Transfer {
     pub(crate) fn compute_output_root(&self) -> Hash {
         match &self.operation {
             SlotOperation::Payment(body) => body.build_output_tree().get_root(),
+            SlotOperation::Cancellation => Hash::default(),
         }
     }
 
     /// Returns the output of a payment that has exactly one.
     #[inline]
     fn get_single_output(&self) -> Option<&Output> {
-        match &self.operation {
-            SlotOperation::Payment(body) => match body.get_outputs() {
-                [output] => Some(output),
-                _ => None,
-            },
+        match self.get_outputs() {
+            [output] => Some(output),
+            _ => None,
         }
     }
 }
@@ -230,6 +261,7 @@ impl BorshSerialize for Transfer {
                 body.get_seed().map_or(Ok(()), |seed| writer.write_all(seed))?;
                 body.get_outputs().iter().try_for_each(|output| output.serialize(writer))
             }
+            SlotOperation::Cancellation => Ok(()),
         }
     }
 }
@@ -243,7 +275,7 @@ impl BorshDeserialize for Transfer {
         for _ in 0..header.output_count {
             outputs.push(Output::deserialize_reader(reader)?);
         }
-        Self::from_parts(header.slot, outputs, randomness).map_err(build_decode_error)
+        Self::from_certified_parts(header.slot, outputs, randomness).map_err(build_decode_error)
     }
 }
 
@@ -259,9 +291,11 @@ impl TransferHeader {
     /// Returns whether an honest sender or validator signs at most one of two different transfers with
     /// the headers `self` and `other`.
     pub(crate) fn excludes_other_id(&self, other: &Self) -> bool {
-        use TransferKind::{Nonce, Plain, Salted};
+        use TransferKind::{Cancellation, Nonce, Plain, Salted};
         match (self.kind, other.kind) {
             (Plain | Nonce(_) | Salted, Plain | Nonce(_) | Salted) => self.slot == other.slot,
+            // A validator with a lock votes for the cancellation.
+            (Cancellation, _) | (_, Cancellation) => false,
         }
     }
 
@@ -277,7 +311,7 @@ impl TransferHeader {
         // Each arm inlines `push` with constant lengths.
         match &self.kind {
             TransferKind::Nonce(nonce) => self.push_message(network_id, output_root, nonce, ids),
-            TransferKind::Plain | TransferKind::Salted => {
+            TransferKind::Plain | TransferKind::Salted | TransferKind::Cancellation => {
                 self.push_message(network_id, output_root, &[], ids)
             }
         }
@@ -318,11 +352,19 @@ impl BorshDeserialize for TransferHeader {
     }
 }
 
-/// A transfer and its sender's signature over the transfer id.
+/// A payment and its sender's signature over the transfer id.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct SignedTransfer {
+    #[borsh(deserialize_with = "read_payment")]
     pub transfer: Transfer,
     pub signature: Signature,
+}
+
+#[inline]
+fn read_payment(reader: &mut impl io::Read) -> io::Result<Transfer> {
+    let transfer = Transfer::deserialize_reader(reader)?;
+    transfer.check_payment().map_err(build_decode_error)?;
+    Ok(transfer)
 }
 
 impl SignedTransfer {

@@ -19,6 +19,10 @@ pub enum TransferError {
     UnexpectedNonce(usize),
     #[error("a transfer with one output takes a nonce, not a seed")]
     UnexpectedSeed,
+    #[error("a transfer of kind 2 has {0} outputs, expected 0")]
+    CancellationWithOutputs(u16),
+    #[error("a signed transfer has kind 2, which only a certificate may have")]
+    UnexpectedCancellation,
 }
 
 #[inline]

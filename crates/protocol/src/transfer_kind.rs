@@ -60,6 +60,8 @@ pub enum TransferKind {
     Nonce(Nonce),
     /// Kind 1 with several outputs.
     Salted,
+    /// Kind 2, without outputs.
+    Cancellation,
 }
 
 impl TransferKind {
@@ -68,6 +70,7 @@ impl TransferKind {
         match self {
             Self::Plain => 0,
             Self::Nonce(_) | Self::Salted => 1,
+            Self::Cancellation => 2,
         }
     }
 
@@ -76,7 +79,7 @@ impl TransferKind {
     pub(crate) fn write_nonce(&self, writer: &mut impl io::Write) -> io::Result<()> {
         match self {
             Self::Nonce(nonce) => writer.write_all(nonce),
-            Self::Plain | Self::Salted => Ok(()),
+            Self::Plain | Self::Salted | Self::Cancellation => Ok(()),
         }
     }
 
@@ -93,6 +96,12 @@ impl TransferKind {
         output_count: u16,
         reader: &mut impl io::Read,
     ) -> io::Result<Self> {
+        if number == 2 {
+            return match output_count {
+                0 => Ok(Self::Cancellation),
+                count => Err(build_decode_error(TransferError::CancellationWithOutputs(count))),
+            };
+        }
         check_output_count(output_count.into()).map_err(build_decode_error)?;
         match (number, output_count) {
             (0, _) => Ok(Self::Plain),
@@ -113,7 +122,7 @@ impl TransferKind {
     #[inline]
     pub(crate) fn read_randomness(self, reader: &mut impl io::Read) -> io::Result<Randomness> {
         match self {
-            Self::Plain => Ok(Randomness::None),
+            Self::Plain | Self::Cancellation => Ok(Randomness::None),
             Self::Nonce(nonce) => Ok(Randomness::Nonce(nonce)),
             Self::Salted => Seed::deserialize_reader(reader).map(Randomness::Seed),
         }

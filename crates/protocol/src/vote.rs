@@ -9,6 +9,7 @@ use crate::{
     BatchId, CertificateError, Committee, Domain, Incarnation, IncarnationVector, IndexSet,
     LogPosition, Signed, Statement,
     codec::{read_log_position, read_varint, write_log_position, write_varint},
+    count_leaves,
 };
 
 /// A validator's decision on a batch: it accepts, and has locked, each transfer outside `refused`.
@@ -80,6 +81,7 @@ pub fn prepare_votes(
     votes: &[Vote],
 ) -> Result<Vec<PreparedSignature>, CertificateError> {
     let signatures = prepare_quorum(committee, batch_id, votes, |body| &body.view)?;
+    let leaf_count = count_leaves(leaf_count);
     if votes.iter().any(|vote| vote.body.refused.get_end() > leaf_count.into()) {
         return Err(CertificateError::LeafOutOfRange { leaf_count: leaf_count.into() });
     }
@@ -121,7 +123,7 @@ pub fn get_certified_indexes(committee: &Committee, leaf_count: u16, votes: &[Vo
 }
 
 fn get_accepted_indexes(min_vote_count: usize, leaf_count: u16, votes: &[Vote]) -> IndexSet {
-    let leaf_count = usize::from(leaf_count).min(crate::limits::MAX_BATCH_TRANSFERS);
+    let leaf_count = usize::from(count_leaves(leaf_count)).min(crate::limits::MAX_BATCH_TRANSFERS);
     let mut vote_counts = BTreeMap::<&IndexSet, isize>::new();
     for vote in votes {
         *vote_counts.entry(&vote.body.refused).or_default() += 1;

@@ -3,7 +3,13 @@
 //! Honest validators usually refuse the same transfers of a batch. Without sharing, a certificate
 //! would grow by q copies of a set that itself grows with the batch.
 
-use std::{collections::BTreeMap, io, ops::Deref, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    hash::{Hash, Hasher},
+    io,
+    ops::Deref,
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -23,6 +29,12 @@ const FIRST_REFERENCE: u16 = MAX_BATCH_TRANSFERS as u16;
 /// Votes on one batch. Equal refused sets share their memory, and a clone shares the whole list.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct VoteList(Arc<[Vote]>);
+
+impl Hash for VoteList {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.iter().for_each(|vote| state.write(&vote.signature[..8]));
+    }
+}
 
 impl VoteList {
     /// Returns the expanded form, without references, which is all that protocol version 2 decodes.

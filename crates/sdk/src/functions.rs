@@ -58,8 +58,7 @@ impl Function {
             }
             Self::RandomizeTransfer { transfer } => {
                 let transfer = transfer.parse()?;
-                let protocol::SlotOperation::Payment(body) = transfer.get_operation();
-                let (slot, outputs) = (*transfer.get_slot(), body.get_outputs());
+                let (slot, outputs) = (*transfer.get_slot(), transfer.get_outputs());
                 Value::Transfer(
                     (&protocol::Transfer::new_randomized(
                         slot,

@@ -94,13 +94,12 @@ pub struct Transfer {
 impl From<&protocol::Transfer> for Transfer {
     fn from(transfer: &protocol::Transfer) -> Self {
         let Slot { sender, sequence } = transfer.get_slot();
-        let protocol::SlotOperation::Payment(body) = transfer.get_operation();
-        let (nonce, seed) = match body.get_randomness() {
+        let (nonce, seed) = match transfer.get_randomness() {
             Randomness::None => (None, None),
             Randomness::Nonce(nonce) => (Some(nonce.into()), None),
             Randomness::Seed(seed) => (None, Some(seed.into())),
         };
-        let outputs = body.get_outputs().iter().map(Output::from).collect();
+        let outputs = transfer.get_outputs().iter().map(Output::from).collect();
         Self { sender: sender.0.into(), sequence: sequence.0, outputs, nonce, seed }
     }
 }

@@ -3,9 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use quorumpay_protocol::{
-    Amount, CertificateFile, Network, Output, SlotOperation, limits::MAX_FRAME_BYTES,
-};
+use quorumpay_protocol::{Amount, CertificateFile, Network, Output, limits::MAX_FRAME_BYTES};
 use quorumpay_service::read_file;
 use serde::Serialize;
 use serde_json::json;
@@ -57,13 +55,20 @@ pub fn run(Arguments::Verify(arguments): Arguments, console: Console) -> Command
     let (slot, outputs): (_, Vec<(usize, &Output)>) = match &file {
         CertificateFile::Transfer(certificate) => {
             let transfer = &certificate.transfer;
-            let SlotOperation::Payment(body) = transfer.get_operation();
-            (transfer.get_slot(), body.get_outputs().iter().enumerate().collect())
+            (transfer.get_slot(), transfer.get_outputs().iter().enumerate().collect())
         }
         CertificateFile::Payment(payment) => {
             (&payment.header.slot, vec![(payment.output_index.into(), &payment.output)])
         }
     };
+    if outputs.is_empty() {
+        let (sender, sequence) = (network.format_address(&slot.sender), slot.sequence);
+        let message = format!(
+            "the certificate is that of a cancellation: nothing is ever paid from {sender} with \
+             sequence {sequence}"
+        );
+        return Err(CommandError::new(ErrorKind::VerificationFailed, message));
+    }
     let is_expected = |output: &Output| {
         recipient.is_none_or(|recipient| recipient == output.recipient)
             && arguments.amount.is_none_or(|amount| amount == output.amount)

@@ -4,9 +4,7 @@
 
 use anyhow::{Context, Result, ensure};
 use foldhash::HashMap;
-use quorumpay_protocol::{
-    Address, BatchTree, Network, Sequence, Slot, SlotOperation, Transfer, TransferId,
-};
+use quorumpay_protocol::{Address, BatchTree, Network, Sequence, Slot, Transfer, TransferId};
 use rayon::prelude::*;
 
 use super::{Check, Entry, Event, Verdict, reads::check_reads, slots::SlotTable};
@@ -162,8 +160,7 @@ impl Checker<'_> {
             (*balance, *sequence) =
                 (*balance - transfer.get_total().0, Sequence(sequence.0.saturating_add(1)));
             candidates.push(sender);
-            let SlotOperation::Payment(body) = transfer.get_operation();
-            for output in body.get_outputs() {
+            for output in transfer.get_outputs() {
                 let (balance, _) = accounts.entry(output.recipient).or_default();
                 *balance = balance.saturating_add(output.amount.0);
                 candidates.push(output.recipient);

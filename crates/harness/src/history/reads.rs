@@ -4,7 +4,7 @@
 //! the sums of the certified transfers that had been sent, and need not equal any one state.
 
 use foldhash::HashMap;
-use quorumpay_protocol::{AccountState, Address, Sequence, SlotOperation, Transfer};
+use quorumpay_protocol::{AccountState, Address, Sequence, Transfer};
 
 use super::{Check, Entry, Event, Verdict};
 
@@ -41,11 +41,10 @@ pub fn check_reads<'a>(
     for (_, step) in steps {
         match step {
             Step::Transfer(transfer) => {
-                let SlotOperation::Payment(body) = transfer.get_operation();
                 let sender = sums.entry(transfer.get_slot().sender).or_default();
-                sender.debit += u128::from(body.get_total().0);
+                sender.debit += u128::from(transfer.get_total().0);
                 sender.debit_count += 1;
-                for output in body.get_outputs() {
+                for output in transfer.get_outputs() {
                     sums.entry(output.recipient).or_default().credit += u128::from(output.amount.0);
                 }
             }

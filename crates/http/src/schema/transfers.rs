@@ -53,15 +53,14 @@ pub struct Transfer {
 
 impl Transfer {
     pub fn new(network: &Network, transfer: &protocol::Transfer) -> Self {
-        let protocol::SlotOperation::Payment(body) = transfer.get_operation();
-        let outputs = body.get_outputs().iter().map(|output| Output {
+        let outputs = transfer.get_outputs().iter().map(|output| Output {
             recipient: network.format_address(&output.recipient),
             amount: Amount(output.amount),
             memo_hex: output.memo.as_bytes().into(),
         });
         let Slot { sender, sequence } = transfer.get_slot();
         let sender = network.format_address(sender);
-        let (nonce, seed) = match body.get_randomness() {
+        let (nonce, seed) = match transfer.get_randomness() {
             Randomness::None => (None, None),
             Randomness::Nonce(nonce) => (Some(Nonce(nonce)), None),
             Randomness::Seed(seed) => (None, Some(Seed(seed))),

@@ -5,7 +5,7 @@ use std::path::Path;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, config::FilterPolicy};
 use itertools::izip;
 use quorumpay_crypto::HashBatch;
-use quorumpay_protocol::{Address, Slot, SlotOperation, codec, recovery::ArchiveCursor};
+use quorumpay_protocol::{Address, Slot, codec, recovery::ArchiveCursor};
 
 use super::{
     Position, Result, StoreError,
@@ -144,11 +144,10 @@ impl Indexes {
         for (index, leaf_index, transfer, id) in
             transfers.filter(|(i, ..)| entry.new_transfers.contains(*i))
         {
-            let SlotOperation::Payment(body) = transfer.get_operation();
-            let last = Position::new(number, index, body.get_outputs().len() - 1);
+            let last = Position::new(number, index, transfer.count_outputs().saturating_sub(1));
             ids.push((Key::new(&id.0, 0), last));
             slots.push(transfer.get_slot());
-            for (output_index, output) in body.get_outputs().iter().enumerate() {
+            for (output_index, output) in transfer.get_outputs().iter().enumerate() {
                 outputs.push((&output.recipient, last.with_output(output_index).0));
             }
             times_ms.resize(outputs.len(), votes.find_median_time_ms(leaf_index));

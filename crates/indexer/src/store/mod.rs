@@ -297,7 +297,7 @@ impl HistoryStore {
         let ids = Vec::from_iter(records.iter().map(HashedRecord::compute_id));
         let mut numbers = RecordNumbers::from_iter(self.log.find_known_records(&ids)?);
         let is_subset = |HashedRecord { record, .. }: &HashedRecord| {
-            record.transfers.len() < record.leaf_count.into()
+            record.transfers.len() < quorumpay_protocol::count_leaves(record.leaf_count).into()
         };
         let subset_ids: HashSet<_> = ids
             .iter()

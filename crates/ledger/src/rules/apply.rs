@@ -21,10 +21,14 @@ pub enum ApplyDecision {
 /// Decides on a certified `transfer`. A `sender` without an account has the default state.
 #[inline]
 pub fn decide_apply(transfer: &Transfer, sender: &AccountState) -> ApplyDecision {
-    let SlotOperation::Payment(body) = transfer.get_operation();
+    let is_funded = match transfer.get_operation() {
+        SlotOperation::Payment(body) => body.get_total() <= sender.balance,
+        // Its voters had the account, so the credit that opens it is on its way.
+        SlotOperation::Cancellation => *sender != AccountState::default(),
+    };
     match transfer.get_slot().sequence.cmp(&sender.next_sequence) {
         Ordering::Less => ApplyDecision::AlreadyApplied,
-        Ordering::Equal if body.get_total() <= sender.balance => ApplyDecision::Apply,
+        Ordering::Equal if is_funded => ApplyDecision::Apply,
         Ordering::Equal | Ordering::Greater => ApplyDecision::Defer,
     }
 }

@@ -54,7 +54,11 @@ pub fn precheck_vote(transfer: &Transfer, sender: &AccountState) -> Option<Refus
 
 #[inline]
 fn find_account_refusal(transfer: &Transfer, sender: &AccountState) -> Option<RefusalReason> {
-    let SlotOperation::Payment(body) = transfer.get_operation();
+    let body = match transfer.get_operation() {
+        SlotOperation::Payment(body) => body,
+        // No decoder of a batch yields one.
+        SlotOperation::Cancellation => return Some(RefusalReason::InsufficientFunds),
+    };
     match sender.next_sequence.get_distance_from(transfer.get_slot().sequence) {
         None => Some(RefusalReason::SequenceGap),
         Some(0) if body.get_total() <= sender.balance => None,

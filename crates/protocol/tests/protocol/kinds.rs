@@ -101,7 +101,8 @@ fn compact_form_refuses_an_unknown_kind_and_a_second_encoding() {
         Randomness::Nonce(*b"0123")
     );
     assert!(decode_with_shape(&[0x81, 0x40]).unwrap_err().contains("needs the shape 0"));
-    assert!(decode_with_shape(&[0x81, 0x80, 0x01]).unwrap_err().contains("kind 2 is unknown"));
+    assert!(decode_with_shape(&[0x81, 0x80, 0x01]).unwrap_err().contains("kind 2 has 1 outputs"));
+    assert!(decode_with_shape(&[0x81, 0xc0, 0x01]).unwrap_err().contains("kind 3 is unknown"));
 }
 
 #[test]

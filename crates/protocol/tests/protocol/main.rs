@@ -4,5 +4,6 @@ mod access;
 mod balance_changes;
 mod certificates;
 mod encodings;
+mod expiry;
 mod kinds;
 mod vote_lists;

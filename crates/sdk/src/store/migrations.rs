@@ -17,8 +17,7 @@ use std::{collections::BTreeMap, error::Error};
 
 use quorumpay_http::schema;
 use quorumpay_protocol::{
-    Amount, Certificate, CertificateFile, Network, NetworkId, Sequence, Slot, SlotOperation,
-    TransferId, codec,
+    Amount, Certificate, CertificateFile, Network, NetworkId, Sequence, Slot, TransferId, codec,
 };
 use quorumpay_wallet_core::{
     Payment, Store, StoreContents, StoreUpgrade, StoredStatus, WalletError, import_store,
@@ -163,8 +162,7 @@ fn convert_entries<'a>(
 fn check_transfers(contents: &StoreContents) -> Result<(), String> {
     if let Some(pending) = &contents.pending {
         let slot = Slot { sender: contents.address, sequence: contents.next_sequence };
-        let SlotOperation::Payment(body) = pending.transfer.get_operation();
-        let outputs = body.get_outputs();
+        let outputs = pending.transfer.get_outputs();
         let queued = contents.queue.iter().take(outputs.len()).map(|payment| &payment.output);
         // The queue is empty if the transfer is that of another copy.
         if pending.verify(&contents.network_id).is_none()
@@ -180,8 +178,7 @@ fn check_transfers(contents: &StoreContents) -> Result<(), String> {
         if transfer.compute_id(&contents.network_id) != *id || sequence >= contents.next_sequence {
             return Err(format!("certificate {sequence} differs from its id or the header"));
         }
-        let SlotOperation::Payment(body) = transfer.get_operation();
-        outputs.insert(sequence, body.get_outputs());
+        outputs.insert(sequence, transfer.get_outputs());
     }
     for (Payment { key, output }, status) in &contents.finished {
         if let StoredStatus::Final { sequence, output_index } = *status

@@ -6,8 +6,8 @@ use borsh::BorshDeserialize;
 use foldhash::{HashMap, HashSet};
 use quorumpay_ledger::Ledger;
 use quorumpay_protocol::{
-    AccountState, Address, Amount, CheckpointRank, Incarnation, Sequence, SlotOperation, StateRoot,
-    Transfer, ValidatorIndex,
+    AccountState, Address, Amount, CheckpointRank, Incarnation, Sequence, StateRoot, Transfer,
+    ValidatorIndex,
     checkpoint::{CHUNK_ROWS, Checkpoint, CheckpointVote, ChunkTree, EncodedRows, Row},
 };
 
@@ -123,11 +123,10 @@ impl CheckpointChecker {
         for transfer in &self.certified_transfers {
             let slot = transfer.get_slot();
             if slot.sequence < get_sequence(&slot.sender) {
-                let SlotOperation::Payment(body) = transfer.get_operation();
                 let sender = states.entry(slot.sender).or_default();
-                sender.balance.0 = sender.balance.0.wrapping_sub(body.get_total().0);
+                sender.balance.0 = sender.balance.0.wrapping_sub(transfer.get_total().0);
                 sender.next_sequence += 1;
-                for output in body.get_outputs() {
+                for output in transfer.get_outputs() {
                     let recipient = states.entry(output.recipient).or_default();
                     recipient.balance.0 = recipient.balance.0.wrapping_add(output.amount.0);
                     recipient.credit_count += 1;

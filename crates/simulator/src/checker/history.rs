@@ -5,7 +5,7 @@
 
 use foldhash::HashMap;
 use quorumpay_ledger::{Installation, Ledger};
-use quorumpay_protocol::{AccountState, Address, Amount, Hash, Slot, SlotOperation, Transfer};
+use quorumpay_protocol::{AccountState, Address, Amount, Hash, Slot, Transfer};
 
 use super::{Checked, require};
 use crate::scenario::Scenario;
@@ -60,8 +60,7 @@ impl History {
     pub fn apply_record(&mut self, chain: Hash, transfers: &[Transfer]) -> Checked {
         let mut accounts = self.states[self.current.0].accounts.clone();
         for transfer in transfers {
-            let SlotOperation::Payment(body) = transfer.get_operation();
-            let (slot, outputs) = (transfer.get_slot(), body.get_outputs());
+            let (slot, outputs) = (transfer.get_slot(), transfer.get_outputs());
             let sender = &mut accounts[self.account_indexes[&slot.sender]];
             let total: u64 = outputs.iter().map(|output| output.amount.0).sum();
             require!(

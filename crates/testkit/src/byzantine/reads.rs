@@ -2,7 +2,7 @@
 
 use quorumpay_protocol::{
     AccountState, Address, Amount, Certificate, EquivocationProof, OpeningFee, Sequence,
-    SignedTransfer, SlotOperation, Transfer,
+    SignedTransfer, Slot, Transfer,
     message::{Response, SlotStatus},
 };
 use rand::{Rng, RngCore};
@@ -123,11 +123,14 @@ fn falsify_slot(status: &mut SlotStatus, random: &mut dyn RngCore) {
     };
 }
 
-/// Returns `transfer` with its first output paid to a random address.
+/// Returns `transfer` with its first output paid to a random address, or a cancellation with a random sender.
 pub(super) fn redirect_transfer(transfer: &Transfer, random: &mut dyn RngCore) -> Transfer {
-    let SlotOperation::Payment(body) = transfer.get_operation();
-    let mut outputs = body.get_outputs().to_vec();
-    outputs[0].recipient = Address(random.random());
-    Transfer::from_parts(*transfer.get_slot(), outputs, body.get_randomness())
+    let mut outputs = transfer.get_outputs().to_vec();
+    let Some(first) = outputs.first_mut() else {
+        let sender = Address(random.random());
+        return Transfer::new_cancellation(Slot { sender, ..*transfer.get_slot() });
+    };
+    first.recipient = Address(random.random());
+    Transfer::from_parts(*transfer.get_slot(), outputs, transfer.get_randomness())
         .expect("only a recipient differs")
 }

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use quorumpay_driver::Failure;
 use quorumpay_protocol::{
-    Address, Amount, Memo, Network, Output, Seed, Sequence, SlotOperation, Transfer,
+    Address, Amount, Memo, Network, Output, Seed, Sequence, Transfer,
     codec::get_encoded_length,
     proposal::{AcceptorReport, Ballot, PauseRequest, Proposal, ProposalTerms},
 };
@@ -276,8 +276,7 @@ impl<S: Store> WalletMachine<S> {
     ///
     /// Even one acceptor can oblige every later ballot to repeat a transfer, so a quorum checks the fee first.
     fn select_openings(&self, planned: &Transfer) -> Result<Option<Arc<Transfer>>, WalletError> {
-        let SlotOperation::Payment(body) = planned.get_operation();
-        let (outputs, mut selected) = (body.get_outputs(), Vec::new());
+        let (outputs, mut selected) = (planned.get_outputs(), Vec::new());
         for (index, output) in outputs.iter().enumerate() {
             let is_existing = || match self.recipients.get_quoted(&output.recipient) {
                 Some(exists) => Ok(exists),

@@ -9,7 +9,7 @@ use std::{collections::HashSet, ops::Range};
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_crypto::sha256;
 use quorumpay_protocol::{
-    Output, Randomness, Seed, Sequence, SlotOperation, Transfer, proposal::get_device_number,
+    Output, Randomness, Seed, Sequence, Transfer, proposal::get_device_number,
 };
 use rand::{Rng, seq::IteratorRandom};
 
@@ -44,11 +44,10 @@ fn add_checksum(mut seed: Seed, outputs: &[Output]) -> Seed {
 }
 
 fn find_key_tag(transfer: &Transfer) -> Option<KeyTag> {
-    let SlotOperation::Payment(body) = transfer.get_operation();
-    match &body.get_randomness() {
+    match &transfer.get_randomness() {
         Randomness::Nonce([_, DEVICE_MARKER, bytes @ ..]) => Some(KeyTag::parse(bytes)),
         Randomness::Seed(seed @ [_, DEVICE_MARKER, bytes @ ..]) => {
-            (add_checksum(*seed, body.get_outputs()) == *seed).then(|| KeyTag::parse(bytes))
+            (add_checksum(*seed, transfer.get_outputs()) == *seed).then(|| KeyTag::parse(bytes))
         }
         _ => None,
     }
@@ -201,13 +200,12 @@ impl<S: Store> WalletMachine<S> {
     /// payments, and ends the unsigned, unconfirmed ones that may repeat one. Without a key tag, any key may
     /// have paid an output.
     pub(super) fn record_followed_transfer(&mut self, transfer: &Transfer) {
-        let SlotOperation::Payment(body) = transfer.get_operation();
         let tag = find_key_tag(transfer);
         match tag {
             Some(tag) => self.state.record_tagged_outputs(transfer, tag),
             None => self.state.record_foreign_outputs(transfer),
         }
-        let outputs: HashSet<_> = body.get_outputs().iter().collect();
+        let outputs: HashSet<_> = transfer.get_outputs().iter().collect();
         let address = self.get_address();
         self.refuse_repeats(|QueuedPayment { payment, state, .. }| {
             !state.is_signed()

@@ -7,8 +7,8 @@ use quorumpay_driver::{
     Failure, Outcome, PendingReason, build_read_request, remove_forged_partial_reads,
 };
 use quorumpay_protocol::{
-    Amount, Certificate, Signature, Signed, SignedTransfer, Slot, SlotOperation, Transfer,
-    TransferId, message::ReadReply,
+    Amount, Certificate, Signature, Signed, SignedTransfer, Slot, Transfer, TransferId,
+    message::ReadReply,
 };
 use quorumpay_sansio::Backoff;
 
@@ -365,9 +365,8 @@ impl<S: Store> WalletMachine<S> {
             self.state.remove_pending();
             self.mark_outdated();
         }
-        let SlotOperation::Payment(body) = transfer.get_operation();
         let balance = &mut self.state.header.proven_balance;
-        *balance = balance.checked_sub(body.get_total()).unwrap_or_default();
+        *balance = balance.checked_sub(transfer.get_total()).unwrap_or_default();
         if self.state.header.needs_restore && !is_from_other_device {
             self.state.record_foreign_outputs(transfer);
         }

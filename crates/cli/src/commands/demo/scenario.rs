@@ -20,7 +20,7 @@ use quorumpay_monitor::{
 };
 use quorumpay_protocol::{
     Address, Amount, Batch, Certificate, CertificateFile, Memo, Network, Output, Sequence,
-    SignedTransfer, SigningKey, Slot, SlotOperation, Transfer, ValidatorIndex,
+    SignedTransfer, SigningKey, Slot, Transfer, ValidatorIndex,
     message::{Request, Response},
 };
 use quorumpay_wallet::{IdempotencyKey, Payment, Receipt, Wallet, WalletDirectory, generate_key};
@@ -112,8 +112,8 @@ impl Scenario<'_> {
 
         let inflated = Amount(PRICE.0 * 10);
         let outputs = [build_output(self.alice, inflated)];
-        let SlotOperation::Payment(body) = transfer.get_operation();
-        let transfer = Transfer::from_parts(*transfer.get_slot(), outputs, body.get_randomness())?;
+        let transfer =
+            Transfer::from_parts(*transfer.get_slot(), outputs, transfer.get_randomness())?;
         let forged = Certificate { transfer, proof: proof.clone() };
         ensure!(forged.verify(self.network).is_err(), "a certificate with another amount verifies");
         let text = format_args!("the same votes with the amount {inflated} do not verify");

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use quorumpay_client::CertifiedTransfer;
 use quorumpay_protocol::{
-    Address, Memo, Output, Outputs, Seed, Slot, SlotOperation, Transfer,
+    Address, Memo, Output, Outputs, Seed, Slot, Transfer,
     codec::get_encoded_length,
     message::ReadRequest,
     proposal::{Ballot, Proposal, ProposalTerms},
@@ -84,8 +84,7 @@ async fn run_ballot(session: &mut Session, transfer: &Transfer, round: &mut u64)
     *round += 1;
     let (slot, ballot) = (*transfer.get_slot(), Ballot { round: *round, nonce: rand::random() });
     let remove_memo = |output: &Output| Output { memo: Memo::default(), ..output.clone() };
-    let SlotOperation::Payment(body) = transfer.get_operation();
-    let outputs = Outputs::from_iter(body.get_outputs().iter().map(remove_memo));
+    let outputs = Outputs::from_iter(transfer.get_outputs().iter().map(remove_memo));
     let openings = Transfer::new_randomized(slot, outputs, Seed::default()).ok().map(Arc::new);
     let (terms, reserved_bytes) = (ProposalTerms::default(), get_encoded_length(transfer) as u32);
     let phases = [

@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::{Itertools, izip};
 use jiff::Timestamp;
 use quorumpay_protocol::{
-    Hash, HashedRecord, NetworkId, Output, Outputs, SlotOperation, Transfer, TransferId,
+    Hash, HashedRecord, NetworkId, Output, Outputs, Transfer, TransferId,
     codec::{read_varint, write_varint},
 };
 
@@ -41,10 +41,10 @@ pub struct StoredTransfer {
 
 impl StoredTransfer {
     fn new(transfer: &Transfer, id: TransferId, vote_time_ms: u64) -> Self {
-        let SlotOperation::Payment(body) = transfer.get_operation();
-        let outputs = body.get_outputs();
+        let outputs = transfer.get_outputs();
         let head: Outputs = outputs.iter().take(HEAD_LENGTH).cloned().collect();
-        let head = Transfer::from_parts(*transfer.get_slot(), head, body.get_randomness());
+        let head =
+            Transfer::from_certified_parts(*transfer.get_slot(), head, transfer.get_randomness());
         Self {
             head: head.expect("a prefix of outputs is valid"),
             whole: (outputs.len() > HEAD_LENGTH).then_some((id, outputs.len() as u16)),
@@ -86,8 +86,7 @@ pub fn build_chunks(HashedRecord { record, ids, tree }: &HashedRecord) -> Vec<Ch
 
 /// Iterates over the segments of `transfer`, each with the index of its first output.
 pub fn iter_segments(transfer: &Transfer) -> impl Iterator<Item = (usize, &[Output])> {
-    let SlotOperation::Payment(body) = transfer.get_operation();
-    let outputs = body.get_outputs().get(HEAD_LENGTH..).unwrap_or_default();
+    let outputs = transfer.get_outputs().get(HEAD_LENGTH..).unwrap_or_default();
     (HEAD_LENGTH..).step_by(SEGMENT_LENGTH).zip(outputs.chunks(SEGMENT_LENGTH))
 }
 

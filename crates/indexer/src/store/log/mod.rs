@@ -15,8 +15,8 @@ use itertools::izip;
 use jiff::Timestamp;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use quorumpay_protocol::{
-    ChainHash, HashedRecord, IndexSet, NetworkId, Output, Record, RecordId, Slot, SlotOperation,
-    Transfer, TransferId, ValidatorIndex, VoteList, codec, recovery::ArchiveCursor,
+    ChainHash, HashedRecord, IndexSet, NetworkId, Output, Record, RecordId, Slot, Transfer,
+    TransferId, ValidatorIndex, VoteList, codec, recovery::ArchiveCursor,
 };
 
 use self::chunk::{build_chunks, iter_segments};
@@ -73,8 +73,7 @@ impl LogEntry {
         self.iter_new_transfers().flat_map(move |(leaf_index, &transfer_id, transfer)| {
             let (slot, vote_time) =
                 (*transfer.get_slot(), to_timestamp(votes.find_median_time_ms(leaf_index)));
-            let SlotOperation::Payment(body) = transfer.get_operation();
-            let outputs = (0..).zip(body.get_outputs().iter().cloned());
+            let outputs = (0..).zip(transfer.get_outputs().iter().cloned());
             outputs.map(move |(output_index, output)| Payment {
                 transfer_id,
                 slot,

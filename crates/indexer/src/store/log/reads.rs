@@ -1,9 +1,7 @@
 //! Reading records, payments and certificates from their chunks and segments.
 
 use itertools::Itertools;
-use quorumpay_protocol::{
-    BatchTree, Certificate, IndexSet, Output, SlotOperation, Transfer, VoteList,
-};
+use quorumpay_protocol::{BatchTree, Certificate, IndexSet, Output, Transfer, VoteList};
 
 use super::{
     LogEntry, Payment, Position, RecordLog, Result, StoreError, build_chunk_key,
@@ -89,10 +87,9 @@ impl RecordLog {
             let chunk = self.read_chunk(in_chunk[0])?;
             for in_segment in in_chunk.chunk_by(|a, b| get_segment(a) == get_segment(b)) {
                 let (first, stored) = (in_segment[0], find_transfer(&chunk, in_segment[0])?);
-                let SlotOperation::Payment(head) = stored.head.get_operation();
                 let (start, outputs) = match find_segment_start(first.get_output_index()) {
                     Some(start) => (start, &self.read_segment(first, start)?[..]),
-                    None => (0, head.get_outputs()),
+                    None => (0, stored.head.get_outputs()),
                 };
                 let transfer_id = stored.compute_id(&self.network_id);
                 for position in in_segment {
@@ -123,13 +120,16 @@ impl RecordLog {
     }
 
     fn read_transfer(&self, position: Position, stored: &StoredTransfer) -> Result<Transfer> {
-        let SlotOperation::Payment(head) = stored.head.get_operation();
-        let mut outputs = head.get_outputs().to_vec();
+        let mut outputs = stored.head.get_outputs().to_vec();
         for start in stored.iter_segment_starts() {
             outputs.extend(self.read_segment(position, start)?);
         }
-        Transfer::from_parts(*stored.head.get_slot(), outputs, head.get_randomness())
-            .map_err(StoreError::from_corruption)
+        Transfer::from_certified_parts(
+            *stored.head.get_slot(),
+            outputs,
+            stored.head.get_randomness(),
+        )
+        .map_err(StoreError::from_corruption)
     }
 
     fn read_chunk(&self, position: Position) -> Result<Chunk> {

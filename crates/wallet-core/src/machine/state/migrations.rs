@@ -4,8 +4,8 @@
 use std::{collections::BTreeSet, ops::Range};
 
 use quorumpay_protocol::{
-    Address, Amount, Certificate, CertificateFile, NetworkId, Sequence, SignedTransfer,
-    SlotOperation, TransferId, codec,
+    Address, Amount, Certificate, CertificateFile, NetworkId, Sequence, SignedTransfer, TransferId,
+    codec,
 };
 
 use super::{
@@ -156,8 +156,7 @@ impl<S: Store> State<S> {
         else {
             return Ok(());
         };
-        let SlotOperation::Payment(body) = last.transfer.get_operation();
-        let outputs = body.get_outputs();
+        let outputs = last.transfer.get_outputs();
         let previous = StoreKey::Payment(self.header.queue_start.wrapping_sub(1).to_be_bytes());
         if outputs.last() == Some(&first.output)
             && last.transfer.split_opening_fee().0.len() < outputs.len()

@@ -24,7 +24,7 @@ use queue::PaymentQueue;
 pub(super) use queue::QueueEnds;
 use quorumpay_protocol::{
     Address, Amount, Certificate, CertificateFile, NetworkId, Output, Sequence, SignedTransfer,
-    SlotOperation, Transfer, TransferId, codec, proposal::get_device_number,
+    Transfer, TransferId, codec, proposal::get_device_number,
 };
 
 use super::{devices::Device, key_tag::KeyTag, payment_state::PaymentEvent};
@@ -533,8 +533,7 @@ impl<S: Store> State<S> {
     }
 
     pub fn record_foreign_outputs(&mut self, transfer: &Transfer) {
-        let SlotOperation::Payment(body) = transfer.get_operation();
-        for output in body.get_outputs() {
+        for output in transfer.get_outputs() {
             self.staged.write(StoreKey::ForeignOutput(output), &transfer.get_slot().sequence);
         }
         self.increment_foreign_revision();
@@ -650,11 +649,10 @@ impl<S: Store> State<S> {
     /// Returns how many leading payments are outputs of `transfer`. The queue is empty if that is the transfer
     /// of another copy of this wallet.
     pub fn count_payments(&self, transfer: &Transfer) -> usize {
-        let SlotOperation::Payment(body) = transfer.get_operation();
         match self.is_from_other_device(transfer) {
             true => 0,
             // The memo does not identify the fee: releases before 0.3.0 let a payment have it.
-            false => (body.get_outputs().iter().zip(self.queue.iter_payments()))
+            false => (transfer.get_outputs().iter().zip(self.queue.iter_payments()))
                 .take_while(|(output, payment)| **output == payment.output)
                 .count(),
         }

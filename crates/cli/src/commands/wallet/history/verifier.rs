@@ -7,8 +7,8 @@ use jiff::Timestamp;
 use quorumpay_indexer::compute_vote_time;
 use quorumpay_indexer_client::schema::{Direction, HistoryEntry};
 use quorumpay_protocol::{
-    BatchId, Certificate, CertificateFile, IndexSet, Network, Output, Slot, SlotOperation,
-    TransferHeader, TransferId, VoteList, verify_votes,
+    BatchId, Certificate, CertificateFile, IndexSet, Network, Output, Slot, TransferHeader,
+    TransferId, VoteList, verify_votes,
 };
 
 /// What one certificate proves.
@@ -86,8 +86,7 @@ impl HistoryVerifier {
             None => return Ok(()),
             Some(CertificateFile::Transfer(Certificate { transfer, proof })) => {
                 let id = transfer.compute_id(network.get_id());
-                let SlotOperation::Payment(body) = transfer.get_operation();
-                (id, transfer.get_header(), 0, body.get_outputs().to_vec(), proof)
+                (id, transfer.get_header(), 0, transfer.get_outputs().to_vec(), proof)
             }
             Some(CertificateFile::Payment(single)) => {
                 let id = single.compute_id(network)?;

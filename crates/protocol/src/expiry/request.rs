@@ -1,0 +1,169 @@
+//! The three signed requests, and their verification.
+
+use std::collections::HashMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use quorumpay_crypto::{SignedDigest, SigningKey};
+
+use crate::{
+    CertificateError, Domain, FinalityProof, Hash, IndexSet, Network, NetworkId, Signature,
+    SignedTransfer, Slot, Transfer, TransferId, VoteList, codec, verify_votes,
+};
+
+/// Asks validators never to lock a transfer for the slot, except by a [`Confirmation`]. It is no
+/// [`Transfer`], so its certificate cannot be applied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Revocation {
+    pub slot: Slot,
+    pub signature: Signature,
+}
+
+impl Revocation {
+    /// `key` is the sender's.
+    pub fn sign(network_id: &NetworkId, slot: Slot, key: &SigningKey) -> Self {
+        Self { slot, signature: key.sign(&Self::compute_id(network_id, &slot).0) }
+    }
+
+    /// Returns what the owner signs, which is also the leaf of the batch. No transfer has this id.
+    pub fn compute_id(network_id: &NetworkId, slot: &Slot) -> TransferId {
+        TransferId(Domain::Revocation.hash(&[&network_id.0, &codec::encode(slot)]))
+    }
+
+    /// Verifies that a quorum has accepted the revocation of `slot`.
+    pub fn verify_proof(
+        network: &Network,
+        slot: &Slot,
+        proof: &FinalityProof,
+    ) -> Result<(), CertificateError> {
+        proof.verify(network, Self::compute_id(network.get_id(), slot)).map(drop)
+    }
+}
+
+/// Closes the slot without a payment. Its certificate is that of [`Transfer::new_cancellation`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Cancellation {
+    pub slot: Slot,
+    pub signature: Signature,
+    /// The certificate of the slot's [`Revocation`].
+    pub revocation_proof: FinalityProof,
+}
+
+impl Cancellation {
+    /// `key` is the sender's. An owner that signs both this and a [`Confirmation`] can lock its account.
+    pub fn sign(
+        network_id: &NetworkId,
+        slot: Slot,
+        revocation_proof: FinalityProof,
+        key: &SigningKey,
+    ) -> Self {
+        let signature = key.sign(&Self::compute_id(network_id, &slot).0);
+        Self { slot, signature, revocation_proof }
+    }
+
+    /// Returns what the owner signs, which is also the leaf of the batch.
+    pub fn compute_id(network_id: &NetworkId, slot: &Slot) -> TransferId {
+        Transfer::new_cancellation(*slot).compute_id(network_id)
+    }
+}
+
+/// Asks validators to lock and accept `transfer` although they store the slot's [`Revocation`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Confirmation {
+    pub transfer: SignedTransfer,
+    pub signature: Signature,
+}
+
+impl Confirmation {
+    /// `key` is the sender's. An owner that signs both this and a [`Cancellation`] can lock its account.
+    pub fn sign(network_id: &NetworkId, transfer: SignedTransfer, key: &SigningKey) -> Self {
+        let id = transfer.transfer.compute_id(network_id);
+        let signature = key.sign(&Self::compute_digest(transfer.transfer.get_slot(), &id));
+        Self { transfer, signature }
+    }
+
+    /// Returns what the owner signs. It covers `slot`, so it verifies without the transfer.
+    pub fn compute_digest(slot: &Slot, transfer_id: &TransferId) -> Hash {
+        Domain::Confirmation.hash(&[&codec::encode(slot), &transfer_id.0])
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ExpiryRequest {
+    Revocation(Revocation),
+    Cancellation(Cancellation),
+    Confirmation(Confirmation),
+}
+
+impl ExpiryRequest {
+    pub fn get_slot(&self) -> &Slot {
+        match self {
+            Self::Revocation(Revocation { slot, .. })
+            | Self::Cancellation(Cancellation { slot, .. }) => slot,
+            Self::Confirmation(confirmation) => confirmation.transfer.transfer.get_slot(),
+        }
+    }
+
+    /// Returns the request's leaf in a batch. That of a confirmation is its transfer's id.
+    pub fn compute_id(&self, network_id: &NetworkId) -> TransferId {
+        match self {
+            Self::Revocation(request) => Revocation::compute_id(network_id, &request.slot),
+            Self::Cancellation(request) => Cancellation::compute_id(network_id, &request.slot),
+            Self::Confirmation(request) => request.transfer.transfer.compute_id(network_id),
+        }
+    }
+
+    /// Returns whether the owner's signatures and a cancellation's `revocation_proof` are valid.
+    pub fn verify(&self, network: &Network) -> bool {
+        Self::find_invalid(network, std::slice::from_ref(self)).is_empty()
+    }
+
+    /// Returns the ascending indexes of the `requests` that [`Self::verify`] rejects. The owners' signatures
+    /// share one batch verification, and the votes that several proofs share are verified once.
+    pub fn find_invalid(network: &Network, requests: &[Self]) -> Vec<usize> {
+        let (mut signatures, mut owners, mut invalid) = (Vec::new(), Vec::new(), Vec::new());
+        let mut verifier = RevocationVerifier { network, certified: HashMap::new() };
+        for (index, request) in requests.iter().enumerate() {
+            let (slot, id) = (request.get_slot(), request.compute_id(network.get_id()));
+            let mut push_signature = |digest, signature| {
+                signatures.push(SignedDigest { public_key: slot.sender.0, digest, signature });
+                owners.push(index);
+            };
+            match request {
+                Self::Revocation(request) => push_signature(id.0, request.signature),
+                Self::Cancellation(request) => {
+                    push_signature(id.0, request.signature);
+                    if !verifier.verify_proof(slot, &request.revocation_proof) {
+                        invalid.push(index);
+                    }
+                }
+                Self::Confirmation(Confirmation { transfer, signature }) => {
+                    push_signature(id.0, transfer.signature);
+                    push_signature(Confirmation::compute_digest(slot, &id), *signature);
+                }
+            }
+        }
+        let forged = quorumpay_crypto::find_invalid_with_hints(&signatures, &mut []);
+        invalid.extend(forged.into_iter().map(|position| owners[position]));
+        invalid.sort_unstable();
+        invalid.dedup();
+        invalid
+    }
+}
+
+/// [`Revocation::verify_proof`] with a cache of the indexes that each vote list certifies in a batch.
+struct RevocationVerifier<'a> {
+    network: &'a Network,
+    certified: HashMap<(crate::BatchId, &'a VoteList), IndexSet>,
+}
+
+impl<'a> RevocationVerifier<'a> {
+    fn verify_proof(&mut self, slot: &Slot, proof: &'a FinalityProof) -> bool {
+        let id = Revocation::compute_id(self.network.get_id(), slot);
+        let Ok((_, tree)) = proof.build_tree(id) else { return false };
+        let (committee, batch_id) = (self.network.get_committee(), tree.get_batch_id());
+        let certified = self.certified.entry((batch_id, &proof.votes)).or_insert_with(|| {
+            verify_votes(committee, &batch_id, proof.leaf_count, &proof.votes).unwrap_or_default()
+        });
+        certified.contains(proof.index.into())
+    }
+}
