@@ -17,7 +17,7 @@ use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
 use crate::Settings;
 
-/// Beyond this many workers, the state machine's mutex is the limit.
+/// Beyond this many workers, the state thread is the limit.
 const MAX_DEFAULT_WORKERS: usize = 8;
 
 /// Returns the default of `worker_threads` for a validator that has `core_count` cores to itself.

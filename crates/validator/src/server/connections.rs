@@ -13,12 +13,11 @@ use quorumpay_transport::{
     AcceptedConnection, ConnectionOptions, FrameBudget, FramePermit, FrameReceiver, Listener,
     ListenerOptions, identify_source,
 };
-use tokio::runtime::Handle;
+use tokio::runtime::{Handle, Runtime};
 
 use super::{
     coalescing::WakeUpCoalescer,
     delegate_pools::DelegatePools,
-    gateway_thread::GatewayThread,
     input::{Inbox, Inboxes, Input, ReceiptTimer},
     monitoring,
     senders::Senders,
@@ -68,7 +67,7 @@ impl Connections {
         config: &Config,
         key: &SigningKey,
         inboxes: &Inboxes,
-        gateway_threads: &[GatewayThread],
+        gateway_threads: &[Runtime],
     ) -> Result<()> {
         let mut options =
             ListenerOptions::new(ConnectionOptions::new(VALIDATOR_PROTOCOL, MAX_FRAME_BYTES));
@@ -78,7 +77,7 @@ impl Connections {
         let find_thread = |index: usize| gateway_threads.iter().cycle().nth(index);
         options.runtimes = (config.gateway_keys.iter().enumerate().rev())
             .filter(|(_, key)| **key != config.relay_key)
-            .filter_map(|(index, key)| Some((key.0, find_thread(index)?.runtime.handle().clone())))
+            .filter_map(|(index, key)| Some((key.0, find_thread(index)?.handle().clone())))
             .collect();
         let open_file_limit =
             raise_open_file_limit().context("cannot raise the open file limit")?;
@@ -118,21 +117,18 @@ impl Connections {
             self.senders.insert_sender(connection, sender, slot_requests.clone());
             let mut session = Session::new(client, peer_key, pools.clone());
             session.consumer = peer_key.and_then(|key| self.consumers.get(&key).cloned());
-            let thread = if let ClientId::Gateway(index) = client.client {
-                find_thread(index)
-            } else {
-                None
+            let (runtime, inbox) = match client.client {
+                ClientId::Gateway(index) => (find_thread(index), &inboxes.listed),
+                _ if role == Role::Relay => (None, &inboxes.listed),
+                _ => (None, &inboxes.unlisted),
             };
-            let (runtime, inbox) = match thread {
-                Some(GatewayThread { runtime, inbox }) => (runtime.handle().clone(), inbox),
-                None if role != Role::Relay => (Handle::current(), &inboxes.unlisted),
-                None => (Handle::current(), &inboxes.main),
-            };
+            let verifies_certificates = runtime.is_some();
+            let runtime = runtime.map_or_else(Handle::current, |runtime| runtime.handle().clone());
             let (connections, inbox) = (self.clone(), inbox.clone());
             runtime.spawn(async move {
                 let requests = slot_requests.as_deref();
                 let Err(reason) = tokio::select! {
-                    result = connections.read_requests(session, &mut receiver, requests, &inbox) => result,
+                    result = connections.read_requests(session, &mut receiver, requests, verifies_certificates, &inbox) => result,
                     result = connections.repeat_requests(client, requests, &inbox) => result,
                 };
                 tracing::debug!(%peer_address, ?role, %reason, "closed a connection");
@@ -148,6 +144,7 @@ impl Connections {
         mut session: Session,
         receiver: &mut FrameReceiver,
         slot_requests: Option<&SlotRequests>,
+        verifies_certificates: bool,
         inbox: &Inbox,
     ) -> Result<std::convert::Infallible> {
         let received_bytes = metrics::counter!("quorumpay_validator_received_bytes_total");
@@ -194,6 +191,9 @@ impl Connections {
             let mut request = IncomingRequest::new(&self.network, source, request, frame.len());
             if let Some(finder) = &self.account_finder {
                 request.resolve_accounts(finder);
+            }
+            if verifies_certificates {
+                IncomingRequest::verify_certificates(&self.network, [&mut request].into_iter());
             }
             inbox
                 .send(Input::Request(request, timer, permit))

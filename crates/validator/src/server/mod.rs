@@ -1,27 +1,24 @@
-//! The validator process. The gateway threads, their workers, the state thread and the store take turns at
-//! the state machine. The other threads send their events to the state thread.
+//! The validator process. One thread owns the state machine, and all others send it their events.
 //!
 //! ```text
-//! listed gateways --> gateway thread --commit--> store --> sockets
-//! other connections --requests--> state --jobs--> workers --completions--> state
-//!                                 state --snapshot chunks--> maintenance
+//! connections --requests--> state --jobs--> workers --completions--> state
+//!                           state --commits--> store --replies--> sockets
+//!                           state --snapshot chunks--> maintenance
 //! ```
 //!
-//! A validator with less than two cores has no gateway threads. One thread then serves all connections,
-//! runs the state task and verifies the listed gateways' batches.
+//! On a validator with less than two cores, one thread serves all connections, runs the state task and verifies the
+//! listed gateways' batches.
 
 mod coalescing;
 mod connections;
 mod delegate_pools;
 mod disk_health;
-mod gateway_thread;
 mod input;
 mod monitoring;
 mod router;
 mod scrubbing;
 mod senders;
 mod session;
-mod shared_machine;
 mod slot_requests;
 mod start_up;
 mod state;
@@ -40,16 +37,14 @@ use self::{
     coalescing::WakeUpCoalescer,
     connections::Connections,
     disk_health::DiskHealth,
-    gateway_thread::GatewayThread,
     input::Input,
     start_up::StartUp,
-    threads::{BACKGROUND_NICENESS, STATE_TIME_SLICE, Threads},
+    threads::{BACKGROUND_NICENESS, TURN_TIME_SLICE, Threads},
 };
 use crate::Config;
 
-/// The other half of the cores is for the kernel, the store, the other classes and backlogs. With four cores,
-/// a third thread gains nothing, and a single one saves a tenth of the CPU time for a quarter more latency.
-const WORKERS_PER_GATEWAY_THREAD: usize = 2;
+/// Decrypting and decoding a batch takes less than a quarter of the time of its verification.
+const WORKERS_PER_GATEWAY_THREAD: usize = 4;
 
 /// Runs the validator until SIGINT or SIGTERM.
 pub fn run(config: &Config) -> Result<()> {
@@ -100,15 +95,16 @@ pub fn run(config: &Config) -> Result<()> {
     let disk_health = Arc::new(DiskHealth::new(locks));
     let (threads, state) =
         Threads::start(components, &settings, connections.clone(), readiness, disk_health.clone())?;
-    let start_thread =
-        |_| GatewayThread::start(start_up.network.clone(), Arc::downgrade(&state.machine));
+    let start_thread = |name| {
+        let runtime = start_runtime(name, 1)?;
+        runtime.spawn(async { set_time_slice(TURN_TIME_SLICE) });
+        anyhow::Ok(runtime)
+    };
     let gateway_thread_count = settings.worker_count.div_ceil(WORKERS_PER_GATEWAY_THREAD);
     let gateway_threads =
-        (0..gateway_thread_count).map(start_thread).collect::<Result<Vec<_>, _>>()?;
-    let mut state_runtime = None;
-    if settings.worker_count > 0 {
-        let state_runtime = state_runtime.insert(start_runtime("state", 1)?);
-        state_runtime.spawn(async { set_time_slice(STATE_TIME_SLICE) });
+        (0..gateway_thread_count).map(|_| start_thread("gateways")).collect::<Result<Vec<_>>>()?;
+    let state_runtime = (settings.worker_count > 0).then(|| start_thread("state")).transpose()?;
+    if state_runtime.is_some() {
         lower_thread_priority(BACKGROUND_NICENESS);
     }
     let state = state_runtime.as_ref().unwrap_or(&runtime).spawn(state.run());
@@ -118,7 +114,7 @@ pub fn run(config: &Config) -> Result<()> {
             () = shutdown => {}
         }
         // The connections stay open for the replies to admitted requests.
-        threads.get_inboxes().main.send(Input::Stop).await.ok();
+        threads.get_inboxes().events.send_input(Input::Stop);
         anyhow::Ok(())
     };
     let run_state = async { state.await.context("the state machine failed") };

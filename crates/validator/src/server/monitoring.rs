@@ -1,6 +1,9 @@
 //! The validator's metrics and readiness.
 
-use std::{sync::LazyLock, time::UNIX_EPOCH};
+use std::{
+    sync::{Arc, LazyLock},
+    time::{Duration, UNIX_EPOCH},
+};
 
 use metrics::{Counter, Histogram, counter, gauge};
 use quorumpay_protocol::{
@@ -10,12 +13,16 @@ use quorumpay_protocol::{
 };
 use quorumpay_service::Readiness;
 
+use super::disk_health::DiskHealth;
 use crate::{
-    Role,
+    Role, Validator,
     machine::{DUPLICATE_MESSAGE, Stage},
     retention::HISTORY_ADVICE,
 };
 
+const STATUS_INTERVAL: Duration = Duration::from_millis(250);
+const DAMAGED_LOCK_MESSAGE: &str = "an open slot has a corrupt or stale entry in the lock archive, which can \
+    block the recoveries of others. Recover this validator unless its relay finds a copy";
 const DISK_FULL_MESSAGE: &str = "a disk has less than `min_free_bytes` free, or too little to install a checkpoint, \
     or keeps its last space for the checkpoints that pruning waits for";
 const SNAPSHOT_ADVICE: &str = "the log is released only by a snapshot, which needs about 13 free bytes \
@@ -88,7 +95,7 @@ pub fn find_receipt_histogram(class: RequestClass) -> Option<&'static Histogram>
     match class {
         RequestClass::Vote => Some(vote),
         RequestClass::Certificate => Some(certificate),
-        RequestClass::Read | RequestClass::Query => None,
+        _ => None,
     }
 }
 
@@ -113,6 +120,42 @@ pub fn record_reply(response: &Response, frame_bytes: usize) {
         }
         Response::Rejected(rejection) => get_rejection_counter(*rejection).increment(1),
         _ => {}
+    }
+}
+
+/// Exports the status of a running validator periodically, and logs each change of its disks' faults.
+pub struct StatusReporter {
+    readiness: Readiness,
+    disk_health: Arc<DiskHealth>,
+    report_time: Duration,
+    logged_fault: Option<String>,
+}
+
+impl StatusReporter {
+    pub fn new(readiness: Readiness, disk_health: Arc<DiskHealth>) -> Self {
+        Self { readiness, disk_health, report_time: Duration::ZERO, logged_fault: None }
+    }
+
+    pub fn report_if_due(&mut self, now: Duration, validator: &Validator) {
+        if now < self.report_time {
+            return;
+        }
+        self.report_time = now + STATUS_INTERVAL;
+        let fault = (self.disk_health.describe_fault())
+            .or_else(|| validator.has_damaged_lock().then(|| DAMAGED_LOCK_MESSAGE.into()));
+        let is_catch_up_pending = validator.is_initial_catch_up_pending();
+        record_status(
+            &validator.get_status(),
+            fault.as_deref(),
+            is_catch_up_pending,
+            &self.readiness,
+        );
+        match &fault {
+            _ if fault == self.logged_fault => {}
+            Some(fault) => tracing::error!("{fault}"),
+            None => tracing::info!("the disks work again"),
+        }
+        self.logged_fault = fault;
     }
 }
 

@@ -8,6 +8,7 @@ use super::connections::Connections;
 use crate::{Action, Job};
 
 /// Delivers actions. The admission budgets bound the job queues.
+#[derive(Clone)]
 pub struct Router {
     pub connections: Arc<Connections>,
     /// By class.

@@ -9,7 +9,7 @@ use flume::{Receiver, RecvTimeoutError};
 use metrics::{Counter, counter};
 use quorumpay_service::lower_thread_priority;
 
-use super::input::{Inbox, Input};
+use super::input::EventInbox;
 use crate::{Event, ScrubHost, Scrubber, Stopped};
 
 /// A twelfth of a slow disk's bandwidth: 1.4 TB a day, which is three times the growth at the peak.
@@ -23,7 +23,7 @@ const IDLE_INTERVAL: Duration = Duration::from_millis(500);
 const NICENESS: i32 = 10;
 
 struct ScrubThread<'a> {
-    inbox: &'a Inbox,
+    inbox: &'a EventInbox,
     /// Disconnects when the validator stops.
     running: &'a Receiver<Infallible>,
     unpaced_bytes: usize,
@@ -51,7 +51,7 @@ impl ScrubHost for ScrubThread<'_> {
     }
 
     fn request_snapshot(&mut self) {
-        self.inbox.blocking_send(Input::Event(Event::SnapshotDamaged)).ok();
+        self.inbox.send_event(Event::SnapshotDamaged);
     }
 }
 
@@ -60,7 +60,7 @@ pub fn run_scrub(
     mut scrubber: Scrubber,
     interval: Duration,
     running: &Receiver<Infallible>,
-    inbox: &Inbox,
+    inbox: &EventInbox,
 ) -> Result<Infallible, Stopped> {
     lower_thread_priority(NICENESS);
     counter!("quorumpay_validator_repairs_total").increment(0);

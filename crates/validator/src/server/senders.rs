@@ -45,8 +45,8 @@ impl Senders {
         }
     }
 
-    /// Sends `responses` without blocking, or disconnects a client whose queue is full. A listed gateway's
-    /// thread may be verifying a batch, so the caller writes to its socket.
+    /// Sends `responses` without blocking, or disconnects a client whose queue is full. The caller
+    /// writes to a listed gateway's socket, which saves a wake-up.
     pub fn send_responses<'a>(
         &self,
         connection: ConnectionId,

@@ -1,86 +1,116 @@
-//! The task that runs the state machine's timers, and its steps for everyone but the listed gateways.
+//! The task that owns the state machine. No other thread waits for it.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
-use quorumpay_service::Readiness;
+use flume::Sender;
+use quorumpay_service::{Clock, read_unix_time};
 use tokio::{task::yield_now, time::sleep_until};
 
-use super::{disk_health::DiskHealth, input::Inputs, monitoring, shared_machine::SharedMachine};
+use super::{
+    input::{Input, Inputs, ReceiptTimer},
+    monitoring::StatusReporter,
+    router::Router,
+};
+use crate::{Commit, Effect, Event, Job, TrafficClass, Validator};
 
-/// How long the task runs before the connections on its thread, if there are any, get their turn.
-const TIME_SLICE: Duration = Duration::from_micros(200);
-const STATUS_INTERVAL: Duration = Duration::from_millis(250);
-const DAMAGED_LOCK_MESSAGE: &str = "an open slot has a corrupt or stale entry in the lock archive, which can \
-    block the recoveries of others. Recover this validator unless its relay finds a copy";
+/// Jobs, replies and the commit are released after this time, even if more steps are ready.
+const MAX_TURN_DURATION: Duration = Duration::from_micros(300);
+/// How long admitted requests may take to finish at shutdown.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// The other threads end when this is dropped.
 pub struct StateTask {
-    /// The other threads hold weak references, and so end with this task.
-    pub machine: Arc<SharedMachine>,
+    pub validator: Validator,
     pub inputs: Inputs,
-    pub readiness: Readiness,
-    pub disk_health: Arc<DiskHealth>,
-    /// Whether it replaces the gateway threads.
-    pub serves_gateways: bool,
+    pub router: Router,
+    pub commits: Sender<Commit>,
+    pub chunks: Sender<Option<Vec<u8>>>,
+    pub status_reporter: StatusReporter,
+    /// Whether it shares its thread with the connections, and verifies the listed gateways' batches.
+    pub is_single_threaded: bool,
+    pub clock: Clock,
+    /// Set by [`Input::Stop`].
+    pub stop_deadline: Option<Duration>,
 }
 
 impl StateTask {
-    /// Runs until `Input::Stop`, and then until the admitted requests are answered.
-    pub async fn run(self) {
-        let Self { machine, mut inputs, readiness, disk_health, serves_gateways } = self;
-        let SharedMachine { clock, router, work_due, .. } = &*machine;
-        let [mut wake_time, mut status_time, mut slice_end] = [Duration::ZERO; 3];
-        let (mut first_input, mut is_finished, mut logged_fault) = (None, false, None);
-        while !is_finished {
-            if first_input.is_none() && inputs.is_empty() && clock.now() < wake_time {
+    /// Runs until [`Input::Stop`], and then until the admitted requests are answered.
+    pub async fn run(mut self) {
+        let mut first_input = None;
+        loop {
+            self.run_turn(first_input.take());
+            let mut jobs = self.release_effects();
+            let own_index = jobs.iter().rposition(|job| job.get_class() == TrafficClass::Gateway);
+            let own_job =
+                own_index.filter(|_| self.is_single_threaded).map(|index| jobs.remove(index));
+            self.router.start_jobs(jobs);
+            first_input = own_job.map(|job| Input::Event(Event::Completed(job.run())));
+
+            let now = self.clock.now();
+            self.status_reporter.report_if_due(now, &self.validator);
+            if self.stop_deadline.is_some_and(|time| self.validator.is_idle() || now >= time) {
+                return;
+            }
+            let wake_time = self.validator.get_next_timeout();
+            if first_input.is_none() && self.inputs.is_empty() && now < wake_time {
                 tokio::select! {
-                    input = inputs.receive_input() => first_input = input,
-                    () = work_due.notified() => {}
-                    () = sleep_until(clock.to_instant(wake_time)) => {}
+                    input = self.inputs.receive_input() => first_input = input,
+                    () = sleep_until(self.clock.to_instant(wake_time)) => {}
                 }
-                slice_end = clock.now() + TIME_SLICE;
-            } else if clock.now() >= slice_end {
+            } else {
                 yield_now().await;
-                slice_end = clock.now() + TIME_SLICE;
-            }
-            let mut status = None;
-            let step_inputs = first_input.take().into_iter().chain(inputs.take_queued());
-            let jobs = machine.run_turn(step_inputs, |state, now| {
-                let validator = &mut state.validator;
-                validator.run_step(now);
-                wake_time = validator.get_next_timeout();
-                state.wake_time = wake_time;
-                is_finished =
-                    state.stop_deadline.is_some_and(|time| validator.is_idle() || now >= time);
-                if now >= status_time {
-                    status = Some((
-                        validator.get_status(),
-                        validator.has_damaged_lock(),
-                        validator.is_initial_catch_up_pending(),
-                    ));
-                    status_time = now + STATUS_INTERVAL;
-                }
-            });
-            match serves_gateways {
-                true => first_input = machine.run_jobs(jobs),
-                false => router.start_jobs(jobs),
-            }
-            if let Some((status, has_damaged_lock, is_catch_up_pending)) = status {
-                let fault = disk_health
-                    .describe_fault()
-                    .or_else(|| has_damaged_lock.then(|| DAMAGED_LOCK_MESSAGE.into()));
-                monitoring::record_status(
-                    &status,
-                    fault.as_deref(),
-                    is_catch_up_pending,
-                    &readiness,
-                );
-                match &fault {
-                    _ if fault == logged_fault => {}
-                    Some(fault) => tracing::error!("{fault}"),
-                    None => tracing::info!("the disks work again"),
-                }
-                logged_fault = fault;
             }
         }
+    }
+
+    /// Alternates inputs and steps, until there are none or [`MAX_TURN_DURATION`] has passed.
+    fn run_turn(&mut self, mut first_input: Option<Input>) {
+        let mut now = self.clock.now();
+        let end_time = now + MAX_TURN_DURATION;
+        self.validator.set_unix_time(read_unix_time());
+        loop {
+            self.inputs.start_round();
+            while let Some(input) = first_input.take().or_else(|| self.inputs.take_queued()) {
+                self.handle_input(now, input);
+                now = self.clock.now();
+                if now >= end_time {
+                    break;
+                }
+            }
+            let has_run_step = self.validator.run_step(now);
+            now = self.clock.now();
+            if !has_run_step || now >= end_time {
+                return;
+            }
+        }
+    }
+
+    fn handle_input(&mut self, now: Duration, input: Input) {
+        match input {
+            Input::Request(..) if self.stop_deadline.is_some() => {}
+            Input::Request(request, timer, _permit) => {
+                if let Some(ReceiptTimer { received_at, histogram }) = timer {
+                    histogram.record(received_at.elapsed());
+                }
+                self.validator.handle_event(now, Event::Request(request));
+            }
+            Input::Event(event) => self.validator.handle_event(now, event),
+            Input::ContinueSnapshot { base_row_count } => {
+                self.chunks.send(self.validator.continue_snapshot(base_row_count)).ok();
+            }
+            Input::Stop => self.stop_deadline = Some(now + DRAIN_TIMEOUT),
+        }
+    }
+
+    /// Starts the commit that is due, sends the replies, and returns the jobs.
+    fn release_effects(&mut self) -> Vec<Job> {
+        let (now, mut actions) = (self.clock.now(), Vec::new());
+        while let Some(effect) = self.validator.poll_effect(now) {
+            match effect {
+                Effect::Action(action) => actions.push(action),
+                Effect::Commit(commit) => drop(self.commits.send(commit)),
+            }
+        }
+        self.router.send_replies(actions)
     }
 }

@@ -3,7 +3,7 @@
 use std::{
     convert::Infallible,
     mem,
-    sync::{Arc, Weak},
+    sync::Arc,
     thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
@@ -12,15 +12,14 @@ use anyhow::Result;
 use flume::{Receiver, RecvTimeoutError, Sender, bounded, unbounded};
 use quorumpay_service::{Clock, Readiness, lower_thread_priority, set_time_slice};
 use quorumpay_storage::StorageError;
-use tokio::sync::Notify;
 
 use super::{
     connections::Connections,
     disk_health::{DiskHealth, FILE_CHECK_INTERVAL},
-    input::{Inbox, Inboxes, Input, create_queues},
+    input::{EventInbox, Inboxes, Input, create_queues},
+    monitoring::StatusReporter,
     router::Router,
     scrubbing::run_scrub,
-    shared_machine::{MachineState, SharedMachine},
     state::StateTask,
 };
 use crate::{
@@ -33,10 +32,9 @@ use crate::{
 pub const BACKGROUND_NICENESS: i32 = 5;
 /// The kernel's minimum. A commit wakes the store five times, and each would wait for a busy core.
 const STORE_TIME_SLICE: Duration = Duration::from_micros(100);
-/// Longer than one step. It is shorter than the gateway threads', because they wait for this thread's mutex.
-pub const STATE_TIME_SLICE: Duration = Duration::from_micros(300);
-/// Below the kernel's default on two or more cores, so that a batch preempts the workers.
-pub const GATEWAY_TIME_SLICE: Duration = Duration::from_micros(700);
+/// One turn of the state thread. It is below the kernel's default on two or more cores, so that this thread and
+/// the listed gateways' socket threads preempt the workers.
+pub const TURN_TIME_SLICE: Duration = Duration::from_micros(300);
 /// The time between two checks of free space and of archive write-back.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
 /// The pause between two steps of a snapshot or of preparing a segment.
@@ -75,27 +73,40 @@ impl Threads {
         let router = Router { connections, pools };
         let ((commits, commit_receiver), (snapshot_sender, snapshots)) = (bounded(1), bounded(1));
         let (chunks, chunk_receiver) = bounded(1);
-        let state =
-            MachineState { validator, wake_time: Duration::ZERO, stop_deadline: None }.into();
-        let (clock, work_due) = (Clock::new(), Notify::new());
-        let machine = Arc::new(SharedMachine { state, clock, router, commits, chunks, work_due });
         for (class, jobs) in TrafficClass::ALL.into_iter().zip(job_queues) {
             let name = format!("{class:?}-worker").to_lowercase();
             for _ in 0..settings.get_worker_count(class).max(1) {
-                let (jobs, machine) = (jobs.clone(), Arc::downgrade(&machine));
-                threads.spawn(&name, move |inbox| run_worker(class, &jobs, &machine, inbox))?;
+                let jobs = jobs.clone();
+                threads.spawn(&name, move |inbox| run_worker(class, &jobs, inbox))?;
             }
         }
-        let store_machine = Arc::downgrade(&machine);
+        let store_router = router.clone();
         let (maintenance_health, store_health) = (disk_health.clone(), disk_health.clone());
         threads.spawn("maintenance", move |inbox| {
             run_maintenance(maintenance, &snapshots, &chunk_receiver, inbox, &maintenance_health)
         })?;
-        threads.spawn("store", move |_| {
-            run_store(store, &commit_receiver, &store_machine, &snapshot_sender, &store_health)
+        threads.spawn("store", move |inbox| {
+            run_store(
+                store,
+                &commit_receiver,
+                inbox,
+                &store_router,
+                &snapshot_sender,
+                &store_health,
+            )
         })?;
-        let serves_gateways = settings.worker_count == 0;
-        Ok((threads, StateTask { machine, inputs, readiness, disk_health, serves_gateways }))
+        let state = StateTask {
+            validator,
+            inputs,
+            router,
+            commits,
+            chunks,
+            status_reporter: StatusReporter::new(readiness, disk_health),
+            is_single_threaded: settings.worker_count == 0,
+            clock: Clock::new(),
+            stop_deadline: None,
+        };
+        Ok((threads, state))
     }
 
     /// Starts a thread whose error ends the process: after a failed sync, only a restart from the disk
@@ -103,9 +114,9 @@ impl Threads {
     fn spawn(
         &mut self,
         name: &str,
-        body: impl FnOnce(&Inbox) -> Result<()> + Send + 'static,
+        body: impl FnOnce(&EventInbox) -> Result<()> + Send + 'static,
     ) -> Result<()> {
-        let inbox = self.inboxes.main.clone();
+        let inbox = self.inboxes.events.clone();
         self.handles.push(thread::Builder::new().name(name.into()).spawn(move || {
             if let Err(error) = body(&inbox) {
                 tracing::error!("aborting: {error:#}");
@@ -129,7 +140,8 @@ impl Threads {
 fn run_store(
     mut store: LedgerStore,
     commits: &Receiver<Commit>,
-    machine: &Weak<SharedMachine>,
+    inbox: &EventInbox,
+    router: &Router,
     snapshots: &Sender<SnapshotRequest>,
     health: &DiskHealth,
 ) -> Result<()> {
@@ -141,11 +153,12 @@ fn run_store(
         let (started_at, log_bytes) = (Instant::now(), commit.get_log_bytes());
         let mut has_waited = false;
         let wait_for_space = |error: &StorageError| {
-            let Some(machine) = machine.upgrade() else { return false };
+            if inbox.is_closed() {
+                return false;
+            }
             if !mem::replace(&mut has_waited, true) {
                 tracing::error!(%error, "a commit waits for free space; serving only archives");
-                let jobs = machine.run_turn([Input::Event(Event::CommitBlocked)], |_, _| {});
-                machine.router.start_jobs(jobs);
+                inbox.send_event(Event::CommitBlocked);
             }
             thread::sleep(MAINTENANCE_INTERVAL);
             true
@@ -153,17 +166,19 @@ fn run_store(
         let result = health.commit.run_work(|| store.commit_with_retries(commit, wait_for_space));
         let committed = match result {
             // The validator has stopped, and no reply of the commit has left.
-            Err(error) if error.is_disk_full() && machine.strong_count() == 0 => break,
+            Err(error) if error.is_disk_full() && inbox.is_closed() => break,
             result => result?,
         };
         if log_bytes > 0 {
             sync_seconds.record(started_at.elapsed());
             written_bytes.increment(log_bytes as u64);
         }
-        let Some(machine) = machine.upgrade() else { break };
-        let mut jobs = machine.router.send_replies(committed.actions);
-        jobs.extend(machine.run_turn([Input::Event(Event::Committed)], |_, _| {}));
-        machine.router.start_jobs(jobs);
+        let jobs = router.send_replies(committed.actions);
+        // The event precedes the completions of the jobs.
+        if !inbox.send_event(Event::Committed) {
+            break;
+        }
+        router.start_jobs(jobs);
         if let Some(request) = committed.snapshot {
             health.commit.run_work(|| snapshots.send(request).ok());
         }
@@ -175,20 +190,10 @@ fn run_store(
     Ok(())
 }
 
-fn run_worker(
-    class: TrafficClass,
-    jobs: &Receiver<Job>,
-    machine: &Weak<SharedMachine>,
-    inbox: &Inbox,
-) -> Result<()> {
+fn run_worker(class: TrafficClass, jobs: &Receiver<Job>, inbox: &EventInbox) -> Result<()> {
     lower_thread_priority(get_niceness(class));
     for job in jobs {
-        let completion = Input::Event(Event::Completed(job.run()));
-        if class != TrafficClass::Gateway {
-            inbox.blocking_send(completion).ok();
-        } else if let Some(machine) = machine.upgrade() {
-            machine.router.start_jobs(machine.run_urgent_turn([completion]));
-        }
+        inbox.send_event(Event::Completed(job.run()));
     }
     Ok(())
 }
@@ -207,7 +212,7 @@ fn run_maintenance(
     mut maintenance: Maintenance,
     snapshots: &Receiver<SnapshotRequest>,
     chunks: &Receiver<Option<Vec<u8>>>,
-    inbox: &Inbox,
+    inbox: &EventInbox,
     health: &DiskHealth,
 ) -> Result<()> {
     let (mut is_snapshot_running, mut check_time) = (false, Instant::now());
@@ -219,17 +224,19 @@ fn run_maintenance(
             events.extend(timer.run_work(|| health.check_files(&mut maintenance)));
         }
         for event in events {
-            inbox.blocking_send(Input::Event(event)).ok();
+            inbox.send_event(event);
         }
         let has_segment_work = timer.run_work(|| maintenance.prepare_files())?;
         if is_snapshot_running && !maintenance.is_snapshot_paused() {
             let input =
                 Input::ContinueSnapshot { base_row_count: maintenance.get_base_row_count() };
             // Either call fails only once the state machine has stopped.
-            let Ok(()) = inbox.blocking_send(input) else { return Ok(()) };
+            if !inbox.send_input(input) {
+                return Ok(());
+            }
             let Ok(chunk) = chunks.recv() else { return Ok(()) };
             if let Some(event) = timer.run_work(|| maintenance.write_snapshot(chunk.as_deref()))? {
-                inbox.blocking_send(Input::Event(event)).ok();
+                inbox.send_event(event);
             }
             is_snapshot_running = chunk.is_some();
             if maintenance.is_installing() {
