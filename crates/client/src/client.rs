@@ -15,6 +15,7 @@ use quorumpay_protocol::{
     SignedTransfer, Slot,
     access::SlotProof,
     message::{ReadReply, ReadRequest, RecipientsReply},
+    preflight::{PreflightProof, SignedPreflight, VerifiedPreflight},
     proposal::{AcceptorReport, SignedProposal},
 };
 use tokio::{
@@ -169,6 +170,26 @@ impl Client {
             Reply::Recipients(replies) => Ok(replies),
             reply => Err(get_failure(&reply)),
         }
+    }
+
+    /// Returns the verified reply to [`Operation::Preflight`].
+    pub async fn run_preflight(&self, signed: SignedPreflight) -> Result<PreflightProof, Failure> {
+        match self.execute(Operation::Preflight(signed)).await {
+            Reply::Preflight(proof) => Ok(proof),
+            reply => Err(get_failure(&reply)),
+        }
+    }
+
+    /// Like [`Self::run_preflight`], but returns what the proof establishes.
+    pub async fn check_preflight(
+        &self,
+        signed: impl Into<SignedPreflight>,
+    ) -> Result<VerifiedPreflight, Failure> {
+        let signed = signed.into();
+        let proof = self.run_preflight(signed.clone()).await?;
+        proof
+            .tally_answers(self.0.network.get_committee(), &signed.preflight)
+            .ok_or(Failure::NoQuorum)
     }
 
     /// Returns an amount that the transfer at `sequence` can certainly spend: f + 1 validators, and

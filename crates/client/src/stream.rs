@@ -12,6 +12,7 @@ use quorumpay_protocol::{
     BatchTree, Certificate, Hash, IndexSet, Record, Transfer, TransferId, VoteList,
     codec::{self, DecodeError, read_list},
     limits::MAX_FRAME_BYTES,
+    preflight::{AnswerList, PreflightLeaf, PreflightProof},
 };
 use quorumpay_transport::ConnectionOptions;
 
@@ -56,6 +57,12 @@ pub enum GatewayMessage {
     Reply {
         tag: u64,
         reply: Reply<Box<Certificate>>,
+    },
+    /// The only form of [`Reply::Preflight`]: proofs with the same answers, each with its tag.
+    Preflights {
+        answers: AnswerList,
+        #[borsh(deserialize_with = "read_list")]
+        leaves: Vec<(u64, PreflightLeaf)>,
     },
 }
 
@@ -125,10 +132,19 @@ impl FrameBuilder {
     }
 
     /// Appends the replies of one connection, in order. Adjacent final transfers of one record
-    /// become one message.
+    /// become one message, and so do adjacent preflights with the same answers.
     pub fn push_replies(&mut self, replies: impl IntoIterator<Item = (u64, Reply)>) {
         let mut replies = replies.into_iter().peekable();
         while let Some((tag, reply)) = replies.next() {
+            if let Reply::Preflight(PreflightProof { leaf, answers }) = reply {
+                let mut leaves = vec![(tag, leaf)];
+                let is_shared = |(_, next): &(u64, Reply)| matches!(next, Reply::Preflight(proof) if proof.answers.is_shared_with(&answers));
+                while let Some((tag, Reply::Preflight(next))) = replies.next_if(is_shared) {
+                    leaves.push((tag, next.leaf));
+                }
+                self.push_message(&GatewayMessage::Preflights { answers, leaves });
+                continue;
+            }
             let Reply::Outcome(Outcome::Final(first)) = reply else {
                 let reply = reply.map_certificate(|certified| certified.to_certificate().into());
                 self.push_message(&GatewayMessage::Reply { tag, reply });

@@ -19,6 +19,7 @@ use crate::{
     operation::Verified,
     peers::{Peers, ResponseKind},
     prefixes::PrefixPolicy,
+    preflights::Preflights,
     queries::Queries,
     reads::Reads,
     request::Component,
@@ -40,6 +41,7 @@ pub struct Driver<T> {
     context: Context<T>,
     transfers: Transfers<T>,
     reads: Reads<T>,
+    preflights: Preflights<T>,
     queries: Queries<T>,
 }
 
@@ -55,6 +57,7 @@ impl<T: Clone> Driver<T> {
             evaluation_time: Duration::ZERO,
             transfers: Transfers::new(&network, &config),
             reads: Reads::new(&config),
+            preflights: Preflights::new(&config),
             queries: Queries::new(&config),
             context: Context::new(
                 network,
@@ -110,6 +113,7 @@ impl<T: Clone> Driver<T> {
                 let request = Request::ReadRecipients(request);
                 self.queries.start_query(context, tag, class, request, answers);
             }
+            Verified::Preflight(preflight) => self.preflights.submit_preflight(now, tag, preflight),
             Verified::QuerySlot { slot, proof, nonce, unix_time } => {
                 match self.queries.incomplete.collect_proofs(slot, nonce, proof, unix_time) {
                     Ok(proofs) => {
@@ -178,6 +182,7 @@ impl<T: Clone> Driver<T> {
             }
             Component::Lookups => transfers.handle_lookup_response(context, validator, id, body),
             Component::Reads => self.reads.handle_response(context, validator, id, body),
+            Component::Preflights => self.preflights.handle_response(context, validator, id, body),
             Component::Queries => self.queries.handle_response(context, validator, id, body),
             Component::Status => context.peers.handle_status(now, validator, &body),
             Component::Notifications => {
@@ -186,6 +191,7 @@ impl<T: Clone> Driver<T> {
         }
         // These are nearly all responses. The scan of the deliveries has a timer of its own.
         let needs_no_evaluation = (is_vote && transfers.voting.is_collecting_votes(context, id))
+            || (kind == ResponseKind::Useful && self.preflights.is_collecting_answers(context, id))
             || (component == Component::Delivery && kind == ResponseKind::Useful);
         if has_changed_windows || !needs_no_evaluation {
             self.evaluation_time = Duration::ZERO;
@@ -212,6 +218,7 @@ impl<T: Clone> Driver<T> {
         self.transfers.deliveries.handle_disconnected(validator);
         self.transfers.lookups.handle_disconnected(validator);
         self.reads.handle_disconnected(validator);
+        self.preflights.handle_disconnected(validator);
         self.queries.handle_disconnected(validator);
     }
 
@@ -233,6 +240,7 @@ impl<T: Clone> Driver<T> {
             context.request_statuses();
         }
         self.transfers.poll(context);
+        self.preflights.poll(context);
         self.reads.poll(context);
         self.queries.poll(context);
     }
@@ -274,6 +282,17 @@ impl<T: Clone> Driver<T> {
     pub fn set_batch_held(&mut self, is_held: bool) {
         self.evaluation_time = Duration::ZERO;
         self.transfers.voting.is_batch_held = is_held;
+    }
+
+    /// Returns the time from which a poll sends the submitted preflights.
+    pub fn get_next_preflight_time(&self) -> Duration {
+        self.preflights.get_next_batch_time()
+    }
+
+    /// While `is_held` is true, no new batch of preflights leaves.
+    pub fn set_preflights_held(&mut self, is_held: bool) {
+        self.evaluation_time = Duration::ZERO;
+        self.preflights.is_batch_held = is_held;
     }
 
     pub fn get_connected_validators(&self) -> ValidatorSet {

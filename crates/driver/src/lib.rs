@@ -31,6 +31,7 @@ mod operation;
 mod output;
 mod peers;
 mod prefixes;
+mod preflights;
 mod queries;
 mod rate_window;
 mod reads;

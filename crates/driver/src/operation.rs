@@ -14,6 +14,7 @@ use quorumpay_protocol::{
     compute_transfer_ids,
     limits::MAX_SIGNED_READ_ADDRESSES,
     message::ReadRequest,
+    preflight::{Preflight, SignedPreflight},
     proposal::SignedProposal,
 };
 use strum::EnumCount;
@@ -51,6 +52,8 @@ pub enum Operation {
     /// [`Self::ReadSigned`] that accepts a withheld account, whose sequence shows which slots are applied.
     /// The replies sign [`ReadRequest::compute_partial_hash`].
     ReadPartial { address: Address, sequence: Sequence, nonce: [u8; 16] },
+    /// Has a quorum decide each predicate. Answered by [`Reply::Preflight`].
+    Preflight(SignedPreflight),
 }
 
 fn read_bounded_request(reader: &mut impl io::Read) -> io::Result<ReadRequest> {
@@ -82,6 +85,9 @@ impl Operation {
             Self::Read { address, .. }
             | Self::ReadSigned { address, .. }
             | Self::ReadPartial { address, .. } => address,
+            Self::Preflight(signed) => {
+                signed.preflight.iter_addresses().next().unwrap_or(&Address([0; 32]))
+            }
             Self::QuerySlot { slot, .. } => &slot.sender,
             Self::Propose { signed, .. } => &signed.proposal.slot.sender,
             Self::SubmitCertificate(certificate) => &certificate.transfer.get_slot().sender,
@@ -145,6 +151,7 @@ pub(crate) enum Verified {
         sequence: Sequence,
     },
     ReadRecipients(ReadRequest),
+    Preflight(Preflight),
     /// The expiry of `proof` is not checked yet, because it may be for a validator's clock.
     QuerySlot {
         slot: Slot,
@@ -174,6 +181,7 @@ pub fn verify_operations<T>(
         })
         .collect();
     let mut results = verify_transfers(network, &transfers).into_iter();
+    let mut preflight_results = verify_preflights(network, &operations).into_iter();
     let (mut valid, mut invalid) = (Vec::with_capacity(operations.len()), Vec::new());
     for (tag, operation) in operations {
         let verified = match operation {
@@ -199,6 +207,10 @@ pub fn verify_operations<T>(
                 Ok(Verified::ReadSigned { request, sequence: None })
             }
             Operation::ReadRecipients(request) => Ok(Verified::ReadRecipients(request)),
+            Operation::Preflight(signed) => match preflight_results.next() {
+                Some(true) => Ok(Verified::Preflight(signed.preflight)),
+                _ => Err(Reply::Failed(Failure::InvalidProof(AccessError::InvalidSignature))),
+            },
             Operation::QuerySlot { slot, proof, nonce } => proof
                 .verify_signature(network.get_id(), &slot)
                 .or_else(|error| proof.check_expiry(now).and(Err(error)))
@@ -224,6 +236,27 @@ pub fn verify_operations<T>(
         }
     }
     (valid, invalid)
+}
+
+/// Returns, for each preflight of `operations`, whether it has a valid size and the signature that it needs.
+fn verify_preflights<T>(network: &Network, operations: &[(T, Operation)]) -> Vec<bool> {
+    let (mut results, mut signatures, mut positions) = (Vec::new(), Vec::new(), Vec::new());
+    for (_, operation) in operations {
+        let Operation::Preflight(signed) = operation else { continue };
+        let (preflight, signature) = (&signed.preflight, signed.to_signed_digest(network.get_id()));
+        positions.extend(signature.is_some().then_some(results.len()));
+        results.push(
+            signature.is_some() == preflight.get_private_slot().is_some()
+                && preflight.count_predicates() > 0
+                && preflight.recipients.len() <= MAX_SIGNED_READ_ADDRESSES,
+        );
+        signatures.extend(signature);
+    }
+    if !signatures.is_empty() {
+        let invalid_indexes = quorumpay_crypto::find_invalid(&signatures);
+        invalid_indexes.into_iter().for_each(|index| results[positions[index]] = false);
+    }
+    results
 }
 
 /// Returns the id and the coordinate hint of each transfer whose signature is valid.

@@ -24,7 +24,7 @@ pub enum FrameKind {
     Status,
     /// A certificate, a lookup, or a retry of a few transfers. It may wait for the next [`Self::Batch`].
     Deferrable,
-    /// Transfers, which may depend on any earlier certificate.
+    /// Transfers or preflights, which may depend on any earlier certificate.
     Batch,
     Other,
 }
@@ -39,6 +39,7 @@ impl FrameKind {
             Request::PartialVote(partial) if partial.indexes.len() < REQUEST_COST_IN_TRANSFERS => {
                 Self::Deferrable
             }
+            Request::Preflight(_) => Self::Batch,
             _ if request.get_batch().is_some() => Self::Batch,
             _ => Self::Other,
         }

@@ -9,6 +9,7 @@ use quorumpay_protocol::{
     access::AccessError,
     codec::{read_list, read_validator_list},
     message::{ReadReply, RecipientsReply, SlotState},
+    preflight::PreflightProof,
     proposal::AcceptorReport,
 };
 
@@ -37,6 +38,8 @@ pub enum Reply<C = CertifiedTransfer> {
     Acceptors(AcceptorReport),
     /// Validly signed replies of at least a quorum of distinct validators, with one flag per address.
     Recipients(#[borsh(deserialize_with = "read_validator_list")] Vec<Signed<RecipientsReply>>),
+    /// The valid answers of at least a quorum, which may refuse predicates.
+    Preflight(PreflightProof),
 }
 
 impl<C> Reply<C> {
@@ -58,6 +61,7 @@ impl<C> Reply<C> {
             Self::Account(state) => Reply::Account(state),
             Self::SignedAccounts(replies) => Reply::SignedAccounts(replies),
             Self::Recipients(replies) => Reply::Recipients(replies),
+            Self::Preflight(proof) => Reply::Preflight(proof),
             Self::Slot(report) => Reply::Slot(report),
             Self::Acceptors(report) => Reply::Acceptors(report),
             Self::Acknowledged => Reply::Acknowledged,

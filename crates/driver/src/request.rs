@@ -16,6 +16,7 @@ pub enum Component {
     Delivery,
     Lookups,
     Reads,
+    Preflights,
     Queries,
     Status,
     /// Announcements, cancellations and evidence.
@@ -23,11 +24,12 @@ pub enum Component {
 }
 
 impl Component {
-    const ALL: [Self; 7] = [
+    const ALL: [Self; 8] = [
         Self::Voting,
         Self::Delivery,
         Self::Lookups,
         Self::Reads,
+        Self::Preflights,
         Self::Queries,
         Self::Status,
         Self::Notifications,

@@ -101,6 +101,9 @@ impl Verifier {
                 remove_forged_recipients(network, request, replies);
                 replies.len() >= quorum
             }
+            (Operation::Preflight(signed), Reply::Preflight(proof)) => {
+                proof.verify(network.get_committee(), &signed.preflight).is_some()
+            }
             (Operation::Propose { signed, .. }, Reply::Acceptors(report)) => {
                 report.verify(network, &signed.proposal, quorum)
             }

@@ -27,6 +27,7 @@ fn classify_reply(reply: &Reply) -> usize {
         | Reply::Account(_)
         | Reply::SignedAccounts(_)
         | Reply::Recipients(_)
+        | Reply::Preflight(_)
         | Reply::Slot(_)
         | Reply::Acceptors(_)
         | Reply::Acknowledged => 6,

@@ -49,6 +49,7 @@ impl Request {
             | Self::ReadUnsigned(_)
             | Self::ReadPartial(_)
             | Self::ReadAccounts(_)
+            | Self::Preflight(_)
             | Self::ReadRecipients(_) => RequestClass::Read,
             Self::QuerySlots(_)
             | Self::GetCertificate(_)
@@ -130,6 +131,7 @@ fn estimate_reply_cost(request: &Request) -> usize {
         | Request::ReadAccounts(_)
         | Request::CancelDeferred
         | Request::ReadRecipients(_)
+        | Request::Preflight(_)
         | Request::GetCertificate(_)
         | Request::SubmitProofs(_)
         | Request::Announce(_)

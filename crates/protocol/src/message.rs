@@ -22,6 +22,7 @@ use crate::{
     codec::{self, read_list, read_position, read_validator_list},
     compact::CompactRecord,
     evidence::{Accusation, DoubleSigningRequest, Evidence, Heartbeat},
+    preflight::{PreflightBatch, PreflightReply},
     proposal::{AcceptorReport, SignedProposal},
     recovery::{
         ArchiveCursor, Attestation, Challenge, EntryPage, EntryQuery, Phase, RecoveryInput,
@@ -170,6 +171,8 @@ pub enum Request {
     /// Has a listed gateway's deferred requests answered with [`Rejection::Overloaded`]. Answered by
     /// [`Response::Done`].
     CancelDeferred,
+    /// Answered by [`Response::Preflight`].
+    Preflight(Arc<PreflightBatch>),
 }
 
 impl Request {
@@ -253,6 +256,7 @@ pub enum Response {
     /// Bytes without a meaning, all 0.
     Padding(Vec<u8>),
     ReportEntries(Box<Signed<EntryPage>>),
+    Preflight(Box<PreflightReply>),
 }
 
 impl CutQuery {

@@ -7,6 +7,7 @@
 
 mod checkpoints;
 mod double_signing;
+mod preflights;
 mod requests;
 mod responses;
 

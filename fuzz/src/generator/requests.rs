@@ -72,7 +72,7 @@ impl Generator<'_> {
                 let addresses = self.generate_long_list(Self::generate_address);
                 let request = ReadRequest { nonce: [0; 16], addresses };
                 match self.choose_rarely(2) {
-                    true => Request::ReadRecipients(request),
+                    true => self.generate_preflight_request(),
                     false if self.choose_rarely(2) => Request::ReadPartial(request),
                     false => Request::Read(request),
                 }
@@ -146,7 +146,7 @@ impl Generator<'_> {
             5 if self.choose_rarely(2) => {
                 let request = ReadRequest { nonce: [0; 16], addresses: vec![address; 2] };
                 match self.choose_rarely(2) {
-                    true => Operation::ReadRecipients(request),
+                    true => self.generate_preflight_operation(),
                     false => Operation::ReadSignedBatch(request),
                 }
             }

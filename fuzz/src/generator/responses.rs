@@ -61,6 +61,7 @@ impl Generator<'_> {
                 };
                 Response::Recipients(Self::sign_statement(signer, &read.compute_hash(), reply))
             }
+            Request::Preflight(batch) => self.generate_preflight_reply(signer, batch),
             Request::CancelDeferred => Response::Done,
             Request::Propose(signed) => {
                 let promised = signed.compute_header(TEST.network.get_id());
@@ -206,7 +207,7 @@ impl Generator<'_> {
         self.choose_item(&[Applied(id), Deferred(id), Duplicate(id), Declined, Invalid])
     }
 
-    fn generate_state(&mut self) -> AccountState {
+    pub(super) fn generate_state(&mut self) -> AccountState {
         let [balance, next_sequence, credit_count] = [(); 3].map(|()| self.generate_integer());
         AccountState {
             balance: Amount(balance),

@@ -31,7 +31,7 @@ const SUSPENSION_BACKOFF: Backoff = Backoff::new(Duration::from_secs(2), Duratio
 pub fn get_class(operation: &Operation) -> usize {
     match operation {
         Operation::Submit { .. } => 0,
-        Operation::Read { .. } => 1,
+        Operation::Read { .. } | Operation::Preflight(_) => 1,
         _ => 2,
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use quorumpay_protocol::{Certificate, Transfer};
+use quorumpay_protocol::{Certificate, Transfer, preflight::PreflightProof};
 
 use super::{GatewayRouter, gateway_set::QUORUM_CHECK_TAG};
 use crate::{
@@ -58,6 +58,12 @@ impl GatewayRouter {
                     for flow in self.set.gateways[gateway].iter_resumable_flows(now) {
                         flow.end_suspension();
                         self.set.has_health_changed = true;
+                    }
+                }
+                GatewayMessage::Preflights { answers, leaves } => {
+                    for (tag, leaf) in leaves {
+                        let proof = PreflightProof { leaf, answers: answers.clone() };
+                        self.handle_reply(now, gateway, tag, Reply::Preflight(proof));
                     }
                 }
                 GatewayMessage::Reply { tag, reply } => self.handle_reply(now, gateway, tag, reply),

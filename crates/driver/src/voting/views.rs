@@ -7,7 +7,8 @@
 use std::collections::BTreeMap;
 
 use quorumpay_protocol::{
-    Announcement, Committee, Incarnation, ValidatorIndex, Vote, message::VoteReply,
+    Announcement, Committee, Incarnation, IncarnationVector, ValidatorIndex, Vote,
+    message::VoteReply,
 };
 
 #[derive(Default)]
@@ -17,11 +18,21 @@ impl Announcements {
     /// Adopts the announcements that the vote's view depends on. Returns false if one is missing or
     /// forged.
     pub fn adopt_view(&mut self, committee: &Committee, reply: &VoteReply) -> bool {
-        reply.vote.body.view.iter().all(|(validator, incarnation)| {
+        self.adopt_entries(committee, &reply.vote.body.view, &reply.announcements)
+    }
+
+    /// [`Self::adopt_view`] for any statement with a `view`.
+    pub fn adopt_entries(
+        &mut self,
+        committee: &Committee,
+        view: &IncarnationVector,
+        announcements: &[Announcement],
+    ) -> bool {
+        view.iter().all(|(validator, incarnation)| {
             if incarnation <= self.get_incarnation(validator) {
                 return true;
             }
-            let announcement = (reply.announcements.iter())
+            let announcement = (announcements.iter())
                 .find(|entry| entry.signer == validator && entry.body >= incarnation)
                 .filter(|entry| entry.verify(committee, &()));
             if let Some(announcement) = announcement {
@@ -36,7 +47,7 @@ impl Announcements {
         self.0.get(&vote.signer).filter(|entry| entry.body > vote.get_incarnation())
     }
 
-    fn get_incarnation(&self, validator: ValidatorIndex) -> Incarnation {
+    pub fn get_incarnation(&self, validator: ValidatorIndex) -> Incarnation {
         self.0.get(&validator).map_or(Incarnation(0), |announcement| announcement.body)
     }
 }

@@ -8,6 +8,7 @@ mod faults;
 mod hints;
 mod openings;
 mod prefixes;
+mod preflights;
 mod proposals;
 mod reads;
 mod simulation;

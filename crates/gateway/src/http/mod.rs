@@ -6,6 +6,7 @@
 
 mod api;
 mod client;
+mod preflights;
 mod proposals;
 mod reads;
 mod routes;

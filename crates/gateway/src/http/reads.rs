@@ -36,7 +36,7 @@ use super::{
 };
 
 /// This many addresses cost a validator as much as the signature of a read.
-const ADDRESSES_PER_OPERATION: usize = BASE_REQUEST_COST / size_of::<Address>();
+pub const ADDRESSES_PER_OPERATION: usize = BASE_REQUEST_COST / size_of::<Address>();
 const NO_STORE: [(HeaderName, &str); 1] = [(CACHE_CONTROL, "no-store")];
 
 #[derive(Deserialize, IntoParams)]

@@ -7,7 +7,7 @@ use quorumpay_http::{BodyReader, HttpConfig, Problem, complete_router, render_op
 use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use super::{api::Api, proposals, reads, transfers, votes::VoteCache};
+use super::{api::Api, preflights, proposals, reads, transfers, votes::VoteCache};
 use crate::GatewayHandle;
 
 #[derive(OpenApi)]
@@ -21,6 +21,7 @@ fn list_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(transfers::submit_certificate))
         .routes(routes!(transfers::submit_payment_certificate))
         .routes(routes!(transfers::get_votes))
+        .routes(routes!(preflights::run_preflight))
         .routes(routes!(reads::read_account))
         .routes(routes!(reads::read_signed_account))
         .routes(routes!(reads::read_signed_batch))

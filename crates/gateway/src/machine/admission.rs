@@ -12,7 +12,7 @@ use quorumpay_client::{
     Operation,
     driver::{Driver, RateWindow, RecordStatistics, TransferClass},
 };
-use quorumpay_protocol::{codec, cost::BASE_REQUEST_COST};
+use quorumpay_protocol::{codec, cost::BASE_REQUEST_COST, preflight::Predicate};
 use quorumpay_sansio::Budget;
 
 /// The encoded size of a payment with a short memo.
@@ -28,6 +28,9 @@ const CERTIFIED_PER_RESTRICTED: usize = 8;
 const RESTRICTED_BYTES_PER_S: usize = 4000 * PAYMENT_BYTES;
 /// 250,000 reads per second, which cost as much traffic as 50,000 payments.
 const READ_BYTES_PER_S: usize = 250_000 * 41;
+/// 200,000 preflights per second with a signature and a recipient: one before and after each payment at a
+/// gateway's highest rate.
+const PREFLIGHT_BYTES_PER_S: usize = 200_000 * PAYMENT_BYTES;
 /// 2,000 queries per second. Each costs every validator a signature: 5% of a core.
 const QUERY_BYTES_PER_S: usize = 2000 * (BASE_REQUEST_COST + 128);
 /// That of 27 votes. Shorter certificates would exceed the driver's budget, which has no fair queue.
@@ -46,6 +49,8 @@ pub enum Class {
     /// A payment that was admitted earlier, and whose client was told to resend it.
     Resubmission,
     Payment,
+    /// Any preflight but that of a displayed state, which is a read.
+    Preflight,
     Read,
     /// A signed read or a slot query, which goes to every validator alone.
     Query,
@@ -54,10 +59,11 @@ pub enum Class {
 }
 
 impl Class {
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::Certificate,
         Self::Resubmission,
         Self::Payment,
+        Self::Preflight,
         Self::Read,
         Self::Query,
         Self::Restricted,
@@ -68,6 +74,10 @@ impl Class {
         let (class, fixed_cost) = match operation {
             Operation::Submit { .. } => (Self::Payment, 0),
             Operation::Read { .. } => (Self::Read, 0),
+            Operation::Preflight(signed) => match signed.preflight.get_predicate() {
+                Some(Predicate::State(_)) => (Self::Read, 0),
+                _ => (Self::Preflight, 0),
+            },
             Operation::ReadSigned { .. }
             | Operation::ReadPartial { .. }
             | Operation::ReadSignedBatch(_)
@@ -84,7 +94,7 @@ impl Class {
     }
 
     pub fn is_restrictable(self) -> bool {
-        matches!(self, Self::Payment | Self::Read | Self::Query)
+        matches!(self, Self::Payment | Self::Preflight | Self::Read | Self::Query)
     }
 
     pub fn get_transfer_class(self) -> TransferClass {
@@ -95,6 +105,7 @@ impl Class {
         let bytes_per_s = match self {
             Self::Payment | Self::Resubmission => return None,
             Self::Certificate => CERTIFICATE_BYTES_PER_S,
+            Self::Preflight => PREFLIGHT_BYTES_PER_S,
             Self::Read => READ_BYTES_PER_S,
             Self::Query => QUERY_BYTES_PER_S,
             Self::Restricted => RESTRICTED_BYTES_PER_S,
@@ -132,6 +143,10 @@ impl Admission {
         let budget_time =
             self.budgets[class as usize].map_or(now, |budget| budget.get_available_time());
         match self.get_window_room(now, class, driver) {
+            // Their signatures too are verified together, just before their batch leaves.
+            None if class == Class::Preflight => {
+                Some(budget_time.max(driver.get_next_preflight_time()))
+            }
             None => Some(budget_time),
             Some(0) => None,
             // Signatures are verified just before their batch leaves, and so all together.
@@ -190,7 +205,11 @@ impl Admission {
         let window = match class {
             Class::Payment => self.get_window(now),
             Class::Restricted => self.get_window(now).div_ceil(CERTIFIED_PER_RESTRICTED),
-            Class::Certificate | Class::Resubmission | Class::Read | Class::Query => return None,
+            Class::Certificate
+            | Class::Resubmission
+            | Class::Preflight
+            | Class::Read
+            | Class::Query => return None,
         };
         let room = window.saturating_sub(driver.get_open_bytes(class.get_transfer_class()));
         // A batch for the last of the window would cost as much as a full one.

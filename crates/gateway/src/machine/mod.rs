@@ -287,6 +287,8 @@ impl<T: Clone + Send> GatewayMachine<T> {
         self.is_verifying[class as usize] = is_verifying;
         if class == Class::Payment {
             self.driver.set_batch_held(is_verifying);
+        } else if class == Class::Preflight {
+            self.driver.set_preflights_held(is_verifying);
         }
     }
 

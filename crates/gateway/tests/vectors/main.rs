@@ -7,6 +7,7 @@ mod authorization;
 mod certificates;
 mod checkpoints;
 mod messages;
+mod preflights;
 mod signatures;
 mod slots;
 mod text;

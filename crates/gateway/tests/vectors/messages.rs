@@ -8,17 +8,18 @@ use quorumpay_client::{
     stream::{FinalTransfers, GatewayMessage},
 };
 use quorumpay_protocol::{
-    AccountState, Address, Amount, ArchivePosition, Batch, BatchCertificate, BatchId, Certificate,
+    AccountState, Amount, ArchivePosition, Batch, BatchCertificate, BatchId, Certificate,
     CheckpointRank, EquivocationProof, HintedBatch, Incarnation, IndexSet, KEY_PREFIX_BYTES,
-    LockPosition, OpeningFee, PartialBatch, PrefixedBatch, RecordId, Sequence, Signed,
-    SignedTransfer, TransferId, ValidatorIndex,
+    LockPosition, PartialBatch, PrefixedBatch, RecordId, Sequence, Signed, SignedTransfer,
+    TransferId, ValidatorIndex,
     access::{AccessError, AccountQuery, DelegationBody, SlotProof, SlotQuery},
     compact::CompactRecord,
     evidence::{Acceptance, DoubleSigningRequest, Evidence, Heartbeat, InstanceId},
     message::{
-        ApplyResult, AuditPage, Envelope, ReadReply, ReadRequest, RecipientsReply, RecordIds,
-        RefusalReason, Rejection, Request, Response, SlotState, SlotStatus, Status, VoteReply,
+        ApplyResult, AuditPage, Envelope, ReadReply, ReadRequest, RecordIds, RefusalReason,
+        Rejection, Request, Response, SlotState, SlotStatus, Status, VoteReply,
     },
+    preflight::{Predicate, Preflight, PreflightProof},
     proposal::{
         AcceptorReport, AcceptorState, Ballot, PauseRequest, Proposal, ProposalHeader,
         ProposalTerms, SignedProposal,
@@ -31,7 +32,7 @@ use quorumpay_protocol::{
 };
 use serde_json::{Value, json};
 
-use crate::{check_file, create_network, encode_hex};
+use crate::{check_file, create_network, encode_hex, preflights};
 
 const ID: u64 = 7;
 const SIGNER: ValidatorIndex = ValidatorIndex(2);
@@ -144,7 +145,7 @@ fn list_requests(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Requ
         Request::CancelDeferred,
         Request::PrefixedVote(truncate_sender(signed.clone())),
         Request::Propose(build_proposal(signed)),
-        Request::ReadRecipients(ReadRequest { nonce: [3; 16], addresses: vec![slot.sender] }),
+        Request::Preflight(preflights::build_batch(Predicate::MinSequence(Sequence(1))).into()),
         Request::GetPadding { size_kib: 8 },
         Request::ReportEntries { challenge: CHALLENGE, announcements: vec![], query: ENTRY_QUERY },
     ]
@@ -177,11 +178,6 @@ fn build_proposal(SignedTransfer { transfer, .. }: &SignedTransfer) -> Box<Signe
         openings: None,
     };
     SignedProposal { proposal, signature: [9; 64] }.into()
-}
-
-fn build_recipients_reply() -> Signed<RecipientsReply> {
-    let opening_fee = OpeningFee { amount: Amount(10_000), account: Some(Address([5; 32])) };
-    wrap_statement(RecipientsReply { exists: vec![true], opening_fee })
 }
 
 fn build_acceptor_report(signed: &SignedTransfer) -> AcceptorReport {
@@ -314,7 +310,7 @@ fn list_responses(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Res
         },
         Response::Accounts(vec![STATE]),
         Response::Acceptor(build_acceptor_report(signed)),
-        Response::Recipients(build_recipients_reply()),
+        Response::Preflight(preflights::build_example_reply().into()),
         Response::Padding(vec![0; 2]),
         Response::ReportEntries(wrap_statement(build_entry_page(signed)).into()),
     ];
@@ -358,7 +354,6 @@ fn list_replies(
         .chain(others)
         .chain(failures.map(Reply::Failed))
         .chain([Reply::Acceptors(build_acceptor_report(signed))])
-        .chain([Reply::Recipients(vec![build_recipients_reply()])])
         .collect()
 }
 
@@ -377,7 +372,7 @@ fn message_vectors_are_unchanged() {
         Operation::ReadSignedBatch(ReadRequest { nonce: [3; 16], addresses: vec![slot.sender] }),
         Operation::ReadPartial { address: slot.sender, sequence: Sequence(1), nonce: [3; 16] },
         Operation::Propose { signed: build_proposal(&signed), awaits_all: true },
-        Operation::ReadRecipients(ReadRequest { nonce: [3; 16], addresses: vec![slot.sender] }),
+        Operation::Preflight(Preflight::for_delivery([3; 16], &slot).into()),
     ];
     let finals = GatewayMessage::Final(FinalTransfers {
         tags: vec![ID],
@@ -387,6 +382,8 @@ fn message_vectors_are_unchanged() {
         cover: vec![[6; 32]],
         votes: certificate.proof.votes.clone(),
     });
+    let PreflightProof { leaf, answers } = preflights::build_example_proof();
+    let proofs = GatewayMessage::Preflights { answers, leaves: vec![(ID, leaf)] };
     let replies = list_replies(&signed, &certificate).into_iter().map(|reply| {
         describe_message(&reply, &GatewayMessage::Reply { tag: ID, reply: reply.clone() })
     });
@@ -396,7 +393,7 @@ fn message_vectors_are_unchanged() {
         "validator_requests": requests.collect::<Value>(),
         "validator_responses": responses.collect::<Value>(),
         "gateway_operations": operations.map(|operation| describe_message(&operation, &(ID, &operation))),
-        "gateway_messages": replies.chain([describe_message(&finals, &finals)]).collect::<Value>(),
+        "gateway_messages": replies.chain([finals, proofs].map(|each| describe_message(&each, &each))).collect::<Value>(),
     });
     check_file("messages", vectors);
 }

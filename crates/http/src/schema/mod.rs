@@ -2,6 +2,7 @@
 //!
 //! The doc comments of the types are the descriptions in the OpenAPI document.
 
+mod preflights;
 mod proposals;
 mod reads;
 mod transfers;
@@ -9,6 +10,8 @@ mod transfers;
 use std::{fmt::Display, sync::Arc};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
+use borsh::{BorshDeserialize, BorshSerialize};
+pub use preflights::{PreflightRequest, PreflightResponse};
 pub use proposals::{AcceptorReport, ProposalRequest};
 use quorumpay_protocol::{self as protocol, Sequence, VoteList, codec};
 pub use reads::{
@@ -34,6 +37,16 @@ impl FieldError {
     pub fn new(field: impl Display, cause: impl Display) -> Self {
         Self { field: field.to_string(), cause: cause.to_string() }
     }
+}
+
+/// Returns the binary encoding of `value`, in base64.
+fn encode_field(value: &impl BorshSerialize) -> String {
+    BASE64_STANDARD.encode(codec::encode(value))
+}
+
+fn decode_field<T: BorshDeserialize>(field: &str, text: &str) -> Result<T, FieldError> {
+    let bytes = BASE64_STANDARD.decode(text).map_err(|error| FieldError::new(field, error))?;
+    codec::decode(&bytes).map_err(|error| FieldError::new(field, error))
 }
 
 /// An unsigned 64-bit integer in decimal.

@@ -1,11 +1,10 @@
 //! The bodies with which an account's devices choose a transfer.
 
-use base64::{Engine, prelude::BASE64_STANDARD};
-use quorumpay_protocol::{codec, proposal};
+use quorumpay_protocol::proposal;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::FieldError;
+use super::{FieldError, decode_field, encode_field};
 
 /// A device's signed proposal.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -20,12 +19,11 @@ pub struct ProposalRequest {
 
 impl ProposalRequest {
     pub fn new(signed: &proposal::SignedProposal, awaits_all: bool) -> Self {
-        Self { proposal: BASE64_STANDARD.encode(codec::encode(signed)), awaits_all }
+        Self { proposal: encode_field(signed), awaits_all }
     }
 
     pub fn parse(&self) -> Result<proposal::SignedProposal, FieldError> {
-        let bytes = decode_base64("proposal", &self.proposal)?;
-        codec::decode(&bytes).map_err(|error| FieldError::new("proposal", error))
+        decode_field("proposal", &self.proposal)
     }
 }
 
@@ -39,15 +37,10 @@ pub struct AcceptorReport {
 
 impl AcceptorReport {
     pub fn new(report: &proposal::AcceptorReport) -> Self {
-        Self { report: BASE64_STANDARD.encode(codec::encode(report)) }
+        Self { report: encode_field(report) }
     }
 
     pub fn parse(&self) -> Result<proposal::AcceptorReport, FieldError> {
-        let bytes = decode_base64("report", &self.report)?;
-        codec::decode(&bytes).map_err(|error| FieldError::new("report", error))
+        decode_field("report", &self.report)
     }
-}
-
-fn decode_base64(field: &str, text: &str) -> Result<Vec<u8>, FieldError> {
-    BASE64_STANDARD.decode(text).map_err(|error| FieldError::new(field, error))
 }

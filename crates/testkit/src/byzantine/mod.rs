@@ -7,6 +7,7 @@
 mod archive;
 mod checkpoints;
 mod mutator;
+mod preflights;
 mod reads;
 mod recovery;
 mod scripted_archive;
@@ -17,6 +18,7 @@ pub use self::{
     archive::{IdListMutation, LockListMutation, RecordMutation},
     checkpoints::CheckpointMutation,
     mutator::{Context, Interceptor, Mutation, ResponseMutator, SigningContext, corrupt_signature},
+    preflights::PreflightMutation,
     reads::ReadMutation,
     recovery::{AttestationMutation, ReportMutation},
     scripted_archive::serve_archive,

@@ -6,6 +6,7 @@ use quorumpay_protocol::{
     AccountState, Announcement, BatchId, BatchTree, CheckpointRank, Hash, HintedBatch, IndexSet,
     Network, Signed, SigningKey, Statement, ValidatorIndex, VoteBody,
     message::{ReadReply, RecipientsReply, Request, Response, SlotState, SlotStatus, VoteReply},
+    preflight::{PreflightAnswer, PreflightBatch, PreflightReply},
     proposal::{AcceptorReport, AcceptorState},
     recovery::{Attestation, Challenge, Phase, ReportPage},
     testing::TestNetwork,
@@ -51,6 +52,7 @@ pub enum SigningContext {
         indexes: IndexSet,
     },
     Read(Hash),
+    Preflight(Hash, Arc<PreflightBatch>),
     Slot(<SlotState as Statement>::Context),
     Challenge(Challenge),
     Unsigned,
@@ -95,6 +97,9 @@ impl ResponseMutator {
                 SigningContext::Read(read.compute_hash())
             }
             Request::ReadPartial(read) => SigningContext::Read(read.compute_partial_hash()),
+            Request::Preflight(batch) => {
+                SigningContext::Preflight(batch.build_tree().get_batch_id(), batch.clone())
+            }
             Request::QuerySignedSlot { query, nonce } => SigningContext::Slot((*nonce, query.slot)),
             Request::Attest(challenge)
             | Request::Report { challenge, .. }
@@ -119,6 +124,9 @@ impl ResponseMutator {
             (SigningContext::Read(hash), Response::Read(reply)) => self.sign_again(hash, reply),
             (SigningContext::Read(hash), Response::Recipients(reply)) => {
                 self.sign_again(hash, reply)
+            }
+            (SigningContext::Preflight(id, _), Response::Preflight(reply)) => {
+                self.sign_again(id, &mut reply.answer)
             }
             (SigningContext::Slot(context), Response::SignedSlot { state, status }) => {
                 *state = self.sign_statement(context, SlotState::from(&*status))
@@ -160,6 +168,14 @@ impl ResponseMutator {
                 let exists = vec![false; read.addresses.len()];
                 let body = RecipientsReply { exists, opening_fee: *self.network.get_opening_fee() };
                 Response::Recipients(self.sign_statement(&hash, body))
+            }
+            (_, SigningContext::Preflight(id, _)) => {
+                let (refused, view) = Default::default();
+                let body =
+                    PreflightAnswer { refused, view, opening_fee: *self.network.get_opening_fee() };
+                let (answer, hints, announcements) =
+                    (self.sign_statement(&id, body), vec![], vec![]);
+                Response::Preflight(PreflightReply { answer, hints, announcements }.into())
             }
             (Request::ReadAccounts(addresses), _) => {
                 Response::Accounts(vec![AccountState::default(); addresses.len()])
@@ -241,6 +257,7 @@ pub fn corrupt_signature(response: &mut Response, byte_index: usize) {
         Response::Vote(reply) => &mut reply.vote.signature,
         Response::Read(reply) => &mut reply.signature,
         Response::Recipients(reply) => &mut reply.signature,
+        Response::Preflight(reply) => &mut reply.answer.signature,
         Response::Attestation(attestation) => &mut attestation.signature,
         Response::Report(page) => &mut page.signature,
         _ => return,

@@ -74,6 +74,7 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
         | Request::ReadPartial(_)
         | Request::ReadAccounts(_)
         | Request::ReadRecipients(_) => (Anyone, Payment, Active, Reads),
+        Request::Preflight(_) => (Anyone, Payment, Active, Reads),
         Request::Certify(_) | Request::Apply(_) => (Anyone, Certificate, AnyPhase, Writes),
         Request::ApplyCompact(_) => (OwnRelay, Certificate, AnyPhase, Writes),
         Request::GetStatus => (Anyone, Status, AnyPhase, Reads),

@@ -24,6 +24,7 @@ use super::{
             filter_locks, list_locks, query_signed_slot, query_slots, store_proofs, submit_proofs,
         },
         payment_certificates::apply_payment,
+        preflights::answer_preflights,
         proposals::{record_proposal, verify_proposal},
         record_queries::{RecordFormat, fetch_records, find_certificate, list_records},
         recovery::Recovery,
@@ -461,6 +462,7 @@ impl Validator {
                 let reply = context.signer.sign_statement(&request.compute_hash(), body);
                 context.outbox.queue_reply_after_commit(permit, Response::Recipients(reply));
             }
+            Request::Preflight(batch) => answer_preflights(context, permit, batch),
             Request::ReadAccounts(addresses) => {
                 let accounts = read_accounts(context, &addresses);
                 context.outbox.queue_reply_after_commit(permit, Response::Accounts(accounts));

@@ -17,6 +17,7 @@ mod lookups;
 mod partial_votes;
 mod payments;
 mod prefixed_votes;
+mod preflights;
 mod proofs;
 mod queries;
 mod restart;

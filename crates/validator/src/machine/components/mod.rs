@@ -12,6 +12,7 @@ pub(super) mod double_signing;
 mod incarnation_range;
 pub(super) mod lock_queries;
 pub(super) mod payment_certificates;
+pub(super) mod preflights;
 pub(super) mod proposals;
 mod query_queue;
 pub(super) mod record_queries;

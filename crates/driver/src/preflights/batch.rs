@@ -1,0 +1,312 @@
+//! One batch of preflights, from its request to the last proof.
+
+use std::{mem::take, sync::Arc, time::Duration};
+
+use quorumpay_protocol::{
+    Committee, ValidatorIndex,
+    cost::RequestClass,
+    message::{Request, Response},
+    preflight::{
+        AccountHint, AnswerList, Predicate, Preflight, PreflightBatch, PreflightProof,
+        PreflightReply, PreflightTree,
+    },
+};
+
+use super::correction::correct_predicate;
+use crate::{
+    Announcements, DriverConfig, Failure, Reply, ValidatorSet,
+    context::Context,
+    estimate_upload_time, remove_forged_statements,
+    request::{Component, EncodedRequest},
+    round::Round,
+};
+
+/// The first correction is exact, and the second also holds for an account that keeps receiving credits.
+const MAX_CORRECTIONS: u8 = 2;
+/// How long a predicate without further corrections waits for overdue validators that could still prove it. A
+/// client that gets no proof sends requests that every validator signs singly.
+const SLOW_REPLY_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub struct Entry<T> {
+    pub tag: T,
+    pub preflight: Preflight,
+    pub correction_count: u8,
+    /// After this time it enters no further batch.
+    pub correction_deadline: Duration,
+}
+
+/// An unanswered entry with its position in the batch.
+struct Leaf<T> {
+    entry: Entry<T>,
+    index: usize,
+    first_index: usize,
+}
+
+/// Which further answers a batch may still get.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    /// Some are expected.
+    Collecting,
+    /// Only overdue ones.
+    Overdue,
+    Closed,
+}
+
+pub struct OpenBatch<T> {
+    pub round: Round,
+    request: EncodedRequest,
+    tree: PreflightTree,
+    leaves: Vec<Leaf<T>>,
+    start_time: Duration,
+    deadline: Duration,
+    unverified: Vec<PreflightReply>,
+    /// Valid, compatible, and ascending by signer.
+    replies: Vec<PreflightReply>,
+    /// The stage of the last evaluation, and the further answers that its remaining leaves needed.
+    evaluation: Option<(Stage, usize)>,
+}
+
+impl<T: Clone> OpenBatch<T> {
+    pub fn start(
+        context: &mut Context<T>,
+        config: &DriverConfig,
+        mut entries: Vec<Entry<T>>,
+    ) -> Self {
+        // The likely refusals are adjacent, so that they are one run of each refused set.
+        entries.sort_by_key(|entry| {
+            let predicate = entry.preflight.get_predicate();
+            let is_guess = matches!(predicate, Some(Predicate::State(_)));
+            is_guess && entry.correction_count == 0
+        });
+        let batch = PreflightBatch(entries.iter().map(|entry| entry.preflight.clone()).collect());
+        let positions = batch.iter_indexed().map(|(first_index, _)| first_index).enumerate();
+        let leaves = (entries.into_iter().zip(positions))
+            .map(|(entry, (index, first_index))| Leaf { entry, index, first_index })
+            .collect();
+        // A predicate has at most half the length of the largest output.
+        let upload_time =
+            estimate_upload_time(config.output_upload_time, batch.count_predicates() / 2);
+        Self {
+            round: Round::new(RequestClass::Read),
+            tree: batch.build_tree(),
+            request: context
+                .encode_request(Component::Preflights, Request::Preflight(Arc::new(batch))),
+            leaves,
+            start_time: context.get_time(),
+            deadline: context.get_time() + upload_time + config.timeout,
+            unverified: Vec::new(),
+            replies: Vec::new(),
+            evaluation: None,
+        }
+    }
+
+    pub fn get_id(&self) -> u64 {
+        self.request.id
+    }
+
+    pub fn has_entries(&self) -> bool {
+        !self.leaves.is_empty()
+    }
+
+    /// Returns the start time, until a quorum has answered.
+    pub fn get_open_time(&self) -> Option<Duration> {
+        self.evaluation.is_none().then_some(self.start_time)
+    }
+
+    /// Returns whether the expected answers would complete the first quorum.
+    pub fn lacks_only_expected(&self, quorum: usize) -> bool {
+        let answer_count = self.replies.len() + self.unverified.len();
+        answer_count < quorum && answer_count + self.round.get_expected().len() >= quorum
+    }
+
+    pub fn handle_response(
+        &mut self,
+        context: &mut Context<T>,
+        announcements: &mut Announcements,
+        validator: ValidatorIndex,
+        response: Response,
+    ) {
+        if !self.round.record_response(validator) {
+            return;
+        }
+        let committee = context.network.get_committee();
+        match response {
+            Response::Preflight(reply)
+                if reply.answer.signer == validator
+                    && announcements.adopt_entries(
+                        committee,
+                        &reply.answer.body.view,
+                        &reply.announcements,
+                    ) =>
+            {
+                self.unverified.push(*reply)
+            }
+            Response::Rejected(_) => self.round.record_failure(validator),
+            _ => context.peers.record_forgery(validator),
+        }
+    }
+
+    /// Appends the entries that enter another batch to `corrected`.
+    pub fn poll(
+        &mut self,
+        context: &mut Context<T>,
+        announcements: &Announcements,
+        corrected: &mut Vec<Entry<T>>,
+    ) {
+        let quorum = context.get_quorum();
+        if !self.unverified.is_empty() && self.replies.len() + self.unverified.len() >= quorum {
+            self.verify_replies(context, announcements);
+            self.evaluate_leaves(context, Stage::Collecting, corrected);
+        }
+        if self.has_entries() && context.timer.poll_deadline(self.deadline) {
+            self.evaluate_leaves(context, Stage::Closed, corrected);
+            for leaf in take(&mut self.leaves) {
+                context.send_reply(leaf.entry.tag, Reply::Failed(Failure::NoQuorum));
+            }
+        }
+        if !self.has_entries() {
+            return;
+        }
+        let missing_count = match self.evaluation {
+            Some((_, missing_count)) => missing_count,
+            None => quorum - self.replies.len() - self.unverified.len(),
+        };
+        let recipients = self.round.poll_recipients(context, missing_count);
+        context.send_request(recipients, &self.request);
+        if let Some((last_stage, _)) = self.evaluation
+            && !self.round.poll_expected(&mut context.timer)
+        {
+            let is_closed = self.round.get_outstanding().is_empty()
+                || context.timer.poll_deadline(self.start_time + SLOW_REPLY_TIMEOUT);
+            let stage = if is_closed { Stage::Closed } else { Stage::Overdue };
+            if stage > last_stage {
+                self.evaluate_leaves(context, stage, corrected);
+            }
+        }
+    }
+
+    fn verify_replies(&mut self, context: &mut Context<T>, announcements: &Announcements) {
+        let mut valid = Vec::from_iter(self.unverified.iter().map(|reply| reply.answer.clone()));
+        remove_forged_statements(&context.network, &self.tree.get_batch_id(), &mut valid);
+        let valid_signers = ValidatorSet::from_iter(valid.iter().map(|answer| answer.signer));
+        for reply in take(&mut self.unverified) {
+            match valid_signers.contains(reply.answer.signer) {
+                true => self.replies.push(reply),
+                false => context.peers.record_forgery(reply.answer.signer),
+            }
+        }
+        self.replies.retain(|PreflightReply { answer, .. }| {
+            let incarnation = answer.body.view.get_incarnation(answer.signer);
+            incarnation >= announcements.get_incarnation(answer.signer)
+        });
+        self.replies.sort_by_key(|reply| reply.answer.signer);
+    }
+
+    /// Answers or corrects each leaf that waits for no further answer at `stage`.
+    fn evaluate_leaves(
+        &mut self,
+        context: &mut Context<T>,
+        stage: Stage,
+        corrected: &mut Vec<Entry<T>>,
+    ) {
+        let network = context.network.clone();
+        let committee = network.get_committee();
+        self.evaluation = None;
+        if self.replies.len() < committee.get_quorum() {
+            return;
+        }
+        let (mut selector, mut max_missing_count) = (AnswerSelector::new(&self.replies), 0);
+        for mut leaf in take(&mut self.leaves) {
+            let Entry { preflight, correction_count, correction_deadline, .. } = &mut leaf.entry;
+            let (acceptors, mut missing_count) =
+                (selector.find_acceptors(preflight, leaf.first_index), 0);
+            if let Some((_, predicate)) = &mut preflight.account
+                && acceptors.len() < predicate.get_threshold(committee)
+            {
+                let may_correct = *correction_count < MAX_CORRECTIONS
+                    && context.get_time() < *correction_deadline;
+                let last_waiting_stage =
+                    if may_correct { Stage::Collecting } else { Stage::Overdue };
+                let refusal_count = self.replies.len() - acceptors.len();
+                if refusal_count <= committee.get_max_faulty() && stage <= last_waiting_stage {
+                    missing_count = predicate.get_threshold(committee) - acceptors.len();
+                } else if may_correct
+                    && let Some(correction) = correct_predicate(
+                        *predicate,
+                        &selector.list_hints(acceptors, leaf.first_index),
+                        acceptors.len(),
+                        committee.get_max_faulty(),
+                        *correction_count + 1 == MAX_CORRECTIONS,
+                    )
+                {
+                    (*predicate, *correction_count) = (correction, *correction_count + 1);
+                    corrected.push(leaf.entry);
+                    continue;
+                }
+            }
+            if missing_count == 0 {
+                let proof = PreflightProof {
+                    leaf: self.tree.build_leaf(leaf.index, leaf.first_index, preflight),
+                    answers: selector.select_answers(committee, acceptors),
+                };
+                // While validators change their fee, a quorum may not have f + 1 equal ones.
+                if selector.has_one_fee || proof.tally_answers(committee, preflight).is_some() {
+                    context.send_reply(leaf.entry.tag, Reply::Preflight(proof));
+                    continue;
+                }
+            }
+            max_missing_count = max_missing_count.max(missing_count).max(1);
+            self.leaves.push(leaf);
+        }
+        self.evaluation = Some((stage, max_missing_count));
+    }
+}
+
+/// Chooses the answers of each proof. Proofs with the same signers share one list.
+struct AnswerSelector<'a> {
+    replies: &'a [PreflightReply],
+    signers: ValidatorSet,
+    has_one_fee: bool,
+    /// By the validators that accept the predicate.
+    lists: Vec<(ValidatorSet, AnswerList)>,
+}
+
+impl<'a> AnswerSelector<'a> {
+    fn new(replies: &'a [PreflightReply]) -> Self {
+        let fee = replies[0].answer.body.opening_fee;
+        Self {
+            replies,
+            signers: replies.iter().map(|reply| reply.answer.signer).collect(),
+            has_one_fee: replies.iter().all(|reply| reply.answer.body.opening_fee == fee),
+            lists: Vec::new(),
+        }
+    }
+
+    /// Returns the validators that accept the account's predicate, which are all if `preflight` has none.
+    fn find_acceptors(&self, preflight: &Preflight, first_index: usize) -> ValidatorSet {
+        let answers = self.replies.iter().map(|reply| &reply.answer);
+        let refusals = answers
+            .filter(|each| preflight.account.is_some() && each.body.refused.contains(first_index));
+        self.signers - refusals.map(|answer| answer.signer).collect()
+    }
+
+    fn list_hints(&self, acceptors: ValidatorSet, index: usize) -> Vec<AccountHint> {
+        let refusals = self.replies.iter().filter(|reply| !acceptors.contains(reply.answer.signer));
+        refusals.filter_map(|reply| reply.find_hint(index).copied()).collect()
+    }
+
+    /// Returns a quorum with the most `acceptors`, or all answers if their fees differ.
+    fn select_answers(&mut self, committee: &Committee, acceptors: ValidatorSet) -> AnswerList {
+        if let Some((_, list)) = self.lists.iter().find(|(each, _)| *each == acceptors) {
+            return list.clone();
+        }
+        let count = if self.has_one_fee { committee.get_quorum() } else { usize::MAX };
+        let ranked = acceptors.iter().chain((self.signers - acceptors).iter());
+        let selected = ValidatorSet::from_iter(ranked.take(count));
+        let answers = self.replies.iter().map(|reply| &reply.answer);
+        let list =
+            AnswerList::from_iter(answers.filter(|each| selected.contains(each.signer)).cloned());
+        self.lists.push((acceptors, list.clone()));
+        list
+    }
+}

@@ -1,0 +1,103 @@
+//! Preflights, which leave in one batch per tick.
+//!
+//! The driver corrects a refused predicate itself and puts it into a later batch, so a wrong guess costs the
+//! client no round trip of its own.
+
+mod batch;
+mod correction;
+
+use std::time::Duration;
+
+use batch::{Entry, OpenBatch};
+use quorumpay_protocol::{
+    ValidatorIndex, cost::RequestClass, limits::MAX_BATCH_OUTPUTS, message::Response,
+    preflight::Preflight,
+};
+
+use crate::{Announcements, DriverConfig, batcher::Batcher, context::Context};
+
+/// The predicates of a batch with several preflights. Each proof has the batch's refused sets, so it bounds
+/// their size, and a Merkle path to 10 hashes.
+const MAX_SHARED_PREDICATES: usize = 1024;
+
+pub struct Preflights<T> {
+    config: DriverConfig,
+    batcher: Batcher<Entry<T>>,
+    pub is_batch_held: bool,
+    /// Ascending by request id.
+    batches: Vec<OpenBatch<T>>,
+    announcements: Announcements,
+}
+
+impl<T: Clone> Preflights<T> {
+    pub fn new(config: &DriverConfig) -> Self {
+        Self {
+            config: *config,
+            batcher: Batcher::new(RequestClass::Read, config.batch_delay),
+            is_batch_held: false,
+            batches: Vec::new(),
+            announcements: Announcements::default(),
+        }
+    }
+
+    /// Returns the time from which a poll sends the submitted preflights.
+    pub fn get_next_batch_time(&self) -> Duration {
+        self.batcher.get_next_batch_time(false)
+    }
+
+    pub fn submit_preflight(&mut self, now: Duration, tag: T, preflight: Preflight) {
+        let correction_deadline = now + self.config.timeout / 2;
+        self.push_entry(Entry { tag, preflight, correction_count: 0, correction_deadline });
+    }
+
+    pub fn handle_response(
+        &mut self,
+        context: &mut Context<T>,
+        validator: ValidatorIndex,
+        request_id: u64,
+        response: Response,
+    ) {
+        if let Ok(position) = self.batches.binary_search_by_key(&request_id, OpenBatch::get_id) {
+            let announcements = &mut self.announcements;
+            self.batches[position].handle_response(context, announcements, validator, response);
+        }
+    }
+
+    /// Returns whether the batch of `request_id` has nothing to do before a further answer or a timeout.
+    pub fn is_collecting_answers(&self, context: &Context<T>, request_id: u64) -> bool {
+        let position = self.batches.binary_search_by_key(&request_id, OpenBatch::get_id);
+        position
+            .is_ok_and(|position| self.batches[position].lacks_only_expected(context.get_quorum()))
+    }
+
+    pub fn handle_disconnected(&mut self, validator: ValidatorIndex) {
+        self.batches.iter_mut().for_each(|batch| batch.round.handle_disconnected(validator));
+    }
+
+    pub fn poll(&mut self, context: &mut Context<T>) {
+        let mut polled_count = 0;
+        loop {
+            let mut corrected = Vec::new();
+            for batch in &mut self.batches[polled_count..] {
+                batch.poll(context, &self.announcements, &mut corrected);
+            }
+            corrected.into_iter().for_each(|entry| self.push_entry(entry));
+            polled_count = self.batches.len();
+            let open_times = self.batches.iter().filter_map(OpenBatch::get_open_time);
+            if !self.is_batch_held {
+                for entries in self.batcher.poll_batches(context, open_times) {
+                    self.batches.push(OpenBatch::start(context, &self.config, entries));
+                }
+            }
+            if self.batches.len() == polled_count {
+                return self.batches.retain(OpenBatch::has_entries);
+            }
+        }
+    }
+
+    fn push_entry(&mut self, entry: Entry<T>) {
+        let predicate_count = entry.preflight.count_predicates().min(MAX_SHARED_PREDICATES);
+        let weight = predicate_count * (MAX_BATCH_OUTPUTS / MAX_SHARED_PREDICATES);
+        self.batcher.push_item(entry, weight);
+    }
+}

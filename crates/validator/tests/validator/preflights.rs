@@ -1,0 +1,109 @@
+//! What one validator accepts of a batch of preflights.
+
+use quorumpay_protocol::{
+    AccountState, Amount, Sequence, ValidatorIndex,
+    message::{Rejection, Request, Response},
+    preflight::{Predicate, Preflight, PreflightBatch, PreflightReply},
+    testing::TestNetwork,
+};
+use quorumpay_validator::Role;
+
+use crate::support::{BALANCE, Cluster};
+
+const INITIAL_STATE: AccountState =
+    AccountState { balance: Amount(BALANCE), next_sequence: Sequence::ZERO, credit_count: 0 };
+
+fn build_unlocked(sequence: u64, balance: u64, is_exact: bool) -> Predicate {
+    Predicate::Unlocked { sequence: Sequence(sequence), balance: Amount(balance), is_exact }
+}
+
+fn build_batch(predicates: &[Predicate], recipients: &[usize]) -> PreflightBatch {
+    let build_preflight =
+        |each: &Predicate| Preflight::for_account([0; 16], TestNetwork::derive_address(0), *each);
+    let recipients = recipients.iter().copied().map(TestNetwork::derive_address).collect();
+    let last = Preflight::for_recipients([0; 16], recipients);
+    PreflightBatch(predicates.iter().map(build_preflight).chain([last]).collect())
+}
+
+/// Returns the reply of validator 0, whose signature is valid.
+fn fetch_reply(cluster: &mut Cluster, role: Role, batch: PreflightBatch) -> PreflightReply {
+    let batch_id = batch.build_tree().get_batch_id();
+    let response = cluster.get_node(0).send_request(role, Request::Preflight(batch.into()));
+    let Response::Preflight(reply) = response else { panic!("unexpected {response:?}") };
+    assert!(reply.answer.verify(cluster.test.network.get_committee(), &batch_id));
+    *reply
+}
+
+fn list_refused(reply: &PreflightReply) -> Vec<usize> {
+    reply.answer.body.refused.iter().collect()
+}
+
+#[test]
+fn each_false_predicate_is_refused_with_the_state_as_its_hint() {
+    let true_predicates = [
+        build_unlocked(0, BALANCE, true),
+        build_unlocked(0, BALANCE, false),
+        build_unlocked(0, 1, false),
+        Predicate::MinSequence(Sequence(0)),
+        Predicate::State(INITIAL_STATE),
+    ];
+    let false_predicates = [
+        build_unlocked(0, BALANCE - 1, true),
+        build_unlocked(0, BALANCE + 1, false),
+        build_unlocked(1, 0, false),
+        Predicate::MinSequence(Sequence(1)),
+        Predicate::State(AccountState { credit_count: 1, ..INITIAL_STATE }),
+    ];
+    let batch = build_batch(&[true_predicates, false_predicates].concat(), &[1, 999]);
+    let reply = fetch_reply(&mut Cluster::start(4, 2), Role::Gateway, batch);
+    assert_eq!(list_refused(&reply), [5, 6, 7, 8, 9, 11]);
+    let hints = Vec::from_iter(reply.hints.iter().map(|(index, hint)| (*index, hint.state)));
+    assert_eq!(hints, Vec::from_iter((5..10).map(|index| (index, INITIAL_STATE))));
+}
+
+#[test]
+fn only_a_listed_gateway_learns_of_a_lock() {
+    let (mut cluster, batch) =
+        (Cluster::start(4, 2), build_batch(&[build_unlocked(0, 1, false)], &[1]));
+    let fetch_replies = |cluster: &mut Cluster| {
+        [Role::Gateway, Role::Public].map(|role| fetch_reply(cluster, role, batch.clone()))
+    };
+    let [unlocked, public_unlocked] = fetch_replies(&mut cluster);
+    cluster.collect_votes(&[0], &cluster.sign_transfer(0, 1));
+    let [locked, public_locked] = fetch_replies(&mut cluster);
+    assert_eq!([&unlocked, &locked, &public_locked].map(list_refused), [vec![], vec![0], vec![0]]);
+    assert_eq!(public_unlocked, public_locked);
+}
+
+#[test]
+fn equivocation_proof_counts_as_a_lock() {
+    let mut cluster = Cluster::start(4, 2);
+    cluster.submit_proof(0, cluster.sign_equivocation());
+    let batch = build_batch(&[build_unlocked(0, 1, false)], &[1]);
+    assert_eq!(list_refused(&fetch_reply(&mut cluster, Role::Gateway, batch)), [0]);
+}
+
+#[test]
+fn withheld_account_only_exists_and_has_a_minimum_sequence() {
+    let mut cluster = Cluster::start(4, 2);
+    cluster.collect_votes(&[1], &cluster.sign_transfer(0, 1));
+    let incarnation = cluster.wipe_and_recover(0, &[1, 2]);
+    let predicates = [
+        Predicate::State(INITIAL_STATE),
+        Predicate::State(AccountState::new_withheld(Sequence::ZERO)),
+        build_unlocked(0, 0, false),
+        Predicate::MinSequence(Sequence::ZERO),
+    ];
+    let reply = fetch_reply(&mut cluster, Role::Gateway, build_batch(&predicates, &[0]));
+    assert_eq!(list_refused(&reply), [0, 1, 2]);
+    assert_eq!(reply.answer.body.view.get_incarnation(ValidatorIndex(0)), incarnation);
+    assert_eq!(reply.announcements.len(), 1);
+}
+
+#[test]
+fn validator_that_may_have_forgotten_a_lock_signs_nothing() {
+    let mut cluster = Cluster::start(4, 2);
+    cluster.wipe_node(0);
+    let request = Request::Preflight(build_batch(&[build_unlocked(0, 1, false)], &[1]).into());
+    assert_eq!(cluster.send_request(0, request), Response::Rejected(Rejection::NotActive));
+}
