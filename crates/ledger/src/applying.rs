@@ -110,20 +110,35 @@ impl<'a> RecordApplier<'a> {
         proposals.remove_entry(sender);
         deferred.handle_debit(accounts, sender, transfer.get_slot(), &mut self.retry_queue);
         let credits = transfer.iter_credits().zip(resolved.recipients);
-        if credits.len() > 1 {
+        let credit_count = credits.len();
+        if credit_count > 1 {
             let unresolved = credits.clone().filter(|(_, recipient)| recipient.is_none());
             accounts.get_table().prefetch_index(unresolved.map(|(credit, _)| credit.address));
         }
-        for (credit, recipient) in credits {
-            let recipient = match *recipient {
-                Some(recipient) => recipient,
-                None => {
-                    let recipient = accounts.find_or_create_account(credit.address);
-                    deferred.handle_new_account(accounts, recipient);
-                    recipient
-                }
-            };
-            accounts.get_account_mut(recipient).add_credit(credit.amount);
+        let mut credits = credits.map(|(credit, recipient)| {
+            let recipient = recipient.unwrap_or_else(|| {
+                let recipient = accounts.find_or_create_account(credit.address);
+                deferred.handle_new_account(accounts, recipient);
+                recipient
+            });
+            (recipient, credit.amount)
+        });
+        // Other threads read the rows, and must see all of a transfer's changes to an account, or none.
+        let (single, mut sorted);
+        let credits = if credit_count > 1 {
+            sorted = Vec::from_iter(credits);
+            sorted.sort_unstable_by_key(|(recipient, _)| *recipient);
+            &sorted[..]
+        } else {
+            single = credits.next();
+            single.as_slice()
+        };
+        for group in credits.chunk_by(|left, right| left.0 == right.0) {
+            let recipient = group[0].0;
+            if recipient != sender {
+                let mut account = accounts.get_account_mut(recipient);
+                group.iter().for_each(|(_, amount)| account.add_credit(*amount));
+            }
             deferred.handle_credit(accounts, recipient, &mut self.retry_queue);
         }
         decision

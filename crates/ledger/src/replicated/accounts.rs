@@ -135,7 +135,8 @@ impl AccountStore {
         self.table.find_or_create(address)
     }
 
-    /// Debits `sender` for `transfer`, which the record at `record_position` of the archive holds.
+    /// Debits `sender` for `transfer`, which the record at `record_position` of the archive holds, and credits
+    /// its outputs to `sender` in the same write of the row.
     ///
     /// # Panics
     /// If the debit is out of sequence or exceeds the balance. The apply rule excludes both.
@@ -157,6 +158,10 @@ impl AccountStore {
         account.balance -= transfer.get_total().0;
         account.advance_sequence();
         account.set_last_record(record_position);
+        let address = &transfer.get_slot().sender;
+        for credit in transfer.iter_credits().filter(|credit| credit.address == address) {
+            account.add_credit(credit.amount);
+        }
     }
 
     /// Replaces the state of `index` by `state`, which follows from further transfers that the archive

@@ -1,3 +1,5 @@
+use std::{sync::Barrier, thread};
+
 use quorumpay_ledger::{RecordConverter, RecordImporter, RecordSource};
 use quorumpay_protocol::{message::ApplyResult, testing::TestNetwork};
 use rand::{Rng, SeedableRng, seq::SliceRandom};
@@ -140,4 +142,36 @@ fn first_transfer_of_an_opened_account_is_imported_before_its_opening_is_applied
         RecordImporter::default().import_record(&finder, &exported).is_ok()
     });
     assert_eq!(Vec::from_iter(is_imported), [true, true, false]);
+}
+
+#[test]
+fn concurrent_read_sees_all_of_a_transfers_changes_to_an_account_or_none() {
+    const TRANSFER_COUNT: u64 = 300;
+    let network = TestNetwork::new(4, &[1000, 0]);
+    let outputs = [(1, 1), (0, 5), (1, 1), (0, 5), (1, 1)];
+    let records =
+        Vec::from_iter((0..TRANSFER_COUNT).map(|sequence| {
+            certify_batch(&network, &[network.sign_transfer(0, sequence, &outputs)])
+        }));
+    let addresses = [0, 1].map(TestNetwork::derive_address);
+    for _ in 0..100 {
+        let mut ledger = create_ledger(&network);
+        let (finder, barrier) = (ledger.get_accounts().create_finder(), Barrier::new(2));
+        thread::scope(|scope| {
+            let writer = scope.spawn(|| {
+                barrier.wait();
+                for record in &records {
+                    ledger.apply_record(record, RecordSource::Live);
+                }
+            });
+            barrier.wait();
+            while !writer.is_finished() {
+                let views = finder.read_accounts(&addresses);
+                let [sender, recipient] = [0, 1].map(|index| views[index].unwrap().state);
+                assert_eq!(sender.balance.0, 1000 - 3 * sender.next_sequence.0);
+                assert_eq!(recipient.credit_count % 3, 0);
+            }
+        });
+        assert_eq!(ledger.get_counts().applied_transfers, TRANSFER_COUNT);
+    }
 }
