@@ -52,6 +52,8 @@ pub enum ErrorKind {
     NotSent = 14,
     /// The key has signed two transfers for one sequence, and neither gets a quorum.
     AccountLocked = 15,
+    /// The payment has expired, and is never made.
+    Expired = 16,
 }
 
 /// The result of a command. `?` converts any error, and infers its kind from its type.
@@ -144,6 +146,7 @@ fn classify_wallet_error(error: &WalletError) -> ErrorKind {
         InvalidCertificate(_) | NotRecipient => ErrorKind::VerificationFailed,
         InsufficientFunds { .. } => ErrorKind::InsufficientFunds,
         NotSent(_) | Cancelled(_) | SignerFailed(_) => ErrorKind::NotSent,
+        Expired(_) => ErrorKind::Expired,
         Timeout(_) => ErrorKind::Unfinished,
         PossibleRepeat { .. } | Unconfirmed(_) => ErrorKind::NotConfirmed,
         CancellationUnconfirmed(_) | HistoryUnavailable(_) | Unavailable(_) => {

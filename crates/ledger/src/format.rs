@@ -4,9 +4,9 @@ use std::{borrow::Cow, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
-    Announcement, BatchId, NetworkId, Record, Signature, SignedTransfer, Transfer, codec,
+    Announcement, BatchId, NetworkId, Record, Signature, SignedTransfer, codec,
     compact::{AccountIndex, RecordHeader},
-    proposal::ProposalHeader,
+    proposal::{ProposalHeader, ProposedTransfer},
     recovery::TransferEntries,
 };
 
@@ -41,7 +41,7 @@ pub enum LogEntry<'a> {
     Proposal {
         account: AccountIndex,
         header: ProposalHeader,
-        transfer: Option<Arc<Transfer>>,
+        transfer: Option<Arc<ProposedTransfer>>,
     },
     SlotEntries(Box<TransferEntries>),
 }

@@ -24,7 +24,8 @@ impl Ledger {
         let table = self.accounts.get_table();
         let account = table.find_many(&[slot.sender])[0]?;
         let state = table[account].get_state();
-        let required = transfer.as_ref().map_or(Amount(1), |transfer| transfer.get_total());
+        let required =
+            transfer.as_ref().map_or(Amount::ZERO, |transfer| transfer.get_total()).max(Amount(1));
         if state.next_sequence < slot.sequence || state.balance < required {
             return None;
         }
@@ -37,27 +38,31 @@ impl Ledger {
         }
         // Within one ballot, the proposal with a transfer follows the one without.
         let get_rank = |header: &ProposalHeader| (header.ballot, header.transfer_id.is_some());
-        let entry = self.local.proposals.get_entry(account);
+        let entry = self.local.proposals.get_entry(account, &header);
         if entry.is_none_or(|entry| get_rank(&entry.promised) < get_rank(&header)) {
             let is_checked =
                 !terms.skips_fee_check && entry.is_none_or(|entry| entry.transfer != transfer);
-            let mut checked = transfer.iter().filter(|_| is_checked).chain(&openings);
+            let mut checked = transfer
+                .iter()
+                .filter(|_| is_checked)
+                .map(|each| &***each)
+                .chain(openings.as_deref());
             if checked.any(|each| self.lacks_fee(each, now)) {
                 return None;
             }
             let (proposals, supply) =
                 (&mut self.local.proposals, self.network.get_file().genesis.supply);
             let byte_count = proposals.count_entry_bytes(account, &header, transfer.as_deref());
-            if !proposals.has_capacity(account, byte_count, state.balance, supply) {
+            if !proposals.has_capacity(account, &header, byte_count, state.balance, supply) {
                 return None;
             }
             proposals.grant_proposal(account, header, transfer.clone());
-            if let Some(device) = transfer.as_deref().and_then(get_device_number) {
+            if let Some(device) = transfer.as_ref().and_then(|each| get_device_number(each)) {
                 self.local.pause_requests.expire_request(account, device);
             }
             self.local.log.append_entry(&LogEntry::Proposal { account, header, transfer });
         }
-        self.local.proposals.get_entry(account).cloned()
+        self.local.proposals.get_entry(account, &header).cloned()
     }
 
     pub fn list_pause_requests(&self, address: &Address, now: Duration) -> Vec<PauseRequest> {

@@ -2,15 +2,18 @@
 //!
 //! The devices choose the unsigned transfer of a slot, and sign only the chosen one. A proposal is
 //! signed under its own domain, so it can neither lock a slot nor move money.
+//!
+//! A second instance for the same slot chooses the **decision** after a revocation: to cancel, or to confirm
+//! a transfer. [`ProposalTerms::is_decision`] selects it.
 
-use std::{cmp::Reverse, collections::BTreeSet, io, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BTreeSet, io, ops::Deref, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_crypto::SignedDigest;
 
 use crate::{
-    Domain, Hash, Network, NetworkId, Randomness, Sequence, Signature, Signed, SigningKey, Slot,
-    Statement, Transfer, TransferId,
+    Domain, FinalityProof, Hash, Network, NetworkId, Randomness, Sequence, Signature, Signed,
+    SigningKey, Slot, Statement, Transfer, TransferId,
     codec::{self, read_validator_list},
 };
 
@@ -31,10 +34,65 @@ pub fn get_device_number(transfer: &Transfer) -> Option<u8> {
     }
 }
 
-/// The signed parts of a proposal on which only progress depends.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
-)]
+/// A payment, or as a decision also the slot's cancellation. A payment is encoded like its [`Transfer`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ProposedTransfer {
+    transfer: Transfer,
+    /// Present exactly in a cancellation, so that any device can complete it.
+    revocation_proof: Option<FinalityProof>,
+}
+
+impl ProposedTransfer {
+    /// # Panics
+    /// If `transfer` is a cancellation.
+    pub fn new_payment(transfer: Transfer) -> Arc<Self> {
+        assert!(!transfer.is_cancellation(), "a cancellation needs its revocation's proof");
+        Arc::new(Self { transfer, revocation_proof: None })
+    }
+
+    pub fn new_cancellation(slot: Slot, revocation_proof: FinalityProof) -> Arc<Self> {
+        let transfer = Transfer::new_cancellation(slot);
+        Arc::new(Self { transfer, revocation_proof: Some(revocation_proof) })
+    }
+
+    pub fn get_revocation_proof(&self) -> Option<&FinalityProof> {
+        self.revocation_proof.as_ref()
+    }
+
+    /// Returns what a proposal's signature covers. That includes the proof, so no acceptor has to verify it.
+    pub fn compute_value_id(&self, network_id: &NetworkId) -> TransferId {
+        let id = self.transfer.compute_id(network_id);
+        self.revocation_proof
+            .as_ref()
+            .map_or(id, |proof| TransferId(Domain::Proposal.hash(&[&id.0, &codec::encode(proof)])))
+    }
+}
+
+impl Deref for ProposedTransfer {
+    type Target = Transfer;
+
+    fn deref(&self) -> &Transfer {
+        &self.transfer
+    }
+}
+
+impl BorshSerialize for ProposedTransfer {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.transfer.serialize(writer)?;
+        self.revocation_proof.iter().try_for_each(|proof| proof.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for ProposedTransfer {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let transfer = Transfer::deserialize_reader(reader)?;
+        let proof = transfer.is_cancellation().then(|| FinalityProof::deserialize_reader(reader));
+        Ok(Self { transfer, revocation_proof: proof.transpose()? })
+    }
+}
+
+/// The signed parts of a proposal besides its slot, ballot and transfer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ProposalTerms {
     /// The validator reserves this much for a transfer until the slot is used, or refuses the proposal.
     pub reserved_bytes: u32,
@@ -42,6 +100,30 @@ pub struct ProposalTerms {
     pub pause_ms: u16,
     /// Set if more than f validators have accepted the transfer, which admits it to a vote too.
     pub skips_fee_check: bool,
+    /// Whether the proposal is for the slot's second instance.
+    pub is_decision: bool,
+}
+
+impl BorshSerialize for ProposalTerms {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let flags = u8::from(self.skips_fee_check) | u8::from(self.is_decision) << 1;
+        (self.reserved_bytes, self.pause_ms, flags).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for ProposalTerms {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (reserved_bytes, pause_ms, flags) = <(_, _, u8)>::deserialize_reader(reader)?;
+        if flags > 0b11 {
+            return Err(codec::build_decode_error(format!("proposal flags {flags} are unknown")));
+        }
+        Ok(Self {
+            reserved_bytes,
+            pause_ms,
+            skips_fee_check: flags & 1 != 0,
+            is_decision: flags & 2 != 0,
+        })
+    }
 }
 
 /// Asks a validator to promise `ballot` and, if there is a `transfer`, to accept that.
@@ -49,7 +131,7 @@ pub struct ProposalTerms {
 pub struct Proposal {
     pub slot: Slot,
     pub ballot: Ballot,
-    pub transfer: Option<Arc<Transfer>>,
+    pub transfer: Option<Arc<ProposedTransfer>>,
     pub terms: ProposalTerms,
     /// In a first phase, the outputs of the planned transfer that decide its opening fee. It is not signed,
     /// and no validator stores it.
@@ -73,7 +155,7 @@ impl Proposal {
     }
 
     fn compute_transfer_id(&self, network_id: &NetworkId) -> Option<TransferId> {
-        self.transfer.as_ref().map(|transfer| transfer.compute_id(network_id))
+        self.transfer.as_ref().map(|transfer| transfer.compute_value_id(network_id))
     }
 }
 
@@ -100,10 +182,14 @@ impl SignedProposal {
         ProposalHeader { ballot, transfer_id, terms, signature: self.signature }
     }
 
-    /// Returns whether the slot's sender has signed the proposal, and its transfer is for that slot.
+    /// Returns whether the slot's sender has signed the proposal, and its transfer is for that slot and
+    /// instance.
     pub fn verify(&self, network_id: &NetworkId) -> bool {
-        let Proposal { slot, transfer, openings, .. } = &self.proposal;
-        transfer.iter().chain(openings).all(|transfer| transfer.get_slot() == slot)
+        let Proposal { slot, transfer, openings, terms, .. } = &self.proposal;
+        openings.iter().all(|each| each.get_slot() == slot)
+            && (transfer.iter()).all(|each| {
+                each.get_slot() == slot && (terms.is_decision || !each.is_cancellation())
+            })
             && verify_headers(network_id, slot, vec![self.compute_header(network_id)])
     }
 }
@@ -193,7 +279,9 @@ impl AcceptorState {
         let is_accepted = self.accepted.is_some_and(|header| header.ballot == proposal.ballot);
         let is_granted =
             self.promised.ballot == proposal.ballot && is_accepted == proposal.transfer.is_some();
+        let mut headers = self.accepted.iter().chain([&self.promised]);
         (is_granted || self.promised.ballot > proposal.ballot)
+            && headers.all(|header| header.terms.is_decision == proposal.terms.is_decision)
             && self.accepted.is_none_or(|header| {
                 header.transfer_id.is_some() && header.ballot <= self.promised.ballot
             })
@@ -206,7 +294,7 @@ pub struct AcceptorReport {
     #[borsh(deserialize_with = "read_validator_list")]
     pub states: Vec<Signed<AcceptorState>>,
     /// The accepted transfer with the highest ballot in `states`, unless the proposal had a transfer.
-    pub transfer: Option<Arc<Transfer>>,
+    pub transfer: Option<Arc<ProposedTransfer>>,
     /// The latest one of each device that these validators hold.
     #[borsh(deserialize_with = "read_pause_requests")]
     pub pause_requests: Vec<PauseRequest>,
@@ -220,7 +308,8 @@ impl AcceptorReport {
         let bodies = self.states.iter().map(|state| state.body);
         let headers = bodies.flat_map(|body| body.accepted.into_iter().chain([body.promised]));
         let expected = self.find_highest_accepted().filter(|_| proposal.transfer.is_none());
-        let transfer_id = self.transfer.as_ref().map(|each| each.compute_id(network.get_id()));
+        let transfer_id =
+            self.transfer.as_ref().map(|each| each.compute_value_id(network.get_id()));
         signers.len() == self.states.len()
             && signers.len() >= min_count
             && transfer_id == expected.and_then(|header| header.transfer_id)

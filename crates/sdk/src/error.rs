@@ -4,10 +4,12 @@ use std::fmt::Display;
 
 use quorumpay_http::schema::FieldError;
 use quorumpay_protocol::{
-    AddressError, AmountError, CertificateError, NetworkError, TransferError, codec::DecodeError,
+    AddressError, AmountError, CertificateError, CertificateFile, NetworkError, TransferError,
+    codec::DecodeError,
 };
 use quorumpay_wallet_core::{RequestError, WalletError};
 use serde::Serialize;
+use serde_bytes::ByteBuf;
 
 #[derive(Clone, Debug, Serialize, thiserror::Error)]
 #[serde(tag = "type", rename_all = "snake_case")]
@@ -20,6 +22,9 @@ pub enum SdkError {
     Gateway(#[from] RequestError),
     #[error("{code}: {detail}")]
     Wallet { code: &'static str, detail: String },
+    /// `proof` is a certificate file.
+    #[error("expired: {detail}")]
+    Expired { detail: String, proof: Option<ByteBuf> },
 }
 
 impl SdkError {
@@ -72,6 +77,11 @@ impl From<WalletError> for SdkError {
             Blocked(_) => "blocked",
             Cancelled(_) => "cancelled",
             Corrupt(_) => "corrupt_store",
+            Expired(ref expiry) => {
+                let file = expiry.certificate.as_deref().cloned().map(CertificateFile::Transfer);
+                let proof = file.map(|file| file.encode().into());
+                return Self::Expired { detail: error.to_string(), proof };
+            }
             Fenced | InUse(_) => "in_use",
             Indeterminate(_) | UnknownKey(_) => "indeterminate",
             InsufficientFunds { .. } => "insufficient_funds",

@@ -361,6 +361,7 @@ pub struct UnfinishedPayment {
     amount: u64,
     memo: ByteBuf,
     is_signed: bool,
+    expires_at_ms: Option<f64>,
 }
 
 impl UnfinishedPayment {
@@ -372,6 +373,7 @@ impl UnfinishedPayment {
             amount: output.amount.0,
             memo: ByteBuf::from(output.memo.as_bytes()),
             is_signed: unfinished.is_signed,
+            expires_at_ms: unfinished.expires_at.map(|time| time.as_millis() as f64),
         }
     }
 }

@@ -9,9 +9,9 @@ use quorumpay_protocol::{Certificate, CertificateFile, Sequence, limits::MAX_OUT
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::{
-    Action, ActionResult, Effects, FailedPayment, IdempotencyKey, Payment, PaymentStatus,
-    PendingPayment, Progress, Receipt, RestorePolicy, Store, StoredTransfer, UnfinishedPayment,
-    WalletError, WalletHandle, WalletMachine,
+    Action, ActionResult, Effects, FailedPayment, IdempotencyKey, Payment, PaymentRequest,
+    PaymentStatus, PendingPayment, Progress, Receipt, RestorePolicy, Store, StoredTransfer,
+    UnfinishedPayment, WalletError, WalletHandle, WalletMachine,
 };
 
 /// The commands of one step: enough to fill a transfer. Further callers wait.
@@ -20,7 +20,7 @@ const MAX_STEP_COMMANDS: usize = MAX_OUTPUTS;
 type Responder<T> = oneshot::Sender<Result<T, WalletError>>;
 
 pub(crate) enum Command {
-    Enqueue(Vec<Payment>),
+    Enqueue(Vec<PaymentRequest>),
     EnqueueWithDeadline(Payment, Duration),
     ListUnfinished(oneshot::Sender<Vec<UnfinishedPayment>>),
     ListFailed(oneshot::Sender<Vec<FailedPayment>>),
@@ -128,8 +128,8 @@ impl<S: Store> Dispatcher<S> {
             .for_each(|key| state.prefetch_number(key));
         for (command, _) in &input.calls {
             match command {
-                Command::Enqueue(payments) => {
-                    payments.iter().for_each(|each| state.prefetch_payment(each))
+                Command::Enqueue(requests) => {
+                    requests.iter().for_each(|each| state.prefetch_payment(&each.payment))
                 }
                 Command::EnqueueWithDeadline(payment, _) => state.prefetch_payment(payment),
                 Command::Cancel(keys) => keys.iter().for_each(|key| state.prefetch_number(key)),
@@ -156,7 +156,13 @@ impl<S: Store> Dispatcher<S> {
     }
 
     /// Passes `input` to the machine, and commits.
-    pub fn execute_step(&mut self, now: Duration, mut input: StepInput) -> Step {
+    pub fn execute_step(
+        &mut self,
+        now: Duration,
+        unix_time: Duration,
+        mut input: StepInput,
+    ) -> Step {
+        self.machine.set_unix_time(now, unix_time);
         // A key that this step finishes must not be queued again in it, so what finishes keys goes last.
         input.calls.sort_by_key(|(command, _)| {
             matches!(command, Command::Import(_) | Command::AcceptMissingHistory)
@@ -203,11 +209,11 @@ impl<S: Store> Dispatcher<S> {
 
     fn execute_command(&mut self, command: Command) -> Result<Vec<PendingPayment>, WalletError> {
         match command {
-            Command::Enqueue(payments) => {
-                let statuses = self.machine.enqueue(&payments)?;
-                let payments = payments.into_iter().zip(statuses);
-                return Ok(payments
-                    .map(|(payment, status)| self.add_waiter(payment.key, status))
+            Command::Enqueue(requests) => {
+                let statuses = self.machine.enqueue_requests(&requests)?;
+                let requests = requests.into_iter().zip(statuses);
+                return Ok(requests
+                    .map(|(request, status)| self.add_waiter(request.payment.key, status))
                     .collect());
             }
             Command::EnqueueWithDeadline(payment, deadline) => {
@@ -245,6 +251,7 @@ impl<S: Store> Dispatcher<S> {
                 drop(waiter.send(Err(self.machine.explain_error(WalletError::Indeterminate(key)))))
             }
             PaymentStatus::Blocked => drop(waiter.send(Err(WalletError::Blocked(key)))),
+            PaymentStatus::Expired(expiry) => drop(waiter.send(Err(WalletError::Expired(expiry)))),
             PaymentStatus::Absent | PaymentStatus::Unfinished => {
                 let waiters = self.waiters.entry(key).or_default();
                 // A caller that retries after each timeout would otherwise grow the list.

@@ -6,7 +6,7 @@ use quorumpay_protocol::{Amount, CertificateError, NetworkId, OpeningFee};
 use serde::Serialize;
 
 use crate::{
-    Conflict, CopyStatus, IdempotencyKey, RetryReason, UnconfirmedPayment,
+    Conflict, CopyStatus, Expiry, IdempotencyKey, RetryReason, UnconfirmedPayment,
     limits::{MAX_QUEUED_PAYMENTS, MAX_RECEIVED_CERTIFICATES},
     payment::MAX_KEY_BYTES,
 };
@@ -47,6 +47,9 @@ pub enum WalletError {
     /// The wallet has forgotten the payment, so its idempotency key can be used again.
     #[error("payment {0:?} was cancelled before it was signed")]
     Cancelled(IdempotencyKey),
+    /// A repeat of the call returns this again, so a new attempt needs a new idempotency key.
+    #[error("payment {:?} has expired, and is never made", .0.key)]
+    Expired(Expiry),
     /// The payments stay in the store and are never signed. They end when a quorum has answered.
     #[error(
         "this store will not make the payments, but cannot check whether another copy of the wallet \

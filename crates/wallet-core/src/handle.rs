@@ -6,8 +6,8 @@ use quorumpay_protocol::{Certificate, CertificateFile, Sequence, Slot};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
-    FailedPayment, IdempotencyKey, Payment, Progress, Receipt, RestorePolicy, RestoreState,
-    StoredTransfer, UnfinishedPayment, WalletError,
+    FailedPayment, IdempotencyKey, Payment, PaymentRequest, Progress, Receipt, RestorePolicy,
+    RestoreState, StoredTransfer, UnfinishedPayment, WalletError,
     dispatcher::{Call, Command},
     pending_payment::{PendingPayment, ProgressReceiver, get_stop_reason},
 };
@@ -20,24 +20,27 @@ pub struct WalletHandle {
 }
 
 impl WalletHandle {
-    /// Makes `payment` unless its key is used, and returns the receipt once it is final. The payment
-    /// never expires, even if the caller stops waiting.
-    pub async fn pay(&self, payment: Payment) -> Result<Receipt, WalletError> {
-        self.enqueue(vec![payment]).await?.remove(0).wait_for_receipt().await
+    /// Makes `payment` unless its key is used, and returns the receipt once it is final. The wallet
+    /// keeps the payment until then or until its expiry, even if the caller stops waiting.
+    pub async fn pay(&self, payment: impl Into<PaymentRequest>) -> Result<Receipt, WalletError> {
+        self.enqueue_requests(vec![payment.into()]).await?.remove(0).wait_for_receipt().await
     }
 
     /// Like [`Self::pay`], but returns after `timer`, which must end when the machine's time has
     /// reached `deadline`: with [`WalletError::NotSent`], [`WalletError::Unavailable`] or
-    /// [`WalletError::Timeout`].
+    /// [`WalletError::Timeout`]. A payment with an expiry is stored at once, and so gets only the last.
     #[doc(hidden)]
     pub async fn pay_with_deadline(
         &self,
-        payment: Payment,
+        request: PaymentRequest,
         deadline: Duration,
         timer: impl Future<Output = ()>,
     ) -> Result<Receipt, WalletError> {
-        let mut pending =
-            self.send_command(Command::EnqueueWithDeadline(payment, deadline)).await?.remove(0);
+        let command = match request.expires_at {
+            Some(_) => Command::Enqueue(vec![request]),
+            None => Command::EnqueueWithDeadline(request.payment, deadline),
+        };
+        let mut pending = self.send_command(command).await?.remove(0);
         tokio::select! {
             biased;
             result = &mut pending.result => return result.map_err(|_| get_stop_reason(&self.progress))?,
@@ -62,7 +65,15 @@ impl WalletHandle {
         &self,
         payments: Vec<Payment>,
     ) -> Result<Vec<PendingPayment>, WalletError> {
-        self.send_command(Command::Enqueue(payments)).await
+        self.enqueue_requests(payments.into_iter().map(Into::into).collect()).await
+    }
+
+    /// Like [`Self::enqueue`], for payments that may expire. A repeat keeps the earliest expiry.
+    pub async fn enqueue_requests(
+        &self,
+        requests: Vec<PaymentRequest>,
+    ) -> Result<Vec<PendingPayment>, WalletError> {
+        self.send_command(Command::Enqueue(requests)).await
     }
 
     /// Returns the payments that the wallet holds, in the order in which it will make them.

@@ -29,8 +29,8 @@ pub use machine::{
     initialize_store, verify_existence, verify_slot_report,
 };
 pub use payment::{
-    FailedPayment, IdempotencyKey, Payment, PaymentStatus, Receipt, StoredTransfer,
-    UnfinishedPayment,
+    Expiry, FailedPayment, IdempotencyKey, Payment, PaymentRequest, PaymentStatus, Receipt,
+    StoredTransfer, UnfinishedPayment,
 };
 pub use pending_payment::PendingPayment;
 #[doc(hidden)]

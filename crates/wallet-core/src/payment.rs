@@ -1,6 +1,11 @@
 //! Payments, their idempotency keys and their receipts.
 
-use std::{fmt, str::FromStr, sync::Arc};
+use std::{
+    fmt,
+    str::FromStr,
+    sync::Arc,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_crypto::Backend;
@@ -72,7 +77,34 @@ pub struct Payment {
     pub output: Output,
 }
 
+/// A payment, and the Unix time from which the wallet ends it as [`WalletError::Expired`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PaymentRequest {
+    pub payment: Payment,
+    pub expires_at: Option<Duration>,
+}
+
+impl From<Payment> for PaymentRequest {
+    fn from(payment: Payment) -> Self {
+        Self { payment, expires_at: None }
+    }
+}
+
+/// A payment that has expired, and is never made.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Expiry {
+    pub key: IdempotencyKey,
+    /// If the payment was signed at its expiry, the certificate that has closed its slot without it: a
+    /// cancellation, or another device's transfer.
+    pub certificate: Option<Arc<Certificate>>,
+}
+
 impl Payment {
+    pub fn with_expiry(self, expires_at: SystemTime) -> PaymentRequest {
+        let expires_at = Some(expires_at.duration_since(UNIX_EPOCH).unwrap_or_default());
+        PaymentRequest { payment: self, expires_at }
+    }
+
     /// Fails if the wallet would refuse the output under an unused key.
     pub fn check_output(&self) -> Result<(), WalletError> {
         Self::check_outputs(&[self])
@@ -101,6 +133,8 @@ impl Payment {
 pub struct UnfinishedPayment {
     pub payment: Payment,
     pub is_signed: bool,
+    /// A Unix time.
+    pub expires_at: Option<Duration>,
 }
 
 /// A stored payment that has ended without a receipt, and not by a cancellation.
@@ -114,10 +148,15 @@ pub struct FailedPayment {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum FailureCause {
     Indeterminate,
-    InsufficientFunds { opening_fee: Amount, balance: Amount },
+    InsufficientFunds {
+        opening_fee: Amount,
+        balance: Amount,
+    },
     InvalidRecipient,
     SignerFailed(String),
     UntrustedFee,
+    /// The store has the certificate with the expired key.
+    Expired(#[borsh(skip)] Option<Arc<Certificate>>),
 }
 
 impl FailedPayment {
@@ -132,6 +171,9 @@ impl FailedPayment {
             FailureCause::InvalidRecipient => WalletError::InvalidRecipient,
             FailureCause::SignerFailed(cause) => WalletError::SignerFailed(cause),
             FailureCause::UntrustedFee => WalletError::UntrustedFee,
+            FailureCause::Expired(certificate) => {
+                WalletError::Expired(Expiry { key: key.clone(), certificate })
+            }
         }
     }
 }
@@ -173,4 +215,5 @@ pub enum PaymentStatus {
     Indeterminate,
     /// The payment is queued and unsigned, and waits because a missing transfer may have made it.
     Blocked,
+    Expired(Expiry),
 }

@@ -11,8 +11,8 @@ use tokio::{
 };
 
 use crate::{
-    AccountKey, Dispatcher, Payment, Progress, Receipt, RestorePolicy, Signer, Store, WalletError,
-    WalletHandle, WalletMachine,
+    AccountKey, Dispatcher, PaymentRequest, Progress, Receipt, RestorePolicy, Signer, Store,
+    WalletError, WalletHandle, WalletMachine,
     history_client::{HistoryClient, IMPORT_TIMEOUT},
     query_client::fetch_last_certificate,
     signer::AccountSigner,
@@ -69,16 +69,16 @@ impl Wallet {
 
     /// Like [`WalletHandle::pay`], but returns after `timeout`: with [`WalletError::NotSent`] if the payment
     /// will not be made, with [`WalletError::Unavailable`] if only this store is known not to make it, or with
-    /// [`WalletError::Timeout`] if it is signed or was durably queued before.
+    /// [`WalletError::Timeout`] if it is signed, has an expiry or was durably queued before.
     pub async fn pay_with_timeout(
         &self,
-        payment: Payment,
+        payment: impl Into<PaymentRequest>,
         timeout: Duration,
     ) -> Result<Receipt, WalletError> {
         let Some(deadline) = Instant::now().checked_add(timeout) else {
             return self.pay(payment).await;
         };
-        self.pay_with_deadline(payment, deadline - self.start, sleep_until(deadline)).await
+        self.pay_with_deadline(payment.into(), deadline - self.start, sleep_until(deadline)).await
     }
 
     /// Makes an imported key or an outdated copy usable: [`WalletHandle::restore_sequence`], and then

@@ -1,6 +1,6 @@
 //! The task that runs a wallet's steps on a blocking thread, and performs its actions.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::UNIX_EPOCH};
 
 use futures::future::{Fuse, FutureExt, join_all};
 use quorumpay_client::{Client, Failure};
@@ -25,9 +25,9 @@ pub(crate) async fn run_worker(
         dispatcher.wait_for_input(&mut in_flight, |time| sleep_until(start + time)).await
     {
         let failure_count = dispatcher.get_machine().get_route_failure_count();
-        let now = start.elapsed();
+        let (now, unix_time) = (start.elapsed(), UNIX_EPOCH.elapsed().unwrap_or_default());
         let run_step = move || {
-            let step = dispatcher.execute_step(now, input);
+            let step = dispatcher.execute_step(now, unix_time, input);
             dispatcher.publish_step(step).map(|action| (dispatcher, action))
         };
         let Ok(Ok((next, action))) = tokio::task::spawn_blocking(run_step).await else { return };

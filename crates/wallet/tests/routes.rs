@@ -187,7 +187,8 @@ async fn cancellation_ends_the_waiting_call() {
     drop(cluster);
     let payment = build_payment("a");
     let pending = wallet.enqueue(vec![payment.clone()]).await.unwrap().remove(0);
-    let expected = UnfinishedPayment { payment: payment.clone(), is_signed: false };
+    let expected =
+        UnfinishedPayment { payment: payment.clone(), is_signed: false, expires_at: None };
     assert_eq!(wallet.list_unfinished().await.unwrap(), [expected]);
     wallet.cancel_payments(vec![payment.key]).await.unwrap();
     assert!(matches!(pending.wait_for_receipt().await, Err(WalletError::Cancelled(_))));
@@ -201,6 +202,6 @@ async fn cancellation_without_a_quorum_keeps_the_payment_unsigned() {
     wallet.enqueue(vec![payment.clone()]).await.unwrap();
     let result = wallet.cancel_payments(vec![payment.key.clone()]).await;
     assert!(matches!(result, Err(WalletError::CancellationUnconfirmed(_))), "{result:?}");
-    let expected = UnfinishedPayment { payment, is_signed: false };
+    let expected = UnfinishedPayment { payment, is_signed: false, expires_at: None };
     assert_eq!(wallet.list_unfinished().await.unwrap(), [expected]);
 }

@@ -7,7 +7,7 @@ use quorumpay_protocol::{
     access::{AccountQuery, DelegationBody, SlotProof, SlotQuery, TransferProof},
     limits::MAX_LIST_LENGTH,
     message::{ReadRequest, Request},
-    proposal::{Ballot, Proposal, ProposalTerms, SignedProposal},
+    proposal::{Ballot, Proposal, ProposalTerms, ProposedTransfer, SignedProposal},
     recovery::{
         Attestation, Challenge, EntryCursor, EntryPage, EntryQuery, LockVote, Phase, RecoveryInput,
         ReportEntry, ReportPage, SlotEntry, TransferEntries,
@@ -173,14 +173,16 @@ impl Generator<'_> {
 
     fn generate_proposal(&mut self) -> Box<SignedProposal> {
         let slot = self.generate_slot();
-        let transfer =
-            self.generate_option(|this| this.generate_transfer_for(slot).transfer.into());
+        let transfer = self.generate_option(|this| {
+            ProposedTransfer::new_payment(this.generate_transfer_for(slot).transfer)
+        });
         let ballot = Ballot { round: self.generate_integer(), nonce: [0; 16] };
         let key = ACCOUNT_KEYS.iter().find(|key| Address::from(*key) == slot.sender);
         let terms = ProposalTerms {
             reserved_bytes: self.generate_integer() as u32,
             pause_ms: self.generate_integer() as u16,
             skips_fee_check: self.choose_rarely(4),
+            is_decision: self.choose_rarely(4),
         };
         let openings =
             self.generate_option(|this| this.generate_transfer_for(slot).transfer.into());

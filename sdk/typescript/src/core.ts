@@ -17,6 +17,7 @@ export type CoreError = { readonly detail: string } & (
   | { readonly type: "format" | "verification" }
   | { readonly type: "gateway"; readonly code: string }
   | { readonly type: "wallet"; readonly code: WalletErrorCode }
+  | { readonly type: "expired"; readonly proof?: Uint8Array }
 );
 
 /** Twice the depth of the most nested argument. */
@@ -29,6 +30,7 @@ let isLoaded = false;
 export function buildError(error: CoreError): QuorumPayError {
   if (error.type === "gateway") return new GatewayError(error.code, error.detail);
   if (error.type === "wallet") return new WalletError(error.code, error.detail);
+  if (error.type === "expired") return new WalletError("expired", error.detail, error.proof);
   return new (error.type === "format" ? FormatError : VerificationError)(error.detail);
 }
 

@@ -46,6 +46,7 @@ export type WalletErrorCode =
   | "blocked"
   | "cancelled"
   | "corrupt_store"
+  | "expired"
   | "in_use"
   | "indeterminate"
   | "insufficient_funds"
@@ -67,9 +68,14 @@ export type WalletErrorCode =
 export class WalletError extends QuorumPayError {
   override name = "WalletError";
 
+  /**
+   * @param proof If a payment has `expired` after it was signed, the certificate file that closes
+   *   its sequence without it.
+   */
   constructor(
     readonly code: WalletErrorCode,
     detail: string,
+    readonly proof?: Uint8Array,
   ) {
     super(`${code}: ${detail}`);
   }

@@ -30,6 +30,8 @@ export interface WalletOptions {
 export interface Payment extends Credit {
   /** The caller's name for it, such as an order number. A wallet pays each key at most once. */
   readonly key: string;
+  /** From then on, the wallet ends the payment with the code `expired` if it still can. */
+  readonly expiresAt?: Date;
 }
 
 /** A payment that the wallet holds. It can be cancelled until it is signed. */
@@ -117,7 +119,8 @@ export class Wallet {
   /**
    * Makes `payment` unless its key is used, and returns its receipt once it is final. A new payment
    * that is still unsigned after `timeoutMs` is dropped, with the code `not_sent`. The code is
-   * `unavailable` if the wallet could not check for a newer copy of its store.
+   * `unavailable` if the wallet could not check for a newer copy of its store. One with `expiresAt`
+   * is stored at once instead, and `timeoutMs` ends only the wait.
    */
   async pay(payment: Payment, { timeoutMs }: WaitOptions = {}): Promise<Receipt> {
     const receipt = new Deferred<Receipt>();
@@ -125,10 +128,7 @@ export class Wallet {
     return receipt.promise;
   }
 
-  /**
-   * Durably queues all of `payments` or none, and returns the promise of each one's receipt. They
-   * never expire.
-   */
+  /** Durably queues all of `payments` or none, and returns the promise of each one's receipt. */
   async enqueue(payments: readonly Payment[]): Promise<Promise<Receipt>[]> {
     const receipts = payments.map(() => new Deferred<Receipt>());
     await this.executeCall("enqueue", { payments: payments.map(convertPayment) }, receipts);
@@ -136,8 +136,12 @@ export class Wallet {
   }
 
   /** Returns the payments that the wallet holds, in the order in which it will make them. */
-  listUnfinished(): Promise<UnfinishedPayment[]> {
-    return this.executeCall("list_unfinished");
+  async listUnfinished(): Promise<UnfinishedPayment[]> {
+    const values: (UnfinishedPayment & { expiresAtMs?: number })[] =
+      await this.executeCall("list_unfinished");
+    return values.map(({ expiresAtMs, ...payment }) =>
+      expiresAtMs === undefined ? payment : { ...payment, expiresAt: new Date(expiresAtMs) },
+    );
   }
 
   /**
@@ -260,9 +264,12 @@ export class Wallet {
   }
 }
 
-function convertPayment(payment: Payment | undefined): [key: string, credit: object] {
+function convertPayment(payment: Payment | undefined): [string, object, number | undefined] {
   if (!payment) throw new FormatError(`payment is ${String(payment)}, expected an object`);
-  return [checkKey(payment.key), convertCredit(payment)];
+  const { expiresAt } = payment;
+  if (expiresAt !== undefined && !(expiresAt instanceof Date))
+    throw new FormatError(`expiresAt is of type ${typeof expiresAt}, expected Date`);
+  return [checkKey(payment.key), convertCredit(payment), expiresAt?.getTime()];
 }
 
 /** With a lone surrogate, two keys would share one UTF-8 encoding. */

@@ -6,7 +6,7 @@ use quorumpay_driver::{DriverConfig, Failure, Operation, Reply};
 use quorumpay_protocol::{
     access::AccessError,
     message::{Rejection, Request, Response},
-    proposal::{Ballot, Proposal, ProposalTerms, SignedProposal},
+    proposal::{Ballot, Proposal, ProposalTerms, ProposedTransfer, SignedProposal},
     testing::TestNetwork,
 };
 
@@ -17,7 +17,7 @@ fn sign_proposal(simulation: &Simulation, signer: usize) -> Box<SignedProposal> 
     let proposal = Proposal {
         slot: *transfer.get_slot(),
         ballot: Ballot { round: 1, nonce: [0; 16] },
-        transfer: Some(transfer.into()),
+        transfer: Some(ProposedTransfer::new_payment(transfer)),
         openings: None,
         terms: ProposalTerms::default(),
     };
@@ -100,7 +100,7 @@ fn propose_round(simulation: &mut Simulation, round: u64, has_transfer: bool) ->
     let proposal = Proposal {
         slot: *transfer.get_slot(),
         ballot: Ballot { round, nonce: [0; 16] },
-        transfer: has_transfer.then(|| transfer.into()),
+        transfer: has_transfer.then(|| ProposedTransfer::new_payment(transfer)),
         openings: None,
         terms: ProposalTerms::default(),
     };

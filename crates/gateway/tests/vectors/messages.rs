@@ -22,7 +22,7 @@ use quorumpay_protocol::{
     preflight::{Predicate, Preflight, PreflightProof},
     proposal::{
         AcceptorReport, AcceptorState, Ballot, PauseRequest, Proposal, ProposalHeader,
-        ProposalTerms, SignedProposal,
+        ProposalTerms, ProposedTransfer, SignedProposal,
     },
     recovery::{
         ArchiveCursor, Attestation, Challenge, EntryCursor, EntryPage, EntryQuery, LockVote, Phase,
@@ -48,7 +48,7 @@ const HEARTBEAT: Heartbeat = Heartbeat {
     ])),
 };
 const TERMS: ProposalTerms =
-    ProposalTerms { reserved_bytes: 300, pause_ms: 500, skips_fee_check: true };
+    ProposalTerms { reserved_bytes: 300, pause_ms: 500, skips_fee_check: true, is_decision: false };
 const BALLOT: Ballot = Ballot { round: 2, nonce: [3; 16] };
 const STATE: AccountState =
     AccountState { balance: Amount(300), next_sequence: Sequence(1), credit_count: 2 };
@@ -174,7 +174,7 @@ fn build_proposal(SignedTransfer { transfer, .. }: &SignedTransfer) -> Box<Signe
         slot: *transfer.get_slot(),
         ballot: BALLOT,
         terms: TERMS,
-        transfer: Some(transfer.clone().into()),
+        transfer: Some(ProposedTransfer::new_payment(transfer.clone())),
         openings: None,
     };
     SignedProposal { proposal, signature: [9; 64] }.into()
@@ -193,7 +193,11 @@ fn build_acceptor_report(signed: &SignedTransfer) -> AcceptorReport {
         longest_request: Some((BALLOT.nonce[0], Sequence(1))),
     })];
     let pause_requests = vec![PauseRequest { sequence: Sequence(1), header }];
-    AcceptorReport { states, transfer: Some(signed.transfer.clone().into()), pause_requests }
+    AcceptorReport {
+        states,
+        transfer: Some(ProposedTransfer::new_payment(signed.transfer.clone())),
+        pause_requests,
+    }
 }
 
 fn truncate_sender(mut signed: SignedTransfer) -> PrefixedBatch {

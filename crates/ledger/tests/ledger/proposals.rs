@@ -5,7 +5,7 @@ use quorumpay_protocol::{
     Sequence, SignedTransfer, Slot,
     codec::get_encoded_length,
     limits::MAX_OUTPUTS,
-    proposal::{Ballot, Proposal, ProposalTerms, SignedProposal},
+    proposal::{Ballot, Proposal, ProposalTerms, ProposedTransfer, SignedProposal},
     testing::TestNetwork,
 };
 
@@ -22,7 +22,7 @@ fn send_ballot(
     let proposal = Proposal {
         slot: *signed.transfer.get_slot(),
         ballot: Ballot { round, nonce: [0; 16] },
-        transfer: has_transfer.then(|| signed.transfer.clone().into()),
+        transfer: has_transfer.then(|| ProposedTransfer::new_payment(signed.transfer.clone())),
         openings: None,
         terms: ProposalTerms { reserved_bytes, ..ProposalTerms::default() },
     };

@@ -14,8 +14,9 @@ use std::{
 use futures::{FutureExt, future::Fuse};
 use quorumpay_protocol::{Address, SigningKey};
 use quorumpay_wallet_core::{
-    AccountKey, Dispatcher, IdempotencyKey, KeyOrigin, Payment, PendingPayment, Progress, Receipt,
-    RestorePolicy, WalletError, WalletHandle, WalletMachine, describe_delay, initialize_store,
+    AccountKey, Dispatcher, IdempotencyKey, KeyOrigin, Payment, PaymentRequest, PendingPayment,
+    Progress, Receipt, RestorePolicy, WalletError, WalletHandle, WalletMachine, describe_delay,
+    initialize_store,
 };
 use serde::Deserialize;
 use tokio::sync::Notify;
@@ -23,6 +24,7 @@ use tokio::sync::Notify;
 use crate::{
     SdkError,
     client::Client,
+    error::select_name,
     host::{Event, Host, Id, convert_milliseconds},
     store::HostStore,
     transport::Signer,
@@ -48,13 +50,16 @@ pub struct WalletOptions {
     has_fencing: bool,
 }
 
+/// The idempotency key, the output, and the expiry in milliseconds since the Unix epoch.
+type HostPayment = (String, Credit, Option<f64>);
+
 /// A call of the host's `Wallet`. `Pay` and `Enqueue` also cause one event for each payment.
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[cfg_attr(target_family = "wasm", serde(rename_all_fields = "camelCase"))]
 pub enum WalletCall {
-    Pay { payment: (String, Credit), timeout_ms: Option<f64> },
-    Enqueue { payments: Vec<(String, Credit)> },
+    Pay { payment: HostPayment, timeout_ms: Option<f64> },
+    Enqueue { payments: Vec<HostPayment> },
     ListUnfinished {},
     CancelPayments { keys: Vec<String> },
     ListFailed {},
@@ -141,7 +146,7 @@ impl Wallet {
             {
                 return dispatcher.stop_with_error(error);
             }
-            let mut step = dispatcher.execute_step(host.get_time(), input);
+            let mut step = dispatcher.execute_step(host.get_time(), host.get_unix_time(), input);
             let has_changes = store.has_unflushed_changes();
             match store.flush_changes().await {
                 Ok(()) => {}
@@ -182,7 +187,7 @@ impl Wallet {
             WalletCall::Enqueue { payments } => {
                 let payments: Result<_, _> =
                     payments.iter().map(|payment| self.parse_payment(payment)).collect();
-                emit_results(host, id, handle.enqueue(payments?).await?);
+                emit_results(host, id, handle.enqueue_requests(payments?).await?);
             }
             WalletCall::ListUnfinished {} => {
                 let payments = handle.list_unfinished().await?;
@@ -275,8 +280,22 @@ impl Wallet {
         Some(self.client.host.get_time() + convert_milliseconds(timeout_ms?))
     }
 
-    fn parse_payment(&self, (key, credit): &(String, Credit)) -> Result<Payment, SdkError> {
-        Ok(Payment { key: key.parse()?, output: credit.parse(&self.client.network)? })
+    fn parse_payment(
+        &self,
+        (key, credit, expires_at_ms): &HostPayment,
+    ) -> Result<PaymentRequest, SdkError> {
+        let payment = Payment { key: key.parse()?, output: credit.parse(&self.client.network)? };
+        let parse_time = |time_ms: f64| {
+            (time_ms >= 0.0).then(|| Duration::from_millis(time_ms.round() as u64)).ok_or_else(
+                || {
+                    let name = select_name("expires_at", "expiresAt");
+                    SdkError::report_malformed(format_args!(
+                        "{name} is not a valid time after 1970"
+                    ))
+                },
+            )
+        };
+        Ok(PaymentRequest { payment, expires_at: expires_at_ms.map(parse_time).transpose()? })
     }
 }
 

@@ -32,7 +32,7 @@ impl<S: Store> WalletMachine<S> {
     }
 
     /// Queues all of the payments whose keys are unused or, on an error, none of them. Returns each
-    /// payment's earlier status. The next poll makes them durable in one commit. They never expire.
+    /// payment's earlier status. The next poll makes them durable in one commit.
     pub fn enqueue(&mut self, payments: &[Payment]) -> Result<Vec<PaymentStatus>, WalletError> {
         let statuses = self.read_statuses(payments)?;
         let new_payments = self.select_new_payments(payments, &statuses)?.into_iter().cloned();

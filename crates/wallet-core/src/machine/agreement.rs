@@ -10,7 +10,7 @@ use quorumpay_driver::Failure;
 use quorumpay_protocol::{
     Address, Amount, Memo, Network, Output, Seed, Sequence, Transfer,
     codec::get_encoded_length,
-    proposal::{AcceptorReport, Ballot, PauseRequest, Proposal, ProposalTerms},
+    proposal::{AcceptorReport, Ballot, PauseRequest, Proposal, ProposalTerms, ProposedTransfer},
 };
 use quorumpay_sansio::Backoff;
 use rand::Rng;
@@ -120,7 +120,7 @@ impl Agreement {
         own: Option<&Transfer>,
         report: &AcceptorReport,
         is_search: bool,
-    ) -> Option<Arc<Transfer>> {
+    ) -> Option<Arc<ProposedTransfer>> {
         self.skips_fee_check = false;
         let (transfer, committee) = (report.transfer.clone()?, network.get_committee());
         let compute_id = |transfer: &Transfer| transfer.compute_id(network.get_id());
@@ -167,9 +167,9 @@ enum Phase {
 
 enum Step {
     /// A quorum has promised the ballot. It has accepted this transfer last, if any.
-    Accept(Ballot, Option<Arc<Transfer>>),
+    Accept(Ballot, Option<Arc<ProposedTransfer>>),
     /// A quorum has accepted the transfer.
-    Sign(Arc<Transfer>),
+    Sign(Arc<ProposedTransfer>),
 }
 
 impl<S: Store> WalletMachine<S> {
@@ -307,7 +307,7 @@ impl<S: Store> WalletMachine<S> {
         self.agreement.round = self.agreement.round.saturating_add(1).max(pause_ms.into());
         (self.agreement.ballot_start_time, self.pauses.own.is_due) = (now, false);
         let ballot = self.draw_ballot(self.agreement.round);
-        let terms = ProposalTerms { reserved_bytes, pause_ms, skips_fee_check: false };
+        let terms = ProposalTerms { reserved_bytes, pause_ms, ..ProposalTerms::default() };
         let slot = self.get_next_slot();
         Ok(self.start_phase(phase, Proposal { slot, ballot, transfer: None, terms, openings }))
     }
@@ -338,7 +338,7 @@ impl<S: Store> WalletMachine<S> {
     }
 
     /// Returns the device's only transfer for the slot, unless it has no funded payment with a checked fee.
-    fn store_own_proposal(&mut self) -> Result<Option<Arc<Transfer>>, WalletError> {
+    fn store_own_proposal(&mut self) -> Result<Option<Arc<ProposedTransfer>>, WalletError> {
         let is_checked =
             |each: &&Output| self.agreement.checked_recipients.contains(&each.recipient);
         let checked_count = self.iter_next_outputs().take_while(is_checked).count();
@@ -350,7 +350,7 @@ impl<S: Store> WalletMachine<S> {
                 self.state.apply_to_signed(&PaymentEvent::Sign);
             }
         }
-        Ok(self.state.get_proposal().cloned().map(Arc::new))
+        Ok(self.state.get_proposal().cloned().map(ProposedTransfer::new_payment))
     }
 
     pub(super) fn handle_acceptor_report(

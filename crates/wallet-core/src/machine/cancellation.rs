@@ -22,6 +22,7 @@ impl<S: Store> WalletMachine<S> {
         let describe = |each: &QueuedPayment| UnfinishedPayment {
             payment: each.payment.clone(),
             is_signed: each.state.is_signed(),
+            expires_at: each.lifetime.get_expiry(),
         };
         self.state.queue.iter_entries().map(describe).collect()
     }
@@ -34,7 +35,8 @@ impl<S: Store> WalletMachine<S> {
 
     /// Returns whether the payment with `key` is never signed, and awaits the end of its cancellation.
     pub fn is_cancelling(&self, key: &IdempotencyKey) -> bool {
-        self.state.queue.get_cancelling_keys().contains(key)
+        let queue = &self.state.queue;
+        queue.get_cancelling_keys().contains(key) || queue.get_revoking_keys().contains(key)
     }
 
     /// Removes the payments with `keys` from [`Self::list_failed`].
@@ -140,7 +142,9 @@ impl<S: Store> WalletMachine<S> {
     ) -> Result<Option<&'a IdempotencyKey>, WalletError> {
         for key in keys.filter(|key| self.state.queue.get_provisional().get_payment(key).is_none())
         {
-            if self.has_indeterminate_failure(key) || self.state.may_be_foreign_key(key)? {
+            if self.has_indeterminate_failure(key)
+                || (self.state.may_be_foreign_key(key)? && !self.state.is_expired_key(key)?)
+            {
                 return Ok(Some(key));
             }
         }

@@ -106,12 +106,12 @@ impl<S: Store> WalletMachine<S> {
     }
 
     /// Ends the provisional payments whose deadline has passed. That also ends their wait for a credit.
-    pub(super) fn end_expired_payments(&mut self, now: Duration) {
+    pub(super) fn end_overdue_payments(&mut self, now: Duration) {
         while let Some((number, payment)) = self.state.queue.get_provisional().find_expired(now) {
             let error = self.funds_check.find_shortfall(number, payment).unwrap_or_else(|| {
                 WalletError::new_expired(self.get_retry_reason(), self.get_copy_status())
             });
-            self.state.apply_to_provisional(&payment.key.clone(), PaymentEvent::Expire(error));
+            self.state.apply_to_provisional(&payment.key.clone(), PaymentEvent::TimeOut(error));
         }
     }
 }

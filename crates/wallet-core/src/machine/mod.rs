@@ -19,6 +19,7 @@ pub mod benchmark;
 mod cancellation;
 mod copy_check;
 mod devices;
+mod expiry;
 mod funds;
 mod interface;
 mod invalid_recipients;
@@ -40,6 +41,7 @@ pub use account_lock::{Conflict, LockStatus};
 use agreement::Agreement;
 use copy_check::CopyCheck;
 pub use copy_check::CopyStatus;
+use expiry::WallClock;
 pub use funds::CREDIT_TIMEOUT;
 use funds::FundsCheck;
 pub use interface::{
@@ -112,6 +114,7 @@ pub struct WalletMachine<S> {
     copy_check: CopyCheck,
     conflict_check: ConflictCheck,
     funds_check: FundsCheck,
+    wall_clock: WallClock,
     /// Whether a state query has found no lock since the last poll.
     is_slot_unlocked: bool,
     requested_device: Option<u8>,
@@ -170,6 +173,7 @@ impl<S: Store> WalletMachine<S> {
             copy_check: CopyCheck::default(),
             conflict_check: ConflictCheck::default(),
             funds_check: FundsCheck::default(),
+            wall_clock: WallClock::default(),
             is_slot_unlocked: false,
             requested_device: None,
             is_exclusive: false,
@@ -334,7 +338,8 @@ impl<S: Store> WalletMachine<S> {
     /// Chooses the next action, commits all changes, and only then returns the outputs. After an
     /// error, the caller drops the machine and opens the store again.
     pub fn poll(&mut self, now: Duration) -> Result<Effects, WalletError> {
-        self.end_expired_payments(now);
+        self.end_overdue_payments(now);
+        self.expire_payments(now);
         self.finish_cancellations()?;
         self.refresh_pauses(now);
         // `accept_missing_history` can close a used slot while a proposal or a signature for it is in flight.
@@ -368,6 +373,7 @@ impl<S: Store> WalletMachine<S> {
         self.get_next_action_time()
             .into_iter()
             .chain(self.state.queue.get_provisional().get_next_deadline())
+            .chain(self.get_next_expiry_time())
             .min()
     }
 

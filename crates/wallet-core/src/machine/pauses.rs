@@ -24,7 +24,7 @@ const MIN_PAYMENT_COUNT: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Pauses {
-    /// The next sequence and the number of the first queued payment at the last poll.
+    /// The next sequence and the position of the queue at the last poll.
     position: Option<(Sequence, u64)>,
     pub own: OwnRequest,
     /// Limits each transfer until the queue is empty, so that its ballot fits the other devices' pause.
@@ -55,7 +55,7 @@ impl<S: Store> WalletMachine<S> {
     /// Records the slots that were used since the last poll.
     pub(super) fn refresh_pauses(&mut self, now: Duration) {
         let (sequence, queue_start) =
-            (self.state.header.next_sequence, self.state.get_queue_numbers().start);
+            (self.state.header.next_sequence, self.state.get_queue_position());
         let previous = self.pauses.position.replace((sequence, queue_start));
         let Some((previous_sequence, previous_start)) = previous.filter(|_| self.is_device())
         else {

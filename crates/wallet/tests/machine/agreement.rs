@@ -7,7 +7,10 @@ use quorumpay_protocol::{
     Amount, NetworkId, Seed, Sequence, Slot, Transfer,
     limits::MAX_OUTPUTS,
     message::{Request, Response},
-    proposal::{Ballot, MAX_PAUSE, PauseRequest, Proposal, ProposalTerms, get_device_number},
+    proposal::{
+        Ballot, MAX_PAUSE, PauseRequest, Proposal, ProposalTerms, ProposedTransfer,
+        get_device_number,
+    },
     testing::TestNetwork,
 };
 use quorumpay_testkit::{Cluster, byzantine::ResponseMutator};
@@ -270,7 +273,9 @@ fn propose_without_fee(allowance_count: usize) -> (Model, Machine) {
     let mut device = open_device(&mut model, create_store(KeyOrigin::Generated), 1);
     let slot = Slot { sender: device.get_address(), sequence: Sequence::ZERO };
     let outputs = vec![build_payment_to(10, "a", 1).output];
-    let transfer = Some(Transfer::new_randomized(slot, outputs, Seed::default()).unwrap().into());
+    let transfer = Some(ProposedTransfer::new_payment(
+        Transfer::new_randomized(slot, outputs, Seed::default()).unwrap(),
+    ));
     let ballot = Ballot { round: 1, nonce: [0; 16] };
     model.submit_proposal(Proposal {
         slot,

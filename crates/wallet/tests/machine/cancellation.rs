@@ -147,7 +147,7 @@ fn cancellation_is_indeterminate_once_a_newer_copy_has_sent_the_payment() {
             let action = newer.poll(model.now).unwrap().action.unwrap();
             let transfer = match &action {
                 Action::Submit(signed) => Some(&signed.transfer),
-                Action::Propose { proposal, .. } => proposal.transfer.as_deref(),
+                Action::Propose { proposal, .. } => proposal.transfer.as_ref().map(|each| &***each),
                 _ => None,
             };
             if transfer.is_some_and(|each| {

@@ -24,7 +24,8 @@ fn finishes_under_traffic(
         let in_flight =
             async { if let Some(result) = result.take() { result } else { pending().await } };
         let input = dispatcher.wait_for_input(in_flight, |_| pending()).now_or_never();
-        let step = dispatcher.execute_step(Duration::ZERO, input.flatten().unwrap());
+        let step =
+            dispatcher.execute_step(Duration::ZERO, Duration::ZERO, input.flatten().unwrap());
         result = dispatcher.publish_step(step).unwrap().map(|action| model.perform_action(action));
         is_finished
     })

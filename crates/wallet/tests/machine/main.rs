@@ -7,6 +7,7 @@ mod crashes;
 mod deadlines;
 mod deliveries;
 mod devices;
+mod expiry;
 mod format;
 mod funds;
 mod model;

@@ -15,6 +15,8 @@ def build_error(error: Any) -> QuorumPayError:
             return GatewayError(error["code"], error["detail"])
         case "wallet":
             return WalletError(error["code"], error["detail"])
+        case "expired":
+            return WalletError("expired", error["detail"], error["proof"])
         case "verification":
             return VerificationError(error["detail"])
     return FormatError(error["detail"])

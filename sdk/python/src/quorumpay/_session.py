@@ -7,6 +7,7 @@ import threading
 from collections.abc import Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass
+from datetime import UTC, datetime
 from typing import Any, Literal
 from weakref import WeakValueDictionary
 
@@ -32,12 +33,15 @@ class Payment:
     """A request to pay `amount` base units to the address `recipient`.
 
     `key` is the caller's name for it, such as an order number. A wallet pays each key at most once.
+    From `expires_at` on, which needs a time zone, the wallet ends it with the code `expired` if it
+    still can.
     """
 
     key: str
     recipient: str
     amount: int
     memo: bytes = b""
+    expires_at: datetime | None = None
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -129,7 +133,11 @@ class Session:
         return list(futures)
 
     async def list_unfinished(self) -> list[UnfinishedPayment]:
-        return [UnfinishedPayment(**value) for value in await self.execute_call("list_unfinished")]
+        values = await self.execute_call("list_unfinished")
+        for value in values:
+            if (time_ms := value.pop("expires_at_ms")) is not None:
+                value["expires_at"] = datetime.fromtimestamp(time_ms / 1000, UTC)
+        return [UnfinishedPayment(**value) for value in values]
 
     async def list_failed(self) -> list[FailedPayment]:
         values = await self.execute_call("list_failed")
@@ -193,4 +201,9 @@ def _convert_payment(payment: Payment) -> object:
     if not isinstance(payment, Payment):
         raise FormatError(f"payment is of type {type(payment).__name__}, expected Payment")
     amount = check_amount(payment.amount)
-    return payment.key, {"recipient": payment.recipient, "amount": amount, "memo": payment.memo}
+    credit = {"recipient": payment.recipient, "amount": amount, "memo": payment.memo}
+    if (expires_at := payment.expires_at) is None:
+        return payment.key, credit, None
+    if not isinstance(expires_at, datetime) or expires_at.utcoffset() is None:
+        raise FormatError(f"expires_at is {expires_at!r}, expected a datetime with a time zone")
+    return payment.key, credit, expires_at.timestamp() * 1000

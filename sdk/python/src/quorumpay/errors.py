@@ -8,6 +8,7 @@ WalletErrorCode = Literal[
     "blocked",
     "cancelled",
     "corrupt_store",
+    "expired",
     "in_use",
     "indeterminate",
     "insufficient_funds",
@@ -65,8 +66,12 @@ class GatewayError(QuorumPayError):
 
 
 class WalletError(QuorumPayError):
-    """A failed wallet operation. `code` names the cause."""
+    """A failed wallet operation. `code` names the cause.
 
-    def __init__(self, code: WalletErrorCode, detail: str) -> None:
+    If a payment has `expired` after it was signed, `proof` is the certificate file that closes its
+    sequence without it.
+    """
+
+    def __init__(self, code: WalletErrorCode, detail: str, proof: bytes | None = None) -> None:
         super().__init__(f"{code}: {detail}")
-        self.code = code
+        self.code, self.proof = code, proof

@@ -59,11 +59,12 @@ class Wallet:
 
         A new payment that is still unsigned after `timeout_s` is dropped, with the code `not_sent`.
         The code is `unavailable` if the wallet could not check for a newer copy of its store.
+        One with `expires_at` is stored at once instead, and `timeout_s` ends only the wait.
         """
         return start_coroutine(self._session.pay(payment, timeout_s)).result()
 
     def enqueue(self, payments: Sequence[Payment]) -> list[Future[Receipt]]:
-        """Durably queues all of `payments` or none. They never expire."""
+        """Durably queues all of `payments` or none."""
         futures = start_coroutine(self._session.enqueue(list(payments))).result()
         self._callbacks.track_futures(futures)
         return futures

@@ -1,11 +1,15 @@
 //! `quorumpay wallet pay`.
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    path::PathBuf,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use anyhow::Context;
 use quorumpay_protocol::{Amount, CertificateFile, Memo, Output};
 use quorumpay_wallet::{
-    FileStore, IdempotencyKey, Payment, PaymentStatus, Receipt, WalletError, WalletMachine,
+    FileStore, IdempotencyKey, Payment, PaymentRequest, PaymentStatus, Receipt, WalletError,
+    WalletMachine,
 };
 use serde::Serialize;
 
@@ -51,6 +55,13 @@ pub struct Arguments {
     /// Write the payment's certificate to this file.
     #[arg(long, value_name = "OUT")]
     certificate: Option<PathBuf>,
+    /// Cancel the payment unless it is final within this many seconds, and exit with code 16. One that
+    /// too many validators have accepted is made even later. `--timeout` starts after this time.
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
+    expires_in: Option<u32>,
+    /// If the payment expires after it was signed, write the certificate that proves that to this file.
+    #[arg(long, value_name = "OUT")]
+    expiry_proof: Option<PathBuf>,
 }
 
 #[derive(Serialize)]
@@ -80,8 +91,13 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
         amount: arguments.amount.parse::<Amount>()?,
         memo: Memo::new(arguments.memo.as_bytes())?,
     };
-    arguments.certificate.as_deref().map(check_output_path).transpose()?;
+    for path in arguments.certificate.iter().chain(&arguments.expiry_proof) {
+        check_output_path(path)?;
+    }
     let mut machine = session.open_machine()?;
+    let lifetime = arguments.expires_in.map(|seconds| Duration::from_secs(seconds.into()));
+    let unix_time = UNIX_EPOCH.elapsed()?;
+    let expires_at = lifetime.map(|lifetime| unix_time + lifetime);
 
     let payment = match arguments.idempotency_key {
         Some(key) => Payment { key, output },
@@ -96,6 +112,10 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     confirm_repeats(&mut machine, payments, &statuses, arguments.allow_repeat)?;
     let others = machine.iter_unfinished().filter(|other| other.key != payment.key);
     let others: Vec<Payment> = others.cloned().collect();
+    let request = PaymentRequest { payment: payment.clone(), expires_at };
+    if statuses == [PaymentStatus::Unfinished] {
+        machine.enqueue_requests(std::slice::from_ref(&request))?;
+    }
     // This command has a new result for the key.
     machine.forget_failed(std::slice::from_ref(&payment.key));
     run_after_payments(&session, machine, console, others, async |wallet, results| {
@@ -127,7 +147,8 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
         if !resumed.is_empty() {
             console.print_notice(notice);
         }
-        let result = match wallet.pay_with_timeout(payment.clone(), session.timeout).await {
+        let timeout = lifetime.unwrap_or_default() + session.timeout;
+        let result = match wallet.pay_with_timeout(request, timeout).await {
             Err(error @ WalletError::Timeout(_)) => {
                 return Err(CommandError::new(
                     ErrorKind::Unfinished,
@@ -141,6 +162,11 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
         };
         session.deliver_certificates(wallet, console).await;
         forget_failures(wallet, vec![(payment.clone(), result.clone())]).await;
+        if let (Err(WalletError::Expired(expiry)), Some(path)) = (&result, &arguments.expiry_proof)
+            && let Some(certificate) = expiry.certificate.as_deref()
+        {
+            write_certificate_file(path, &certificate.clone().into())?;
+        }
         let receipt = result.map_err(|error| explain_repeats(&session.network, payments, error))?;
 
         if is_repeat {

@@ -126,7 +126,7 @@ fn print_payments(
     console: Console,
 ) -> CommandResult {
     let (mut text, mut views) = (format!("{} payment(s) {status}", payments.len()), Vec::new());
-    for UnfinishedPayment { payment, is_signed } in payments {
+    for UnfinishedPayment { payment, is_signed, .. } in payments {
         let output = OutputView::new(machine.get_network(), &payment.output);
         let (is_cancelling, idempotency_key) = (machine.is_cancelling(&payment.key), payment.key);
         let state = match (is_signed, is_cancelling) {

@@ -10,7 +10,7 @@ use quorumpay_protocol::{
     Address, Memo, Output, Outputs, Seed, Slot, Transfer,
     codec::get_encoded_length,
     message::ReadRequest,
-    proposal::{Ballot, Proposal, ProposalTerms},
+    proposal::{Ballot, Proposal, ProposalTerms, ProposedTransfer},
 };
 use quorumpay_wallet::{
     Action, ActionResult,
@@ -95,7 +95,13 @@ async fn run_ballot(session: &mut Session, transfer: &Transfer, round: &mut u64)
             terms: ProposalTerms { reserved_bytes, ..terms },
             openings,
         },
-        Proposal { slot, ballot, transfer: Some(transfer.clone().into()), terms, openings: None },
+        Proposal {
+            slot,
+            ballot,
+            transfer: Some(ProposedTransfer::new_payment(transfer.clone())),
+            terms,
+            openings: None,
+        },
     ];
     for proposal in phases {
         let action = Action::Propose { proposal: proposal.clone(), awaits_all: false };

@@ -3,8 +3,11 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use super::{State, StoreKey};
-use crate::{FailedPayment, IdempotencyKey, MAX_QUEUED_PAYMENTS, Store, WalletError};
+use super::{CertificateCache, State, StoreKey};
+use crate::{
+    FailedPayment, IdempotencyKey, MAX_QUEUED_PAYMENTS, PaymentStatus, Store, WalletError,
+    payment::FailureCause,
+};
 
 /// A whole queue can fail at once. Each further failure evicts the oldest.
 const MAX_FAILURES: u64 = MAX_QUEUED_PAYMENTS as u64;
@@ -35,8 +38,17 @@ impl<S: Store> State<S> {
         let numbers = numbers.unwrap_or_default().take(MAX_FAILURES as usize);
         let get_key = |number: u64| StoreKey::Failure(number.to_be_bytes());
         numbers.clone().for_each(|number| self.prefetch_value(get_key(number)));
+        let cache = &mut CertificateCache::new();
         for number in numbers {
-            if let Some(failed) = self.staged.read(&self.store, get_key(number))? {
+            if let Some(mut failed) =
+                self.staged.read::<FailedPayment>(&self.store, get_key(number))?
+            {
+                if let FailureCause::Expired(certificate) = &mut failed.cause
+                    && let PaymentStatus::Expired(expiry) =
+                        self.read_expired_status(&failed.payment, cache)?
+                {
+                    *certificate = expiry.certificate;
+                }
                 self.failures.insert_payment(number, failed);
             }
         }

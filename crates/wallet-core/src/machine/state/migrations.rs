@@ -9,8 +9,8 @@ use quorumpay_protocol::{
 };
 
 use super::{
-    Device, FORMAT_VERSION, Header, KeyOrigin, StagedValues, State, StoreKey, StoredStatus,
-    initialize_store,
+    Device, EXPIRY_VERSION, FORMAT_VERSION, Header, KeyOrigin, StagedValues, State, StoreKey,
+    StoredStatus, initialize_store,
 };
 use crate::{Payment, Store, WalletError, WriteBatch};
 
@@ -89,8 +89,10 @@ impl StoreUpgrade {
     pub fn new(store: &impl Store) -> Result<Option<Self>, WalletError> {
         let values = StagedValues::default();
         let version = values.read_required(store, StoreKey::Version)?;
-        if !(1..FORMAT_VERSION).contains(&version) {
-            return WalletError::check_version(FORMAT_VERSION, version).map(|()| None);
+        match version {
+            1..FORMAT_VERSION => {}
+            FORMAT_VERSION => return Ok(None),
+            _ => return WalletError::check_version(EXPIRY_VERSION, version).map(|()| None),
         }
         let header: Header = values.read_required(store, StoreKey::Header)?;
         let device: Option<Device> = values.read(store, StoreKey::Device)?;

@@ -4,6 +4,7 @@
 //! payments that arrived meanwhile and the next signed transfer. Opening reads only the unfinished
 //! and the failed payments, whatever the length of the history.
 
+mod expiries;
 mod failures;
 mod key_tags;
 mod migrations;
@@ -18,6 +19,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use expiries::EXPIRED_NUMBER;
 use failures::Failures;
 pub use migrations::{StoreContents, StoreUpgrade, import_store};
 use queue::PaymentQueue;
@@ -35,6 +37,11 @@ use crate::{
 
 /// Each version adds keys that an earlier release must not ignore.
 const FORMAT_VERSION: u32 = 3;
+/// Replaces [`FORMAT_VERSION`] with the first expiry time or revocation.
+const EXPIRY_VERSION: u32 = 4;
+
+/// Thousands of payments can share one certificate.
+type CertificateCache = BTreeMap<Sequence, (TransferId, Arc<Certificate>)>;
 
 /// The keys of the store. Numbers are big-endian, so that consecutive entries share pages.
 #[derive(BorshSerialize)]
@@ -95,6 +102,8 @@ enum StoreKey<'a> {
     UnconfirmedKeys,
     /// The last [`Conflict`] that has locked the account.
     AccountLock,
+    /// The output of the expired payment with this key, and the sequence of its proof if it has one.
+    Expired(&'a IdempotencyKey),
 }
 
 /// The stored form of what keeps a wallet from signing although it has not proved to be outdated.
@@ -117,7 +126,7 @@ struct Unresolved {
 }
 
 /// A [`PaymentStatus`] as the store has it.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum StoredStatus {
     Unfinished,
     Final {
@@ -125,8 +134,17 @@ pub enum StoredStatus {
         output_index: u16,
     },
     Indeterminate,
-    /// Unfinished, and never signed: its cancellation awaits the check for a newer copy.
+    /// Unfinished, and never signed again: it is being cancelled.
     Cancelling,
+    /// Unfinished, with an expiry time.
+    Expiring {
+        expires_at_ms: u64,
+    },
+    /// `Cancelling` because it has expired. The certificate with `sequence` has closed its slot.
+    Overdue {
+        expires_at_ms: u64,
+        sequence: Option<Sequence>,
+    },
 }
 
 /// Whether a key can have signed a transfer before its wallet was created.
@@ -371,8 +389,17 @@ impl<S: Store> State<S> {
         }
     }
 
-    /// Returns the number of the payment with `key`, if the key is used.
+    /// Returns the number of the payment with `key`, if the key is used and has not expired.
     pub fn read_number(&self, key: &IdempotencyKey) -> Result<Option<u64>, WalletError> {
+        Ok(self.read_stored_number(key)?.filter(|number| *number != EXPIRED_NUMBER))
+    }
+
+    /// Returns whether the payment with `key` has ended as expired.
+    pub fn is_expired_key(&self, key: &IdempotencyKey) -> Result<bool, WalletError> {
+        Ok(self.read_stored_number(key)? == Some(EXPIRED_NUMBER))
+    }
+
+    fn read_stored_number(&self, key: &IdempotencyKey) -> Result<Option<u64>, WalletError> {
         self.staged.read(&self.store, StoreKey::Number(key))
     }
 
@@ -383,7 +410,9 @@ impl<S: Store> State<S> {
             self.prefetch_value(StoreKey::TaggedOutput(tag, &payment.output));
         }
         self.prefetch_account(&payment.output.recipient);
-        if let Ok(Some(number)) = self.read_number(&payment.key)
+        if let Ok(true) = self.is_expired_key(&payment.key) {
+            drop(self.read_expired_status(payment, &mut CertificateCache::new()));
+        } else if let Ok(Some(number)) = self.read_number(&payment.key)
             && let Ok((_, StoredStatus::Final { sequence, .. })) = self.read_payment(number)
         {
             self.prefetch_value(StoreKey::Certificate(sequence.0.to_be_bytes()));
@@ -411,25 +440,27 @@ impl<S: Store> State<S> {
 
     /// Returns the status of each payment, or an error if its key has another output.
     pub fn read_statuses(&self, payments: &[Payment]) -> Result<Vec<PaymentStatus>, WalletError> {
-        // Thousands of payments can share one certificate.
-        let mut certificates = BTreeMap::new();
+        let cache = &mut CertificateCache::new();
         let read_status = |payment: &Payment| {
-            let Some(number) = self.read_number(&payment.key)? else {
-                return Ok(PaymentStatus::Absent);
+            let number = match self.read_stored_number(&payment.key)? {
+                None => return Ok(PaymentStatus::Absent),
+                Some(EXPIRED_NUMBER) => return self.read_expired_status(payment, cache),
+                Some(number) => number,
             };
             Ok(match self.read_payment(number)? {
                 (stored, _) if stored != *payment => Err(WalletError::KeyConflict(stored.key))?,
                 _ if number >= self.header.queue_end => Err(WalletError::Fenced)?,
-                (_, StoredStatus::Unfinished | StoredStatus::Cancelling) => {
-                    PaymentStatus::Unfinished
-                }
+                (
+                    _,
+                    StoredStatus::Unfinished
+                    | StoredStatus::Cancelling
+                    | StoredStatus::Expiring { .. }
+                    | StoredStatus::Overdue { .. },
+                ) => PaymentStatus::Unfinished,
                 (_, StoredStatus::Indeterminate) => PaymentStatus::Indeterminate,
                 (_, StoredStatus::Final { sequence, output_index }) => {
-                    let (transfer_id, certificate) = match certificates.entry(sequence) {
-                        Entry::Occupied(entry) => entry.into_mut(),
-                        Entry::Vacant(entry) => entry.insert(self.read_certificate(sequence)?),
-                    }
-                    .clone();
+                    let (transfer_id, certificate) =
+                        self.read_shared_certificate(sequence, cache)?;
                     let output_index = output_index.into();
                     PaymentStatus::Final(Receipt { transfer_id, output_index, certificate })
                 }
@@ -449,11 +480,17 @@ impl<S: Store> State<S> {
         self.staged.read_required(&self.store, StoreKey::Payment(number.to_be_bytes()))
     }
 
-    fn read_certificate(
+    fn read_shared_certificate(
         &self,
         sequence: Sequence,
+        cache: &mut CertificateCache,
     ) -> Result<(TransferId, Arc<Certificate>), WalletError> {
-        self.staged.read_required(&self.store, StoreKey::Certificate(sequence.0.to_be_bytes()))
+        let key = StoreKey::Certificate(sequence.0.to_be_bytes());
+        Ok(match cache.entry(sequence) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(self.staged.read_required(&self.store, key)?),
+        }
+        .clone())
     }
 
     pub fn get_last_certificate(&self) -> Option<&Arc<Certificate>> {

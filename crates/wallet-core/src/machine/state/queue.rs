@@ -7,11 +7,11 @@ use std::{
     time::Duration,
 };
 
-use super::{State, StoreKey, StoredStatus, provisional::ProvisionalQueue};
+use super::{CertificateCache, State, StoreKey, StoredStatus, provisional::ProvisionalQueue};
 use crate::{
     FailedPayment, IdempotencyKey, MAX_QUEUED_PAYMENTS, Payment, Store, WalletError,
     machine::payment_state::{
-        PaymentEvent, PaymentOutcome, PaymentState, QueuedPayment, Transition,
+        Lifetime, PaymentEvent, PaymentOutcome, PaymentState, QueuedPayment, Transition,
     },
     payment::FailureCause,
 };
@@ -23,8 +23,14 @@ pub(crate) struct PaymentQueue {
     provisional: ProvisionalQueue,
     /// An index of the payments in [`PaymentState::Cancelling`].
     cancelling_keys: BTreeSet<IdempotencyKey>,
+    /// An index of those in [`PaymentState::Revoking`].
+    revoking_keys: BTreeSet<IdempotencyKey>,
+    /// An index of those with [`Lifetime::Until`].
+    expiries: BTreeSet<(Duration, IdempotencyKey)>,
     /// How many payments [`State::apply_to_selected`] has removed from `stored`.
     removed_count: u64,
+    /// How many more it has removed from the front, which raises the first number instead.
+    popped_count: u64,
 }
 
 /// Separates the payments that were queued at one time from later ones.
@@ -45,6 +51,42 @@ impl PaymentQueue {
 
     pub fn get_cancelling_keys(&self) -> &BTreeSet<IdempotencyKey> {
         &self.cancelling_keys
+    }
+
+    pub fn get_revoking_keys(&self) -> &BTreeSet<IdempotencyKey> {
+        &self.revoking_keys
+    }
+
+    pub fn get_next_expiry(&self) -> Option<Duration> {
+        self.expiries.first().map(|(expires_at, _)| *expires_at)
+    }
+
+    pub fn count_due(&self, unix_time: Duration) -> usize {
+        self.expiries.iter().take_while(|(expires_at, _)| *expires_at <= unix_time).count()
+    }
+
+    /// Adds the stored payment at `index` to the indexes, or with `is_added` false removes it.
+    fn update_indexes(&mut self, index: usize, is_added: bool) {
+        fn update_set<T: Ord>(set: &mut BTreeSet<T>, item: T, is_added: bool) {
+            match is_added {
+                true => set.insert(item),
+                false => set.remove(&item),
+            };
+        }
+        let QueuedPayment { payment: Payment { key, .. }, state, lifetime, .. } =
+            &self.stored[index];
+        if state.is_cancelling() {
+            update_set(&mut self.cancelling_keys, key.clone(), is_added);
+        } else if state.is_revoking() {
+            update_set(&mut self.revoking_keys, key.clone(), is_added);
+        } else if let Lifetime::Until(expires_at) = *lifetime {
+            update_set(&mut self.expiries, (expires_at, key.clone()), is_added);
+        }
+    }
+
+    fn push_stored(&mut self, entry: QueuedPayment) {
+        self.stored.push_back(entry);
+        self.update_indexes(self.stored.len() - 1, true);
     }
 
     pub fn iter_entries(&self) -> impl Iterator<Item = &QueuedPayment> {
@@ -82,35 +124,58 @@ impl<S: Store> State<S> {
         for number in self.get_queue_numbers().take(MAX_QUEUED_PAYMENTS) {
             self.prefetch_value(StoreKey::Payment(number.to_be_bytes()));
         }
+        let cache = &mut CertificateCache::new();
         for (index, number) in self.get_queue_numbers().enumerate() {
             let (payment, status) = self.read_payment(number)?;
             let is_blocked = index < self.committed_restrictions.blocked_count;
             let state = match status {
-                StoredStatus::Cancelling => PaymentState::Cancelling { is_blocked },
+                StoredStatus::Cancelling | StoredStatus::Overdue { .. } => {
+                    PaymentState::Cancelling { is_blocked }
+                }
                 _ if is_blocked => PaymentState::Blocked,
                 _ => PaymentState::Queued,
             };
-            self.queue.cancelling_keys.extend(state.is_cancelling().then(|| payment.key.clone()));
-            self.queue.stored.push_back(QueuedPayment { payment, state, is_loaded: true });
+            let lifetime = match status {
+                StoredStatus::Expiring { expires_at_ms } => {
+                    Lifetime::Until(Duration::from_millis(expires_at_ms))
+                }
+                StoredStatus::Overdue { expires_at_ms, sequence } => Lifetime::Over {
+                    expires_at: Duration::from_millis(expires_at_ms),
+                    certificate: self.read_proof(sequence, cache)?,
+                },
+                _ => Lifetime::Unlimited,
+            };
+            self.queue.push_stored(QueuedPayment { payment, state, is_loaded: true, lifetime });
         }
         Ok(())
     }
 
     pub(super) fn load_signed_states(&mut self) -> Result<(), WalletError> {
         let signed_count = self.count_open_payments();
-        if self.queue.stored.range(..signed_count).any(|each| each.state != PaymentState::Queued) {
-            return Err(WalletError::Corrupt("a signed payment is blocked or cancelled".into()));
+        if self.queue.stored.range(..signed_count).any(|each| each.state.is_blocked()) {
+            return Err(WalletError::Corrupt("a signed payment is blocked".into()));
         }
         let unresolved_count = self.committed_restrictions.unresolved_count.min(signed_count);
-        self.apply_to_leading(signed_count, |_| PaymentEvent::Select);
-        self.apply_to_leading(signed_count, |_| PaymentEvent::Sign);
-        self.apply_to_leading(unresolved_count, |_| PaymentEvent::ReportUnknownOutcome);
+        for index in 0..signed_count {
+            self.update_entry(index, |entry| {
+                entry.state = match entry.state {
+                    _ if index < unresolved_count => PaymentState::Unresolved,
+                    PaymentState::Cancelling { .. } => PaymentState::Revoking { is_signing: false },
+                    _ => PaymentState::Signed,
+                }
+            });
+        }
         Ok(())
     }
 
     /// Returns the numbers of the stored unfinished payments.
     pub fn get_queue_numbers(&self) -> Range<u64> {
         self.header.queue_start..self.header.queue_end
+    }
+
+    /// Returns a number that grows when the first payment ends, unless [`Self::apply_to_selected`] ends it.
+    pub fn get_queue_position(&self) -> u64 {
+        self.header.queue_start - self.queue.popped_count
     }
 
     pub fn get_queue_ends(&self) -> QueueEnds {
@@ -130,12 +195,12 @@ impl<S: Store> State<S> {
 
     /// Adds `payment` in [`PaymentState::Queued`].
     pub fn push_payment(&mut self, payment: Payment) {
-        self.push_entry(QueuedPayment { payment, state: PaymentState::Queued, is_loaded: false });
+        self.push_entry(QueuedPayment::new(payment, PaymentState::Queued));
     }
 
     /// Adds `payment` in [`PaymentState::Provisional`], or gives it the earlier deadline.
     pub fn push_provisional(&mut self, payment: Payment, deadline: Duration) {
-        let entry = QueuedPayment { payment, state: PaymentState::Provisional, is_loaded: false };
+        let entry = QueuedPayment::new(payment, PaymentState::Provisional);
         self.queue.provisional.push_entry(entry, deadline);
     }
 
@@ -158,7 +223,7 @@ impl<S: Store> State<S> {
     }
 
     /// Applies `event` to those of the first `count` payments that `is_selected` accepts, and renumbers the
-    /// payments that follow an ended one. The key of each that ends must become free.
+    /// payments that follow an ended one. None may end as final or abandoned.
     pub fn apply_to_selected(
         &mut self,
         count: usize,
@@ -171,14 +236,24 @@ impl<S: Store> State<S> {
                 ended.extend(self.advance_stored(index, event.clone()).map(|end| (index, end)));
             }
         }
-        let start = ended.front().map_or(self.queue.stored.len(), |(index, _)| *index);
+        // Payments usually expire in their order, which needs no renumbering.
+        let mut popped_count = 0;
+        while let Some((_, outcome)) = ended.pop_front_if(|(index, _)| *index == popped_count) {
+            let entry = self.pop_entry(outcome.to_stored_status());
+            self.finish_payment(entry, outcome);
+            popped_count += 1;
+        }
+        self.queue.popped_count += popped_count as u64;
+        let start =
+            ended.front().map_or(self.queue.stored.len(), |(index, _)| index - popped_count);
+        (start..self.queue.stored.len()).for_each(|index| self.queue.update_indexes(index, false));
         let tail = self.queue.stored.split_off(start);
         for entry in &tail {
             self.header.queue_end -= 1;
             self.remove_record(self.header.queue_end, &entry.payment.key);
         }
         self.queue.removed_count += ended.len() as u64;
-        for (index, entry) in (start..).zip(tail) {
+        for (index, entry) in (start + popped_count..).zip(tail) {
             match ended.pop_front_if(|(ended_index, _)| *ended_index == index) {
                 Some((_, outcome)) => {
                     assert!(outcome.to_stored_status().is_none(), "{event:?} keeps the key used");
@@ -216,43 +291,53 @@ impl<S: Store> State<S> {
     }
 
     /// Returns the outcome if the payment at `index` ends, in which case the caller removes it.
-    fn advance_stored(&mut self, index: usize, event: PaymentEvent) -> Option<PaymentOutcome> {
-        let entry = &mut self.queue.stored[index];
-        entry.state = match entry.compute_transition(event) {
-            Transition::Enter(state) => state,
+    pub(super) fn advance_stored(
+        &mut self,
+        index: usize,
+        event: PaymentEvent,
+    ) -> Option<PaymentOutcome> {
+        match self.queue.stored[index].compute_transition(event) {
+            Transition::Enter(state) => self.update_entry(index, |entry| entry.state = state),
             Transition::End(outcome) => return Some(outcome),
-        };
-        if entry.state.is_cancelling()
-            && self.queue.cancelling_keys.insert(entry.payment.key.clone())
-        {
-            let key = StoreKey::Payment((self.header.queue_start + index as u64).to_be_bytes());
-            self.staged.write(key, &(&entry.payment, StoredStatus::Cancelling));
         }
         None
     }
 
+    /// Changes the stored payment at `index`, with the indexes and its record.
+    pub(super) fn update_entry(&mut self, index: usize, update: impl FnOnce(&mut QueuedPayment)) {
+        self.queue.update_indexes(index, false);
+        let entry = &mut self.queue.stored[index];
+        let old_status = entry.to_stored_status();
+        update(entry);
+        // A payment that the user has cancelled does not expire.
+        if entry.state.is_ending() && matches!(entry.lifetime, Lifetime::Until(_)) {
+            entry.lifetime = Lifetime::Unlimited;
+        }
+        if entry.to_stored_status() != old_status {
+            let key = StoreKey::Payment((self.header.queue_start + index as u64).to_be_bytes());
+            self.staged.write(key, &(&entry.payment, entry.to_stored_status()));
+        }
+        self.queue.update_indexes(index, true);
+    }
+
     fn push_entry(&mut self, entry: QueuedPayment) {
         let (payment, number) = (&entry.payment, self.header.queue_end);
-        let mut status = StoredStatus::Unfinished;
-        if entry.state.is_cancelling() {
-            status = StoredStatus::Cancelling;
-            self.queue.cancelling_keys.insert(payment.key.clone());
-        }
+        let status = entry.to_stored_status();
         self.remove_failure(&payment.key);
         self.header.queue_end += 1;
         self.staged.write(StoreKey::Number(&payment.key), &number);
         self.staged.write(StoreKey::Payment(number.to_be_bytes()), &(payment, status));
-        self.queue.stored.push_back(entry);
+        self.queue.push_stored(entry);
     }
 
     /// Removes the first stored payment. Without a `status`, its key becomes free.
     pub(super) fn pop_entry(&mut self, status: Option<StoredStatus>) -> QueuedPayment {
+        self.queue.update_indexes(0, false);
         let entry = self.queue.stored.pop_front().expect("the caller has checked the length");
         let (payment, number) = (&entry.payment, self.header.queue_start);
         self.header.queue_start += 1;
         match status {
             Some(status) => {
-                self.queue.cancelling_keys.remove(&payment.key);
                 self.staged.write(StoreKey::Payment(number.to_be_bytes()), &(payment, status));
             }
             None => self.remove_record(number, &payment.key),
@@ -261,7 +346,6 @@ impl<S: Store> State<S> {
     }
 
     pub(super) fn remove_record(&mut self, number: u64, key: &IdempotencyKey) {
-        self.queue.cancelling_keys.remove(key);
         self.staged.remove(StoreKey::Payment(number.to_be_bytes()));
         self.staged.remove(StoreKey::Number(key));
     }
@@ -277,6 +361,10 @@ impl<S: Store> State<S> {
                 let error = WalletError::Cancelled(payment.key.clone());
                 return self.results.push((payment.key, Err(error)));
             }
+            PaymentOutcome::Expired(certificate) => {
+                self.record_expiry(&payment, certificate.as_deref());
+                FailureCause::Expired(certificate)
+            }
             PaymentOutcome::Abandoned => FailureCause::Indeterminate,
             PaymentOutcome::Failed(cause) => cause,
         };
@@ -288,8 +376,25 @@ impl<S: Store> State<S> {
     }
 }
 
+impl QueuedPayment {
+    fn to_stored_status(&self) -> StoredStatus {
+        let to_milliseconds = |time: &Duration| time.as_millis() as u64;
+        match &self.lifetime {
+            Lifetime::Over { expires_at, certificate } => StoredStatus::Overdue {
+                expires_at_ms: to_milliseconds(expires_at),
+                sequence: certificate.as_ref().map(|each| each.transfer.get_slot().sequence),
+            },
+            _ if self.state.is_ending() => StoredStatus::Cancelling,
+            Lifetime::Until(time) => {
+                StoredStatus::Expiring { expires_at_ms: to_milliseconds(time) }
+            }
+            Lifetime::Unlimited => StoredStatus::Unfinished,
+        }
+    }
+}
+
 impl PaymentOutcome {
-    /// Returns `None` if the payment's key becomes free.
+    /// Returns `None` if the payment gives up its number.
     fn to_stored_status(&self) -> Option<StoredStatus> {
         match self {
             Self::Final(receipt) => Some(StoredStatus::Final {
@@ -297,7 +402,7 @@ impl PaymentOutcome {
                 output_index: receipt.output_index as u16,
             }),
             Self::Abandoned => Some(StoredStatus::Indeterminate),
-            Self::Failed(_) | Self::Cancelled | Self::Dropped(_) => None,
+            Self::Failed(_) | Self::Cancelled | Self::Expired(_) | Self::Dropped(_) => None,
         }
     }
 }

@@ -38,7 +38,7 @@ pub struct RowResult {
 impl From<PaymentStatus> for RowResult {
     fn from(status: PaymentStatus) -> Self {
         let (status, receipt) = match status {
-            PaymentStatus::Absent => (RowStatus::Unpaid, None),
+            PaymentStatus::Absent | PaymentStatus::Expired(_) => (RowStatus::Unpaid, None),
             PaymentStatus::Unfinished | PaymentStatus::Blocked => (RowStatus::Unfinished, None),
             PaymentStatus::Indeterminate => (RowStatus::Indeterminate, None),
             PaymentStatus::Final(receipt) => (RowStatus::AlreadyPaid, Some(receipt)),

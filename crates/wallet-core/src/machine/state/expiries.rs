@@ -1,0 +1,92 @@
+//! The expiry times of stored payments, and the keys of those that have expired.
+
+use std::{sync::Arc, time::Duration};
+
+use quorumpay_protocol::{Certificate, Output, Sequence};
+
+use super::{CertificateCache, EXPIRY_VERSION, State, StoreKey};
+use crate::{
+    Expiry, IdempotencyKey, Payment, PaymentStatus, Store, WalletError,
+    machine::payment_state::{Lifetime, PaymentEvent, QueuedPayment},
+};
+
+/// The [`StoreKey::Number`] of an expired payment. A new key therefore needs no read of [`StoreKey::Expired`].
+pub(super) const EXPIRED_NUMBER: u64 = u64::MAX;
+
+impl<S: Store> State<S> {
+    /// Makes the payment with `key` expire at the Unix time `expires_at`, unless it is finished, is being
+    /// cancelled or expires earlier.
+    pub fn set_expiry(
+        &mut self,
+        key: &IdempotencyKey,
+        expires_at: Duration,
+    ) -> Result<(), WalletError> {
+        let numbers = self.get_queue_numbers();
+        let Some(number) = self.read_number(key)?.filter(|number| numbers.contains(number)) else {
+            return Ok(());
+        };
+        // The store has milliseconds.
+        let expires_at =
+            Duration::from_millis(expires_at.as_millis().try_into().unwrap_or(u64::MAX));
+        self.update_entry((number - numbers.start) as usize, |entry| {
+            let is_earlier = entry.lifetime.get_expiry().is_none_or(|time| expires_at < time);
+            if is_earlier && !entry.state.is_ending() {
+                entry.lifetime = Lifetime::Until(expires_at);
+            }
+        });
+        self.raise_version();
+        Ok(())
+    }
+
+    /// Requests the cancellation of the payments that are due at `unix_time`, and returns whether there is one.
+    pub fn expire_payments(&mut self, unix_time: Duration) -> bool {
+        let due_count = self.queue.count_due(unix_time);
+        let is_due = |entry: &QueuedPayment| matches!(entry.lifetime, Lifetime::Until(time) if time <= unix_time);
+        let entries = self.queue.get_stored().iter().enumerate().filter(|(_, entry)| is_due(entry));
+        for index in Vec::from_iter(entries.map(|(index, _)| index).take(due_count)) {
+            self.update_entry(index, |entry| {
+                let expires_at = entry.lifetime.get_expiry().unwrap_or_default();
+                entry.lifetime = Lifetime::Over { expires_at, certificate: None };
+            });
+            self.advance_stored(index, PaymentEvent::RequestCancellation);
+        }
+        due_count > 0
+    }
+
+    /// Keeps earlier releases from opening the store, and making a payment after its expiry.
+    pub(super) fn raise_version(&mut self) {
+        self.staged.write(StoreKey::Version, &EXPIRY_VERSION);
+    }
+
+    /// Uses the key of `payment` for good.
+    pub(super) fn record_expiry(&mut self, payment: &Payment, certificate: Option<&Certificate>) {
+        let sequence = certificate.map(|each| each.transfer.get_slot().sequence);
+        self.staged.write(StoreKey::Number(&payment.key), &EXPIRED_NUMBER);
+        self.staged.write(StoreKey::Expired(&payment.key), &(&payment.output, sequence));
+    }
+
+    /// Takes a `payment` whose key has [`EXPIRED_NUMBER`], and fails if that belongs to another output.
+    pub(super) fn read_expired_status(
+        &self,
+        payment: &Payment,
+        cache: &mut CertificateCache,
+    ) -> Result<PaymentStatus, WalletError> {
+        let key = payment.key.clone();
+        let (output, sequence): (Output, _) =
+            self.staged.read_required(&self.store, StoreKey::Expired(&key))?;
+        if output != payment.output {
+            return Err(WalletError::KeyConflict(key));
+        }
+        Ok(PaymentStatus::Expired(Expiry { key, certificate: self.read_proof(sequence, cache)? }))
+    }
+
+    /// Returns the stored certificate with `sequence`, if that is present.
+    pub(super) fn read_proof(
+        &self,
+        sequence: Option<Sequence>,
+        cache: &mut CertificateCache,
+    ) -> Result<Option<Arc<Certificate>>, WalletError> {
+        let Some(sequence) = sequence else { return Ok(None) };
+        Ok(Some(self.read_shared_certificate(sequence, cache)?.1))
+    }
+}
