@@ -12,4 +12,5 @@ pub mod history;
 mod http_identity;
 pub mod process_id;
 pub mod report;
+pub mod wallet_service;
 pub mod workload;

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use quorumpay_harness::cluster::{ClusterOptions, LocalCluster, NETWORK_FILE_NAME};
+use quorumpay_harness::cluster::{ClusterOptions, LocalCluster, NETWORK_FILE_NAME, ServiceProcess};
 use quorumpay_protocol::{
     Amount, Network, OpeningFee,
     genesis::{GenesisSummary, write_genesis},
@@ -53,16 +53,27 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let treasury = arguments.directory.join(TREASURY_PATH);
     Runtime::new()?.block_on(async {
         let mut shutdown = std::pin::pin!(wait_for_shutdown());
-        let cluster = tokio::select! {
-            cluster = LocalCluster::start(options) => cluster?,
+        let (cluster, service) = tokio::select! {
+            processes = start_processes(options) => processes?,
             () = &mut shutdown => return Ok(()),
         };
-        print_ready(&cluster, &treasury, console)?;
+        print_ready(&cluster, &service, &treasury, console)?;
         tokio::select! {
             () = report_exits(&cluster, console) => Err(anyhow::anyhow!("every process has exited"))?,
             () = shutdown => Ok(cluster.stop().await?),
         }
     })
+}
+
+async fn start_processes(options: ClusterOptions) -> Result<(LocalCluster, ServiceProcess)> {
+    let mut cluster = LocalCluster::start(options).await?;
+    let mut service = ServiceProcess::configure(&mut cluster, 0, None)?;
+    // The token is the last file that an initialization creates.
+    if !service.get_config().token_file.exists() {
+        service.initialize_store()?;
+    }
+    service.start().await?;
+    Ok((cluster, service))
 }
 
 /// Returns the options that start the network in `directory`. If there is none, it first creates
@@ -113,7 +124,12 @@ fn create_genesis(directory: &Path) -> Result<GenesisSummary> {
     Ok(genesis)
 }
 
-fn print_ready(cluster: &LocalCluster, treasury: &Path, console: Console) -> std::io::Result<()> {
+fn print_ready(
+    cluster: &LocalCluster,
+    service: &ServiceProcess,
+    treasury: &Path,
+    console: Console,
+) -> std::io::Result<()> {
     let (file, network_path) = (cluster.get_network().get_file(), cluster.get_network_path());
     let processes = cluster.get_processes().iter().map(|process| {
         json!({
@@ -131,18 +147,28 @@ fn print_ready(cluster: &LocalCluster, treasury: &Path, console: Console) -> std
         "treasury": treasury,
         "http_urls": http_urls,
         "indexer_urls": file.indexers,
+        "wallet_service": {
+            "url": service.get_url(),
+            "token_file": service.get_config().token_file,
+            "pid": service.get_pid(),
+            "admin": service.get_admin_address(),
+            "log": service.get_log_path(),
+        },
         "processes": processes.collect::<Vec<_>>(),
     });
     let text = format!(
-        "ready: {} validators with their relays, {} gateways and an indexer; Ctrl-C stops them\n  \
+        "ready: {} validators with their relays, {} gateways, an indexer and a wallet service; Ctrl-C \
+         stops them\n  \
          network file     {}\n  treasury wallet  {}\n  HTTP API         {}\n  \
-         indexer          {}",
+         indexer          {}\n  wallet service   {}, with the token in {}",
         file.validators.len(),
         file.gateways.len(),
         network_path.display(),
         treasury.display(),
         http_urls.join(" "),
-        file.indexers.join(" ")
+        file.indexers.join(" "),
+        service.get_url(),
+        service.get_config().token_file.display()
     );
     console.print_result(&document, text)
 }

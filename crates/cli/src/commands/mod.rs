@@ -21,6 +21,7 @@ mod relay;
 mod status;
 mod validator;
 mod wallet;
+mod wallet_service;
 
 use crate::{console::Console, error::CommandResult};
 
@@ -43,6 +44,8 @@ pub enum Command {
     /// Create a wallet, pay, and run a payroll.
     #[command(subcommand)]
     Wallet(wallet::Arguments),
+    /// Run a backend that holds many accounts, and pays from them through an HTTP API.
+    WalletService(wallet_service::Arguments),
     /// Verify the certificate of a payment.
     #[command(subcommand)]
     Certificate(certificate::Arguments),
@@ -83,6 +86,7 @@ impl Command {
             Self::Indexer(arguments) => indexer::run(arguments, console),
             Self::Exporter(arguments) => exporter::run(arguments, console),
             Self::Wallet(arguments) => wallet::run(arguments, console),
+            Self::WalletService(arguments) => wallet_service::run(arguments, console),
             Self::Certificate(arguments) => certificate::run(arguments, console),
             Self::Genesis(arguments) => genesis::run(arguments, console),
             Self::Delegation(arguments) => delegation::run(arguments, console),

@@ -76,6 +76,11 @@ fn status_and_audit_page_runs() {
     run_page("status-and-audit.md", &Shell::start_devnet());
 }
 
+#[test]
+fn wallet_backend_guide_runs() {
+    run_page("guides/wallet-backend.md", &Shell::start_devnet());
+}
+
 fn run_page(name: &str, shell: &Shell) {
     let page =
         fs::read_to_string(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs").join(name))

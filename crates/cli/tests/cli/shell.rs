@@ -28,7 +28,7 @@ impl Drop for Background {
 
 /// A temporary working directory. `QUORUMPAY_NETWORK` is its `devnet/network.toml`.
 pub struct Shell {
-    /// The `devnet` process and its list of processes.
+    /// The `devnet` process and its description.
     devnet: Option<(Background, Value)>,
     directory: TempDir,
 }
@@ -52,7 +52,7 @@ impl Shell {
         let line = BufReader::new(devnet.0.stdout.as_mut().unwrap()).lines().next();
         let document: Value = serde_json::from_str(&line.unwrap().unwrap()).unwrap();
         assert_eq!(document["status"], "ready", "{document}");
-        self.devnet = Some((devnet, document["processes"].clone()));
+        self.devnet = Some((devnet, document));
     }
 
     /// Sends `signal` to the `devnet` process alone, and waits for its exit.
@@ -156,10 +156,23 @@ impl Shell {
 
     /// Returns the id of each process of the devnet whose name starts with `name_prefix`.
     pub fn list_pids(&self, name_prefix: &str) -> Vec<i32> {
-        let processes = self.devnet.as_ref().unwrap().1.as_array().unwrap().iter();
+        let processes = self.devnet.as_ref().unwrap().1["processes"].as_array().unwrap().iter();
         let named =
             processes.filter(|entry| entry["name"].as_str().unwrap().starts_with(name_prefix));
         named.map(|entry| entry["pid"].as_i64().unwrap() as i32).collect()
+    }
+
+    /// Kills the devnet's wallet service, and waits until it has released its store.
+    pub fn kill_wallet_service(&self) {
+        let pid = self.devnet.as_ref().unwrap().1["wallet_service"]["pid"].as_i64().unwrap();
+        kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::KILL).unwrap();
+        let deadline = Instant::now() + TIMEOUT;
+        while quorumpay_storage::FileLock::acquire(self.get_path("devnet/wallet-service/data"))
+            .is_err()
+        {
+            assert!(Instant::now() < deadline, "process {pid} has not exited");
+            std::thread::sleep(Duration::from_millis(1));
+        }
     }
 
     /// Sends `signal` to each process of [`Shell::list_pids`].

@@ -10,6 +10,7 @@ mod parent;
 mod ports;
 mod process;
 mod usage;
+mod wallet_service;
 
 use std::{
     path::{Path, PathBuf},
@@ -38,6 +39,7 @@ pub use self::{
     ports::Ports,
     process::Process,
     usage::Usage,
+    wallet_service::{SEED_FILE_NAME, SERVICE_DIRECTORY_NAME, ServiceProcess},
 };
 use self::{layout::Layout, links::Links};
 use crate::{
@@ -134,7 +136,7 @@ pub struct LocalCluster {
     processes: Vec<Process>,
     links: Links,
     byzantine: watch::Sender<Vec<ValidatorIndex>>,
-    _ports: Ports,
+    ports: Ports,
     _lock: FileLock,
 }
 
@@ -157,7 +159,7 @@ impl LocalCluster {
             options,
             links,
             byzantine: watch::Sender::default(),
-            _ports: ports,
+            ports,
             _lock: lock,
         };
         for index in 0..cluster.options.indexer_count {

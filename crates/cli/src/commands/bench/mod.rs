@@ -6,6 +6,7 @@ mod load;
 mod merge;
 mod output;
 mod prepare;
+mod wallet_service;
 
 use crate::{console::Console, error::CommandResult};
 
@@ -28,6 +29,8 @@ enum Command {
     Render(output::RenderArguments),
     /// Test a recorded history against each invariant.
     Check(check::Arguments),
+    /// Measure a wallet service on a local cluster.
+    WalletService(wallet_service::Arguments),
 }
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
@@ -37,5 +40,6 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
         Some(Command::Merge(arguments)) => merge::run(arguments, console),
         Some(Command::Render(arguments)) => output::render_report(arguments, console),
         Some(Command::Check(arguments)) => check::run(arguments, console),
+        Some(Command::WalletService(arguments)) => wallet_service::run(arguments, console),
     }
 }

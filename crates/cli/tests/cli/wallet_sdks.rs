@@ -1,4 +1,4 @@
-//! The examples of docs/guides/wallet-backend.md. `sdk/test.sh` runs the other two.
+//! The examples of docs/guides/wallet-sdks.md. `sdk/test.sh` runs the other two.
 
 #[expect(dead_code, reason = "the test calls `pay_order`, not `main`")]
 #[path = "../../../wallet/examples/pay_order.rs"]
@@ -8,7 +8,7 @@ use crate::{guides::extract_blocks, shell::Shell};
 
 #[test]
 fn guide_quotes_the_examples() {
-    let guide = include_str!("../../../../docs/guides/wallet-backend.md");
+    let guide = include_str!("../../../../docs/guides/wallet-sdks.md");
     let examples = [
         ("rust", include_str!("../../../wallet/examples/pay_order.rs")),
         ("python", include_str!("../../../../sdk/python/examples/pay_order.py")),

@@ -1,0 +1,198 @@
+//! Kills and pauses under load. Every accepted payment must become final without a repeat of its request,
+//! every balance must match, and every account must still pay.
+
+use std::{fs, process::Command, time::Duration};
+
+use quorumpay_harness::wallet_service::{LoadOptions, ServiceLoad};
+use rustix::process::Signal;
+use serde_json::json;
+use tokio::time::sleep;
+
+use super::{TestService, postgres::PostgresServer};
+use crate::{network::wait_until, shell::Shell};
+
+const ACCOUNT_COUNT: usize = 200;
+const LOAD_OPTIONS: LoadOptions =
+    LoadOptions { request_count: 8, bulk_size: 8, hot_share: 0.3, wait: Duration::ZERO };
+/// Twice the lease timeout.
+const PAUSE_DURATION: Duration = Duration::from_secs(4);
+
+/// Waits for more payments than can be open at once.
+async fn wait_for_progress(load: &ServiceLoad) {
+    let expected = load.get_final_count() + 100;
+    wait_until(async || (load.get_final_count() >= expected).then_some(())).await;
+}
+
+async fn run_with_faults(load: &ServiceLoad, faults: impl Future<Output = ()>) {
+    let inject_faults = async {
+        wait_for_progress(load).await;
+        faults.await;
+        load.stop_payments();
+    };
+    tokio::join!(async { load.make_payments().await.unwrap() }, inject_faults);
+    load.check_balances(ACCOUNT_COUNT).await.unwrap();
+}
+
+async fn check_no_account_is_locked(service: &TestService) {
+    let build_payment = |index| service.build_payment(&format!("user-{index}"), "last", "1");
+    let body = json!({ "payments": Vec::from_iter((0..ACCOUNT_COUNT).map(build_payment)) });
+    let response = service.post_json("/v1/payments/bulk?wait_ms=60000", &body).await.1;
+    for index in 0..ACCOUNT_COUNT {
+        let result = &response["results"][index];
+        assert_eq!(result["payment"]["status"], "final", "{result}");
+    }
+    service.wait_until_idle().await;
+    assert_eq!(service.get_json("/v1/unfinished-payments").await.1, json!({"payments": []}));
+}
+
+#[tokio::test]
+async fn embedded_service_is_killed_under_load() {
+    let mut service = TestService::prepare(ACCOUNT_COUNT, 1, None).await;
+    let load = service.network.start_load(LOAD_OPTIONS).await.unwrap();
+    let instance = &mut service.network.instances[0];
+    run_with_faults(&load, async {
+        for _ in 0..4 {
+            instance.kill().unwrap();
+            instance.start().await.unwrap();
+            wait_for_progress(&load).await;
+        }
+    })
+    .await;
+    check_no_account_is_locked(&service).await;
+}
+
+#[tokio::test]
+async fn instances_are_killed_and_paused_under_load() {
+    let postgres = PostgresServer::start().await;
+    let mut service = TestService::prepare(ACCOUNT_COUNT, 3, Some(postgres.build_config())).await;
+    let load = service.network.start_load(LOAD_OPTIONS).await.unwrap();
+    let instances = &mut service.network.instances;
+    run_with_faults(&load, async {
+        for index in [0, 1] {
+            instances[index].set_paused(true).unwrap();
+            sleep(PAUSE_DURATION).await;
+            wait_for_progress(&load).await;
+            instances[index].set_paused(false).unwrap();
+            wait_for_progress(&load).await;
+            instances[index + 1].kill().unwrap();
+            wait_for_progress(&load).await;
+            instances[index + 1].start().await.unwrap();
+        }
+    })
+    .await;
+    check_no_account_is_locked(&service).await;
+}
+
+#[tokio::test]
+async fn database_is_killed_and_paused_under_load() {
+    let mut postgres = PostgresServer::start().await;
+    let mut service = TestService::prepare(ACCOUNT_COUNT, 2, Some(postgres.build_config())).await;
+    let load = service.network.start_load(LOAD_OPTIONS).await.unwrap();
+    run_with_faults(&load, async {
+        for _ in 0..2 {
+            postgres.kill_processes().await;
+            postgres.start_process().await;
+            wait_for_progress(&load).await;
+        }
+        // Longer than the timeout of a statement, so commits take effect after they have failed.
+        postgres.signal_processes(Signal::STOP);
+        sleep(Duration::from_secs(12)).await;
+        postgres.signal_processes(Signal::CONT);
+        wait_for_progress(&load).await;
+    })
+    .await;
+    check_no_account_is_locked(&service).await;
+    let payment_count = load.get_final_count() + ACCOUNT_COUNT as u64;
+    let query = "SELECT status, count(*) FROM quorumpay.payments GROUP BY status";
+    assert_eq!(postgres.run_query(query), format!("final|{payment_count}"));
+}
+
+#[tokio::test]
+async fn commit_needs_the_lease_and_the_version_that_was_read() {
+    let postgres = PostgresServer::start().await;
+    // The instance renews its leases only once, and so does not notice their loss.
+    let config = quorumpay_wallet_service::PostgresConfig {
+        lease_timeout_ms: 3_600_000.try_into().ok(),
+        ..postgres.build_config()
+    };
+    let service = TestService::start(1, Some(config)).await;
+    let accept_payment = async |key| {
+        service
+            .post_json("/v1/payments?wait_ms=0", &service.build_payment("user-0", key, "1"))
+            .await
+            .0
+    };
+    let count_fenced = || {
+        service.network.instances[0].fetch_metric("quorumpay_wallet_service_fenced_commits_total")
+    };
+    // The outage keeps the account in memory.
+    service.set_outage(true);
+    assert_eq!(accept_payment("first").await, 202);
+    postgres.run_query("UPDATE quorumpay.accounts SET version = version + 1");
+    assert_eq!((accept_payment("second").await, count_fenced().await.unwrap()), (202, 1.0));
+
+    postgres.run_query("UPDATE quorumpay.leases SET owner = 0");
+    assert_eq!(accept_payment("third").await, 503);
+    assert_eq!(
+        postgres.run_query("SELECT key FROM quorumpay.payments ORDER BY key"),
+        "first\nsecond"
+    );
+}
+
+#[tokio::test]
+async fn old_backup_repeats_no_payment() {
+    let shell = Shell::start_devnet();
+    shell.kill_wallet_service();
+    let (config_path, data_path) =
+        ("devnet/wallet-service/instance-0.toml", "devnet/wallet-service/data");
+    let config = quorumpay_wallet_service::Config::load(&shell.get_path(config_path)).unwrap();
+    let token = shell.read_file("devnet/wallet-service/token");
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let post_json = async |path: &str, body: serde_json::Value| {
+        let request = client.post(format!("http://{}{path}", config.http.listen));
+        let request = request.bearer_auth(token.trim()).json(&body);
+        let response = wait_until(async || request.try_clone()?.send().await.ok()).await;
+        response.json::<serde_json::Value>().await.unwrap()
+    };
+    let start_service = || shell.spawn_command(&format!("wallet-service --config {config_path}"));
+    let shop = shell.create_funded_wallet("shop", 1);
+    let pay_order = async |key: &str, is_confirmed: bool| {
+        let payment = json!({
+            "account": "alice", "key": key, "recipient": shop, "amount": "1", "memo": key, "confirm_repeat": is_confirmed,
+        });
+        post_json("/v1/payments?wait_ms=60000", payment).await
+    };
+    let process = start_service();
+    let created = post_json("/v1/accounts", json!({"names": ["alice"]})).await;
+    let address = created["accounts"][0]["address"].as_str().unwrap();
+    shell.run_command(&format!(
+        "wallet pay --wallet devnet/wallets/treasury --to {address} --amount 9"
+    ));
+    assert_eq!(pay_order("order-1", false).await["status"], "final");
+    drop(process);
+    let mut copy = Command::new("cp");
+    assert!(
+        copy.arg("-a")
+            .args([data_path, "backup"])
+            .current_dir(shell.get_path(""))
+            .status()
+            .unwrap()
+            .success()
+    );
+    let process = start_service();
+    assert_eq!(pay_order("order-2", false).await["status"], "final");
+    drop(process);
+    fs::remove_dir_all(shell.get_path(data_path)).unwrap();
+    fs::rename(shell.get_path("backup"), shell.get_path(data_path)).unwrap();
+
+    let _process = start_service();
+    let repeat = pay_order("order-2", false).await;
+    assert!(repeat["status"] == "indeterminate" || repeat["code"] == "needs_restore", "{repeat}");
+    assert_eq!(pay_order("order-3", false).await["code"], "needs_restore");
+    let restoration = post_json("/v1/accounts/alice/restore", json!({})).await;
+    assert_eq!(restoration, json!({"next_sequence": "2", "missing_transfer_count": "0"}));
+    assert_eq!(pay_order("order-2", false).await["code"], "possible_repeat");
+    assert_eq!(pay_order("order-3", false).await["status"], "final");
+    shell.wait_for_balance("shop", 4);
+    assert_eq!(pay_order("order-2", true).await["status"], "final");
+}

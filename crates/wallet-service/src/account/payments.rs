@@ -1,0 +1,254 @@
+//! The records of one account's payments, which follow the results of its wallet.
+//!
+//! A wallet frees the key of a payment that fails. A record keeps it, because a delayed copy of the request
+//! must not make a payment that the service has reported as failed.
+
+use std::{
+    collections::{BTreeSet, HashMap},
+    mem::take,
+    sync::Arc,
+};
+
+use metrics::counter;
+use quorumpay_crypto::sha256;
+use quorumpay_protocol::{CertificateFile, Hash, VoteList, codec};
+use quorumpay_service::read_unix_time;
+use quorumpay_wallet::{self as wallet, IdempotencyKey, Receipt, WalletError, WalletMachine};
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+
+use super::{Answer, NewPayment, store_view::StoreView};
+use crate::{
+    ErrorCode, PaymentStatus, ServiceError,
+    store::{BatchedStore, Finality, PaymentRecord},
+};
+
+pub(super) type PaymentResult = (IdempotencyKey, Result<Receipt, WalletError>);
+
+struct CachedPayment {
+    record: Arc<PaymentRecord>,
+    waiters: Vec<oneshot::Sender<Arc<PaymentRecord>>>,
+    _permit: Option<OwnedSemaphorePermit>,
+}
+
+/// Between steps, it has only pending payments.
+#[derive(Default)]
+pub(super) struct Payments {
+    cached: HashMap<String, CachedPayment>,
+    changed_keys: BTreeSet<String>,
+    /// The keys that this step has read or changed.
+    step_keys: Vec<String>,
+    /// The votes that this step's commit refers to.
+    pub votes: Vec<(Hash, Vec<u8>)>,
+}
+
+fn read_microseconds() -> i64 {
+    read_unix_time().as_micros() as i64
+}
+
+impl Payments {
+    /// Starts reading the records of `keys`. The result goes to [`Self::insert_records`].
+    pub fn fetch_records<'a>(
+        &self,
+        store: &BatchedStore,
+        account: &str,
+        keys: impl Iterator<Item = &'a IdempotencyKey>,
+    ) -> impl Future<Output = Result<Vec<PaymentRecord>, ServiceError>> + 'static {
+        let keys = keys.filter(|key| !self.cached.contains_key(key.as_str()));
+        let reads = Vec::from_iter(keys.map(|key| store.read_payment(account, key.as_str())));
+        async {
+            let mut records = Vec::new();
+            for read in reads {
+                records.extend(read.await?);
+            }
+            Ok(records)
+        }
+    }
+
+    pub fn insert_records(&mut self, records: Vec<PaymentRecord>) {
+        records.into_iter().for_each(|record| self.insert_record(record, None));
+    }
+
+    fn insert_record(&mut self, record: PaymentRecord, permit: Option<OwnedSemaphorePermit>) {
+        self.step_keys.push(record.key.clone());
+        let cached = CachedPayment { record: record.into(), waiters: Vec::new(), _permit: permit };
+        self.cached.insert(cached.record.key.clone(), cached);
+    }
+
+    pub fn get_status(&self, key: &IdempotencyKey) -> Option<PaymentStatus> {
+        self.cached.get(key.as_str()).map(|cached| cached.record.status)
+    }
+
+    /// Queues `new` unless its key is used. A repeat of an indeterminate payment asks the wallet again, and
+    /// returns the result if that is already known.
+    pub fn accept_payment(
+        &mut self,
+        machine: &mut WalletMachine<StoreView>,
+        account: &str,
+        new: &NewPayment,
+        permit: Option<OwnedSemaphorePermit>,
+    ) -> Result<Option<PaymentResult>, ServiceError> {
+        let wallet::Payment { key, output } = &new.payment;
+        let recipient = machine.get_network().format_address(&output.recipient);
+        let stored = self.cached.get(key.as_str()).map(|cached| &*cached.record);
+        if let Some(stored) = stored {
+            if (&stored.recipient, stored.amount, &stored.memo[..])
+                != (&recipient, output.amount, output.memo.as_bytes())
+            {
+                return Err(WalletError::KeyConflict(key.clone()).into());
+            }
+            if !stored.status.is_unfinished() {
+                return Ok(None);
+            }
+        }
+        if new.is_repeat_confirmed {
+            machine.confirm_repeats([key.clone()]);
+        }
+        if stored.is_some_and(|stored| stored.status == PaymentStatus::Pending) {
+            return Ok(None);
+        }
+        let expires_at = stored.map_or(new.expires_at, |stored| stored.expires_at);
+        match machine.enqueue(std::slice::from_ref(&new.payment))?.remove(0) {
+            wallet::PaymentStatus::Final(receipt) => return Ok(Some((key.clone(), Ok(receipt)))),
+            wallet::PaymentStatus::Indeterminate => return Ok(None),
+            _ => {}
+        }
+        let record = PaymentRecord {
+            account: account.into(),
+            key: key.as_str().into(),
+            recipient,
+            amount: output.amount,
+            memo: output.memo.as_bytes().into(),
+            accepted_at: stored.map_or_else(read_microseconds, |stored| stored.accepted_at),
+            expires_at,
+            finished_at: None,
+            status: PaymentStatus::Pending,
+            error: None,
+            finality: None,
+        };
+        self.changed_keys.insert(record.key.clone());
+        self.insert_record(record, permit);
+        Ok(None)
+    }
+
+    /// Returns the id and the length of `votes`, which the next commit stores.
+    fn add_votes(&mut self, votes: &VoteList) -> (Hash, usize) {
+        let bytes = codec::encode(votes);
+        let known = self.votes.iter().find(|(_, known)| *known == bytes).map(|(id, _)| *id);
+        let (id, length) = (known.unwrap_or_else(|| sha256(&[&bytes])), bytes.len());
+        self.votes.extend(known.is_none().then_some((id, bytes)));
+        (id, length)
+    }
+
+    /// Updates the records, and returns the keys of the failures that the wallet can forget.
+    pub fn record_results(
+        &mut self,
+        results: &[PaymentResult],
+    ) -> Result<Vec<IdempotencyKey>, ServiceError> {
+        let get_id =
+            |(_, result): &PaymentResult| result.as_ref().ok().map(|each| each.transfer_id);
+        let mut failed_keys = Vec::new();
+        // The payments of one transfer share the work of building its tree of outputs.
+        for group in
+            results.chunk_by(|left, right| get_id(left).is_some() && get_id(left) == get_id(right))
+        {
+            match &group[0] {
+                (_, Ok(receipt)) => self.record_transfer(receipt, group)?,
+                (key, Err(error)) => {
+                    let (status, error) = classify_failure(error);
+                    self.update_record(key, status, error, None)?;
+                    failed_keys.extend((!status.is_unfinished()).then(|| key.clone()));
+                }
+            }
+        }
+        Ok(failed_keys)
+    }
+
+    fn record_transfer(
+        &mut self,
+        Receipt { transfer_id, certificate, .. }: &Receipt,
+        results: &[PaymentResult],
+    ) -> Result<(), ServiceError> {
+        let (votes_id, votes_length) = self.add_votes(&certificate.proof.votes);
+        let indexes = results.iter().flat_map(|(_, result)| result).map(|each| each.output_index);
+        for ((key, _), payment) in results.iter().zip(certificate.extract_payments(indexes)) {
+            let output_index = payment.output_index;
+            let file = CertificateFile::Payment(payment).encode();
+            let finality = Finality {
+                transfer_id: transfer_id.0,
+                sequence: certificate.transfer.get_slot().sequence.0,
+                output_index,
+                certificate_prefix: file[..file.len() - votes_length].into(),
+                votes_id,
+            };
+            self.update_record(key, PaymentStatus::Final, None, Some(finality))?;
+        }
+        Ok(())
+    }
+
+    fn update_record(
+        &mut self,
+        key: &IdempotencyKey,
+        status: PaymentStatus,
+        error: Option<ServiceError>,
+        finality: Option<Finality>,
+    ) -> Result<(), ServiceError> {
+        let record = Arc::make_mut(&mut self.get_cached(key)?.record);
+        counter!("quorumpay_wallet_service_payment_results_total", "status" => <&str>::from(status))
+            .increment(1);
+        record.finished_at = (!status.is_unfinished()).then(read_microseconds);
+        (record.status, record.error, record.finality) = (status, error, finality);
+        self.changed_keys.insert(key.as_str().into());
+        self.step_keys.push(key.as_str().into());
+        Ok(())
+    }
+
+    fn get_cached(&mut self, key: &IdempotencyKey) -> Result<&mut CachedPayment, ServiceError> {
+        self.cached.get_mut(key.as_str()).ok_or_else(|| {
+            let detail = format!("the store lacks the record of the payment {key:?}");
+            ServiceError::new(ErrorCode::StorageFailure, detail)
+        })
+    }
+
+    pub fn take_changes(&mut self) -> Vec<Arc<PaymentRecord>> {
+        take(&mut self.changed_keys).iter().map(|key| self.cached[key].record.clone()).collect()
+    }
+
+    /// Follows the commit.
+    pub fn build_answer(&mut self, key: &IdempotencyKey) -> Result<Answer, ServiceError> {
+        let cached = self.get_cached(key)?;
+        let outcome = (cached.record.status == PaymentStatus::Pending).then(|| {
+            let (waiter, outcome) = oneshot::channel();
+            cached.waiters.retain(|waiter| !waiter.is_closed());
+            cached.waiters.push(waiter);
+            outcome
+        });
+        Ok(Answer::Payment(cached.record.clone(), outcome))
+    }
+
+    /// Follows the answers. It reports and forgets the payments that are not pending.
+    pub fn publish_results(&mut self) {
+        for key in take(&mut self.step_keys) {
+            if self
+                .cached
+                .get(&key)
+                .is_some_and(|each| each.record.status != PaymentStatus::Pending)
+                && let Some(CachedPayment { record, waiters, .. }) = self.cached.remove(&key)
+            {
+                waiters.into_iter().for_each(|waiter| drop(waiter.send(record.clone())));
+            }
+        }
+    }
+}
+
+/// Only an error that proves that the payment is never made finishes it.
+fn classify_failure(error: &WalletError) -> (PaymentStatus, Option<ServiceError>) {
+    let status = match error {
+        WalletError::Cancelled(_) => return (PaymentStatus::Cancelled, None),
+        WalletError::InsufficientFunds { .. }
+        | WalletError::InvalidRecipient
+        | WalletError::SignerFailed(_) => PaymentStatus::Failed,
+        WalletError::Blocked(_) => PaymentStatus::Pending,
+        _ => PaymentStatus::Indeterminate,
+    };
+    (status, Some(error.clone().into()))
+}

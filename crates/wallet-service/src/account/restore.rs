@@ -1,0 +1,86 @@
+//! Restores an account whose store is older than its transfers, as after the recovery of a backup.
+
+use quorumpay_http::schema::Integer;
+use quorumpay_wallet::{Action, ActionResult, RestorePolicy, RestoreState, WalletError};
+
+use super::{Responder, worker::Worker};
+use crate::{
+    ServiceError,
+    schema::{Restoration, RestoreOptions},
+};
+
+pub(super) struct RunningRestore {
+    /// Those of the latest call.
+    options: RestoreOptions,
+    responders: Vec<Responder>,
+}
+
+type RestoreOutcome = (Vec<Responder>, Result<Restoration, ServiceError>);
+
+impl RestoreOptions {
+    fn get_policy(&self) -> RestorePolicy {
+        if self.accept_quorum { RestorePolicy::Quorum } else { RestorePolicy::AllValidators }
+    }
+}
+
+impl Worker<'_> {
+    pub(super) fn start_restore(&mut self, options: RestoreOptions, responder: Responder) {
+        let mut responders = self.restore.take().map_or(Vec::new(), |restore| restore.responders);
+        responders.retain(|responder| !responder.is_closed());
+        responders.push(responder);
+        self.machine.request_restore(options.get_policy());
+        self.restore = Some(RunningRestore { options, responders });
+    }
+
+    /// Returns the outcome if the restore has ended.
+    pub(super) async fn advance_restore(&mut self) -> Result<Option<RestoreOutcome>, ServiceError> {
+        let Some(RunningRestore { options, .. }) = self.restore else { return Ok(None) };
+        let progress = self.machine.get_progress();
+        let outcome = match progress.restore {
+            RestoreState::Running(_) => return Ok(None),
+            RestoreState::Needed if progress.account_lock.is_none() => {
+                self.machine.request_restore(options.get_policy());
+                return Ok(None);
+            }
+            RestoreState::Needed => Err(progress.get_restore_error()),
+            RestoreState::Unconfirmed { reply_count } => {
+                let validator_count = self.accounts.network.get_committee().get_size();
+                Err(WalletError::RestoreUnconfirmed { reply_count, validator_count })
+            }
+            RestoreState::NotNeeded => {
+                self.import_history().await?;
+                if options.accept_missing_history {
+                    self.machine.accept_missing_history();
+                }
+                let progress = self.machine.get_progress();
+                Ok(Restoration {
+                    next_sequence: progress.next_sequence.into(),
+                    missing_transfer_count: Integer(progress.missing_transfer_count),
+                })
+            }
+        };
+        Ok(self.restore.take().map(|restore| (restore.responders, outcome.map_err(Into::into))))
+    }
+
+    /// Imports the missing transfers that an indexer retains, until one fails.
+    async fn import_history(&mut self) -> Result<(), ServiceError> {
+        for mut range in self.machine.get_progress().missing_sequences {
+            while !range.is_empty() {
+                let end =
+                    range.end.min(range.start + quorumpay_wallet::MAX_FETCHED_CERTIFICATES as u64);
+                let action = Action::FetchCertificates(range.start..end);
+                let result = self.accounts.routes.perform_action(&self.signer, 0, action).await;
+                let ActionResult::FetchCertificates(certificates) = result else { return Ok(()) };
+                range.start += certificates.len().max(1) as u64;
+                for certificate in certificates {
+                    // An import fails without any change: for a missing entry, or an invalid certificate.
+                    while self.machine.import_certificate(&certificate).is_err()
+                        && self.view.fetch_missing(&self.accounts.store, &self.record.name).await?
+                    {
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,125 @@
+//! One wallet's part of the store.
+//!
+//! The wallet reads and commits in memory. Its worker fetches what it lacks, and makes its changes durable
+//! before it uses any output.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    mem::take,
+    sync::Arc,
+};
+
+use parking_lot::Mutex;
+use quorumpay_protocol::{Hash, codec};
+use quorumpay_wallet::{Store, WalletError, WriteBatch};
+
+use crate::{
+    ServiceError,
+    store::{BatchedStore, Entry},
+};
+
+/// Several times the entries of one payment.
+const MAX_CACHED_ENTRIES: usize = 64;
+
+#[derive(Clone, Default)]
+pub(super) struct StoreView(Arc<Mutex<Contents>>);
+
+#[derive(Default)]
+struct Contents {
+    /// The entries whose key has no parameter, and so one byte. They are all in the account's record.
+    state: BTreeMap<u8, Vec<u8>>,
+    /// The other entries that are known, or known to be absent.
+    cached: WriteBatch,
+    missing_keys: BTreeSet<Vec<u8>>,
+    /// The keys of `cached` that are not durable yet.
+    changed_keys: BTreeSet<Vec<u8>>,
+    has_changes: bool,
+}
+
+impl Contents {
+    fn find_value(&mut self, key: &[u8]) -> Option<Option<&Vec<u8>>> {
+        if let [tag] = key {
+            return Some(self.state.get(tag));
+        }
+        let value = self.cached.get(key);
+        if value.is_none() {
+            self.missing_keys.insert(key.into());
+        }
+        value.map(Option::as_ref)
+    }
+}
+
+impl Store for StoreView {
+    fn read_value(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        Ok(self.0.lock().find_value(key).ok_or(io::ErrorKind::WouldBlock)?.cloned())
+    }
+
+    fn commit_batch(&mut self, batch: &WriteBatch) -> io::Result<()> {
+        let mut contents = self.0.lock();
+        contents.has_changes = true;
+        for (key, value) in batch {
+            match (&key[..], value) {
+                (&[tag], Some(value)) => drop(contents.state.insert(tag, value.clone())),
+                (&[tag], None) => drop(contents.state.remove(&tag)),
+                _ => {
+                    contents.cached.insert(key.clone(), value.clone());
+                    contents.changed_keys.insert(key.clone());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn prefetch_value(&self, key: &[u8]) {
+        self.0.lock().find_value(key);
+    }
+}
+
+impl StoreView {
+    pub fn decode_state(bytes: &[u8]) -> Result<Self, WalletError> {
+        let state =
+            codec::decode(bytes).map_err(|error| WalletError::Corrupt(error.to_string()))?;
+        Ok(Self(Arc::new(Mutex::new(Contents { state, ..Contents::default() }))))
+    }
+
+    pub fn encode_state(&self) -> Vec<u8> {
+        codec::encode(&self.0.lock().state)
+    }
+
+    /// Reads the entries that the wallet has asked for in vain, and returns whether there were any.
+    pub async fn fetch_missing(
+        &self,
+        store: &BatchedStore,
+        account: &str,
+    ) -> Result<bool, ServiceError> {
+        let keys = take(&mut self.0.lock().missing_keys);
+        let reads =
+            Vec::from_iter(keys.into_iter().map(|key| (store.read_entry(account, &key), key)));
+        let has_read = !reads.is_empty();
+        for (read, key) in reads {
+            let value = read.await?;
+            self.0.lock().cached.entry(key).or_insert(value);
+        }
+        Ok(has_read)
+    }
+
+    /// Returns the changed entries, or `None` if the wallet has not committed. A value that ends with one of
+    /// `votes`, as a certificate does, refers to it instead.
+    pub fn take_changes(&self, votes: &[(Hash, Vec<u8>)]) -> Option<Vec<Entry>> {
+        let contents = &mut *self.0.lock();
+        let build_entry = |key: Vec<u8>| {
+            let value = contents.cached[&key].as_deref();
+            let split = (votes.iter())
+                .find_map(|(id, bytes)| Some((value?.strip_suffix(&bytes[..])?, *id)));
+            let value = split.map(|(prefix, _)| prefix).or(value).map(Vec::from);
+            Entry { key, value, votes_id: split.map(|(_, id)| id) }
+        };
+        let entries = take(&mut contents.changed_keys).into_iter().map(build_entry).collect();
+        // A poll that lacks an entry is repeated, and then needs the others again.
+        if contents.cached.len() > MAX_CACHED_ENTRIES && contents.missing_keys.is_empty() {
+            contents.cached.clear();
+        }
+        take(&mut contents.has_changes).then_some(entries)
+    }
+}

@@ -1,0 +1,251 @@
+//! Runs one account's wallet until it has no work.
+
+use std::{future::pending, iter, mem::take, pin::pin};
+
+use futures::future::{Fuse, FusedFuture, FutureExt};
+use quorumpay_protocol::limits::MAX_OUTPUTS;
+use quorumpay_wallet::{
+    AccountSigner, Action, ActionResult, IdempotencyKey, WalletError, WalletMachine,
+};
+use tokio::time::sleep_until;
+
+use super::{
+    Accounts, Answer, Call, Command, Inbox, Responder,
+    payments::{PaymentResult, Payments},
+    restore::RunningRestore,
+    store_view::StoreView,
+};
+use crate::{
+    PaymentStatus, ServiceError,
+    store::{AccountCommit, AccountRecord, compute_partition},
+};
+
+/// The calls of one step: enough to fill a transfer.
+const MAX_STEP_CALLS: usize = MAX_OUTPUTS;
+
+pub(super) struct Worker<'a> {
+    pub accounts: &'a Accounts,
+    /// As of the last commit, without its state.
+    pub record: AccountRecord,
+    pub machine: WalletMachine<StoreView>,
+    pub view: StoreView,
+    pub signer: AccountSigner,
+    pub restore: Option<RunningRestore>,
+    payments: Payments,
+    has_open_action: bool,
+    /// The wallet's route failures before its last receipt, which returns it to its first route.
+    past_failure_count: u64,
+}
+
+fn take_calls(inbox: &mut Inbox, calls: &mut Vec<Call>) {
+    let waiting = iter::from_fn(|| inbox.try_recv().ok().map(|call| *call));
+    calls.extend(waiting.take(MAX_STEP_CALLS - calls.len()));
+}
+
+impl Command {
+    fn get_key(&self) -> Option<&IdempotencyKey> {
+        match self {
+            Self::Pay(new) => Some(&new.payment.key),
+            Self::Cancel(key) => Some(key),
+            Self::Restore(_) => None,
+        }
+    }
+}
+
+impl<'a> Worker<'a> {
+    /// After an error, `calls` has those that the wallet has not seen. Other callers lose their channels.
+    pub async fn serve_account(
+        accounts: &'a Accounts,
+        name: &str,
+        inbox: &mut Inbox,
+        calls: &mut Vec<Call>,
+    ) -> Result<(), ServiceError> {
+        let worker = Box::pin(Self::open_account(accounts, name)).await;
+        take_calls(inbox, calls);
+        let (mut worker, partition) = (worker?, compute_partition(name));
+        let signer = worker.signer.clone();
+        let (mut open_action, mut result) = (pin!(Fuse::terminated()), None);
+        while accounts.owns_partition(partition) {
+            worker.has_open_action = !open_action.is_terminated();
+            let action = Box::pin(worker.execute_step(calls, result.take())).await?;
+            if !worker.record.is_active {
+                return Ok(());
+            }
+            if let Some(action) = action {
+                let failure_count =
+                    worker.machine.get_route_failure_count() - worker.past_failure_count;
+                open_action.set(
+                    Box::pin(accounts.routes.perform_action(&signer, failure_count, action)).fuse(),
+                );
+            }
+            let timeout = worker.machine.get_next_timeout();
+            let timer = async {
+                match timeout {
+                    Some(time) => sleep_until(accounts.clock.to_instant(time)).await,
+                    None => pending().await,
+                }
+            };
+            tokio::select! {
+                biased;
+                finished = &mut open_action => result = Some(finished),
+                Some(call) = inbox.recv() => calls.push(*call),
+                () = timer => {}
+            }
+            take_calls(inbox, calls);
+        }
+        Err(ServiceError::new_unavailable("the account is moving to another instance"))
+    }
+
+    async fn open_account(accounts: &'a Accounts, name: &str) -> Result<Self, ServiceError> {
+        let mut record = accounts.store.read_account(name).await?;
+        let view = StoreView::decode_state(&take(&mut record.state))?;
+        let handle = accounts.load_key(name).await?;
+        let machine = loop {
+            let (network, key) = (accounts.network.clone(), handle.key.clone());
+            let machine = WalletMachine::open(network, key, view.clone(), rand::random());
+            if !view.fetch_missing(&accounts.store, name).await? {
+                break machine;
+            }
+        };
+        let machine = match machine {
+            // The entries may be those of a later commit, by the previous owner.
+            Err(_) if accounts.store.read_account(name).await?.version != record.version => {
+                Err(WalletError::Fenced)?
+            }
+            machine => machine?,
+        };
+        let (network_id, address) = (*accounts.network.get_id(), machine.get_address());
+        Ok(Self {
+            accounts,
+            record,
+            machine,
+            view,
+            signer: AccountSigner { network_id, address, signer: handle.signer },
+            restore: None,
+            payments: Payments::default(),
+            has_open_action: false,
+            past_failure_count: 0,
+        })
+    }
+
+    /// Passes the inputs to the wallet, commits, and answers.
+    async fn execute_step(
+        &mut self,
+        calls: &mut Vec<Call>,
+        result: Option<ActionResult>,
+    ) -> Result<Option<Action>, ServiceError> {
+        self.fetch_inputs(calls, result.is_some()).await?;
+        let (mut results, mut answers) = (Vec::new(), Vec::new());
+        for call in take(calls) {
+            answers.extend(self.execute_call(call, &mut results));
+        }
+        if let Some(result) = result {
+            self.machine.handle_result(self.accounts.clock.now(), result);
+        }
+        let restore_outcome = match self.restore.is_some() {
+            true => Box::pin(self.advance_restore()).await?,
+            false => None,
+        };
+        let effects = self.machine.poll(self.accounts.clock.now())?;
+        self.has_open_action |= effects.action.is_some();
+        results.extend(effects.results);
+        self.record_results(&results).await?;
+        self.commit_changes().await?;
+        for (responder, key) in answers {
+            responder.send(key.and_then(|key| self.payments.build_answer(&key))).ok();
+        }
+        self.payments.publish_results();
+        if let Some((responders, outcome)) = restore_outcome {
+            for responder in responders {
+                responder.send(outcome.clone().map(Answer::Restoration)).ok();
+            }
+        }
+        Ok(effects.action)
+    }
+
+    /// Reads everything that the step needs.
+    async fn fetch_inputs(&mut self, calls: &[Call], has_result: bool) -> Result<(), ServiceError> {
+        let (store, name) = (&self.accounts.store, &self.record.name);
+        let keys = calls.iter().filter_map(|call| call.command.get_key());
+        let records = self.payments.fetch_records(store, name, keys);
+        loop {
+            self.machine.prefetch_step(has_result);
+            for call in calls {
+                match &call.command {
+                    Command::Pay(new) => self.machine.prefetch_payment(&new.payment),
+                    Command::Cancel(key) => self.machine.prefetch_cancellation(key),
+                    Command::Restore(_) => {}
+                }
+            }
+            if !self.view.fetch_missing(store, name).await? {
+                self.payments.insert_records(records.await?);
+                return Ok(());
+            }
+        }
+    }
+
+    /// Returns the key of the payment that answers `call`, unless that is a restore.
+    fn execute_call(
+        &mut self,
+        Call { command, responder, permit }: Call,
+        results: &mut Vec<PaymentResult>,
+    ) -> Option<(Responder, Result<IdempotencyKey, ServiceError>)> {
+        let (machine, name) = (&mut self.machine, &self.record.name);
+        let key = match command {
+            Command::Pay(new) => (self.payments.accept_payment(machine, name, &new, permit))
+                .map(|result| results.extend(result))
+                .map(|()| new.payment.key),
+            Command::Cancel(key) => match self.payments.get_status(&key) {
+                None => Err(ServiceError::new_unknown_payment(name, key.as_str())),
+                Some(PaymentStatus::Pending) => {
+                    match machine.prepare_cancellation(std::slice::from_ref(&key)) {
+                        Ok(()) | Err(WalletError::AlreadySigned(_)) => Ok(key),
+                        Err(error) => Err(error.into()),
+                    }
+                }
+                Some(_) => Ok(key),
+            },
+            Command::Restore(options) => {
+                self.start_restore(options, responder);
+                return None;
+            }
+        };
+        Some((responder, key))
+    }
+
+    async fn record_results(&mut self, results: &[PaymentResult]) -> Result<(), ServiceError> {
+        let keys = results.iter().map(|(key, _)| key);
+        let records = self.payments.fetch_records(&self.accounts.store, &self.record.name, keys);
+        self.payments.insert_records(records.await?);
+        let failed_keys = self.payments.record_results(results)?;
+        if results.iter().any(|(_, result)| result.is_ok()) {
+            self.past_failure_count = self.machine.get_route_failure_count();
+        }
+        if !failed_keys.is_empty() {
+            // Every opening would read them.
+            self.machine.forget_failed(&failed_keys);
+            self.machine.commit_changes()?;
+        }
+        Ok(())
+    }
+
+    async fn commit_changes(&mut self) -> Result<(), ServiceError> {
+        let progress = self.machine.get_progress();
+        let has_work = progress.unfinished_count + progress.undelivered_count > 0;
+        let can_continue = self.has_open_action || self.machine.get_next_timeout().is_some();
+        let is_active = (has_work || self.restore.is_some()) && can_continue;
+        let votes = take(&mut self.payments.votes);
+        let (entries, payments) = (self.view.take_changes(&votes), self.payments.take_changes());
+        if entries.is_none() && payments.is_empty() && is_active == self.record.is_active {
+            return Ok(());
+        }
+        self.record.version += 1;
+        (self.record.next_sequence, self.record.is_active) = (progress.next_sequence.0, is_active);
+        let account = AccountRecord { state: self.view.encode_state(), ..self.record.clone() };
+        let entries = entries.unwrap_or_default();
+        self.accounts
+            .store
+            .commit_account(AccountCommit { account, entries, payments, votes })
+            .await
+    }
+}

@@ -1,0 +1,64 @@
+//! Renews this instance's leases, and resumes the unfinished work of the accounts that it owns.
+
+use std::{sync::Arc, time::Duration};
+
+use metrics::gauge;
+use quorumpay_service::Readiness;
+use tokio::time::{sleep, timeout};
+
+use crate::{ServiceError, account::Accounts, store::Owner};
+
+/// Renewals in one lease timeout.
+const RENEWAL_COUNT: u32 = 5;
+/// A commit that has timed out can succeed after any scan, so the scans never end.
+const MAX_SCAN_INTERVAL: Duration = Duration::from_secs(15);
+const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(500);
+
+/// After a failure the owners stay as they are, because each commit checks its lease.
+pub(crate) async fn renew_leases(
+    accounts: Arc<Accounts>,
+    lease_timeout: Duration,
+    readiness: Readiness,
+) {
+    loop {
+        match accounts.store.database.renew_leases().await {
+            Ok(leases) => {
+                let owned_count =
+                    leases.owners.iter().filter(|each| **each == Owner::Local).count();
+                gauge!("quorumpay_wallet_service_owned_partitions").set(owned_count as f64);
+                if leases.has_acquired || *accounts.owners.borrow() != leases.owners {
+                    tracing::info!(owned_count, "the partitions have new owners");
+                    accounts.owners.send_replace(leases.owners);
+                    accounts.scan_request.notify_one();
+                }
+                readiness.set_ready();
+            }
+            Err(error) => {
+                tracing::warn!(error = format!("{error:#}"), "cannot renew the leases");
+                readiness.set_not_ready(format!("cannot renew the leases: {error:#}"));
+            }
+        }
+        sleep(lease_timeout / RENEWAL_COUNT).await;
+    }
+}
+
+pub(crate) async fn resume_accounts(accounts: Arc<Accounts>) {
+    loop {
+        timeout(MAX_SCAN_INTERVAL, accounts.scan_request.notified()).await.ok();
+        if let Err(error) = scan_partitions(&accounts).await {
+            tracing::warn!(error = error.detail, "cannot resume every account yet");
+            accounts.scan_request.notify_one();
+        }
+        sleep(MIN_SCAN_INTERVAL).await;
+    }
+}
+
+async fn scan_partitions(accounts: &Arc<Accounts>) -> Result<(), ServiceError> {
+    for partition in (0..=u8::MAX).filter(|partition| accounts.owns_partition(*partition)) {
+        let names = accounts.store.database.list_active_accounts(partition).await;
+        for name in names.map_err(crate::store::convert_error)? {
+            accounts.start_worker(&name, None)?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,201 @@
+//! The store of all accounts: its records, and the trait of its two implementations.
+
+mod batching;
+mod embedded;
+mod postgres;
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use async_trait::async_trait;
+use borsh::{BorshDeserialize, BorshSerialize};
+use quorumpay_crypto::sha256;
+use quorumpay_protocol::{Amount, Hash};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+pub(crate) use self::{
+    batching::BatchedStore,
+    embedded::EmbeddedDatabase,
+    postgres::{Instance, PostgresDatabase, load_root_certificates},
+};
+use crate::ServiceError;
+
+/// The unit of ownership. Every value of a `u8` is one.
+pub(crate) const PARTITION_COUNT: usize = 256;
+
+pub(crate) fn compute_partition(account: &str) -> u8 {
+    sha256(&[account.as_bytes()])[0]
+}
+
+pub(crate) fn convert_error(error: anyhow::Error) -> ServiceError {
+    ServiceError::new_unavailable(format_args!("the store has failed ({error:#})"))
+}
+
+/// What a store is bound to at its creation.
+#[derive(Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Identity {
+    pub format_version: u32,
+    pub network_id: String,
+    pub keys: String,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct AccountRecord {
+    pub name: String,
+    pub address: String,
+    /// The number of commits.
+    pub version: u64,
+    pub next_sequence: u64,
+    /// Whether the wallet has work that needs no request.
+    pub is_active: bool,
+    /// Those of the wallet's entries that every opening reads.
+    pub state: Vec<u8>,
+}
+
+/// `pending` and `indeterminate` payments are unfinished. No other status ever changes.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    BorshSerialize,
+    BorshDeserialize,
+    strum::IntoStaticStr,
+    strum::EnumString,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum PaymentStatus {
+    Pending,
+    Indeterminate,
+    Final,
+    Failed,
+    Cancelled,
+    Expired,
+}
+
+impl PaymentStatus {
+    pub fn is_unfinished(self) -> bool {
+        matches!(self, Self::Pending | Self::Indeterminate)
+    }
+}
+
+/// Times are microseconds since the Unix epoch.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct PaymentRecord {
+    pub account: String,
+    pub key: String,
+    pub recipient: String,
+    pub amount: Amount,
+    pub memo: Vec<u8>,
+    pub accepted_at: i64,
+    pub expires_at: Option<i64>,
+    pub finished_at: Option<i64>,
+    pub status: PaymentStatus,
+    pub error: Option<ServiceError>,
+    pub finality: Option<Finality>,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Finality {
+    pub transfer_id: Hash,
+    pub sequence: u64,
+    pub output_index: u16,
+    /// The payment's certificate file, up to its votes.
+    pub certificate_prefix: Vec<u8>,
+    pub votes_id: Hash,
+}
+
+/// One of a wallet's keys, with its new value.
+pub(crate) struct Entry {
+    pub key: Vec<u8>,
+    pub value: Option<Vec<u8>>,
+    /// The votes that follow `value`. All certificates of a batch share them.
+    pub votes_id: Option<Hash>,
+}
+
+/// The changes of one step of one account.
+pub(crate) struct AccountCommit {
+    /// Its version is one above the stored one.
+    pub account: AccountRecord,
+    pub entries: Vec<Entry>,
+    pub payments: Vec<Arc<PaymentRecord>>,
+    /// The encoded lists of votes that the entries and payments refer to, each with its hash.
+    pub votes: Vec<(Hash, Vec<u8>)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Owner {
+    Local,
+    /// The instance at this URL.
+    Remote(Arc<str>),
+    /// The partition is moving.
+    Unknown,
+}
+
+pub(crate) struct Leases {
+    /// By partition.
+    pub owners: Vec<Owner>,
+    /// Whether the renewal has taken a partition from another instance.
+    pub has_acquired: bool,
+}
+
+/// Reads see only durable data, and return one result for each argument. A write that fails may still take
+/// effect, at any later time.
+#[async_trait]
+pub(crate) trait Database: Send + Sync + 'static {
+    /// Returns how many calls of [`Self::commit_accounts`] are worth running at once.
+    fn get_writer_count(&self) -> usize;
+
+    /// Returns `None` unless the store is initialized.
+    async fn read_identity(&self) -> Result<Option<Identity>>;
+
+    async fn initialize_store(&self, identity: Identity) -> Result<()>;
+
+    async fn read_accounts(&self, names: Vec<String>) -> Result<Vec<Option<AccountRecord>>>;
+
+    /// Takes account names and keys. Each value includes its votes.
+    async fn read_entries(&self, keys: Vec<(String, Vec<u8>)>) -> Result<Vec<Option<Vec<u8>>>>;
+
+    /// Takes account names and idempotency keys.
+    async fn read_payments(
+        &self,
+        keys: Vec<(String, String)>,
+    ) -> Result<Vec<Option<PaymentRecord>>>;
+
+    async fn read_votes(&self, id: Hash) -> Result<Vec<u8>>;
+
+    /// Durably adds those of `accounts` whose names are unused.
+    async fn create_accounts(&self, accounts: Vec<AccountRecord>) -> Result<()>;
+
+    /// Durably applies each of `commits` whose account has the previous version, in a partition that this
+    /// instance leases. Returns which those were.
+    async fn commit_accounts(&self, commits: Vec<AccountCommit>) -> Result<Vec<bool>>;
+
+    async fn list_active_accounts(&self, partition: u8) -> Result<Vec<String>>;
+
+    /// Returns up to `limit` unfinished payments whose account and key follow `after`, in that order.
+    async fn list_unfinished(
+        &self,
+        after: (String, String),
+        limit: usize,
+    ) -> Result<Vec<PaymentRecord>>;
+
+    /// Precedes the first renewal.
+    async fn register_instance(&self) -> Result<()> {
+        Ok(())
+    }
+
+    /// Records that this instance is alive, and takes its share of the partitions.
+    async fn renew_leases(&self) -> Result<Leases>;
+
+    /// Lets the other instances take over at once.
+    async fn release_leases(&self) -> Result<()> {
+        Ok(())
+    }
+}
