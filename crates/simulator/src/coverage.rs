@@ -18,6 +18,8 @@ pub enum Counter {
     PowerLosses,
     /// Commits and maintenance steps that ended with an I/O error.
     FatalDiskErrors,
+    /// Frames that were written before the watermark of the previous one.
+    PipelinedCommits,
     CrashesInSnapshot,
     CrashesInStartUp,
     CrashesInRecovery,

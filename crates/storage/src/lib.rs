@@ -57,7 +57,7 @@ pub use format::{MAX_PAYLOAD_SIZE, Magic, decode_envelope, encode_envelope};
 pub use log::{
     CommitPosition, Durable, Inspection, Integrity, Log, LogConfig, LogDisks, LogScan, LogScrubber,
     LossReason, RESTORED_MARKER_NAME, Replay, SegmentAllocator, Uncommitted, WATERMARK_NAME,
-    get_frame_size, repair_log,
+    WatermarkQueue, get_frame_size, repair_log,
 };
 pub use restore_state::{RestoreState, open_reverted_view};
 pub use retained::RetainedFiles;

@@ -39,4 +39,4 @@ pub use retention::{PruningWait, Retention};
 pub use scrub::{ScrubHost, Scrubber, Stopped};
 pub use server::run;
 pub use standby::Standby;
-pub use store::{Committed, LedgerStore, LossPolicy, ValidatorComponents};
+pub use store::{Committed, LedgerStore, LoggedCommit, LossPolicy, ValidatorComponents};

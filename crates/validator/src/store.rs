@@ -1,5 +1,7 @@
 //! Connects the ledger to the disks: rebuilds it at start-up, and makes each commit durable.
 
+mod commit;
+
 use std::{
     collections::BTreeSet,
     io,
@@ -10,20 +12,22 @@ use std::{
     thread,
 };
 
+use parking_lot::Mutex;
 use quorumpay_checkpoint::CheckpointStore;
 use quorumpay_ledger::{Changes, Ledger, LedgerLoader, get_loader_count};
 use quorumpay_protocol::{Incarnation, Network, ValidatorIndex};
 use quorumpay_storage::{
-    Archive, Integrity, Log, LogConfig, SnapshotReader, StorageError, Uncommitted, get_frame_size,
+    Archive, Integrity, Log, LogConfig, SnapshotReader, StorageError, WatermarkQueue,
+    get_frame_size,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
+pub use self::commit::{Committed, LoggedCommit};
 use crate::{
-    Action, Commit, Directory, Disks, Maintenance, OpenError, Retention, Scrubber, Settings,
-    SnapshotRequest, Validator,
+    Directory, Disks, Maintenance, OpenError, Retention, Scrubber, Settings, Validator,
     disks::{LOCK_ARCHIVE, RECORD_ARCHIVE, count_archived_records},
-    machine::{Archives, DuplicateMarker, EvidenceStore, StoredComponents, WatermarkUpdate},
+    machine::{Archives, DuplicateMarker, EvidenceStore, StoredComponents},
     maintenance::ignore_full_disk,
     migrations,
     record_count_marker::RecordCountMarker,
@@ -52,9 +56,10 @@ pub struct ValidatorComponents {
 /// The writer of the log and the archives.
 pub struct LedgerStore {
     disks: Disks,
-    log: Log,
-    records: Archive,
-    locks: Archive,
+    log: Mutex<Log>,
+    watermark: WatermarkQueue,
+    /// Of records and of locks.
+    archives: Mutex<[Archive; 2]>,
     retention: Arc<Retention>,
     status: Arc<StoreStatus>,
 }
@@ -87,13 +92,6 @@ impl StoreStatus {
             self.is_commit_unreachable.load(SeqCst) || self.is_log_lost.load(SeqCst);
         !has_lost_file || self.is_watermark_unique.load(SeqCst)
     }
-}
-
-/// What a durable commit releases.
-pub struct Committed {
-    pub actions: Vec<Action>,
-    /// For [`Maintenance::start_snapshot`].
-    pub snapshot: Option<SnapshotRequest>,
 }
 
 /// A ledger and its store, with the number of log bytes that were replayed.
@@ -172,16 +170,17 @@ impl LedgerStore {
         };
         let loaded =
             log_check.and_then(|()| Self::load(genesis, index, disks, &settings, rng.random()));
-        let (ledger, store, log_bytes) = match loaded {
+        let (ledger, mut store, log_bytes) = match loaded {
             Err(error @ OpenError::Incomplete { .. }) if loss_policy == LossPolicy::Recover => {
                 tracing::warn!(%error, "the stored state is unusable; recovering from genesis");
                 Self::reset(load_genesis()?, disks, &settings, rng.random())?
             }
             result => result?,
         };
+        let (log, [records, locks]) = (store.log.get_mut(), store.archives.get_mut());
         let archives = Archives {
-            records: store.records.get_reader(),
-            locks: store.locks.get_reader(),
+            records: records.get_reader(),
+            locks: locks.get_reader(),
             checkpoints: CheckpointStore::open(disks.archive.clone(), network.get_committee())?
                 .into(),
             covered_ends: Arc::default(),
@@ -190,7 +189,7 @@ impl LedgerStore {
         };
         let scrubber = Scrubber::new(disks.data.clone(), store.status.clone(), archives.clone())?;
         let maintenance = Maintenance::new(
-            store.log.get_allocator(),
+            log.get_allocator(),
             &archives,
             disks.clone(),
             store.status.clone(),
@@ -198,17 +197,13 @@ impl LedgerStore {
             &settings,
         );
         // A recovery in the watermark's own log follows a signature that both have missed.
-        let is_outdated = store.log.is_complete() && ledger.get_incarnations().is_recovering();
+        let is_outdated = log.is_complete() && ledger.get_incarnations().is_recovering();
         let stored = StoredComponents {
             archives,
             evidence: EvidenceStore::open(disks.data.clone())?,
             marker: DuplicateMarker::open(disks.watermark.clone())?.into(),
             log_bytes,
-            recorded_incarnation: store
-                .log
-                .get_incarnation()
-                .filter(|_| !is_outdated)
-                .map(Incarnation),
+            recorded_incarnation: log.get_incarnation().filter(|_| !is_outdated).map(Incarnation),
         };
         let validator = Validator::new(ledger, index, settings, stored, rng);
         Ok(ValidatorComponents { validator, store, maintenance, scrubber })
@@ -341,66 +336,8 @@ impl LedgerStore {
         let retention = Arc::new(retention);
         let commit_count = log.get_position().get_commit_count().into();
         let status = Arc::new(StoreStatus { commit_count, ..StoreStatus::default() });
-        Self { disks: disks.clone(), log, records, locks, retention, status }
-    }
-
-    /// Lets [`Maintenance::find_lost_file`] find a file that another one of the same name has replaced.
-    pub fn check_open_files(&self) -> Result<(), StorageError> {
-        self.check_reachability();
-        self.status.has_unlinked_file.store(self.log.has_unlinked_file()?, SeqCst);
-        Ok(())
-    }
-
-    fn check_reachability(&self) {
-        let is_unreachable = !self.log.is_watermark_reachable() || !self.log.is_segment_reachable();
-        self.status.is_commit_unreachable.store(is_unreachable, SeqCst);
-    }
-
-    /// Syncs the log, appends to the archives, and releases the actions. An error is fatal.
-    pub fn commit(&mut self, commit: Commit) -> Result<Committed, StorageError> {
-        self.commit_with_retries(commit, |_| false)
-    }
-
-    /// [`Self::commit`], which repeats a write to a full disk for as long as `wait_for_space` returns true.
-    pub fn commit_with_retries(
-        &mut self,
-        commit: Commit,
-        mut wait_for_space: impl FnMut(&StorageError) -> bool,
-    ) -> Result<Committed, StorageError> {
-        let WatermarkUpdate { recorded_incarnation, has_been_active } = commit.watermark;
-        let completes_recovery = has_been_active && !self.log.is_complete();
-        if completes_recovery {
-            RecordCountMarker::bind_to_watermark(&*self.disks.archive)?;
-            self.log.mark_complete()?;
-        }
-        self.log.set_incarnation(recorded_incarnation.map(|incarnation| incarnation.0));
-        while let Err(error) = self.log.commit(&commit.changes.log, Uncommitted::new(())) {
-            if !(error.is_disk_full() && wait_for_space(&error)) {
-                return Err(error);
-            }
-        }
-        let durable = self.log.commit(&[], commit.actions)?;
-        self.status.commit_count.store(durable.get_position().get_commit_count(), SeqCst);
-        self.status.is_log_complete.store(self.log.is_complete(), SeqCst);
-        if !commit.changes.log.is_empty() {
-            self.check_reachability();
-        }
-        if completes_recovery {
-            self.disks.remove_retained_files()?;
-        }
-        self.records.set_data_file_size(self.retention.get_segment_bytes());
-        self.locks.set_data_file_size(self.retention.get_lock_segment_bytes());
-        let is_written = append_entries(&mut self.records, &mut self.locks, &commit.changes)?;
-        self.status.has_unwritten_entries.store(!is_written, SeqCst);
-        self.status.catch_up_bytes.store(commit.catch_up_bytes, SeqCst);
-        self.retention.record_commit(commit.checkpoints, commit.checkpoint_bytes);
-        let snapshot = commit.starts_snapshot.then(|| SnapshotRequest {
-            position: durable.get_position(),
-            is_installation: commit.is_installation,
-            unreferenced_lock_count: commit.unreferenced_lock_count,
-            archives: [&self.records, &self.locks].map(|a| (a.get_reader(), a.get_length())),
-        });
-        Ok(Committed { actions: durable.into_inner(), snapshot })
+        let (watermark, archives) = (log.get_watermark_queue(), [records, locks].into());
+        Self { disks: disks.clone(), log: log.into(), watermark, archives, retention, status }
     }
 }
 

@@ -13,6 +13,7 @@ mod repair;
 mod replay;
 mod segments;
 mod watermark;
+mod watermark_queue;
 
 use std::sync::Arc;
 
@@ -26,6 +27,7 @@ pub use replay::{Inspection, Integrity, LossReason, Replay};
 pub use segments::SegmentAllocator;
 pub(crate) use segments::get_segment_name;
 pub use watermark::WATERMARK_NAME;
+pub use watermark_queue::WatermarkQueue;
 
 use watermark::{StoredWatermark, Watermark, WatermarkWriter, read_watermark};
 
@@ -51,7 +53,7 @@ pub(crate) const FILE_PREFIXES: [&str; 2] = ["log.", SNAPSHOT_PREFIX];
 /// Each constructor takes a `nonce`: a random number that must be new for every call.
 pub struct Log {
     allocator: SegmentAllocator,
-    watermark: WatermarkWriter,
+    watermark: WatermarkQueue,
     /// The segment that holds `position`, if it exists.
     segment: Option<Box<dyn File>>,
     /// Its length when it was opened.
@@ -64,7 +66,8 @@ pub struct Log {
     buffer: AlignedBuffer,
     incarnation: Option<u32>,
     is_complete: bool,
-    is_poisoned: bool,
+    /// Whether the next commit only advances the watermark along this log.
+    is_watermark_settled: bool,
 }
 
 impl Log {
@@ -142,7 +145,10 @@ impl Log {
             allocated_length: segment.as_ref().map_or(Ok(0), |file| file.get_length())?,
             segment,
             allocator: SegmentAllocator::open(disk, config, first_required_segment, active)?,
-            watermark: WatermarkWriter::open(disks.watermark.clone(), watermark)?,
+            watermark: WatermarkQueue::new(WatermarkWriter::open(
+                disks.watermark.clone(),
+                watermark,
+            )?),
             segment_size,
             position,
             frame_start: None,
@@ -150,7 +156,7 @@ impl Log {
             buffer: AlignedBuffer::default(),
             incarnation: watermark.and_then(|stored| stored.value.incarnation),
             is_complete,
-            is_poisoned: false,
+            is_watermark_settled: false,
         })
     }
 
@@ -162,8 +168,8 @@ impl Log {
 
     /// Declares that the next commit ends the recovery from a loss, and replaces the watermark.
     pub fn mark_complete(&mut self) -> Result<()> {
-        self.is_complete = true;
-        self.watermark.close_file();
+        (self.is_complete, self.is_watermark_settled) = (true, false);
+        self.watermark.lock_writer().close_file();
         Ok(remove_if_present(self.allocator.get_disk(), RESTORED_MARKER_NAME)?)
     }
 
@@ -175,6 +181,7 @@ impl Log {
 
     /// Sets a number that the next commit stores in the watermark, where it survives a loss of the log.
     pub fn set_incarnation(&mut self, incarnation: Option<u32>) {
+        self.is_watermark_settled &= incarnation == self.incarnation;
         self.incarnation = incarnation;
     }
 
@@ -184,19 +191,41 @@ impl Log {
     /// An error drops the outputs. After [`StorageError::is_disk_full`], the caller may repeat the commit
     /// with the same `payload`. After any other error, all later commits fail.
     pub fn commit<T>(&mut self, payload: &[u8], outputs: Uncommitted<T>) -> Result<Durable<T>> {
-        if std::mem::replace(&mut self.is_poisoned, true) {
-            return Err(StorageError::Poisoned("log"));
-        }
-        let result = self.write_commit(payload);
-        self.is_poisoned = result.as_ref().is_err_and(|error| !error.is_disk_full());
-        (self.position, self.frame_start) = (result?, None);
+        let watermark = self.get_watermark_queue();
+        watermark.commit(self.position, Uncommitted::new(()))?;
+        (self.position, self.frame_start) =
+            (watermark.run_write(|| self.write_commit(payload))?, None);
+        self.is_watermark_settled = self.is_complete;
         Ok(outputs.mark_durable(self.position))
+    }
+
+    /// The first stage of [`Self::commit`]: makes `payload` durable, and returns the position for
+    /// [`WatermarkQueue::commit`]. The next call need not wait for that.
+    ///
+    /// During a recovery, or with a new incarnation, it performs the whole commit, after all earlier ones.
+    pub fn append(&mut self, payload: &[u8]) -> Result<CommitPosition> {
+        if !self.is_watermark_settled {
+            self.commit(payload, Uncommitted::new(()))?;
+        } else if !payload.is_empty() {
+            let watermark = self.get_watermark_queue();
+            (self.position, self.frame_start) =
+                (watermark.run_write(|| self.write_frame(payload))?, None);
+            watermark
+                .push_value(Watermark { position: self.position, incarnation: self.incarnation });
+        }
+        Ok(self.position)
+    }
+
+    /// Returns the handle for the second stage of [`Self::append`].
+    pub fn get_watermark_queue(&self) -> WatermarkQueue {
+        self.watermark.clone()
     }
 
     /// Returns the position after the commit.
     fn write_commit(&mut self, payload: &[u8]) -> Result<CommitPosition> {
         // A restarted recovery must not find an incarnation in its log that the watermark lacks.
-        if let Some(stored) = self.watermark.get_value().filter(|_| !self.is_complete) {
+        let stored = self.watermark.lock_writer().get_value();
+        if let Some(stored) = stored.filter(|_| !self.is_complete) {
             self.update_watermark(stored.position)?;
         }
         let end = if payload.is_empty() { self.position } else { self.write_frame(payload)? };
@@ -208,8 +237,9 @@ impl Log {
 
     fn update_watermark(&mut self, position: CommitPosition) -> Result<()> {
         let value = Watermark { position, incarnation: self.incarnation };
-        if self.watermark.get_value() != Some(value) {
-            self.watermark.write_value(value)?;
+        let mut writer = self.watermark.lock_writer();
+        if writer.get_value() != Some(value) {
+            writer.write_value(value)?;
         }
         Ok(())
     }
@@ -245,11 +275,6 @@ impl Log {
         Ok(start.move_past_frame(frame.len(), checksum))
     }
 
-    /// Returns whether a restart would open the watermark that commits go to.
-    pub fn is_watermark_reachable(&self) -> bool {
-        self.watermark.is_file_reachable()
-    }
-
     /// Returns whether a restart would open the segment that commits go to, if there is one.
     pub fn is_segment_reachable(&self) -> bool {
         let name = get_segment_name(self.position.segment);
@@ -261,10 +286,10 @@ impl Log {
     pub fn has_unlinked_file(&self) -> Result<bool> {
         let name = get_segment_name(self.position.segment);
         Ok(is_file_replaced(self.segment.as_deref(), self.allocator.get_disk(), &name)?
-            || self.watermark.is_file_replaced()?)
+            || self.watermark.lock_writer().is_file_replaced()?)
     }
 
-    /// Returns the position after the last commit.
+    /// Returns the position after the last durable frame.
     pub fn get_position(&self) -> CommitPosition {
         self.position
     }

@@ -80,6 +80,8 @@ pub struct Replay {
     contains_watermark: bool,
     /// The offset of the last frame in its segment.
     last_frame_offset: Option<u64>,
+    /// The position before the last frame.
+    previous_position: CommitPosition,
 }
 
 /// The result of [`Log::inspect`].
@@ -161,12 +163,15 @@ impl Replay {
             is_restored: read_file(&*disks.data, RESTORED_MARKER_NAME)?.is_some(),
             contains_watermark: watermark.is_some_and(|stored| stored.value.position == start),
             last_frame_offset: None,
+            previous_position: start,
         })
     }
 
     /// Returns the payload of the next commit, or `None` at the end of the log.
     pub fn read_payload(&mut self) -> Result<Option<&[u8]>> {
+        let position = self.frames.get_position();
         let Some(frame) = self.frames.read_frame()? else { return Ok(None) };
+        self.previous_position = position;
         self.contains_watermark |=
             self.watermark.is_some_and(|stored| stored.value.position == frame.end);
         self.last_frame_offset = Some(frame.offset);
@@ -183,13 +188,14 @@ impl Replay {
             self.sync_last_frame(end)?;
         }
         let Self { disks, config, nonce, watermark, start, .. } = &self;
-        let mut log =
+        let log =
             Log::resume(disks, *config, *nonce, *watermark, start.segment, end, loss.is_none())?;
         if let Some(reason) = loss {
             return Ok((log, Integrity::Lost(reason)));
         }
         // Written even if equal, because the copy that was read may exist only in the page cache.
-        log.watermark.replace_value(Watermark { position: end, incarnation: log.incarnation })?;
+        let value = Watermark { position: end, incarnation: log.incarnation };
+        log.watermark.lock_writer().replace_value(value, self.previous_position)?;
         Ok((log, Integrity::Intact))
     }
 

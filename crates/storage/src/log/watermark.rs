@@ -116,13 +116,23 @@ impl WatermarkWriter {
     }
 
     /// [`Self::write_value`] for a position that need not advance, where a torn copy would be a loss.
-    /// Only on a full disk is it written in place.
-    pub(super) fn replace_value(&mut self, value: Watermark) -> Result<()> {
+    /// Only on a full disk is it written in place, after `previous`, the position one frame earlier.
+    pub(super) fn replace_value(
+        &mut self,
+        value: Watermark,
+        previous: CommitPosition,
+    ) -> Result<()> {
         self.close_file();
         match self.write_value(value) {
             Err(error) if error.is_disk_full() => {
                 self.disk.sync_directory()?;
-                self.overwrite_value(read_watermark(&*self.disk)?.ok_or(error)?, value)
+                let stored = read_watermark(&*self.disk)?.ok_or(error)?;
+                // The copies must stay at most one frame apart.
+                if stored.value.position.commit_count < previous.commit_count {
+                    self.overwrite_value(stored, Watermark { position: previous, ..value })?;
+                    return self.write_value(value);
+                }
+                self.overwrite_value(stored, value)
             }
             result => result,
         }

@@ -2,7 +2,7 @@
 //!
 //! The workload uses the crate as a validator does, and its whole state is the list of committed
 //! payloads. After each fault the log must be intact, hold every payload that was acknowledged or
-//! replayed before, hold at most the one that was in flight, and agree with the archive.
+//! replayed before, hold at most the two that were in flight, and agree with the archive.
 
 use std::sync::Arc;
 
@@ -19,14 +19,23 @@ struct Workload {
     acknowledged: Payloads,
     /// Payloads whose commit failed since the last acknowledgment.
     in_flight: Payloads,
+    /// With 2, a frame may be written before the watermark of the previous one.
+    pipeline_depth: usize,
 }
 
 impl Workload {
-    fn new(seed: u64, fault_seed: u64) -> Self {
+    fn new(seed: u64, fault_seed: u64, pipeline_depth: usize) -> Self {
         let fixture = Fixture::new(fault_seed);
         fixture.create_log(0);
         let (archive_disk, rng) = (fixture.machine.create_disk(), ChaCha8Rng::seed_from_u64(seed));
-        Self { fixture, archive_disk, rng, acknowledged: Vec::new(), in_flight: Vec::new() }
+        Self {
+            fixture,
+            archive_disk,
+            rng,
+            acknowledged: Vec::new(),
+            in_flight: Vec::new(),
+            pipeline_depth,
+        }
     }
 
     fn open_and_check(&mut self) -> Result<(Log, Archive)> {
@@ -36,7 +45,12 @@ impl Workload {
         assert_eq!(integrity, Integrity::Intact);
         match payloads.strip_prefix(&self.acknowledged[..]).expect("lost an acknowledged commit") {
             [] => {}
-            [extra] => assert!(self.in_flight.contains(extra), "replayed a stale frame"),
+            extra if extra.len() <= self.pipeline_depth => {
+                assert!(
+                    extra.iter().all(|each| self.in_flight.contains(each)),
+                    "replayed a stale frame"
+                )
+            }
             extra => panic!("replayed {} unacknowledged commits", extra.len()),
         }
         self.acknowledged = payloads;
@@ -58,18 +72,34 @@ impl Workload {
                 }
                 1..4 => drop(log.get_allocator().prepare()?),
                 _ => {
-                    // Few distinct payloads, so that a frame is often rewritten unchanged.
-                    let size = [1, 700, 4064, 4065, 9000, 20_000][self.rng.random_range(0..6)];
-                    let payload = vec![self.rng.random_range(1..3); size];
-                    self.in_flight.push(payload.clone());
-                    commit_payload(&mut log, &payload)?;
+                    let payloads =
+                        Payloads::from_iter((0..self.pipeline_depth).map(|_| self.draw_payload()));
+                    self.in_flight.extend_from_slice(&payloads);
+                    match &payloads[..] {
+                        [payload] => commit_payload(&mut log, payload)?,
+                        _ => self.commit_pipelined(&mut log, &payloads)?,
+                    }
                     self.in_flight.clear();
-                    self.acknowledged.push(payload.clone());
-                    append_payloads(&mut archive, &[payload])?;
+                    self.acknowledged.extend(payloads.last().cloned());
+                    append_payloads(&mut archive, &payloads)?;
                 }
             }
         }
         Ok(())
+    }
+
+    /// There are few distinct payloads, so that a frame is often rewritten unchanged.
+    fn draw_payload(&mut self) -> Vec<u8> {
+        let size = [1, 700, 4064, 4065, 9000, 20_000][self.rng.random_range(0..6)];
+        vec![self.rng.random_range(1..3); size]
+    }
+
+    /// Writes both frames before the first watermark, and acknowledges the first payload.
+    fn commit_pipelined(&mut self, log: &mut Log, payloads: &[Vec<u8>]) -> Result<()> {
+        let [first, second] = [log.append(&payloads[0])?, log.append(&payloads[1])?];
+        log.get_watermark_queue().commit(first, Uncommitted::new(()))?;
+        self.acknowledged.push(payloads[0].clone());
+        log.get_watermark_queue().commit(second, Uncommitted::new(())).map(drop)
     }
 
     fn run_until_fault(&mut self, step_count: u32) -> bool {
@@ -83,9 +113,9 @@ impl Workload {
 
 #[test]
 fn survives_power_loss_at_every_operation() {
-    for seed in 0..12 {
+    for (seed, pipeline_depth) in (0..12).flat_map(|seed| [(seed, 1), (seed, 2)]) {
         for operation_count in 0.. {
-            let mut workload = Workload::new(seed, seed << 16 | operation_count);
+            let mut workload = Workload::new(seed, seed << 16 | operation_count, pipeline_depth);
             workload.fixture.machine.lose_power_after(operation_count);
             let has_failed = workload.run_until_fault(40);
             workload.fixture.machine.power_cycle();
@@ -101,8 +131,8 @@ fn survives_power_loss_at_every_operation() {
 
 #[test]
 fn survives_repeated_power_losses_failed_syncs_and_full_disks() {
-    for seed in 0..300 {
-        let mut workload = Workload::new(seed, seed);
+    for (seed, pipeline_depth) in (0..300).flat_map(|seed| [(seed, 1), (seed, 2)]) {
+        let mut workload = Workload::new(seed, seed, pipeline_depth);
         let disks = [&workload.fixture.data, &workload.fixture.key, &workload.archive_disk];
         let (disks, machine) = (disks.map(Clone::clone), workload.fixture.machine.clone());
         for _ in 0..30 {

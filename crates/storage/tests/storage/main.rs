@@ -8,5 +8,6 @@ mod disk;
 mod fixture;
 mod format;
 mod integrity;
+mod pipeline;
 mod repair;
 mod space;

@@ -38,7 +38,7 @@ impl From<ImmediateResponse> for Response {
 #[derive(Default)]
 pub(crate) struct CommitCounter {
     finished_count: u64,
-    is_running: bool,
+    started_count: u64,
 }
 
 /// The number of commits after which some state of the ledger is durable.
@@ -49,24 +49,23 @@ pub(crate) struct CommitBarrier(u64);
 pub(crate) struct CommitToken(());
 
 impl CommitCounter {
-    pub fn is_running(&self) -> bool {
-        self.is_running
+    pub fn get_running_count(&self) -> u64 {
+        self.started_count - self.finished_count
     }
 
     pub fn start_commit(&mut self) {
-        assert!(!self.is_running, "commit {} is still running", self.finished_count + 1);
-        self.is_running = true;
+        self.started_count += 1;
     }
 
+    /// Commits finish in the order of their starts.
     pub fn finish_commit(&mut self) {
-        assert!(self.is_running, "commit {} has not started", self.finished_count + 1);
-        self.is_running = false;
+        assert!(self.get_running_count() > 0, "commit {} has not started", self.finished_count + 1);
         self.finished_count += 1;
     }
 
-    /// Returns the barrier after the running commit, and after the next one if `includes_next`.
+    /// Returns the barrier after the running commits, and after the next one if `includes_next`.
     pub fn create_barrier(&self, includes_next: bool) -> CommitBarrier {
-        CommitBarrier(self.finished_count + u64::from(self.is_running) + u64::from(includes_next))
+        CommitBarrier(self.started_count + u64::from(includes_next))
     }
 
     pub fn pass_barrier(&self, barrier: CommitBarrier) -> Option<CommitToken> {

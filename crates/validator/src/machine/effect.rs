@@ -20,9 +20,12 @@ pub enum Event {
     Disconnected(ConnectionId),
     /// The result of [`Job::run`].
     Completed(Completion),
-    /// The last [`Commit`] is durable. It precedes the completion of any job of that commit.
+    /// [`crate::LedgerStore::write_frame`] has returned for the only running [`Commit`], so the next may start.
+    /// The host need not report this.
+    Logged,
+    /// The oldest running [`Commit`] is durable. It precedes the completion of any job of that commit.
     Committed,
-    /// The last [`Commit`], or the snapshot of its installation, waits for free space.
+    /// A [`Commit`], or the snapshot of its installation, waits for free space.
     CommitBlocked,
     /// The snapshot of an installed checkpoint is durable. See [`crate::Maintenance::write_snapshot`].
     Installed,
@@ -44,7 +47,7 @@ pub enum Event {
 pub enum Effect {
     /// An action that depends on no uncommitted state.
     Action(Action),
-    /// For [`crate::LedgerStore::commit`]. The next one follows [`Event::Committed`].
+    /// For [`crate::LedgerStore::commit`]. The next one follows [`Event::Logged`] or [`Event::Committed`].
     Commit(Commit),
 }
 

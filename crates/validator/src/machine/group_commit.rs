@@ -1,8 +1,8 @@
 //! Group commit: decides when the ledger's changes go to the log, with the actions that wait for them,
 //! and which commit starts a snapshot.
 //!
-//! One commit is in flight at a time. A listed gateway's vote starts the next as soon as no other
-//! batch is queued. Everything else joins such a commit if one comes soon, because a sync of its own
+//! One commit is in flight at a time, or two if the host reports the first one's frame. A listed gateway's vote
+//! starts the next as soon as no other batch is queued. Everything else joins such a commit if one comes soon, because a sync of its own
 //! would delay the next vote.
 
 use std::{mem, time::Duration};
@@ -27,6 +27,8 @@ const MAX_BACKLOG_BYTES: usize = 32 << 20;
 
 pub(crate) struct GroupCommit {
     commits: CommitCounter,
+    /// Whether the frame of the newest commit is durable.
+    pub is_logged: bool,
     withheld: Uncommitted<Vec<Action>>,
     /// The admission cost of the withheld replies.
     withheld_cost: usize,
@@ -49,6 +51,7 @@ impl GroupCommit {
     pub fn new(log_bytes: u64, snapshot_interval: SnapshotInterval, rng: &mut impl Rng) -> Self {
         Self {
             commits: CommitCounter::default(),
+            is_logged: false,
             withheld: Uncommitted::default(),
             withheld_cost: 0,
             first_vote_time: None,
@@ -87,18 +90,18 @@ impl GroupCommit {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.withheld.is_empty() && !self.commits.is_running()
+        self.withheld.is_empty() && self.commits.get_running_count() == 0
     }
 
     pub fn is_backlogged(&self, ledger: &Ledger) -> bool {
-        self.is_blocked() && self.get_backlog_bytes(ledger) >= MAX_BACKLOG_BYTES
+        self.is_blocked(ledger) && self.get_backlog_bytes(ledger) >= MAX_BACKLOG_BYTES
     }
 
-    /// Returns when the next commit is due, if one is needed and none is running. `has_gateway_work`
+    /// Returns when the next commit is due, if one is needed and can start. `has_gateway_work`
     /// says that more votes for listed gateways are about to join it.
     pub fn get_commit_time(&self, ledger: &Ledger, has_gateway_work: bool) -> Option<Duration> {
         let changes = ledger.get_log().get_changes();
-        if self.is_blocked() || (self.withheld.is_empty() && changes.is_empty()) {
+        if self.is_blocked(ledger) || (self.withheld.is_empty() && changes.is_empty()) {
             return None;
         }
         if let Some(time) = self.first_vote_time {
@@ -124,6 +127,7 @@ impl GroupCommit {
         rng: &mut impl Rng,
     ) -> Commit {
         self.commits.start_commit();
+        self.is_logged = false;
         self.first_vote_time = None;
         self.withheld_cost = 0;
         let can_start_snapshot = self.can_start_snapshot(ledger);
@@ -164,8 +168,10 @@ impl GroupCommit {
         self.commits.finish_commit();
     }
 
-    fn is_blocked(&self) -> bool {
-        self.commits.is_running() || self.is_installing
+    /// A commit without a frame would gain nothing from an early start, and delay the next frame.
+    fn is_blocked(&self, ledger: &Ledger) -> bool {
+        let can_overlap = self.is_logged && !ledger.get_log().get_changes().log.is_empty();
+        self.commits.get_running_count() > u64::from(can_overlap) || self.is_installing
     }
 
     fn get_backlog_bytes(&self, ledger: &Ledger) -> usize {

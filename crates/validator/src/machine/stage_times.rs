@@ -1,6 +1,6 @@
 //! Histograms of the time that a listed gateway's batches and certificates spend in each stage.
 
-use std::time::Duration;
+use std::{collections::VecDeque, mem, time::Duration};
 
 use metrics::{Histogram, histogram};
 
@@ -46,7 +46,7 @@ pub(crate) struct StageTimes {
     histograms: [Option<Histogram>; Stage::COUNT],
     /// The stages that end with the next commit, each with its start time.
     next_commit: Vec<(Stage, Duration)>,
-    running_commit: Vec<(Stage, Duration)>,
+    running_commits: VecDeque<Vec<(Stage, Duration)>>,
 }
 
 impl StageTimes {
@@ -66,11 +66,11 @@ impl StageTimes {
     }
 
     pub fn start_commit(&mut self) {
-        self.running_commit.append(&mut self.next_commit);
+        self.running_commits.push_back(mem::take(&mut self.next_commit));
     }
 
     pub fn finish_commit(&mut self, now: Duration) {
-        while let Some((stage, started_at)) = self.running_commit.pop() {
+        for (stage, started_at) in self.running_commits.pop_front().unwrap_or_default() {
             self.record_duration(stage, now.saturating_sub(started_at));
         }
     }

@@ -134,6 +134,7 @@ impl Validator {
             Event::Disconnected(connection) => self.drop_queries(connection),
             Event::Completed(Completion(class, result)) => self.handle_result(class, result),
             Event::CommitBlocked => self.is_commit_blocked = true,
+            Event::Logged => self.context.outbox.group_commit.is_logged = true,
             Event::Committed => {
                 self.is_commit_blocked = false;
                 self.context.outbox.stage_times.finish_commit(now);

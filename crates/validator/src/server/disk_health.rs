@@ -31,7 +31,9 @@ impl WorkTimer {
 }
 
 pub struct DiskHealth {
-    pub commit: WorkTimer,
+    pub frame: WorkTimer,
+    /// The rest of a commit.
+    pub watermark: WorkTimer,
     pub maintenance: WorkTimer,
     locks: DirectoryLocks,
     loss_description: Mutex<Option<String>>,
@@ -39,8 +41,8 @@ pub struct DiskHealth {
 
 impl DiskHealth {
     pub fn new(locks: DirectoryLocks) -> Self {
-        let (commit, maintenance, loss_description) = Default::default();
-        Self { commit, maintenance, locks, loss_description }
+        let (frame, watermark, maintenance, loss_description) = Default::default();
+        Self { frame, watermark, maintenance, locks, loss_description }
     }
 
     /// Searches for lost files, and returns the events for the validator.
@@ -59,7 +61,8 @@ impl DiskHealth {
     /// Returns why the disks keep the validator from being ready, if they do.
     pub fn describe_fault(&self) -> Option<String> {
         let timers = [
-            ("a commit", &self.commit, COMMIT_TIMEOUT),
+            ("a commit", &self.frame, COMMIT_TIMEOUT),
+            ("a commit", &self.watermark, COMMIT_TIMEOUT),
             ("a step of the maintenance", &self.maintenance, MAINTENANCE_TIMEOUT),
         ];
         for (work, timer, timeout) in timers {

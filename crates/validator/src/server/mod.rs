@@ -10,6 +10,7 @@
 //! listed gateways' batches.
 
 mod coalescing;
+mod committer;
 mod connections;
 mod delegate_pools;
 mod disk_health;

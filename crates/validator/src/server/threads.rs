@@ -2,7 +2,6 @@
 
 use std::{
     convert::Infallible,
-    mem,
     sync::Arc,
     thread::{self, JoinHandle},
     time::{Duration, Instant},
@@ -10,10 +9,10 @@ use std::{
 
 use anyhow::Result;
 use flume::{Receiver, RecvTimeoutError, Sender, bounded, unbounded};
-use quorumpay_service::{Clock, Readiness, lower_thread_priority, set_time_slice};
-use quorumpay_storage::StorageError;
+use quorumpay_service::{Clock, Readiness, lower_thread_priority};
 
 use super::{
+    committer::{COMMITTER_THREAD_COUNT, Committer},
     connections::Connections,
     disk_health::{DiskHealth, FILE_CHECK_INTERVAL},
     input::{EventInbox, Inboxes, Input, create_queues},
@@ -23,20 +22,17 @@ use super::{
     state::StateTask,
 };
 use crate::{
-    Commit, Event, Job, LedgerStore, Maintenance, Settings, SnapshotRequest, Stopped, TrafficClass,
-    ValidatorComponents,
+    Event, Job, Maintenance, Settings, SnapshotRequest, Stopped, TrafficClass, ValidatorComponents,
 };
 
 /// For loading the state and for the connections of unlisted clients and relays. Both can keep a core
 /// busy, and yield it to the traffic of listed gateways.
 pub const BACKGROUND_NICENESS: i32 = 5;
-/// The kernel's minimum. A commit wakes the store five times, and each would wait for a busy core.
-const STORE_TIME_SLICE: Duration = Duration::from_micros(100);
 /// One turn of the state thread. It is below the kernel's default on two or more cores, so that this thread and
 /// the listed gateways' socket threads preempt the workers.
 pub const TURN_TIME_SLICE: Duration = Duration::from_micros(300);
 /// The time between two checks of free space and of archive write-back.
-const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
+pub const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
 /// The pause between two steps of a snapshot or of preparing a segment.
 const MAINTENANCE_PAUSE: Duration = Duration::from_millis(4);
 /// A sixth of a slow disk's bandwidth, so that a snapshot does not delay the log's syncs.
@@ -80,21 +76,16 @@ impl Threads {
                 threads.spawn(&name, move |inbox| run_worker(class, &jobs, inbox))?;
             }
         }
-        let store_router = router.clone();
-        let (maintenance_health, store_health) = (disk_health.clone(), disk_health.clone());
+        let committer =
+            Arc::new(Committer::new(store, router.clone(), snapshot_sender, disk_health.clone()));
+        let maintenance_health = disk_health.clone();
         threads.spawn("maintenance", move |inbox| {
             run_maintenance(maintenance, &snapshots, &chunk_receiver, inbox, &maintenance_health)
         })?;
-        threads.spawn("store", move |inbox| {
-            run_store(
-                store,
-                &commit_receiver,
-                inbox,
-                &store_router,
-                &snapshot_sender,
-                &store_health,
-            )
-        })?;
+        for _ in 0..COMMITTER_THREAD_COUNT {
+            let (committer, commits) = (committer.clone(), commit_receiver.clone());
+            threads.spawn("store", move |inbox| committer.run_commits(&commits, inbox))?;
+        }
         let state = StateTask {
             validator,
             inputs,
@@ -135,59 +126,6 @@ impl Threads {
         drop(self.running);
         self.handles.into_iter().for_each(|handle| drop(handle.join()));
     }
-}
-
-fn run_store(
-    mut store: LedgerStore,
-    commits: &Receiver<Commit>,
-    inbox: &EventInbox,
-    router: &Router,
-    snapshots: &Sender<SnapshotRequest>,
-    health: &DiskHealth,
-) -> Result<()> {
-    set_time_slice(STORE_TIME_SLICE);
-    let sync_seconds = metrics::histogram!("quorumpay_validator_commit_seconds");
-    let written_bytes = metrics::counter!("quorumpay_validator_log_bytes_total");
-    let mut check_time = Instant::now();
-    for commit in commits {
-        let (started_at, log_bytes) = (Instant::now(), commit.get_log_bytes());
-        let mut has_waited = false;
-        let wait_for_space = |error: &StorageError| {
-            if inbox.is_closed() {
-                return false;
-            }
-            if !mem::replace(&mut has_waited, true) {
-                tracing::error!(%error, "a commit waits for free space; serving only archives");
-                inbox.send_event(Event::CommitBlocked);
-            }
-            thread::sleep(MAINTENANCE_INTERVAL);
-            true
-        };
-        let result = health.commit.run_work(|| store.commit_with_retries(commit, wait_for_space));
-        let committed = match result {
-            // The validator has stopped, and no reply of the commit has left.
-            Err(error) if error.is_disk_full() && inbox.is_closed() => break,
-            result => result?,
-        };
-        if log_bytes > 0 {
-            sync_seconds.record(started_at.elapsed());
-            written_bytes.increment(log_bytes as u64);
-        }
-        let jobs = router.send_replies(committed.actions);
-        // The event precedes the completions of the jobs.
-        if !inbox.send_event(Event::Committed) {
-            break;
-        }
-        router.start_jobs(jobs);
-        if let Some(request) = committed.snapshot {
-            health.commit.run_work(|| snapshots.send(request).ok());
-        }
-        if started_at >= check_time {
-            check_time = started_at + FILE_CHECK_INTERVAL;
-            health.commit.run_work(|| store.check_open_files())?;
-        }
-    }
-    Ok(())
 }
 
 fn run_worker(class: TrafficClass, jobs: &Receiver<Job>, inbox: &EventInbox) -> Result<()> {

@@ -189,7 +189,7 @@ fn commit_waits_for_space_while_archives_are_served_and_other_requests_are_rejec
     let record = test.certify_batch(&[test.sign_transfer(1, 0, &[(0, 1)])]);
     let commit = run_request(validator, Request::Apply(vec![record.encode()])).unwrap_err();
     let mut responses = Vec::new();
-    let committed = store.commit_with_retries(*commit, |_| {
+    let logged = store.write_frame(*commit, |_| {
         validator.handle_event(now, Event::CommitBlocked);
         for request in [Request::GetStatus, Request::FetchRecords(vec![ArchivePosition(0)])] {
             responses.extend(run_request(validator, request));
@@ -201,7 +201,7 @@ fn commit_waits_for_space_while_archives_are_served_and_other_requests_are_rejec
         matches!(&responses[..], [Response::Rejected(Rejection::DiskFull), Response::Records(records)] if records.len() == 1),
         "{responses:?}"
     );
-    assert_eq!(committed.unwrap().actions.len(), 1);
+    assert_eq!(store.finish_commit(logged.unwrap(), |_| false).unwrap().actions.len(), 1);
     validator.handle_event(now, Event::Committed);
 
     node.advance_clock_to(now);

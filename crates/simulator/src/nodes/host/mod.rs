@@ -7,6 +7,7 @@ mod replies;
 mod standby;
 mod wrong_path;
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -20,8 +21,8 @@ use quorumpay_protocol::{
 use quorumpay_storage::{BLOCK_SIZE, LogConfig, StorageError};
 use quorumpay_validator::{
     self as validator, Action, Commit, Completion, ConnectionId, Effect, Job, LedgerStore,
-    LossPolicy, OpenError, RequestSource, Settings, SnapshotRequest, Standby, Validator,
-    ValidatorComponents,
+    LoggedCommit, LossPolicy, OpenError, RequestSource, Settings, SnapshotRequest, Standby,
+    Validator, ValidatorComponents,
 };
 use rand::Rng;
 
@@ -50,6 +51,8 @@ pub enum HostEvent {
     CompleteJob(Completion),
     /// A commit, and what it makes durable.
     Commit(Commit, CommitPoint),
+    /// The second stage of the oldest logged commit.
+    FinishCommit,
     Maintain,
 }
 
@@ -63,6 +66,8 @@ pub enum Crash {
 struct Process {
     parts: ValidatorComponents,
     clock: Clock,
+    /// The commits that wait for their second stage, oldest first.
+    logged_commits: VecDeque<(LoggedCommit, CommitPoint)>,
     snapshot_request: Option<SnapshotRequest>,
     is_snapshot_running: bool,
     was_recovering: bool,
@@ -268,6 +273,7 @@ impl Host {
                 true => Clock::draw_synchronized(&mut scheduler.random),
                 false => Clock::draw(&mut scheduler.random),
             },
+            logged_commits: VecDeque::new(),
             snapshot_request: None,
             is_snapshot_running: false,
             was_recovering: false,
@@ -344,6 +350,7 @@ impl Host {
                 self.deliver_event(environment, validator::Event::Completed(completion))
             }
             HostEvent::Commit(commit, point) => self.write_commit(environment, commit, point),
+            HostEvent::FinishCommit => self.finish_commit(environment),
             HostEvent::Maintain => self.run_maintenance(environment),
         }
     }
@@ -441,13 +448,46 @@ impl Host {
         point: CommitPoint,
     ) -> Checked {
         let Some(process) = &mut self.process else { return Ok(()) };
-        let committed = match process.parts.store.commit(commit) {
-            Ok(committed) => committed,
-            Err(error) => {
-                environment.scheduler.coverage.increment(Counter::FatalDiskErrors);
-                self.abort_process(environment, &error);
-                return Ok(());
+        let has_frame = commit.get_log_bytes() > 0;
+        match process.parts.store.write_frame(commit, |_| false) {
+            Ok(logged) => process.logged_commits.push_back((logged, point)),
+            Err(error) => return self.handle_disk_error(environment, &error),
+        }
+        match process.logged_commits.len() {
+            1 if has_frame && environment.scheduler.random.random_ratio(1, 2) => {
+                self.start_second_stage(environment)
             }
+            1 => self.finish_commit(environment),
+            _ => {
+                environment.scheduler.coverage.increment(Counter::PipelinedCommits);
+                Ok(())
+            }
+        }
+    }
+
+    /// Lets the next commit start before the oldest logged one is durable.
+    fn start_second_stage(&mut self, environment: &mut Environment) -> Checked {
+        self.schedule_event(environment, self.commit_delay, HostEvent::FinishCommit);
+        self.deliver_event(environment, validator::Event::Logged)
+    }
+
+    fn handle_disk_error(
+        &mut self,
+        environment: &mut Environment,
+        error: &StorageError,
+    ) -> Checked {
+        environment.scheduler.coverage.increment(Counter::FatalDiskErrors);
+        self.abort_process(environment, error);
+        Ok(())
+    }
+
+    fn finish_commit(&mut self, environment: &mut Environment) -> Checked {
+        let Some(process) = &mut self.process else { return Ok(()) };
+        let (logged, point) = process.logged_commits.pop_front().expect("a commit is logged");
+        let has_successor = !process.logged_commits.is_empty();
+        let committed = match process.parts.store.finish_commit(logged, |_| false) {
+            Ok(committed) => committed,
+            Err(error) => return self.handle_disk_error(environment, &error),
         };
         environment.checker.finish_commit(self.index, point);
         process.snapshot_request = committed.snapshot.or(process.snapshot_request.take());
@@ -455,7 +495,12 @@ impl Host {
             .actions
             .into_iter()
             .try_for_each(|action| self.route_action(environment, action))?;
-        self.deliver_event(environment, validator::Event::Committed)
+        self.deliver_event(environment, validator::Event::Committed)?;
+        if has_successor && self.process.is_some() {
+            self.start_second_stage(environment)
+        } else {
+            Ok(())
+        }
     }
 
     fn run_maintenance(&mut self, environment: &mut Environment) -> Checked {
@@ -466,11 +511,7 @@ impl Host {
                 self.schedule_event(environment, delay, HostEvent::Maintain);
                 events.into_iter().try_for_each(|event| self.deliver_event(environment, event))
             }
-            Err(error) => {
-                environment.scheduler.coverage.increment(Counter::FatalDiskErrors);
-                self.abort_process(environment, &error);
-                Ok(())
-            }
+            Err(error) => self.handle_disk_error(environment, &error),
         }
     }
 
