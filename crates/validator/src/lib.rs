@@ -15,6 +15,7 @@ mod maintenance;
 mod migrations;
 mod record_count_marker;
 mod retention;
+mod round_robin;
 mod scrub;
 mod server;
 mod standby;
@@ -29,7 +30,7 @@ pub use consumer::Consumer;
 pub use disks::{Directory, Disks, OpenError};
 pub use lost_files::FileLoss;
 pub use machine::{
-    Action, ClientId, Commit, Completion, ConnectionId, Effect, Event, IncomingRequest, Job,
+    Action, ClientId, Commit, Completion, ConnectionId, Effect, Event, IncomingRequest, Job, Load,
     RequestSource, Role, RoutedResponse, Settings, SharedAccountFinder, TrafficClass, Validator,
 };
 pub use maintenance::{Maintenance, SnapshotRequest};

@@ -3,7 +3,7 @@
 //! connections. A request beyond its share is refused at once, before it costs anything.
 
 use std::{
-    collections::{HashMap, hash_map::Entry},
+    collections::{BTreeSet, HashMap, hash_map::Entry},
     hash::Hash,
     time::Duration,
 };
@@ -33,6 +33,10 @@ const RELAY_BUDGET: usize = 96 << 20;
 const WINDOWS_PER_GATEWAY: usize = 4;
 /// How long a connection is refused after it has sent an invalid signature.
 const PENALTY_DURATION: Duration = Duration::from_secs(1);
+
+/// Votes queue if one has waited this long for its locks: three batching delays, or twice the verification of
+/// the largest job.
+const VOTE_BACKLOG_DELAY: Duration = Duration::from_millis(30);
 
 /// What admission needs to know about a request.
 pub(crate) struct RequestCost {
@@ -74,6 +78,15 @@ pub(crate) struct AdmissionPermit {
     /// When the request entered its present stage.
     pub stage_started_at: Duration,
     budget: Budget,
+    /// Its element of `Admission::open_votes`, if it has one.
+    vote_key: Option<(Duration, u64)>,
+}
+
+impl AdmissionPermit {
+    /// Returns the client if it is served as a listed gateway.
+    pub fn get_gateway(&self) -> Option<ClientId> {
+        (self.role == Role::Gateway).then_some(self.client)
+    }
 }
 
 /// The unanswered cost of a budget, a client or a connection.
@@ -132,6 +145,9 @@ pub(crate) struct Admission {
     connections: UsageTable<(Budget, ClientId, ConnectionId)>,
     connection_totals: UsageTable<ConnectionId>,
     penalties: HashMap<ConnectionId, Duration>,
+    /// The admission time and the serial number of each unanswered vote request of a listed gateway.
+    open_votes: BTreeSet<(Duration, u64)>,
+    vote_count: u64,
 }
 
 impl Admission {
@@ -162,7 +178,12 @@ impl Admission {
         let is_new_client = self.clients.add_cost((budget, client), cost, is_new_connection);
         self.budgets.add_cost(budget, cost, is_new_client);
         self.connection_totals.add_cost(connection, cost, false);
+        let vote_key =
+            (budget == Budget::GatewayWindow(RequestClass::Vote)).then_some((now, self.vote_count));
+        self.vote_count += u64::from(vote_key.is_some());
+        self.open_votes.extend(vote_key);
         Ok(AdmissionPermit {
+            vote_key,
             connection,
             role,
             client,
@@ -177,13 +198,20 @@ impl Admission {
 
     pub fn release_permit(
         &mut self,
-        AdmissionPermit { budget, client, connection, cost, .. }: AdmissionPermit,
+        AdmissionPermit { budget, client, connection, cost, vote_key, .. }: AdmissionPermit,
     ) {
+        if let Some(key) = vote_key {
+            self.open_votes.remove(&key);
+        }
         let is_connection_idle =
             self.connections.remove_cost((budget, client, connection), cost, false);
         let is_client_idle = self.clients.remove_cost((budget, client), cost, is_connection_idle);
         self.budgets.remove_cost(budget, cost, is_client_idle);
         self.connection_totals.remove_cost(connection, cost, false);
+    }
+
+    pub fn has_vote_backlog(&self, now: Duration) -> bool {
+        self.open_votes.first().is_some_and(|(time, _)| now >= *time + VOTE_BACKLOG_DELAY)
     }
 
     pub fn penalize_connection(&mut self, now: Duration, connection: ConnectionId) {

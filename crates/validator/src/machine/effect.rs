@@ -51,6 +51,13 @@ pub enum Effect {
     Commit(Commit),
 }
 
+/// What decides how much CPU time the host gives to the traffic beside the listed gateways' payments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Load {
+    pub has_vote_backlog: bool,
+    pub is_catching_up: bool,
+}
+
 pub enum Action {
     Reply(RoutedResponse),
     Job(Job),

@@ -12,7 +12,7 @@ use quorumpay_protocol::{
 use super::{
     admission::RequestCost,
     client::{RequestSource, Role},
-    work::certificates::{PendingCertificate, VerifiedRecord, verify_records},
+    work::certificates::PendingCertificate,
 };
 
 pub struct IncomingRequest {
@@ -24,8 +24,6 @@ pub struct IncomingRequest {
 
 pub(crate) enum IncomingBody {
     Certificate(PendingCertificate),
-    /// An invalid record is `None`.
-    Records(Vec<Option<VerifiedRecord>>),
     PrefixedVote(PrefixedBatch, ResolvedAccounts),
     Other(Request),
 }
@@ -33,7 +31,7 @@ pub(crate) enum IncomingBody {
 impl IncomingRequest {
     /// Does the work that needs no state. `frame_bytes` is the length of the request's encoding.
     pub fn new(
-        network: &Network,
+        _network: &Network,
         mut client: RequestSource,
         Envelope { id, body }: Envelope<Request>,
         frame_bytes: usize,
@@ -50,9 +48,6 @@ impl IncomingRequest {
             Request::Certify(certificate) if is_listed => {
                 IncomingBody::Certificate(PendingCertificate::new(certificate))
             }
-            Request::Apply(records) if is_listed => {
-                IncomingBody::Records(verify_records(records, network))
-            }
             Request::PrefixedVote(prefixed) if is_listed => {
                 IncomingBody::PrefixedVote(prefixed, ResolvedAccounts::default())
             }
@@ -61,16 +56,12 @@ impl IncomingRequest {
         Self { client, id, cost, body }
     }
 
-    /// Saves the state machine the verification of the listed gateways' certificates among `requests`.
-    pub fn verify_certificates<'a>(
-        network: &Network,
-        requests: impl Iterator<Item = &'a mut Self>,
-    ) {
-        let certificates = requests.filter_map(|request| match &request.body {
-            IncomingBody::Certificate(pending) => Some(pending),
-            _ => None,
-        });
-        PendingCertificate::verify_together(network.get_committee(), &Vec::from_iter(certificates));
+    /// Verifies the votes of a listed gateway's `Certify`, which are at most one for each validator. Returns false
+    /// for any other request.
+    pub fn verify_certificate(&self, network: &Network) -> bool {
+        let IncomingBody::Certificate(pending) = &self.body else { return false };
+        pending.verify_votes(network.get_committee());
+        true
     }
 
     /// Saves the state machine the account lookups. `finder` is that of the validator that gets the request.
@@ -84,26 +75,5 @@ impl IncomingRequest {
     pub(crate) fn into_parts(self) -> (RequestSource, Envelope<Option<Request>>) {
         let body = if let IncomingBody::Other(request) = self.body { Some(request) } else { None };
         (self.client, Envelope { id: self.id, body })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use quorumpay_protocol::testing::TestNetwork;
-
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "known issue: no window limits this verification")]
-    fn known_issue_record_of_a_listed_gateway_is_verified_before_its_admission() {
-        let test = TestNetwork::new(4, &[1]);
-        let record = test.certify_batch(&[test.sign_transfer(0, 0, &[(0, 1); 4096])]);
-        let envelope = Envelope { id: 0, body: Request::Apply(vec![record.encode()]) };
-        let client = RequestSource::new(0, Role::Gateway);
-        let request = IncomingRequest::new(&test.network, client, envelope, 0);
-        assert!(
-            !matches!(request.body, IncomingBody::Records(_)),
-            "known issue: no window limits this verification"
-        );
     }
 }

@@ -41,7 +41,7 @@ pub use quorumpay_ledger::SharedAccountFinder;
 
 pub use self::{
     client::{ClientId, ConnectionId, RequestSource, Role, TrafficClass},
-    effect::{Action, Commit, Effect, Event, RoutedResponse},
+    effect::{Action, Commit, Effect, Event, Load, RoutedResponse},
     incoming::IncomingRequest,
     job::{Completion, Job},
     settings::Settings,
@@ -54,6 +54,7 @@ pub(crate) use self::{
         double_signing::{DUPLICATE_MESSAGE, DuplicateMarker, EvidenceStore},
     },
     effect::WatermarkUpdate,
+    policy::is_query,
     signer::Signer,
     stage_times::Stage,
     validator::StoredComponents,

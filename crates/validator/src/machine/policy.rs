@@ -132,6 +132,11 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
     RequestPolicy { access, kind, required_state, ledger_use }
 }
 
+/// Returns whether `request` is neither part of a payment nor monitoring.
+pub(crate) fn is_query(request: &Request) -> bool {
+    get_request_policy(request).kind == RequestKind::Query
+}
+
 /// The job that serves a public client verifies the proofs.
 fn get_slot_access(queries: &[SlotQuery]) -> Access {
     if queries.iter().all(|query| query.proof.is_some()) {

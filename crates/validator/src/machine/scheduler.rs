@@ -1,8 +1,9 @@
 //! One queue of tasks for each class, served by weighted fair queuing: a busy class gets at least
 //! its weight's share of the state machine's time, and an idle class leaves its share to the others.
-//! Housekeeping competes like a class, so it never starves one.
+//! Housekeeping competes like a class, so it never starves one. Within their classes, the listed gateways take
+//! turns, and each one's tasks keep their order.
 
-use std::{collections::VecDeque, vec};
+use std::vec;
 
 use quorumpay_ledger::ResolvedAccounts;
 use quorumpay_protocol::{
@@ -13,12 +14,13 @@ use quorumpay_protocol::{
 
 use super::{
     admission::AdmissionPermit,
-    client::{ConnectionId, TrafficClass},
+    client::{ClientId, ConnectionId, TrafficClass},
     work::{
         certificates::{PendingCertificate, PendingImport, VerifiedRecord},
         pages::VerifiedPage,
     },
 };
+use crate::round_robin::RoundRobin;
 
 /// The cost of one step of a task that handles one record or some proofs per step, in the unit of a permit's cost.
 const RECORD_STEP_COST: usize = 64 << 10;
@@ -67,7 +69,7 @@ pub(crate) struct ApplyTask {
 }
 
 impl Task {
-    fn get_permit(&self) -> &AdmissionPermit {
+    pub fn get_permit(&self) -> &AdmissionPermit {
         match self {
             Self::Request(permit, _)
             | Self::PrefixedVote(permit, ..)
@@ -90,7 +92,7 @@ impl Task {
     }
 
     /// Records wait in the queue while a job verifies them, so that they apply in order, and
-    /// before any later batch of their class is screened.
+    /// before any later batch of their queue is screened.
     fn is_ready(&self) -> bool {
         !matches!(self, Self::Apply(ApplyTask { records: None, .. }))
     }
@@ -107,7 +109,7 @@ fn get_stride(class: TrafficClass) -> u64 {
 
 #[derive(Default)]
 pub(crate) struct Scheduler {
-    queues: [VecDeque<Task>; TrafficClass::COUNT],
+    queues: [RoundRobin<Option<ClientId>, Task>; TrafficClass::COUNT],
     /// For each class, the virtual time at which its next step starts.
     start_times: [u64; TrafficClass::COUNT],
     housekeeping_start_time: u64,
@@ -117,11 +119,13 @@ pub(crate) struct Scheduler {
 
 impl Scheduler {
     pub fn push_back(&mut self, task: Task) {
-        self.queues[task.get_permit().class as usize].push_back(task);
+        let permit = task.get_permit();
+        self.queues[permit.class as usize].push_back(permit.get_gateway(), task);
     }
 
     pub fn push_front(&mut self, task: Task) {
-        self.queues[task.get_permit().class as usize].push_front(task);
+        let permit = task.get_permit();
+        self.queues[permit.class as usize].push_front(permit.get_gateway(), task);
     }
 
     /// Drops the requests of `connection` that have not started, and returns their permits.
@@ -130,18 +134,18 @@ impl Scheduler {
         class: TrafficClass,
         connection: ConnectionId,
     ) -> Vec<AdmissionPermit> {
-        let (queue, mut permits) = (&mut self.queues[class as usize], Vec::new());
-        for task in std::mem::take(queue) {
+        let mut permits = Vec::new();
+        for task in self.queues[class as usize].take_all() {
             match task {
                 Task::Request(permit, _) if permit.connection == connection => permits.push(permit),
-                task => queue.push_back(task),
+                task => self.push_back(task),
             }
         }
         permits
     }
 
     pub fn has_ready_task(&self, class: TrafficClass) -> bool {
-        self.queues[class as usize].front().is_some_and(Task::is_ready)
+        self.queues[class as usize].has_ready(Task::is_ready)
     }
 
     pub fn select_step(&mut self, is_housekeeping_due: bool) -> Option<Step> {
@@ -161,7 +165,7 @@ impl Scheduler {
             self.virtual_time = self.start_times.into_iter().fold(housekeeping_start, u64::max);
             return None;
         };
-        let task = self.queues[class as usize].pop_front()?;
+        let task = self.queues[class as usize].pop_ready(Task::is_ready)?;
         self.virtual_time = start_time;
         self.start_times[class as usize] =
             start_time + task.get_step_cost() as u64 * get_stride(class);

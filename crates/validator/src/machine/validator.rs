@@ -34,7 +34,7 @@ use super::{
     },
     context::{Context, Outbox},
     durable::ImmediateResponse,
-    effect::{Effect, Event},
+    effect::{Effect, Event, Load},
     group_commit::GroupCommit,
     incoming::{IncomingBody, IncomingRequest},
     job::{Completion, JobResult},
@@ -83,6 +83,7 @@ pub struct Validator {
     free_bytes: u64,
     is_log_lost: bool,
     housekeeping_time: Duration,
+    served_class: Option<TrafficClass>,
 }
 
 impl Validator {
@@ -124,6 +125,7 @@ impl Validator {
             free_bytes: u64::MAX,
             is_log_lost: false,
             housekeeping_time: Duration::ZERO,
+            served_class: None,
         }
     }
 
@@ -132,7 +134,10 @@ impl Validator {
         match event {
             Event::Request(request) => self.admit_request(request),
             Event::Disconnected(connection) => self.drop_queries(connection),
-            Event::Completed(Completion(class, result)) => self.handle_result(class, result),
+            Event::Completed(Completion(class, result)) => {
+                self.served_class = Some(class);
+                self.handle_result(class, result)
+            }
             Event::CommitBlocked => self.is_commit_blocked = true,
             Event::Logged => self.context.outbox.group_commit.is_logged = true,
             Event::Committed => {
@@ -175,19 +180,26 @@ impl Validator {
             self.checkpoints.run_step(&mut self.context, availability);
         }
         match self.scheduler.select_step(now >= self.housekeeping_time) {
-            Some(Step::Task(task)) => self.run_task(task),
+            Some(Step::Task(task)) => {
+                self.served_class = Some(task.get_permit().class);
+                self.run_task(task)
+            }
             Some(Step::Housekeeping) => self.run_housekeeping(),
             None => return is_checkpoint_step_due,
         }
         true
     }
 
-    /// Returns whether a listed gateway waits for [`Self::run_step`].
-    pub fn has_urgent_step(&self, now: Duration) -> bool {
-        let pipeline = &self.vote_pipelines[TrafficClass::Gateway as usize];
-        pipeline.get_dispatch_time(&self.scheduler).is_some_and(|time| time <= now)
-            || self.scheduler.has_ready_task(TrafficClass::Gateway)
-            || self.scheduler.has_ready_task(TrafficClass::GatewayQuery)
+    /// Returns the class of the last task or completion since the previous call.
+    pub fn take_served_class(&mut self) -> Option<TrafficClass> {
+        self.served_class.take()
+    }
+
+    pub fn get_load(&self, now: Duration) -> Load {
+        Load {
+            has_vote_backlog: self.context.outbox.admission.has_vote_backlog(now),
+            is_catching_up: self.certificate_pipeline.sync_state.is_catching_up(now),
+        }
     }
 
     /// Returns the next thing that the host must do.
@@ -342,9 +354,6 @@ impl Validator {
             IncomingBody::Certificate(pending) => {
                 scheduler.push_back(Task::Certify(permit, pending))
             }
-            IncomingBody::Records(records) => self
-                .certificate_pipeline
-                .queue_verified_records(context, scheduler, permit, records),
             IncomingBody::PrefixedVote(prefixed, resolved) => {
                 scheduler.push_back(Task::PrefixedVote(permit, prefixed, resolved))
             }

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use anyhow::{Context, Result};
+use futures::FutureExt;
 use quorumpay_protocol::{
     Network, SigningKey, codec,
     limits::MAX_FRAME_BYTES,
@@ -13,7 +14,10 @@ use quorumpay_transport::{
     AcceptedConnection, ConnectionOptions, FrameBudget, FramePermit, FrameReceiver, Listener,
     ListenerOptions, identify_source,
 };
-use tokio::runtime::{Handle, Runtime};
+use tokio::{
+    runtime::{Handle, Runtime},
+    task::{unconstrained, yield_now},
+};
 
 use super::{
     coalescing::WakeUpCoalescer,
@@ -22,7 +26,9 @@ use super::{
     monitoring,
     senders::Senders,
     session::Session,
+    side_budget::SideBudget,
     slot_requests::SlotRequests,
+    throttle::Throttle,
 };
 use crate::{
     ClientId, Config, ConnectionId, Consumer, Event, IncomingRequest, PublicKey, RequestSource,
@@ -38,6 +44,7 @@ pub struct Connections {
     account_finder: Option<SharedAccountFinder>,
     /// One for each of `history_keys`. A standby has none.
     pub consumers: BTreeMap<[u8; 32], Arc<Consumer>>,
+    pub side_budget: Arc<SideBudget>,
     senders: Senders,
     /// Each listed connection has its own.
     public_frame_budget: FrameBudget,
@@ -54,6 +61,7 @@ impl Connections {
             network,
             account_finder,
             consumers: BTreeMap::new(),
+            side_budget: Arc::default(),
             senders: Senders::default(),
             public_frame_budget: FrameBudget::default(),
             coalescer,
@@ -148,17 +156,31 @@ impl Connections {
         inbox: &Inbox,
     ) -> Result<std::convert::Infallible> {
         let received_bytes = metrics::counter!("quorumpay_validator_received_bytes_total");
-        let RequestSource { connection, role, .. } = session.get_configured_source();
+        // A delegate's undecoded frame counts as its previous request did.
+        let mut source = session.get_configured_source();
+        let RequestSource { connection, role, .. } = source;
+        let mut throttle = Throttle::new(self.side_budget.clone());
         let requested_transfers = monitoring::get_requested_transfer_counter(role);
         let budget = match role {
             Role::Public => self.public_frame_budget.clone(),
             _ => FrameBudget::default(),
         };
         loop {
-            let frame = receiver.receive().await?;
+            let poll_frame = || unconstrained(receiver.receive()).now_or_never();
+            let queued_frame = throttle.is_active().then(poll_frame).flatten();
+            let was_queued = queued_frame.is_some();
+            let frame = match queued_frame {
+                Some(result) => result?,
+                None => receiver.receive().await?,
+            };
             let received_at = Instant::now();
-            let permit = budget.acquire_permit(&frame).await;
             received_bytes.increment(frame.len() as u64);
+            if !throttle.admit_frame(source, frame.len(), was_queued).await {
+                let id = codec::decode(frame.get(..size_of::<u64>()).unwrap_or_default())?;
+                self.reject_request(connection, id, Rejection::Overloaded);
+                continue;
+            }
+            let permit = budget.acquire_permit(&frame).await;
             if let Some(id) = Envelope::find_unsupported_id(&frame) {
                 self.reject_request(connection, id, Rejection::Unsupported);
                 continue;
@@ -174,7 +196,12 @@ impl Connections {
             {
                 continue;
             }
-            let source = match session.identify_client(
+            if role == Role::Gateway && !throttle.admit_gateway_request(&request.body, frame.len())
+            {
+                self.reject_request(connection, request.id, Rejection::Overloaded);
+                continue;
+            }
+            source = match session.identify_client(
                 self.network.get_committee(),
                 read_unix_time(),
                 &request.body,
@@ -192,14 +219,16 @@ impl Connections {
             if let Some(finder) = &self.account_finder {
                 request.resolve_accounts(finder);
             }
-            if verifies_certificates {
-                IncomingRequest::verify_certificates(&self.network, [&mut request].into_iter());
-            }
+            let has_verified = verifies_certificates && request.verify_certificate(&self.network);
             inbox
                 .send(Input::Request(request, timer, permit))
                 .await
                 .ok()
                 .context("the validator has stopped")?;
+            if has_verified {
+                // The thread's other gateways wait for at most one verification of each connection.
+                yield_now().await;
+            }
         }
     }
 

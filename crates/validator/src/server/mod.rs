@@ -20,10 +20,12 @@ mod router;
 mod scrubbing;
 mod senders;
 mod session;
+mod side_budget;
 mod slot_requests;
 mod start_up;
 mod state;
 mod threads;
+mod throttle;
 
 use std::{collections::BTreeSet, pin::pin, sync::Arc, thread};
 

@@ -1,6 +1,6 @@
 //! The task that owns the state machine. No other thread waits for it.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use flume::Sender;
 use quorumpay_service::{Clock, read_unix_time};
@@ -10,6 +10,7 @@ use super::{
     input::{Input, Inputs, ReceiptTimer},
     monitoring::StatusReporter,
     router::Router,
+    side_budget::SideClass,
 };
 use crate::{Commit, Effect, Event, Job, TrafficClass, Validator};
 
@@ -36,17 +37,19 @@ pub struct StateTask {
 impl StateTask {
     /// Runs until [`Input::Stop`], and then until the admitted requests are answered.
     pub async fn run(mut self) {
-        let mut first_input = None;
+        let (mut first_input, mut own_jobs) = (None, VecDeque::new());
         loop {
             self.run_turn(first_input.take());
             let mut jobs = self.release_effects();
-            let own_index = jobs.iter().rposition(|job| job.get_class() == TrafficClass::Gateway);
-            let own_job =
-                own_index.filter(|_| self.is_single_threaded).map(|index| jobs.remove(index));
+            if self.is_single_threaded {
+                own_jobs
+                    .extend(jobs.extract_if(.., |job| job.get_class() == TrafficClass::Gateway));
+            }
             self.router.start_jobs(jobs);
-            first_input = own_job.map(|job| Input::Event(Event::Completed(job.run())));
+            first_input = own_jobs.pop_front().map(|job| Input::Event(Event::Completed(job.run())));
 
             let now = self.clock.now();
+            self.router.connections.side_budget.set_load(self.validator.get_load(now));
             self.status_reporter.report_if_due(now, &self.validator);
             if self.stop_deadline.is_some_and(|time| self.validator.is_idle() || now >= time) {
                 return;
@@ -72,17 +75,28 @@ impl StateTask {
             self.inputs.start_round();
             while let Some(input) = first_input.take().or_else(|| self.inputs.take_queued()) {
                 self.handle_input(now, input);
-                now = self.clock.now();
+                now = self.charge_time(now);
                 if now >= end_time {
                     break;
                 }
             }
             let has_run_step = self.validator.run_step(now);
-            now = self.clock.now();
+            now = self.charge_time(now);
             if !has_run_step || now >= end_time {
                 return;
             }
         }
+    }
+
+    /// Charges the time since `start_time` to the class that the validator has served, and returns the present time.
+    fn charge_time(&mut self, start_time: Duration) -> Duration {
+        let now = self.clock.now();
+        if let Some(class) =
+            self.validator.take_served_class().and_then(SideClass::from_traffic_class)
+        {
+            self.router.connections.side_budget.charge_time(class, now - start_time);
+        }
+        now
     }
 
     fn handle_input(&mut self, now: Duration, input: Input) {

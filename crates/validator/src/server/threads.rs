@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::Result;
 use flume::{Receiver, RecvTimeoutError, Sender, bounded, unbounded};
-use quorumpay_service::{Clock, Readiness, lower_thread_priority};
+use quorumpay_service::{Clock, Readiness, lower_thread_priority, read_thread_cpu_time};
 
 use super::{
     committer::{COMMITTER_THREAD_COUNT, Committer},
@@ -19,6 +19,7 @@ use super::{
     monitoring::StatusReporter,
     router::Router,
     scrubbing::run_scrub,
+    side_budget::{SideBudget, SideClass},
     state::StateTask,
 };
 use crate::{
@@ -72,8 +73,8 @@ impl Threads {
         for (class, jobs) in TrafficClass::ALL.into_iter().zip(job_queues) {
             let name = format!("{class:?}-worker").to_lowercase();
             for _ in 0..settings.get_worker_count(class).max(1) {
-                let jobs = jobs.clone();
-                threads.spawn(&name, move |inbox| run_worker(class, &jobs, inbox))?;
+                let (jobs, budget) = (jobs.clone(), router.connections.side_budget.clone());
+                threads.spawn(&name, move |inbox| run_worker(class, &jobs, &budget, inbox))?;
             }
         }
         let committer =
@@ -128,10 +129,23 @@ impl Threads {
     }
 }
 
-fn run_worker(class: TrafficClass, jobs: &Receiver<Job>, inbox: &EventInbox) -> Result<()> {
+fn run_worker(
+    class: TrafficClass,
+    jobs: &Receiver<Job>,
+    budget: &SideBudget,
+    inbox: &EventInbox,
+) -> Result<()> {
     lower_thread_priority(get_niceness(class));
     for job in jobs {
-        inbox.send_event(Event::Completed(job.run()));
+        let side_class =
+            SideClass::from_traffic_class(class).filter(|class| budget.is_limited(*class));
+        let meter = side_class.map(|class| (class, read_thread_cpu_time()));
+        let completion = job.run();
+        // A checkpoint is no client's request, and paces itself.
+        if let Some((class, start_time)) = meter.filter(|_| !completion.is_checkpoint_step()) {
+            budget.charge_time(class, read_thread_cpu_time() - start_time);
+        }
+        inbox.send_event(Event::Completed(completion));
     }
     Ok(())
 }

@@ -6,7 +6,11 @@ use quorumpay_protocol::{
     BatchCertificate, LockPosition, SignedTransfer,
     message::{ApplyResult, Envelope, Request, Response},
 };
-use quorumpay_validator::{MAX_RECENT_LOCK_AGE, RequestSource, Role};
+use quorumpay_testkit::Node;
+use quorumpay_validator::{
+    Action, Effect, Event, MAX_RECENT_LOCK_AGE, RequestSource, Role, RoutedResponse, Validator,
+    ValidatorComponents,
+};
 
 use crate::support::{Cluster, build_vote_request, capture_metrics};
 
@@ -57,6 +61,9 @@ fn slow_state_machine_shares_its_steps_between_a_lock_backlog_and_a_gateway() {
     }
     let start = cluster.now;
     let validator = &mut cluster.nodes[0].get_components().validator;
+    while let Some(Effect::Action(Action::Job(verification))) = validator.poll_effect(start) {
+        validator.handle_event(start, Event::Completed(verification.run()));
+    }
     // Each step takes so long that housekeeping is always due.
     for step in 0..9 {
         assert!(validator.run_step(start + step * SECOND));
@@ -123,4 +130,82 @@ fn each_stage_of_a_gateways_batch_and_certificate_is_recorded_once() {
         metrics.lines().filter(|line| line.starts_with("quorumpay_validator_stage_seconds_count")),
     );
     assert!(counts.len() == 5 && counts.iter().all(|line| line.ends_with(" 1")), "{counts:?}");
+}
+
+#[test]
+fn records_of_a_gateway_are_verified_after_their_admission_and_delay_only_its_own_batches() {
+    let mut cluster = Cluster::start(4, 3);
+    let transfers = cluster.sign_transfers(0..3);
+    let apply = Request::Apply(vec![cluster.test.certify_batch(&transfers[..1]).encode()]);
+    let [own_vote, other_vote] =
+        [1, 2].map(|index| build_vote_request(vec![transfers[index].clone()]));
+    let (now, node) = (cluster.now, cluster.get_node(0));
+    node.submit_request(RequestSource::new(1, Role::Gateway), Envelope { id: 0, body: apply });
+    let Some(Effect::Action(Action::Job(verification))) =
+        node.get_components().validator.poll_effect(now)
+    else {
+        panic!("expected a job that verifies the record")
+    };
+    for (id, body) in [(1, own_vote), (2, other_vote)] {
+        node.submit_request(RequestSource::new(id, Role::Gateway), Envelope { id, body });
+    }
+    let list_ids = |replies: Vec<RoutedResponse>| {
+        Vec::from_iter(replies.iter().map(|reply| reply.response.id))
+    };
+    assert_eq!(list_ids(node.poll_replies()), [2]);
+    node.get_components().validator.handle_event(now, Event::Completed(verification.run()));
+    assert_eq!(list_ids(node.poll_replies()), [0, 1]);
+}
+
+#[test]
+fn only_an_old_unanswered_batch_of_a_listed_gateway_is_a_vote_backlog() {
+    for (role, expected) in [(Role::Gateway, true), (Role::Public, false)] {
+        let mut cluster = Cluster::start(4, 1);
+        let body = build_vote_request(cluster.sign_transfers(0..1));
+        let node = cluster.get_node(0);
+        node.submit_request(RequestSource::new(1, role), Envelope { id: 0, body });
+        let now = node.get_time();
+        let has_backlog =
+            |validator: &Validator, delay| validator.get_load(now + delay).has_vote_backlog;
+        assert!(!has_backlog(&node.get_components().validator, SECOND / 100));
+        assert_eq!(has_backlog(&node.get_components().validator, SECOND / 10), expected);
+        node.wait_for_replies();
+        assert!(!has_backlog(&node.get_components().validator, SECOND));
+    }
+}
+
+#[test]
+fn next_commit_starts_after_a_logged_one_and_its_vote_waits_for_its_own_watermark() {
+    let mut cluster = Cluster::start(4, 3);
+    let (transfers, now) = (cluster.sign_transfers(0..3), cluster.now);
+    let node = cluster.get_node(0);
+    node.poll_replies();
+    let submit_vote = |node: &mut Node, id: u64| {
+        let body = build_vote_request(vec![transfers[id as usize].clone()]);
+        node.submit_request(RequestSource::new(1, Role::Gateway), Envelope { id, body });
+    };
+    let poll_commit = |validator: &mut Validator| loop {
+        match validator.poll_effect(now) {
+            Some(Effect::Commit(commit)) => return Some(commit),
+            Some(Effect::Action(Action::Job(job))) => {
+                validator.handle_event(now, Event::Completed(job.run()))
+            }
+            Some(Effect::Action(Action::Reply(reply))) => panic!("{:?} left early", reply.response),
+            None if validator.run_step(now) => {}
+            None => return None,
+        }
+    };
+    submit_vote(node, 0);
+    let mut commit = poll_commit(&mut node.get_components().validator).unwrap();
+    for id in 0..2 {
+        submit_vote(node, id + 1);
+        let ValidatorComponents { validator, store, .. } = node.get_components();
+        let logged = store.write_frame(commit, |_| false).unwrap();
+        assert!(poll_commit(validator).is_none());
+        validator.handle_event(now, Event::Logged);
+        commit = poll_commit(validator).unwrap();
+        let actions = store.finish_commit(logged, |_| false).unwrap().actions;
+        assert!(matches!(&actions[..], [Action::Reply(reply)] if reply.response.id == id));
+        validator.handle_event(now, Event::Committed);
+    }
 }

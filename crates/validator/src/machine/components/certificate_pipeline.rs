@@ -47,23 +47,6 @@ pub(crate) struct CertificatePipeline {
 }
 
 impl CertificatePipeline {
-    /// Queues the records of a listed gateway, which its connection's thread has verified.
-    pub fn queue_verified_records(
-        &mut self,
-        context: &mut Context,
-        scheduler: &mut Scheduler,
-        permit: AdmissionPermit,
-        records: Vec<Option<VerifiedRecord>>,
-    ) {
-        // A sample decides, which saves looking up every address of a record that is then declined.
-        if let [Some(record)] = &records[..]
-            && context.ledger.is_far_behind(record.hashed.record.transfers.iter())
-        {
-            return send_results(context, permit, vec![ApplyResult::Declined]);
-        }
-        scheduler.push_records(permit, Some(records));
-    }
-
     /// Applies one record of `task`, and returns the task if it has more.
     pub fn apply_next_record(
         &mut self,
@@ -206,6 +189,10 @@ impl CertificatePipeline {
             Role::Relay => RecordSource::CatchUp,
             Role::Gateway | Role::Delegate | Role::Public => RecordSource::Live,
         };
+        // A sample decides, which saves looking up every address of a record that is then declined.
+        if role == Role::Gateway && context.ledger.is_far_behind(hashed.record.transfers.iter()) {
+            return ApplyResult::Declined;
+        }
         // Catch-up supplies the whole batch later. Applying one of its transfers now would archive the
         // batch in two parts with new ids, which every other relay would fetch.
         let is_single_leaf = hashed.record.transfers.len() == 1 && hashed.record.leaf_count > 1;

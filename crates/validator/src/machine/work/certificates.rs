@@ -33,25 +33,6 @@ impl PendingCertificate {
         })
     }
 
-    /// Does [`Self::verify_votes`] for each of `certificates`. Four cost twice as much as one.
-    pub fn verify_together(committee: &Committee, certificates: &[&Self]) {
-        let (mut signatures, mut leaf_counts) = (Vec::new(), Vec::new());
-        for pending in certificates {
-            let (leaf_count, prepared) = pending.prepare_votes(committee).unzip();
-            signatures.extend(prepared.into_iter().flatten());
-            leaf_counts.push(leaf_count);
-        }
-        let is_valid =
-            signatures.is_empty() || committee.get_prepared_keys().verify_batch(&signatures);
-        for (pending, leaf_count) in certificates.iter().zip(leaf_counts) {
-            if is_valid {
-                pending.min_leaf_count.set(leaf_count).ok();
-            } else {
-                pending.verify_votes(committee);
-            }
-        }
-    }
-
     /// Returns the least leaf count and the signatures, if the votes obey every other rule.
     fn prepare_votes(&self, committee: &Committee) -> Option<(u16, Vec<PreparedSignature>)> {
         let BatchCertificate { batch_id, votes } = &self.certificate;
@@ -125,7 +106,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn invalid_certificate_fails_alone_in_a_shared_verification() {
+    fn certificate_needs_a_quorum_of_valid_votes() {
         let test = TestNetwork::new(4, &[1]);
         let create_certificate = |vote_count, signed_id| {
             let body = VoteBody { refused: [4].into_iter().collect(), ..VoteBody::default() };
@@ -135,10 +116,8 @@ mod tests {
             PendingCertificate::new(BatchCertificate { batch_id: BatchId([0; 32]), votes })
         };
         for (vote_count, signed_id, expected) in [(4, 0, Some(5)), (2, 0, None), (3, 1, None)] {
-            let pending = [create_certificate(vote_count, signed_id), create_certificate(3, 0)];
-            PendingCertificate::verify_together(test.network.get_committee(), &pending.each_ref());
-            let results = pending.map(|pending| pending.min_leaf_count.into_inner());
-            assert_eq!(results, [Some(expected), Some(Some(5))]);
+            let pending = create_certificate(vote_count, signed_id);
+            assert_eq!(pending.verify_votes(test.network.get_committee()), expected);
         }
     }
 }

@@ -1,0 +1,251 @@
+//! The CPU time that **side traffic** may use while the listed gateways' votes queue. That is every request but
+//! their payments.
+//!
+//! All threads charge the time that they spend on a class, and the connections enforce the limit. A class may
+//! proceed while the shared allowance or its own floor has time left.
+
+use std::{
+    hash::{BuildHasher, RandomState},
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
+
+use tokio::{
+    sync::Mutex,
+    time::{Instant, sleep},
+};
+
+use crate::{ClientId, Load, Role, TrafficClass};
+
+/// A fifth of a core. The burst lets ordinary traffic pass while the host withholds a core for 100 ms.
+const SHARED_RATE: Rate = Rate { core_divisor: 5, burst: Duration::from_millis(60) };
+/// 3% of a core: 600 direct votes, or 60,000 transfers for a peer's catch-up, per second.
+const FLOOR_RATE: Rate = Rate { core_divisor: 32, burst: Duration::from_millis(2) };
+/// Further debt is cancelled, so that one long job cannot stop its class for longer.
+const MAX_DELAY: Duration = Duration::from_millis(250);
+/// How soon a waiting request notices that the votes no longer queue.
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// The work on a request that no thread measures: TLS, decoding, admission and the reply.
+const REQUEST_TIME: Duration = Duration::from_micros(10);
+/// Clients are hashed to this many queues.
+const CLIENT_QUEUE_COUNT: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SideClass {
+    GatewayRead,
+    GatewayQuery,
+    Relay,
+    Delegate,
+    Public,
+}
+
+impl SideClass {
+    const COUNT: usize = Self::Public as usize + 1;
+
+    /// Returns the class of all requests with `role`, which needs no decoding, unless it is a listed gateway.
+    pub fn from_role(role: Role) -> Option<Self> {
+        match role {
+            Role::Gateway => None,
+            Role::Relay => Some(Self::Relay),
+            Role::Delegate => Some(Self::Delegate),
+            Role::Public => Some(Self::Public),
+        }
+    }
+
+    /// Returns the class that pays for the steps and jobs of `class`.
+    pub fn from_traffic_class(class: TrafficClass) -> Option<Self> {
+        match class {
+            TrafficClass::Gateway => None,
+            TrafficClass::GatewayQuery => Some(Self::GatewayQuery),
+            TrafficClass::Relay => Some(Self::Relay),
+            TrafficClass::Query => Some(Self::Delegate),
+            TrafficClass::Public | TrafficClass::PublicQuery => Some(Self::Public),
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Rate {
+    core_divisor: u32,
+    /// The CPU time that may be used at once.
+    burst: Duration,
+}
+
+/// A token bucket, stored as the time in nanoseconds at which it is full again. It has no lock, because threads
+/// of all priorities use it.
+struct Allowance(Rate, AtomicU64);
+
+impl Allowance {
+    fn new(rate: Rate) -> Self {
+        Self(rate, AtomicU64::new(0))
+    }
+
+    fn get_refill_duration(&self) -> Duration {
+        self.0.burst * self.0.core_divisor
+    }
+
+    fn charge_time(&self, now: Duration, cpu_time: Duration) {
+        let add_time = |full_time| {
+            let full_time =
+                Duration::from_nanos(full_time).max(now) + cpu_time * self.0.core_divisor;
+            Some(full_time.min(now + self.get_refill_duration() + MAX_DELAY).as_nanos() as u64)
+        };
+        self.1.fetch_update(Relaxed, Relaxed, add_time).ok();
+    }
+
+    fn get_delay(&self, now: Duration) -> Duration {
+        Duration::from_nanos(self.1.load(Relaxed)).saturating_sub(now + self.get_refill_duration())
+    }
+}
+
+struct ClassBudget {
+    is_limited: AtomicBool,
+    floor: Allowance,
+    /// Tokio's mutex is a FIFO queue. A connection waits in its client's, and then in its class's, so the clients
+    /// take turns, and within each the connections.
+    client_queues: [Mutex<()>; CLIENT_QUEUE_COUNT],
+    class_queue: Mutex<()>,
+}
+
+pub struct SideBudget {
+    start_time: Instant,
+    shared: Allowance,
+    classes: [ClassBudget; SideClass::COUNT],
+    hasher: RandomState,
+}
+
+impl Default for SideBudget {
+    fn default() -> Self {
+        let classes = std::array::from_fn(|_| ClassBudget {
+            is_limited: false.into(),
+            floor: Allowance::new(FLOOR_RATE),
+            client_queues: std::array::from_fn(|_| Mutex::new(())),
+            class_queue: Mutex::new(()),
+        });
+        let (start_time, hasher) = (Instant::now(), RandomState::new());
+        Self { start_time, shared: Allowance::new(SHARED_RATE), classes, hasher }
+    }
+}
+
+impl SideBudget {
+    /// The relay of a validator that is catching up supplies payments, and must outpace the gateways.
+    pub fn set_load(&self, Load { has_vote_backlog, is_catching_up }: Load) {
+        for (index, class) in self.classes.iter().enumerate() {
+            let is_exempt = is_catching_up && index == SideClass::Relay as usize;
+            class.is_limited.store(has_vote_backlog && !is_exempt, Relaxed);
+        }
+    }
+
+    pub fn is_limited(&self, class: SideClass) -> bool {
+        self.classes[class as usize].is_limited.load(Relaxed)
+    }
+
+    /// Has no effect unless `class` is limited.
+    pub fn charge_time(&self, class: SideClass, cpu_time: Duration) {
+        if self.is_limited(class) {
+            let now = self.start_time.elapsed();
+            self.shared.charge_time(now, cpu_time);
+            self.classes[class as usize].floor.charge_time(now, cpu_time);
+        }
+    }
+
+    /// Returns whether a request of `class` may proceed now. `cpu_time` estimates its work that is not charged later.
+    pub fn try_admit(&self, class: SideClass, cpu_time: Duration) -> bool {
+        let is_admitted = self.get_delay(class).is_zero();
+        if is_admitted {
+            self.charge_time(class, REQUEST_TIME + cpu_time);
+        }
+        is_admitted
+    }
+
+    /// Waits until one request of `client` may proceed.
+    pub async fn wait_for_turn(&self, class: SideClass, client: ClientId) {
+        let ClassBudget { client_queues, class_queue, .. } = &self.classes[class as usize];
+        let index = self.hasher.hash_one(client) as usize % CLIENT_QUEUE_COUNT;
+        let _client_turn = client_queues[index].lock().await;
+        let _class_turn = class_queue.lock().await;
+        while !self.try_admit(class, Duration::ZERO) {
+            sleep(self.get_delay(class).min(POLL_INTERVAL)).await;
+        }
+    }
+
+    fn get_delay(&self, class: SideClass) -> Duration {
+        if !self.is_limited(class) {
+            return Duration::ZERO;
+        }
+        let now = self.start_time.elapsed();
+        self.shared.get_delay(now).min(self.classes[class as usize].floor.get_delay(now))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tokio::time::advance;
+
+    use super::{SideClass::*, *};
+
+    const BACKLOG: Load = Load { has_vote_backlog: true, is_catching_up: false };
+
+    /// Lets each of `classes`, in that order, take all that it can for 10 s. Returns their shares of a core.
+    async fn measure_shares<const N: usize>(load: Load, classes: [SideClass; N]) -> [f64; N] {
+        let (budget, mut shares) = (SideBudget::default(), [0.0; N]);
+        budget.set_load(load);
+        for _ in 0..10_000 {
+            advance(Duration::from_millis(1)).await;
+            for (class, share) in classes.into_iter().zip(&mut shares) {
+                let cpu_time = Duration::from_micros(100) - REQUEST_TIME;
+                *share +=
+                    (0..10).filter(|_| budget.try_admit(class, cpu_time)).count() as f64 / 1e5;
+            }
+        }
+        shares
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn saturated_classes_share_under_a_third_of_a_core_and_each_keeps_its_floor() {
+        let [share] = measure_shares(BACKLOG, [Public]).await;
+        assert!((0.2..0.21).contains(&share), "{share}");
+        let shares =
+            measure_shares(BACKLOG, [GatewayRead, GatewayQuery, Relay, Delegate, Public]).await;
+        assert!(shares.iter().sum::<f64>() < 0.33, "{shares:?}");
+        assert!(shares.iter().all(|share| *share > 0.03), "{shares:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn limit_needs_a_vote_backlog_and_exempts_the_relay_during_catch_up() {
+        let [share] = measure_shares(Load { has_vote_backlog: false, ..BACKLOG }, [Public]).await;
+        assert!(share > 0.99, "{share}");
+        let [relay, public] =
+            measure_shares(Load { is_catching_up: true, ..BACKLOG }, [Relay, Public]).await;
+        assert!(relay > 0.99 && public < 0.21, "{relay}, {public}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn client_waits_for_one_request_of_a_flooder_with_many_connections() {
+        let budget = Arc::new(SideBudget::default());
+        budget.set_load(BACKLOG);
+        let get_index = |client| budget.hasher.hash_one(client) as usize % CLIENT_QUEUE_COUNT;
+        let flooder = ClientId::Gateway(0);
+        let mut clients = (1..).map(ClientId::Gateway);
+        let honest = clients.find(|client| get_index(*client) != get_index(flooder)).unwrap();
+        for _ in 0..100 {
+            let budget = budget.clone();
+            tokio::spawn(async move {
+                loop {
+                    budget.wait_for_turn(Public, flooder).await;
+                    budget.charge_time(Public, Duration::from_secs(10));
+                }
+            });
+        }
+        sleep(Duration::from_secs(1)).await;
+        let start_time = Instant::now();
+        budget.wait_for_turn(Public, honest).await;
+        assert!(
+            start_time.elapsed() <= 2 * MAX_DELAY + POLL_INTERVAL,
+            "{:?}",
+            start_time.elapsed()
+        );
+    }
+}

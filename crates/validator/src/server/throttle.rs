@@ -1,0 +1,145 @@
+//! Applies the [`SideBudget`] to one connection.
+//!
+//! A listed gateway's socket also carries votes, so its excess is refused at once, and its driver asks other
+//! validators. Any other connection is not read until its turn, which costs nothing. If its requests pile up
+//! meanwhile, they are refused without being decoded.
+
+use std::{sync::Arc, time::Duration};
+
+use quorumpay_protocol::{cost::RequestClass, message::Request};
+use tokio::time::Instant;
+
+use super::side_budget::{SideBudget, SideClass};
+use crate::{RequestSource, machine::is_query};
+
+/// A connection's backlog is shed once its requests have waited for this long in all.
+const MAX_WAIT: Duration = Duration::from_millis(200);
+/// The requests that are served before that, however long they wait: those of a wallet that opens.
+const MIN_SERVED_COUNT: u32 = 4;
+/// Bounds the time of one shedding. The rest of a larger backlog stays in the socket.
+const MAX_SHED_BYTES: usize = 512 << 10;
+/// The decryption and the rejection of a frame take about 2 µs, or as long as this many further bytes.
+const FRAME_OVERHEAD_BYTES: usize = 512;
+const SHED_TIME_PER_BYTE: Duration = Duration::from_nanos(4);
+/// A read runs among the payments, where its time is not measured. An address takes about 0.6 µs.
+const READ_TIME_PER_BYTE: Duration = Duration::from_nanos(20);
+
+pub struct Throttle {
+    budget: Arc<SideBudget>,
+    /// Since the connection last had no backlog.
+    wait_time: Duration,
+    served_count: u32,
+    /// Not zero while it sheds.
+    remaining_shed_bytes: usize,
+}
+
+impl Throttle {
+    pub fn new(budget: Arc<SideBudget>) -> Self {
+        Self { budget, wait_time: Duration::ZERO, served_count: 0, remaining_shed_bytes: 0 }
+    }
+
+    /// Returns whether the previous frame was subject to the limit. Otherwise `was_queued` has no effect.
+    pub fn is_active(&self) -> bool {
+        self.served_count > 0 || self.remaining_shed_bytes > 0
+    }
+
+    /// Returns whether to decode a frame of `source`, after waiting for its turn. `was_queued` says that the
+    /// frame had arrived before the previous one was handled.
+    pub async fn admit_frame(
+        &mut self,
+        source: RequestSource,
+        frame_bytes: usize,
+        was_queued: bool,
+    ) -> bool {
+        let class =
+            SideClass::from_role(source.role).filter(|class| self.budget.is_limited(*class));
+        if class.is_none() || !was_queued {
+            (self.wait_time, self.served_count, self.remaining_shed_bytes) = Default::default();
+        }
+        let Some(class) = class else { return true };
+        if self.wait_time >= MAX_WAIT && self.served_count >= MIN_SERVED_COUNT {
+            (self.wait_time, self.served_count) = Default::default();
+            self.remaining_shed_bytes = MAX_SHED_BYTES;
+        }
+        if self.remaining_shed_bytes > 0 {
+            let byte_count = FRAME_OVERHEAD_BYTES + frame_bytes;
+            self.remaining_shed_bytes = self.remaining_shed_bytes.saturating_sub(byte_count);
+            self.budget.charge_time(class, SHED_TIME_PER_BYTE * byte_count as u32);
+            return false;
+        }
+        let start_time = Instant::now();
+        self.budget.wait_for_turn(class, source.client).await;
+        self.wait_time += start_time.elapsed();
+        self.served_count += 1;
+        true
+    }
+
+    /// Returns whether to serve a listed gateway's `request`.
+    pub fn admit_gateway_request(&self, request: &Request, frame_bytes: usize) -> bool {
+        if request.get_class() == RequestClass::Read && !matches!(request, Request::Preflight(_)) {
+            self.budget.try_admit(SideClass::GatewayRead, READ_TIME_PER_BYTE * frame_bytes as u32)
+        } else {
+            !is_query(request) || self.budget.try_admit(SideClass::GatewayQuery, Duration::ZERO)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorumpay_protocol::{BatchCertificate, BatchId, preflight::PreflightBatch};
+
+    use super::*;
+    use crate::{Load, Role};
+
+    const CLIENT: RequestSource = RequestSource::new(0, Role::Public);
+
+    fn create_throttle() -> Throttle {
+        let budget = SideBudget::default();
+        budget.set_load(Load { has_vote_backlog: true, is_catching_up: false });
+        Throttle::new(budget.into())
+    }
+
+    async fn admit_after_long_job(throttle: &mut Throttle, was_queued: bool) -> bool {
+        throttle.budget.charge_time(SideClass::Public, Duration::from_secs(1));
+        throttle.admit_frame(CLIENT, 512, was_queued).await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn client_without_a_backlog_is_never_shed() {
+        let mut throttle = create_throttle();
+        for index in 0..40 {
+            assert!(admit_after_long_job(&mut throttle, index % 4 > 0).await, "request {index}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn endless_backlog_is_shed_in_bounded_parts_and_still_progresses() {
+        let (mut throttle, mut served_indexes) = (create_throttle(), Vec::new());
+        for index in 0..1000 {
+            if admit_after_long_job(&mut throttle, true).await {
+                served_indexes.push(index);
+            }
+        }
+        assert_eq!(served_indexes, [0, 1, 2, 3, 516, 517, 518, 519]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn exhausted_budget_refuses_only_the_reads_and_queries_of_a_gateway() {
+        let mut throttle = create_throttle();
+        for class in [SideClass::GatewayRead, SideClass::GatewayQuery] {
+            throttle.budget.charge_time(class, Duration::from_secs(1));
+        }
+        assert!(throttle.admit_frame(RequestSource::new(0, Role::Gateway), 512, true).await);
+        let certificate =
+            BatchCertificate { batch_id: BatchId([0; 32]), votes: Default::default() };
+        for (request, expected) in [
+            (Request::ReadAccounts(Vec::new()), false),
+            (Request::QuerySlots(Vec::new()), false),
+            (Request::GetStatus, true),
+            (Request::Preflight(PreflightBatch(Vec::new()).into()), true),
+            (Request::Certify(certificate), true),
+        ] {
+            assert_eq!(throttle.admit_gateway_request(&request, 512), expected, "{request:?}");
+        }
+    }
+}
