@@ -1,7 +1,7 @@
 //! Batched quorum reads.
 //!
-//! The median of at least 2f + 1 replies lies between two honest validators' values. The links
-//! authenticate the replies, so they need no signatures.
+//! A median that f + 1 replies reach and f + 1 do not exceed lies between two honest validators' values. That
+//! takes f + 1 equal replies, or any 2f + 1. The links authenticate the replies, so they need no signatures.
 
 use std::time::Duration;
 
@@ -51,6 +51,8 @@ struct OpenBatch<T> {
     /// The validators that gave those reads a stale reply.
     stale: ValidatorSet,
     retry_timer: RetryTimer,
+    /// Whether it was evaluated when f + 1 had replied.
+    has_early_evaluation: bool,
     /// When a quorum had replied.
     quorum_time: Option<Duration>,
     /// The earliest deadline or retry of `reads`.
@@ -61,7 +63,8 @@ impl<T: Clone> OpenBatch<T> {
     fn start(context: &mut Context<T>, reads: Vec<Read<T>>) -> Self {
         let request = Request::ReadAccounts(reads.iter().map(|read| read.address).collect());
         Self {
-            round: Round::new(RequestClass::Read),
+            round: Round::new(RequestClass::Read)
+                .spare_validators(context.peers.find_lagging(context.get_time())),
             request: context.encode_request(Component::Reads, request),
             start_time: context.get_time(),
             address_count: reads.len(),
@@ -71,6 +74,7 @@ impl<T: Clone> OpenBatch<T> {
             stale: ValidatorSet::default(),
             retry_timer: RetryTimer::new(RETRY_BACKOFF),
             stale_count: 0,
+            has_early_evaluation: false,
             quorum_time: None,
             scan_time: Duration::ZERO,
         }
@@ -78,8 +82,8 @@ impl<T: Clone> OpenBatch<T> {
 
     /// Returns the reads that enter another batch.
     fn poll(&mut self, context: &mut Context<T>, retry_budget: &mut Budget) -> Vec<Read<T>> {
-        let has_quorum = self.replies.len() >= context.get_quorum();
-        if has_quorum && std::mem::take(&mut self.needs_evaluation) {
+        if self.needs_evaluation && self.poll_evaluation(context) {
+            (self.needs_evaluation, self.has_early_evaluation) = (false, true);
             self.answer_reads(context);
         }
         if self.reads.is_empty() {
@@ -101,6 +105,15 @@ impl<T: Clone> OpenBatch<T> {
         }
     }
 
+    /// Returns whether the replies are worth an evaluation. Clients take a read as a sign that payments are
+    /// possible, so none is answered without a connected quorum.
+    fn poll_evaluation(&mut self, context: &mut Context<T>) -> bool {
+        self.replies.len() >= context.get_quorum()
+            || (self.replies.len() > context.get_max_faulty()
+                && context.is_quorum_connected()
+                && !(self.has_early_evaluation && self.round.poll_expected(&mut context.timer)))
+    }
+
     /// The other replies still count, so a false reply makes work for its author alone.
     fn retry_stale_validators(&mut self, context: &mut Context<T>) {
         let idle = context.peers.get_available(RequestClass::Read) - self.round.get_outstanding();
@@ -111,17 +124,19 @@ impl<T: Clone> OpenBatch<T> {
         context.send_request(validators, &self.request);
     }
 
-    /// Answers each read for which a quorum of replies has reached its `min_sequence`.
+    /// Answers each read for which the replies that have reached its `min_sequence` have a bounded median.
     fn answer_reads(&mut self, context: &mut Context<T>) {
-        self.quorum_time.get_or_insert(context.get_time());
+        if self.replies.len() >= context.get_quorum() {
+            self.quorum_time.get_or_insert(context.get_time());
+        }
         (self.stale_count, self.stale, self.scan_time) = Default::default();
-        let (quorum, mut states) = (context.get_quorum(), Vec::with_capacity(self.replies.len()));
+        let mut states = Vec::with_capacity(self.replies.len());
         self.reads.retain(|(index, read)| {
             states.clear();
             let replies = self.replies.iter().map(|(_, reply)| reply[*index]);
             states.extend(replies.filter(|state| !is_stale(state, read.min_sequence)));
-            if states.len() >= quorum {
-                context.send_reply(read.tag.clone(), Reply::Account(compute_medians(&mut states)));
+            if let Some(medians) = find_bounded_medians(&mut states, context.get_max_faulty()) {
+                context.send_reply(read.tag.clone(), Reply::Account(medians));
                 return false;
             }
             let stale = find_stale_validators(&self.replies, *index, read.min_sequence);
@@ -191,6 +206,20 @@ fn find_stale_validators(
 ) -> ValidatorSet {
     let stale = replies.iter().filter(|(_, reply)| is_stale(&reply[index], min_sequence));
     stale.map(|(validator, _)| *validator).collect()
+}
+
+/// Returns the medians of `states` if each lies between two honest values, although `max_faulty` states are false.
+fn find_bounded_medians(states: &mut [AccountState], max_faulty: usize) -> Option<AccountState> {
+    let medians = (states.len() > max_faulty).then(|| compute_medians(states))?;
+    let is_bounded = |get_field: fn(&AccountState) -> u64| {
+        let orderings = states.iter().map(|state| get_field(state).cmp(&get_field(&medians)));
+        orderings.clone().filter(|ordering| ordering.is_le()).count() > max_faulty
+            && orderings.filter(|ordering| ordering.is_ge()).count() > max_faulty
+    };
+    (is_bounded(|state| state.balance.0)
+        && is_bounded(|state| state.next_sequence.0)
+        && is_bounded(|state| state.credit_count))
+    .then_some(medians)
 }
 
 /// Returns the median of each field of `states`, which is not empty.

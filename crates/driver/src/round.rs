@@ -50,6 +50,8 @@ pub struct Round {
     class: RequestClass,
     /// The validators that are not asked for the first time.
     asked: ValidatorSet,
+    /// Those that are asked only when no reply of the others is expected any more.
+    spared: ValidatorSet,
     /// Those whose request was rejected or lost.
     failed: ValidatorSet,
     outstanding: ValidatorSet,
@@ -64,6 +66,7 @@ impl Round {
         Self {
             class,
             asked: ValidatorSet::default(),
+            spared: ValidatorSet::default(),
             failed: ValidatorSet::default(),
             outstanding: ValidatorSet::default(),
             expected: ValidatorSet::default(),
@@ -75,6 +78,11 @@ impl Round {
     /// Returns a round that never asks `validators`.
     pub fn exclude_validators(self, validators: ValidatorSet) -> Self {
         Self { asked: validators, ..self }
+    }
+
+    /// Returns a round that asks `validators` only if the replies of the others do not suffice.
+    pub fn spare_validators(self, validators: ValidatorSet) -> Self {
+        Self { spared: validators, ..self }
     }
 
     pub fn get_outstanding(&self) -> ValidatorSet {
@@ -105,7 +113,7 @@ impl Round {
         context: &mut Context<T>,
         missing_count: usize,
     ) -> ValidatorSet {
-        self.poll_expected(&mut context.timer);
+        let is_expecting = self.poll_expected(&mut context.timer);
         let count = missing_count.saturating_sub(self.expected.len());
         if count > 0 && !self.failed.is_empty() && self.resend_timer.poll_retry(&mut context.timer)
         {
@@ -113,6 +121,10 @@ impl Round {
             self.asked = self.asked - std::mem::take(&mut self.failed);
         }
         let candidates = context.peers.get_available(self.class) - self.asked;
+        if !is_expecting && (!self.asked.is_empty() || (candidates - self.spared).is_empty()) {
+            self.spared = ValidatorSet::default();
+        }
+        let candidates = candidates - self.spared;
         if count == 0 || candidates.is_empty() {
             return ValidatorSet::default();
         }
@@ -124,6 +136,10 @@ impl Round {
             context.timer.arm_timeout(self.hedge_time);
         }
         self.record_request(selection.recipients);
+        if self.expected.is_empty() && !self.spared.is_empty() {
+            // No timeout would end the wait for these recipients.
+            return selection.recipients | self.poll_recipients(context, missing_count);
+        }
         selection.recipients
     }
 

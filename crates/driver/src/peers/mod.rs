@@ -39,6 +39,8 @@ const RETRY_BUDGET: Budget = Budget::new(250, 512);
 /// The lookups that one validator's unconfirmed hints may cause. Only those that it leaves without evidence
 /// stay charged, so a liar exhausts its own budget, and true hints are looked up at any rate.
 const DISPUTE_BUDGET: Budget = Budget::new(100, 512);
+/// A validator lags if its votes queue for this much longer than twice the median: a sync and a usual pause.
+const LAG_MARGIN: Duration = Duration::from_millis(15);
 /// Half of a gateway's timeout.
 const MAX_QUERY_LATENCY: Duration = Duration::from_secs(1);
 
@@ -353,17 +355,38 @@ impl Peers {
         Selection { recipients, expected, hedge_delay }
     }
 
-    /// Returns those of `candidates` that are as good as the best of them.
+    /// Returns those of `candidates` that are as good as the best of them. Lagging ones come last.
     pub fn find_best(
         &self,
         now: Duration,
         class: RequestClass,
         candidates: ValidatorSet,
     ) -> ValidatorSet {
+        let prompt = candidates - self.find_lagging(now);
+        let candidates = if prompt.is_empty() { candidates } else { prompt };
         let get_score = |index| self.get_peer(index).compute_score(now, class);
         let max_score =
             candidates.iter().map(get_score).min().unwrap_or_default() + SCORE_TOLERANCE;
         candidates.iter().filter(|index| get_score(*index) <= 2 * max_score).collect()
+    }
+
+    /// Returns the validators whose votes queue much longer than those of most others. Work that others can do
+    /// spares them, because their votes may set the rate and the tail. They are under half of the connected ones.
+    pub fn find_lagging(&self, now: Duration) -> ValidatorSet {
+        let get_delay = |index| {
+            let Peer { windows, status, .. } = self.get_peer(index);
+            let votes = &windows[RequestClass::Vote as usize];
+            let round_trip = status.get_round_trip().unwrap_or_default();
+            // Without traffic, an old latency says nothing.
+            match votes.get_idle_duration(now) > FAILURE_SCORE {
+                true => Duration::ZERO,
+                false => votes.estimate_latency(now).saturating_sub(round_trip),
+            }
+        };
+        let mut delays = Vec::from_iter(self.connected.iter().map(get_delay));
+        delays.sort_unstable();
+        let max_delay = 2 * delays.get(delays.len() / 2).copied().unwrap_or_default() + LAG_MARGIN;
+        self.connected.iter().filter(|index| get_delay(*index) > max_delay).collect()
     }
 
     /// Returns the validators that are neither silent nor useless as voters.

@@ -116,6 +116,8 @@ fn stale_reply_beside_a_slow_validator_neither_repeats_nor_fails_a_read() {
     for delay_ms in [100, 700] {
         let mut simulation = Simulation::new(4);
         simulation.apply_transfer(0..4, &simulation.sign_transfer(0, 0, &[(1, 10)]));
+        // The two prompt and honest replies differ.
+        simulation.apply_transfer(1..2, &simulation.sign_transfer(2, 0, &[(0, 10)]));
         simulation.set_behavior(0..1, Behavior::FalseReads(0));
         simulation.set_queueing_delay(3..4, delay_ms);
         let (address, min_sequence) = (TestNetwork::derive_address(0), Sequence(1));

@@ -6,6 +6,7 @@ mod delivery;
 mod double_votes;
 mod faults;
 mod hints;
+mod lagging;
 mod openings;
 mod prefixes;
 mod preflights;

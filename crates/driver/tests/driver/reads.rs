@@ -256,6 +256,8 @@ fn withheld_account_neither_fails_nor_delays_the_reads_of_others() {
     simulation.lock_transfer(1..4, &simulation.sign_transfer(0, 0, &[(1, 10)]));
     simulation.cluster.replace_disks(0, &[]);
     simulation.disconnect_validators(3..4);
+    // Two equal replies would decide the read of the withheld account.
+    simulation.apply_transfer(1..2, &simulation.sign_transfer(2, 0, &[(0, 10)]));
     let (address, sequence) = (TestNetwork::derive_address(0), Sequence::ZERO);
     let tags = [(); 20].map(|()| {
         simulation.submit_operation(Operation::ReadSigned { address, sequence, nonce: [7; 16] });
