@@ -3,11 +3,13 @@
 mod backoff;
 mod budget;
 mod decaying_sum;
+mod latency_comparison;
 mod request_table;
 mod timer;
 
 pub use backoff::{Backoff, BackoffTimer};
 pub use budget::Budget;
 pub use decaying_sum::DecayingSum;
+pub use latency_comparison::LatencyComparison;
 pub use request_table::{PendingRequest, RequestTable};
 pub use timer::Timer;

@@ -8,7 +8,8 @@ use std::{
 
 use parking_lot::Mutex;
 use quorumpay_http::{PROTOCOL_VERSION, ServerUrl, redact_url};
-use quorumpay_protocol::{Address, Certificate, GatewayRanking, Network, Sequence};
+use quorumpay_protocol::{Address, Certificate, GatewayRanking, Network, Sequence, Transfer};
+use quorumpay_sansio::LatencyComparison;
 use quorumpay_wallet_core::RequestError;
 use serde::Deserialize;
 
@@ -84,6 +85,7 @@ pub struct Client {
     timeout: Duration,
     /// By the index in `urls`.
     demotion_end_times: Mutex<Vec<Duration>>,
+    latencies: Mutex<LatencyComparison>,
     /// By the URL of each gateway and indexer.
     links: HashMap<String, Link>,
 }
@@ -100,6 +102,7 @@ impl Client {
         Ok(Self {
             host: Host::default(),
             network,
+            latencies: Mutex::new(LatencyComparison::new(urls.len())),
             urls,
             ranking,
             timeout,
@@ -138,9 +141,53 @@ impl Client {
         address: Address,
         operation: impl Fn(Server<'a>) -> F,
     ) -> Result<T, RequestError> {
-        let indexes = self.list_gateways(address).into_iter();
+        let result = self.try_in_order(self.list_gateways(address), operation).await;
+        result.map(|(_, value)| value)
+    }
+
+    /// [`Self::try_gateways`] for an `operation` that returns the certificate of `transfer`, and so shows
+    /// which gateways are slow.
+    pub async fn try_submission<'a, F: Future<Output = Result<Certificate, RequestError>>>(
+        &'a self,
+        transfer: &Transfer,
+        operation: impl Fn(Server<'a>) -> F,
+    ) -> Result<Certificate, RequestError> {
+        let address = transfer.get_slot().sender;
+        // A payroll's latency depends on its size.
+        if transfer.count_outputs() > 1 {
+            return self.try_gateways(address, operation).await;
+        }
+        let (send_time, mut indexes) = (self.host.get_time(), self.list_gateways(address));
+        let first_index = self.select_first_gateway(address, &indexes);
+        indexes.sort_by_key(|index| *index != first_index);
+        let (index, certificate) = self.try_in_order(indexes, operation).await?;
+        if index == first_index {
+            self.latencies.lock().record_result(self.host.get_time(), index, send_time);
+        }
+        Ok(certificate)
+    }
+
+    /// Returns the first of `indexes`, unless the payment is a trial of another gateway.
+    fn select_first_gateway(&self, address: Address, indexes: &[usize]) -> usize {
+        let (now, end_times) = (self.host.get_time(), self.demotion_end_times.lock());
+        let mut candidates = self.ranking.list_gateways(&address).into_iter();
+        let Some(preferred) = candidates.find(|index| end_times[*index] <= now) else {
+            return indexes[0];
+        };
+        let mut latencies = self.latencies.lock();
+        let is_diverted = latencies.divert_request(now, preferred);
+        let is_eligible = |index: &usize| end_times[*index] <= now && !latencies.is_slow(*index);
+        candidates.find(is_eligible).filter(|_| is_diverted).unwrap_or(preferred)
+    }
+
+    /// Also returns the index of the gateway that gave the result.
+    async fn try_in_order<'a, T, F: Future<Output = Result<T, RequestError>>>(
+        &'a self,
+        indexes: Vec<usize>,
+        operation: impl Fn(Server<'a>) -> F,
+    ) -> Result<(usize, T), RequestError> {
         let mut attempts: VecDeque<_> =
-            indexes.map(|index| (index, USUAL_RESPONSE_BYTES)).collect();
+            indexes.into_iter().map(|index| (index, USUAL_RESPONSE_BYTES)).collect();
         let mut errors = Vec::new();
         while let Some((index, limit)) = attempts.pop_front() {
             // The last gateway would be asked again at once, and may shed a second large reply.
@@ -150,7 +197,7 @@ impl Client {
             {
                 Ok(value) => {
                     self.demotion_end_times.lock()[index] = Duration::ZERO;
-                    return Ok(value);
+                    return Ok((index, value));
                 }
                 Err(error) if error.code == "reply_too_large" && limit < MAX_RESPONSE_BYTES => {
                     attempts.push_back((index, MAX_RESPONSE_BYTES));
@@ -192,9 +239,8 @@ impl Client {
         Ok(match call {
             ClientCall::SubmitTransfer { signed } => {
                 let signed = signed.parse()?;
-                let sender = signed.transfer.get_slot().sender;
-                let certificate =
-                    self.try_gateways(sender, |gateway| gateway.submit_transfer(&signed));
+                let certificate = self
+                    .try_submission(&signed.transfer, |gateway| gateway.submit_transfer(&signed));
                 Value::Certificate((&certificate.await?).into())
             }
             ClientCall::SubmitCertificate { certificate } => {
@@ -243,11 +289,12 @@ impl Client {
         Signer::External { host: self.host.clone(), wallet: id, address: Address(*public_key) }
     }
 
-    /// Demoted gateways come last, in the order of their failures.
+    /// Slow gateways come after the others, and demoted ones last, in the order of their failures.
     fn list_gateways(&self, address: Address) -> Vec<usize> {
         let (now, end_times) = (self.host.get_time(), self.demotion_end_times.lock());
         let mut indexes = self.ranking.list_gateways(&address);
-        indexes.sort_by_key(|index| end_times[*index].max(now));
+        let latencies = self.latencies.lock();
+        indexes.sort_by_key(|index| (end_times[*index].max(now), latencies.is_slow(*index)));
         indexes
     }
 

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use quorumpay_protocol::{Address, Network, Sequence};
-use quorumpay_sansio::Timer;
+use quorumpay_sansio::{LatencyComparison, Timer};
 
 use super::{
     GatewayRanking, RouterAction,
     connection::Connection,
-    flow::{CLASS_COUNT, Flow, ServiceClock},
+    flow::{CLASS_COUNT, Flow, ServiceClock, get_class},
 };
 use crate::Operation;
 
@@ -22,6 +22,11 @@ const MAX_IDLE_DURATION: Duration = Duration::from_secs(10);
 pub const QUORUM_CHECK_TAG: u64 = u64::MAX;
 /// A gateway's own deadline, so that one such read is open at a time.
 const QUORUM_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Only a certificate shows that a gateway has done the work, and a payroll's latency depends on its size.
+pub fn is_latency_sampled(operation: &Operation) -> bool {
+    matches!(operation, Operation::Submit { transfer, .. } if transfer.transfer.count_outputs() == 1)
+}
 
 /// How well a gateway serves a class, from best to worst.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -123,6 +128,7 @@ pub struct GatewaySet {
     /// Whether some operations may now have a better gateway, or a connection.
     pub has_health_changed: bool,
     pub validator_count: usize,
+    pub latencies: LatencyComparison,
     ranking: GatewayRanking,
     home: Option<usize>,
 }
@@ -135,6 +141,7 @@ impl GatewaySet {
             service_clocks: Default::default(),
             has_health_changed: false,
             validator_count: network.get_committee().get_size(),
+            latencies: LatencyComparison::new(count),
             ranking: GatewayRanking::new(network),
             home: home.and_then(|index| index.checked_rem(count)),
         }
@@ -147,17 +154,39 @@ impl GatewaySet {
         address: &Address,
         class: usize,
         previous: Option<usize>,
-        is_eligible: impl Fn(&Gateway) -> bool,
+        is_eligible: impl Fn(usize, &Gateway) -> bool,
     ) -> Option<usize> {
         let get_order = |index| {
             (Some(index) != self.home, self.ranking.compute_sort_key(index, address), index)
         };
         let previous_order = previous.map(get_order);
-        let indexes = (0..self.gateways.len()).filter(|index| is_eligible(&self.gateways[*index]));
+        let indexes =
+            (0..self.gateways.len()).filter(|index| is_eligible(*index, &self.gateways[*index]));
         indexes.min_by_key(|index| {
             let order = get_order(*index);
             (self.gateways[*index].get_health(class), Some(order) <= previous_order, order)
         })
+    }
+
+    /// Returns the gateway that gets a new `operation` instead of `preferred`, because of their latencies.
+    pub fn select_faster_gateway(
+        &mut self,
+        now: Duration,
+        operation: &Operation,
+        preferred: usize,
+    ) -> Option<usize> {
+        let is_diverted = match is_latency_sampled(operation) {
+            true => self.latencies.divert_request(now, preferred),
+            false => self.latencies.is_slow(preferred),
+        };
+        let class = get_class(operation);
+        let is_eligible = |index, gateway: &Gateway| {
+            index != preferred
+                && !self.latencies.is_slow(index)
+                && gateway.get_health(class) == Health::Usable
+        };
+        is_diverted
+            .then(|| self.select_gateway(operation.get_address(), class, None, is_eligible))?
     }
 
     pub fn record_false_reply(&mut self, now: Duration, index: usize) {

@@ -1,7 +1,7 @@
 //! The routing of operations to gateways, without I/O.
 //!
 //! An operation awaits one gateway at a time, and a verified result counts from any that it was sent
-//! to. Delay alone moves nothing, because all gateways share the validators' delays.
+//! to. Delay alone repeats nothing, because all gateways share the validators' delays.
 //!
 //! | the gateway | its operations |
 //! | --- | --- |
@@ -10,6 +10,7 @@
 //! | completes none of a class, while others do | those of that class move, likewise |
 //! | answers `pending`, or nothing in 3 s | that one is resubmitted, or moves |
 //! | answers `overloaded` | that one is resent in a window, or uses another's spare capacity |
+//! | returns certificates much later than another | open ones stay, and new ones go elsewhere |
 
 mod connection;
 mod flow;
@@ -104,7 +105,7 @@ impl GatewayRouter {
                 self.completions.push(Completion { tag: caller_tag, reply });
                 continue;
             }
-            open.route_after(now, None, &mut self.set);
+            open.route_first_attempt(now, &mut self.set);
             open.arm_timer(&mut self.timers);
             self.operations.insert(open.tag, Box::new(open));
             self.next_tag += 1;

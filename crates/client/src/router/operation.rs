@@ -9,7 +9,7 @@ use rand::Rng;
 use super::{
     connection::{MIN_BYTES_PER_SECOND, SendPosition},
     flow::{BacklogKey, Flow, get_class},
-    gateway_set::{Gateway, GatewaySet, Health},
+    gateway_set::{Gateway, GatewaySet, Health, is_latency_sampled},
     timers::TimerQueue,
 };
 use crate::{Failure, Operation, Outcome, PendingReason, Reply};
@@ -83,6 +83,8 @@ pub struct OpenOperation {
     shed_time: Option<Duration>,
     /// Whether the latest attempt came from a backlog.
     is_paced: bool,
+    /// Whether the comparison of latencies has chosen its first gateway.
+    is_diverted: bool,
     /// Whether the current gateway has answered `pending`.
     was_pending: bool,
     failure_count: u32,
@@ -106,6 +108,7 @@ impl OpenOperation {
             unsupported_gateways: BTreeSet::new(),
             shed_time: None,
             is_paced: false,
+            is_diverted: false,
             was_pending: false,
             failure_count: 0,
             selective_shed_count: 0,
@@ -131,7 +134,7 @@ impl OpenOperation {
 
     fn select_gateway(&self, set: &GatewaySet, previous: Option<usize>) -> usize {
         let (address, class) = (self.operation.get_address(), get_class(&self.operation));
-        set.select_gateway(address, class, previous, |_| true).unwrap_or(self.gateway)
+        set.select_gateway(address, class, previous, |_, _| true).unwrap_or(self.gateway)
     }
 
     /// Removes the operation from its flow. A result of an earlier attempt still counts.
@@ -151,8 +154,17 @@ impl OpenOperation {
         self.get_flow(set).record_assignment(clock);
     }
 
+    /// Sends a new operation to the healthiest gateway that is first in its order, or to a faster one.
+    pub fn route_first_attempt(&mut self, now: Duration, set: &mut GatewaySet) {
+        let preferred = self.select_gateway(set, None);
+        let faster = set.select_faster_gateway(now, &self.operation, preferred);
+        self.is_diverted = faster.is_some();
+        self.assign_gateway(faster.unwrap_or(preferred), set);
+        self.start_attempt(now, false, set);
+    }
+
     /// Sends the operation to the healthiest gateway that is first in its order after `previous`.
-    pub fn route_after(&mut self, now: Duration, previous: Option<usize>, set: &mut GatewaySet) {
+    fn route_after(&mut self, now: Duration, previous: Option<usize>, set: &mut GatewaySet) {
         self.assign_gateway(self.select_gateway(set, previous), set);
         self.start_attempt(now, false, set);
     }
@@ -200,8 +212,9 @@ impl OpenOperation {
         let get_health = |gateway: &Gateway| gateway.get_health(get_class(&self.operation));
         let current = &set.gateways[self.gateway];
         // An overdue handshake may end before the one that replaced it.
-        let is_misassigned =
-            self.recipient_mask == 0 && self.select_gateway(set, None) != self.gateway;
+        let is_misassigned = self.recipient_mask == 0
+            && !self.is_diverted
+            && self.select_gateway(set, None) != self.gateway;
         if is_misassigned
             || set.gateways.iter().any(|other| get_health(other) < get_health(current))
         {
@@ -233,6 +246,18 @@ impl OpenOperation {
             _ => None,
         };
         set.gateways[gateway].flows[class].record_result(now, resend_time);
+    }
+
+    /// Records that the gateway that it awaits has returned its certificate.
+    pub fn record_latency(&self, now: Duration, set: &mut GatewaySet) {
+        // A repeated submission may find its certificate ready.
+        let is_first_attempt = self.recipient_mask.count_ones() == 1 && !self.was_pending;
+        if let State::Sent(attempt) = self.state
+            && is_first_attempt
+            && is_latency_sampled(&self.operation)
+        {
+            set.latencies.record_result(now, self.gateway, attempt.position.time);
+        }
     }
 
     fn start_backoff(&mut self, now: Duration, set: &mut GatewaySet, rng: &mut impl Rng) {
@@ -275,7 +300,7 @@ impl OpenOperation {
     pub fn try_resend(&mut self, now: Duration, set: &mut GatewaySet) -> bool {
         let (address, class) = (self.operation.get_address(), get_class(&self.operation));
         let shed_duration = now.saturating_sub(self.shed_time.unwrap_or(now));
-        let has_spare_capacity = |gateway: &Gateway| {
+        let has_spare_capacity = |_, gateway: &Gateway| {
             let steps = if gateway.is_connected() { 0 } else { HANDSHAKE_BACKOFF_STEPS };
             gateway.flows[class].backlog.is_empty()
                 && gateway.flows[class].get_resend_time() <= now

@@ -98,6 +98,7 @@ impl GatewayRouter {
             }
             if open.is_awaiting(gateway) {
                 open.record_reply(now, &mut self.set);
+                open.record_latency(now, &mut self.set);
             }
             open.record_result(now, gateway, &mut self.set);
             let reply = Reply::Outcome(Outcome::Final(certified));

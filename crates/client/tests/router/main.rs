@@ -6,4 +6,5 @@ mod overload;
 mod proposals;
 mod ranking;
 mod slot_proofs;
+mod slow_gateway;
 mod slow_link;

@@ -1,6 +1,7 @@
 //! One router, six gateways with admission windows, and validators that serve them all in order.
 //!
-//! A step is a millisecond. A payment's result is a refusal, which needs no signature.
+//! A step is a millisecond. A payment's result is a refusal, which needs no signature, unless the model
+//! `is_certifying`.
 
 use std::{
     collections::{BTreeMap, HashMap, VecDeque},
@@ -11,8 +12,8 @@ use std::{
 
 use bytes::Bytes;
 use quorumpay_client::{
-    ClientConfig, Failure, GatewayRouter, Operation, Outcome, PendingReason, Refusal, Reply, Route,
-    RouterAction, RouterEvent, SlotReport,
+    CertifiedTransfer, ClientConfig, Failure, GatewayRouter, Operation, Outcome, PendingReason,
+    Refusal, Reply, Route, RouterAction, RouterEvent, SlotReport,
     stream::{FrameBuilder, PROBE_FRAME, TaggedOperation, decode_frame},
 };
 use quorumpay_protocol::{
@@ -33,6 +34,7 @@ pub const CAPACITY: usize = 26;
 const SERVICE_MILLIS: u64 = 30;
 /// Each gateway's share of the capacity, for the service time and 100 ms of queueing.
 const WINDOW: usize = CAPACITY * 130 / GATEWAY_COUNT;
+const BATCH_MILLIS: u64 = 10;
 const DEADLINE_MILLIS: u64 = 2000;
 /// Gateways shed every transfer with this sequence, as they shed replays that need a lookup.
 pub const REPLAY_SEQUENCE: u64 = 7;
@@ -48,6 +50,8 @@ pub enum Fault {
     /// It reaches no validator.
     Partitioned,
     ShedsReads,
+    /// It answers at once, and without asking a validator.
+    RefusesPayments,
     /// It answers every slot query with `InvalidProof`.
     RefusesProofs,
     /// It answers every read with `Unsupported`.
@@ -69,6 +73,26 @@ pub struct Gateway {
     attempts: HashMap<u64, (Reply, bool)>,
     deadlines: VecDeque<(u64, u64)>,
     replies: Vec<(u64, Reply)>,
+    /// The payments that get a certificate instead of their refusal.
+    transfers: HashMap<u64, SignedTransfer>,
+}
+
+impl Gateway {
+    fn certify_replies(&mut self, test: &TestNetwork) {
+        let (replies, transfers): (Vec<_>, Vec<_>) = (self.replies.iter_mut())
+            .filter(|(_, reply)| matches!(reply, Reply::Outcome(Outcome::Refused(_))))
+            .filter_map(|(tag, reply)| Some((reply, self.transfers.remove(tag)?)))
+            .unzip();
+        if transfers.is_empty() {
+            return;
+        }
+        let record = test.certify_batch(&transfers).compute_hashes(test.network.get_id());
+        for (certified, reply) in
+            CertifiedTransfer::iter_record(&record.unwrap().into()).zip(replies)
+        {
+            *reply = Reply::Outcome(Outcome::Final(certified));
+        }
+    }
 }
 
 pub struct Model {
@@ -79,6 +103,7 @@ pub struct Model {
     /// The bandwidth of the client's link in each direction, for all gateways together.
     pub bytes_per_milli: u64,
     pub capacity: usize,
+    pub is_certifying: bool,
     pub slot_report: SlotReport,
     pub signed_reads: Vec<Signed<ReadReply>>,
     /// By tag.
@@ -92,6 +117,7 @@ pub struct Model {
     download_end: u64,
     has_input: bool,
     rng: ChaCha8Rng,
+    test: TestNetwork,
 }
 
 pub fn build_network(gateway_count: usize) -> Arc<Network> {
@@ -124,6 +150,8 @@ impl Model {
             one_way_millis: 1,
             bytes_per_milli: u64::MAX,
             capacity: CAPACITY,
+            is_certifying: false,
+            test: TestNetwork::new(4, &[1]),
             signed_reads: Vec::new(),
             slot_report: SlotReport::default(),
             submit_times: Vec::new(),
@@ -241,7 +269,7 @@ impl Model {
         let output = self.router.poll(now);
         assert!(self.router.get_next_timeout().is_none_or(|time| time > now));
         for completion in output.completions {
-            if let Reply::Outcome(Outcome::Refused(_))
+            if let Reply::Outcome(Outcome::Refused(_) | Outcome::Final(_))
             | Reply::Account(_)
             | Reply::Slot(_)
             | Reply::SignedAccounts(_) = completion.reply
@@ -297,6 +325,11 @@ impl Model {
                 gateway.replies.push((tag, reply));
             }
         }
+        // Each batch costs signatures.
+        if self.is_certifying && !now.is_multiple_of(BATCH_MILLIS) {
+            return;
+        }
+        gateway.certify_replies(&self.test);
         let mut builder = FrameBuilder::default();
         builder.push_replies(gateway.replies.drain(..));
         builder.take_frames().into_iter().for_each(|frame| self.send_frame(index, frame));
@@ -307,6 +340,9 @@ impl Model {
         let (result, is_shed) = match operation {
             Operation::Submit { transfer, .. } => {
                 gateway.payment_count += 1;
+                if self.is_certifying && gateway.fault != Some(Fault::RefusesPayments) {
+                    gateway.transfers.insert(tag, transfer.clone());
+                }
                 let is_replay = transfer.transfer.get_slot().sequence.0 == REPLAY_SEQUENCE;
                 (Reply::Outcome(Outcome::Refused(Refusal::InsufficientFunds)), is_replay)
             }
@@ -330,6 +366,9 @@ impl Model {
         | (Some(Fault::IgnoresPayments), Reply::Outcome(_)) = (gateway.fault, &result)
         {
             return;
+        }
+        if gateway.fault == Some(Fault::RefusesPayments) {
+            return gateway.replies.push((tag, result));
         }
         if !gateway.attempts.contains_key(&tag) {
             if is_shed || gateway.attempts.len() >= gateway.window {

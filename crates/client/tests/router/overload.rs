@@ -109,20 +109,6 @@ fn excess_of_a_slow_gateway_uses_the_others() {
     assert!(latencies[0] < 250 && latencies[1] < 1000, "{latencies:?}");
 }
 
-#[test]
-#[should_panic(expected = "known issue: p99")]
-fn known_issue_slow_gateway_that_sheds_nothing_keeps_its_accounts() {
-    let mut model = Model::new();
-    model.run_load(PEAK_RATE / 2, 1000);
-    model.gateways[0].delay_millis = 800;
-    model.run_load(PEAK_RATE / 2, 30_000);
-    let tags = model.run_load(PEAK_RATE / 2, 5000);
-    model.run_until_idle();
-    let latency = model.compute_percentile(tags, 99);
-    assert!(latency < 1000, "{latency} ms");
-    assert!(latency < 250, "known issue: p99 is {latency} ms");
-}
-
 /// Returns the latencies of the payments of `stall_millis` at `stall_capacity` and of the next second,
 /// beside a fifth as many replays, ascending.
 fn measure_stall_beside_many_replays(stall_capacity: usize, stall_millis: u64) -> Vec<u64> {

@@ -92,7 +92,7 @@ async fn submit_transfer(
     signed: &SignedTransfer,
 ) -> Result<ActionResult, RequestError> {
     let other_error = Mutex::new(None);
-    let certificate = client.try_gateways(signed.transfer.get_slot().sender, |gateway| {
+    let certificate = client.try_submission(&signed.transfer, |gateway| {
         gateway.submit_transfer(signed).inspect_err(|error| {
             if !error.is_outcome_unknown() {
                 *other_error.lock() = Some(error.clone());
