@@ -8,6 +8,7 @@ use quorumpay_protocol::{
 use super::{
     admission::AdmissionPermit,
     client::{ClientId, TrafficClass},
+    components::{account_reads::EvaluatedRead, reported_sequences::Generation},
     durable::{CommitBarrier, CommitToken, ImmediateResponse},
     lock_compaction::SlotTransfers,
     scheduler::Task,
@@ -53,6 +54,7 @@ impl Completion {
 pub(crate) enum JobResult {
     /// The batches of the verification with this serial number.
     Batches(u64, Vec<VerifiedBatch>),
+    Reads(Generation, Vec<EvaluatedRead>),
     /// The records of the task with this serial number. An invalid one is `None`.
     Records(u64, Vec<Option<VerifiedRecord>>, PendingImport),
     /// The record for an `ApplyPayment` request.

@@ -4,8 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use quorumpay_ledger::{InstallationPlan, Ledger, ResolvedAccounts, SharedAccountFinder};
 use quorumpay_protocol::{
-    AccountState, Address, Hash, HintedBatch, Incarnation, ValidatorIndex,
-    message::{ReadReply, RecipientsReply, Rejection, Request, Response, Status},
+    HintedBatch, Incarnation, ValidatorIndex,
+    message::{Rejection, Request, Response, Status},
     recovery::Phase,
 };
 use rand::Rng;
@@ -15,6 +15,7 @@ use super::{
     admission::AdmissionPermit,
     client::{ConnectionId, Role, TrafficClass},
     components::{
+        account_reads::{AccountReads, answer_read},
         archive_server::ArchiveServer,
         certificate_pipeline::{CertificatePipeline, queue_compact_records, queue_records},
         checkpoint_receiver::CheckpointReceiver,
@@ -69,6 +70,7 @@ pub struct Validator {
     scheduler: Scheduler,
     vote_pipelines: [VotePipeline; TrafficClass::COUNT],
     certificate_pipeline: CertificatePipeline,
+    account_reads: AccountReads,
     recovery: Recovery,
     report_server: ReportServer,
     archive_server: ArchiveServer,
@@ -112,6 +114,7 @@ impl Validator {
             vote_pipelines: TrafficClass::ALL
                 .map(|class| VotePipeline::new(class, settings.get_worker_count(class))),
             certificate_pipeline: CertificatePipeline::default(),
+            account_reads: AccountReads::default(),
             report_server: ReportServer::new(settings.report_page_length),
             checkpoint_receiver: CheckpointReceiver::new(archives.clone()),
             lock_compactor: LockCompactor::new(archives.locks.clone()),
@@ -146,6 +149,7 @@ impl Validator {
                 let group_commit = &mut self.context.outbox.group_commit;
                 group_commit.finish_commit();
                 self.archive_server.release_committed_queries(group_commit);
+                self.account_reads.release_replies(&mut self.context.outbox);
             }
             Event::Installed => {
                 self.is_commit_blocked = false;
@@ -204,6 +208,7 @@ impl Validator {
 
     /// Returns the next thing that the host must do.
     pub fn poll_effect(&mut self, now: Duration) -> Option<Effect> {
+        self.account_reads.dispatch_reads(&mut self.context);
         self.archive_server.dispatch_queries(&mut self.context.outbox);
         if let Some(action) = self.context.outbox.pop_action() {
             return Some(Effect::Action(action));
@@ -450,39 +455,17 @@ impl Validator {
                 queue_compact_records(context, scheduler, permit, records)
             }
             Request::ApplyPayment(payment) => apply_payment(context, server, permit, *payment),
-            Request::Read(request) => {
-                let accounts = read_accounts(context, &request.addresses);
-                let is_readable = !accounts.iter().any(AccountState::is_withheld)
-                    || sentinels::is_partial_read(&request);
-                let reply =
-                    is_readable.then(|| sign_read(context, request.compute_hash(), accounts));
-                send_result(context, permit, reply.ok_or(Rejection::Unreadable));
+            Request::Read(_)
+            | Request::ReadPartial(_)
+            | Request::ReadRecipients(_)
+            | Request::ReadAccounts(_)
+            | Request::ReadUnsigned(_) => {
+                self.account_reads.start_read(permit, move |state| answer_read(state, &request))
             }
-            Request::ReadPartial(request) => {
-                let accounts = read_accounts(context, &request.addresses);
-                let reply = sign_read(context, request.compute_partial_hash(), accounts);
-                context.outbox.queue_reply_after_commit(permit, reply);
-            }
-            Request::ReadRecipients(request) => {
-                let accounts = read_accounts(context, &request.addresses);
-                let body = RecipientsReply {
-                    exists: accounts.iter().map(|each| *each != AccountState::default()).collect(),
-                    opening_fee: *context.ledger.get_network().get_opening_fee(),
-                };
-                let reply = context.signer.sign_statement(&request.compute_hash(), body);
-                context.outbox.queue_reply_after_commit(permit, Response::Recipients(reply));
-            }
-            Request::Preflight(batch) => answer_preflights(context, permit, batch),
-            Request::ReadAccounts(addresses) => {
-                let accounts = read_accounts(context, &addresses);
-                context.outbox.queue_reply_after_commit(permit, Response::Accounts(accounts));
-            }
-            Request::ReadUnsigned(addresses) => {
-                let accounts = sentinels::convert_unsigned_read(
-                    &addresses,
-                    read_accounts(context, &addresses),
-                );
-                send_result(context, permit, accounts.map(Response::Accounts));
+            Request::Preflight(batch) => {
+                let role = permit.role;
+                self.account_reads
+                    .start_read(permit, move |state| Ok(answer_preflights(state, role, &batch)))
             }
             // Only a listed gateway has deferred requests, and its connection cancels them.
             Request::CancelDeferred => {
@@ -623,6 +606,9 @@ impl Validator {
             JobResult::SignedVotes(barrier, votes) => {
                 release_votes(context, availability.phase, barrier, votes)
             }
+            JobResult::Reads(generation, results) => {
+                self.account_reads.finish_job(context, availability.phase, generation, results)
+            }
             JobResult::Records(serial, records, unresolved) => {
                 self.scheduler.fill_records(class, serial, records, unresolved)
             }
@@ -702,14 +688,6 @@ impl Validator {
             _ => now + BACKLOG_HOUSEKEEPING_INTERVAL,
         };
     }
-}
-
-fn read_accounts(context: &Context, addresses: &[Address]) -> Vec<AccountState> {
-    context.ledger.get_locks().read_public_accounts(addresses)
-}
-
-fn sign_read(context: &Context, request_hash: Hash, accounts: Vec<AccountState>) -> Response {
-    Response::Read(context.signer.sign_statement(&request_hash, ReadReply { accounts }))
 }
 
 fn send_result(

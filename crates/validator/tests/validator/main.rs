@@ -20,6 +20,7 @@ mod prefixed_votes;
 mod preflights;
 mod proofs;
 mod queries;
+mod reads;
 mod restart;
 mod restore_sequences;
 mod returning_log;

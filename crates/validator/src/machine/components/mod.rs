@@ -1,5 +1,6 @@
 //! The parts of the validator. Each owns its state, and borrows the `Context` for a call.
 
+pub(super) mod account_reads;
 pub(super) mod archive_server;
 pub(super) mod attestations;
 mod batch_cache;
@@ -20,5 +21,6 @@ pub(super) mod recovery;
 pub(super) mod repairs;
 mod report;
 pub(super) mod report_server;
+pub(super) mod reported_sequences;
 mod sync_state;
 pub(super) mod vote_pipeline;

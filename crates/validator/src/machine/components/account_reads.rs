@@ -1,0 +1,210 @@
+//! Reads of accounts, which workers look up, hash and sign.
+//!
+//! A read starts in the order of its class's queue, so it sees the earlier certificates of its connection. Its
+//! reply waits for the commit of the changes that exist when its job ends. The state machine repeats the rare
+//! read whose reply is outdated by then.
+
+use std::{collections::VecDeque, mem, sync::Arc};
+
+use quorumpay_ledger::{AccountView, SharedAccountFinder};
+use quorumpay_protocol::{
+    AccountState, Address, Announcement, Hash, IncarnationVector, Sequence,
+    message::{ReadReply, RecipientsReply, Rejection, Request, Response},
+    recovery::Phase,
+};
+
+use super::reported_sequences::{Generation, ReportedSequences};
+use crate::machine::{
+    admission::AdmissionPermit,
+    client::TrafficClass,
+    context::{Context, Outbox},
+    durable::CommitBarrier,
+    job::{Job, JobResult},
+    sentinels,
+    signer::Signer,
+};
+
+/// The admission cost at which a job takes no further read: 2,000 addresses or 32 signatures, which take
+/// under a millisecond.
+const TARGET_JOB_COST: usize = 64 << 10;
+
+type Evaluation = Box<dyn Fn(&mut ReadState) -> Result<Response, Rejection> + Send>;
+
+/// What a read may use.
+pub(crate) struct ReadState {
+    pub signer: Arc<Signer>,
+    pub view: IncarnationVector,
+    pub announcements: Vec<Announcement>,
+    finder: SharedAccountFinder,
+    /// The next sequence of each address that the present read has read.
+    sequences: Vec<(Address, Sequence)>,
+}
+
+impl ReadState {
+    fn new(Context { ledger, signer, .. }: &Context) -> Self {
+        Self {
+            signer: signer.clone(),
+            view: ledger.get_incarnations().get_view(),
+            announcements: ledger.get_incarnations().get_announcements(),
+            finder: ledger.get_accounts().get_shared_finder().clone(),
+            sequences: Vec::new(),
+        }
+    }
+
+    /// Reads each account at an instant of its own. An address without an account has the default view.
+    pub fn read_accounts(&mut self, addresses: &[Address]) -> Vec<AccountView> {
+        let views = self.finder.get_latest().read_accounts(addresses).into_iter();
+        let views = Vec::from_iter(views.map(Option::unwrap_or_default));
+        let sequences = views.iter().map(|view| view.state.next_sequence);
+        self.sequences.extend(addresses.iter().copied().zip(sequences));
+        views
+    }
+
+    fn read_public_states(&mut self, addresses: &[Address]) -> Vec<AccountState> {
+        self.read_accounts(addresses).iter().map(AccountView::get_public_state).collect()
+    }
+
+    fn sign_read(&self, request_hash: Hash, accounts: Vec<AccountState>) -> Response {
+        Response::Read(self.signer.sign_statement(&request_hash, ReadReply { accounts }))
+    }
+
+    fn evaluate_read(&mut self, read: PendingRead) -> EvaluatedRead {
+        let response = (read.evaluate)(self).unwrap_or_else(Response::Rejected);
+        let (view, sequences) = (self.view.clone(), mem::take(&mut self.sequences));
+        EvaluatedRead { read, response, view, sequences }
+    }
+}
+
+struct PendingRead {
+    permit: AdmissionPermit,
+    evaluate: Evaluation,
+}
+
+pub(crate) struct EvaluatedRead {
+    read: PendingRead,
+    response: Response,
+    view: IncarnationVector,
+    sequences: Vec<(Address, Sequence)>,
+}
+
+#[derive(Default)]
+pub(crate) struct AccountReads {
+    /// By class, the reads that no job has yet.
+    staged: [VecDeque<PendingRead>; TrafficClass::COUNT],
+    reported: ReportedSequences,
+    /// In the order of their barriers, in which no account's sequence decreases.
+    uncommitted: VecDeque<(CommitBarrier, AdmissionPermit, Response)>,
+}
+
+impl AccountReads {
+    /// Answers with the result of `evaluate`, which may run more than once.
+    pub fn start_read(
+        &mut self,
+        permit: AdmissionPermit,
+        evaluate: impl Fn(&mut ReadState) -> Result<Response, Rejection> + Send + 'static,
+    ) {
+        let class = permit.class;
+        self.staged[class as usize].push_back(PendingRead { permit, evaluate: Box::new(evaluate) });
+    }
+
+    /// Hands the staged reads to the workers.
+    pub fn dispatch_reads(&mut self, context: &mut Context) {
+        for (class, staged) in TrafficClass::ALL.into_iter().zip(&mut self.staged) {
+            while !staged.is_empty() {
+                let (mut reads, mut cost) = (Vec::new(), 0);
+                while cost < TARGET_JOB_COST
+                    && let Some(read) = staged.pop_front()
+                {
+                    cost += read.permit.cost;
+                    reads.push(read);
+                }
+                let (mut state, generation) = (ReadState::new(context), self.reported.start_job());
+                context.outbox.start_job(Job::new(class, move || {
+                    let results = reads.into_iter().map(|read| state.evaluate_read(read));
+                    JobResult::Reads(generation, results.collect())
+                }));
+            }
+        }
+    }
+
+    /// A reply must not leave after a report with a later view, or have a state from before a recovery, which
+    /// also changes the view.
+    pub fn finish_job(
+        &mut self,
+        context: &mut Context,
+        phase: Phase,
+        generation: Generation,
+        results: Vec<EvaluatedRead>,
+    ) {
+        let view = context.ledger.get_incarnations().get_view();
+        for mut result in results {
+            if phase != Phase::Active {
+                context.outbox.reject_request(
+                    context.now,
+                    result.read.permit,
+                    Rejection::NotActive,
+                );
+                continue;
+            }
+            if result.view != view || self.reported.exceeds_any(&result.sequences) {
+                result = ReadState::new(context).evaluate_read(result.read);
+            }
+            self.reported.record_sequences(&result.sequences);
+            let (permit, group_commit) = (result.read.permit, &context.outbox.group_commit);
+            if group_commit.is_installing {
+                // An installed checkpoint is durable only with its snapshot, which precedes the next commit.
+                context.outbox.queue_reply_after_commit(permit, result.response);
+            } else {
+                let barrier = group_commit.create_barrier(&context.ledger);
+                self.uncommitted.push_back((barrier, permit, result.response));
+            }
+        }
+        self.reported.finish_job(generation);
+        self.release_replies(&mut context.outbox);
+    }
+
+    /// Sends the replies whose commits have finished.
+    pub fn release_replies(&mut self, outbox: &mut Outbox) {
+        while let Some((barrier, ..)) = self.uncommitted.front()
+            && let Some(token) = outbox.group_commit.pass_barrier(*barrier)
+            && let Some((_, permit, response)) = self.uncommitted.pop_front()
+        {
+            outbox.send_committed_reply(permit, &token, response);
+        }
+    }
+}
+
+/// Returns the response to a `request` for the states of accounts.
+pub(crate) fn answer_read(state: &mut ReadState, request: &Request) -> Result<Response, Rejection> {
+    match request {
+        Request::Read(request) => {
+            let accounts = state.read_public_states(&request.addresses);
+            if accounts.iter().any(AccountState::is_withheld)
+                && !sentinels::is_partial_read(request)
+            {
+                return Err(Rejection::Unreadable);
+            }
+            Ok(state.sign_read(request.compute_hash(), accounts))
+        }
+        Request::ReadPartial(request) => {
+            let accounts = state.read_public_states(&request.addresses);
+            Ok(state.sign_read(request.compute_partial_hash(), accounts))
+        }
+        Request::ReadRecipients(request) => {
+            let accounts = state.read_public_states(&request.addresses);
+            let body = RecipientsReply {
+                exists: accounts.iter().map(|each| *each != AccountState::default()).collect(),
+                opening_fee: *state.signer.network.get_opening_fee(),
+            };
+            Ok(Response::Recipients(state.signer.sign_statement(&request.compute_hash(), body)))
+        }
+        Request::ReadAccounts(addresses) => {
+            Ok(Response::Accounts(state.read_public_states(addresses)))
+        }
+        Request::ReadUnsigned(addresses) => {
+            let accounts = state.read_public_states(addresses);
+            sentinels::convert_unsigned_read(addresses, accounts).map(Response::Accounts)
+        }
+        _ => Err(Rejection::Unsupported),
+    }
+}
