@@ -70,8 +70,34 @@ pub struct HistoryEntry {
 impl HistoryEntry {
     /// Decodes `certificate_file` without verifying it.
     pub fn decode_certificate(&self) -> anyhow::Result<Option<CertificateFile>> {
-        let decode = |text| Ok(CertificateFile::decode(&BASE64_STANDARD.decode(text)?)?);
-        self.certificate_file.as_ref().map(decode).transpose()
+        self.certificate_file.as_deref().map(decode_file).transpose()
+    }
+}
+
+fn decode_file(text: &str) -> anyhow::Result<CertificateFile> {
+    Ok(CertificateFile::decode(&BASE64_STANDARD.decode(text)?)?)
+}
+
+/// A sequence that the account has used without a payment, because its transfer had expired.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Cancellation {
+    /// The number of the page's entries that precede it.
+    pub entry_index: usize,
+    pub transfer_id: Bytes32,
+    pub sequence: Integer,
+    /// As in a payment.
+    #[schema(value_type = String, format = DateTime)]
+    pub indexed_at: Timestamp,
+    /// With `certificates=true`, its certificate file in base64.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(format = Byte)]
+    pub certificate_file: Option<String>,
+}
+
+impl Cancellation {
+    /// Decodes `certificate_file` without verifying it.
+    pub fn decode_certificate(&self) -> anyhow::Result<Option<CertificateFile>> {
+        self.certificate_file.as_deref().map(decode_file).transpose()
     }
 }
 
@@ -79,6 +105,9 @@ impl HistoryEntry {
 pub struct HistoryPage {
     /// Newest first, by `indexed_at`. Debits are in the order of their sequences.
     pub entries: Vec<HistoryEntry>,
+    /// They count toward `limit`, so a page with a `cursor` may have no entry.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cancellations: Vec<Cancellation>,
     /// The cursor of the next page, or null on the last.
     pub cursor: Option<String>,
     /// Whether the indexer has reached the end of a quorum of archives, or of all that it follows,

@@ -47,7 +47,8 @@ pub struct Transfer {
     pub nonce: Option<Nonce>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub seed: Option<Seed>,
-    #[schema(min_items = 1, max_items = 4096)]
+    /// Empty only in the certificate of a cancellation, which has kind 2.
+    #[schema(max_items = 4096)]
     pub outputs: Vec<Output>,
 }
 
@@ -69,6 +70,18 @@ impl Transfer {
     }
 
     pub fn parse(&self, network: &Network) -> Result<protocol::Transfer, FieldError> {
+        self.parse_with(network, protocol::Transfer::from_parts)
+    }
+
+    fn parse_with(
+        &self,
+        network: &Network,
+        build: fn(
+            Slot,
+            protocol::Outputs,
+            Randomness,
+        ) -> Result<protocol::Transfer, protocol::TransferError>,
+    ) -> Result<protocol::Transfer, FieldError> {
         let sender = (network.parse_address(&self.sender))
             .map_err(|error| FieldError::new("transfer.sender", error))?;
         let outputs = self.outputs.iter().enumerate().map(|(index, output)| {
@@ -92,8 +105,7 @@ impl Transfer {
             }
         };
         let slot = Slot { sender, sequence: self.sequence.into() };
-        protocol::Transfer::from_parts(slot, outputs, randomness)
-            .map_err(|error| FieldError::new("transfer.outputs", error))
+        build(slot, outputs, randomness).map_err(|error| FieldError::new("transfer.outputs", error))
     }
 }
 
@@ -163,7 +175,9 @@ impl Certificate {
             path: self.path.iter().map(|hash| hash.0).collect(),
             votes: votes.decode().map_err(|error| FieldError::new("votes", error))?,
         };
-        Ok(protocol::Certificate { transfer: self.transfer.parse(network)?, proof })
+        let transfer =
+            self.transfer.parse_with(network, protocol::Transfer::from_certified_parts)?;
+        Ok(protocol::Certificate { transfer, proof })
     }
 }
 

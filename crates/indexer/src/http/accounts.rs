@@ -13,10 +13,10 @@ use axum::{
 use base64::{Engine, prelude::BASE64_STANDARD};
 use quorumpay_http::{
     EmptyQuery, Problem,
-    schema::{FieldError, Integer},
+    schema::{Bytes32, FieldError, Integer},
 };
 use quorumpay_indexer_client::schema::{
-    AccountCounts, Direction, FeedPage, HistoryEntry, HistoryPage, MAX_PAGE_LENGTH,
+    AccountCounts, Cancellation, Direction, FeedPage, HistoryEntry, HistoryPage, MAX_PAGE_LENGTH,
 };
 use serde::Deserialize;
 use tokio::time::sleep;
@@ -27,6 +27,7 @@ use super::{
     api::{IndexerContext, OPERATIONS_PER_LOOKUP, OUTPUTS_PER_OPERATION},
     conversion::{convert_gap, convert_payment},
 };
+use crate::store::HistoryItem;
 
 const DEFAULT_PAGE_LENGTH: usize = 100;
 /// Entries that count as one operation against a client's rate. At the default rate, one client
@@ -166,13 +167,29 @@ pub async fn read_history(
             admission?;
         }
         let mut files = history.certificate_files.into_iter();
-        let entries = history.entries.into_iter().map(|(payment, is_debit)| HistoryEntry {
-            direction: if is_debit { Direction::Debit } else { Direction::Credit },
-            payment: convert_payment(&network, payment),
-            certificate_file: files.next().flatten().map(|file| BASE64_STANDARD.encode(file)),
-        });
+        let (mut entries, mut cancellations) = (Vec::new(), Vec::new());
+        for (item, is_debit) in history.entries {
+            let certificate_file = files.next().flatten().map(|file| BASE64_STANDARD.encode(file));
+            match item {
+                HistoryItem::Payment(payment) => entries.push(HistoryEntry {
+                    direction: if is_debit { Direction::Debit } else { Direction::Credit },
+                    payment: convert_payment(&network, payment),
+                    certificate_file,
+                }),
+                HistoryItem::Cancellation { transfer_id, slot, vote_time } => {
+                    cancellations.push(Cancellation {
+                        entry_index: entries.len(),
+                        transfer_id: Bytes32(transfer_id.0),
+                        sequence: slot.sequence.into(),
+                        indexed_at: vote_time,
+                        certificate_file,
+                    })
+                }
+            }
+        }
         Ok::<_, Problem>(Some(HistoryPage {
-            entries: entries.collect(),
+            entries,
+            cancellations,
             cursor: history.cursor,
             is_current,
             gap: convert_gap(history.gap),

@@ -71,7 +71,8 @@ pub async fn find_by_id(
 
 /// Find the transfer that is final for a sender's sequence
 ///
-/// After `outcome_unknown` from a gateway, a transfer is paid exactly if this returns its id.
+/// After `outcome_unknown` from a gateway, a transfer is paid exactly if this returns its id. A transfer
+/// without outputs is a cancellation.
 #[utoipa::path(
     get,
     path = "/v1/accounts/{address}/transfers/{sequence}",

@@ -5,7 +5,7 @@ use parking_lot::RwLockReadGuard;
 use quorumpay_protocol::{Address, Certificate, Slot, TransferId, recovery::ArchiveCursor};
 
 use super::{
-    HistoryStore, Payment, Position, QueryError, Result,
+    HistoryItem, HistoryStore, Payment, Position, QueryError, Result,
     table::{Key, Order, Table},
 };
 
@@ -14,6 +14,7 @@ pub struct TransferView {
     pub id: TransferId,
     sender: Address,
     last_output: Position,
+    output_count: usize,
     /// The outputs that pay the caller, if it may not see them all.
     received: Option<Vec<Position>>,
 }
@@ -21,7 +22,7 @@ pub struct TransferView {
 impl TransferView {
     /// Counts the hidden outputs too.
     pub fn get_output_count(&self) -> usize {
-        self.last_output.get_output_index() + 1
+        self.output_count
     }
 
     pub fn is_whole(&self) -> bool {
@@ -100,12 +101,15 @@ impl HistoryStore {
         let Some(last_output) = table.find_position(key)?.filter(is_retained) else {
             return Ok(None);
         };
-        let first = self.log.read_payments(&[last_output.with_output(0)])?.pop();
-        Ok(first.map(|Payment { transfer_id: id, slot, .. }| TransferView {
-            id,
-            sender: slot.sender,
-            last_output,
-            received: None,
+        let first = self.log.read_items(&[last_output.with_output(0)])?.pop();
+        Ok(first.map(|item| {
+            let (id, slot, output_count) = match item {
+                HistoryItem::Payment(Payment { transfer_id, slot, .. }) => {
+                    (transfer_id, slot, last_output.get_output_index() + 1)
+                }
+                HistoryItem::Cancellation { transfer_id, slot, .. } => (transfer_id, slot, 0),
+            };
+            TransferView { id, sender: slot.sender, last_output, output_count, received: None }
         }))
     }
 

@@ -58,7 +58,7 @@ pub use self::{
     error::{CursorError, QueryError, StoreError},
     filter::AccountFilter,
     identity::OpenMode,
-    log::{AccountGap, Comparison, Payment},
+    log::{AccountGap, Comparison, HistoryItem, Payment},
     lookups::TransferView,
     options::count_store_descriptors,
 };

@@ -7,8 +7,8 @@ use parking_lot::RwLockReadGuard;
 use quorumpay_protocol::{Address, recovery::ArchiveCursor};
 
 use super::{
-    AccountGap, CursorError, HistoryStore, Payment, Position, QueryError, Result, cursor::Cursor,
-    indexes::DatedPosition, table::Order,
+    AccountGap, CursorError, HistoryItem, HistoryStore, Payment, Position, QueryError, Result,
+    cursor::Cursor, indexes::DatedPosition, table::Order,
 };
 
 /// If an account retains fewer credits than this, their dates are read instead of its expired entries.
@@ -23,8 +23,8 @@ pub struct Feed {
 }
 
 pub struct History {
-    /// Each payment, and whether it is listed as a debit.
-    pub entries: Vec<(Payment, bool)>,
+    /// Each item, and whether it is listed as a debit.
+    pub entries: Vec<(HistoryItem, bool)>,
     /// Empty, or an item of [`HistoryStore::encode_certificates`] for each entry.
     pub certificate_files: Vec<Option<Vec<u8>>>,
     pub cursor: Option<String>,
@@ -168,11 +168,11 @@ impl HistoryStore {
             .map(|cursor| {
                 Ok::<_, QueryError>(cursor.encode(account, read_chain(&start, &cursor)?)?)
             });
-        let payments =
-            self.log.read_payments(&entries.iter().map(|(position, _)| *position).collect_vec())?;
+        let items =
+            self.log.read_items(&entries.iter().map(|(position, _)| *position).collect_vec())?;
         let debit_flags = entries.iter().map(|(_, sequence)| sequence.is_some());
         Ok(Some(History {
-            entries: payments.into_iter().zip(debit_flags).collect(),
+            entries: items.into_iter().zip(debit_flags).collect(),
             certificate_files: files.unwrap_or_default(),
             cursor: cursor.transpose()?,
             gap,

@@ -250,3 +250,51 @@ async fn slot_route_refuses_an_unknown_parameter() {
     let (status, _) = Fixture::start().get_route(MERCHANT, "transfers/0?extra=1").await;
     assert_eq!(status, 400);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cancellations_and_confirmed_transfers_are_listed_and_certified() {
+    let mut fixture = Fixture::start();
+    let keys = &fixture.keys;
+    let confirmed = keys.sign_transfer(MERCHANT, 1, &[(1, 5)]);
+    let decisions = [
+        keys.sign_cancellation(MERCHANT, 0),
+        keys.sign_confirmation(MERCHANT, &confirmed),
+        keys.sign_cancellation(MERCHANT, 2),
+    ];
+    let network = keys.network.clone();
+    let ids = decisions.each_ref().map(|decision| decision.compute_id(network.get_id()));
+    let entries = decisions.map(|decision| {
+        let record = keys.certify_decision(decision);
+        (record.clone().verify(&network).unwrap().compute_id(), record.encode())
+    });
+    fixture.publish_entries(0, entries).await;
+    let (client, address) = (fixture.create_client(), fixture.format_address(MERCHANT));
+    assert_eq!(client.read_counts(&address).await.unwrap().next_sequence.0, 3);
+    for (sequence, id) in ids.into_iter().enumerate() {
+        let (_, body) =
+            fetch_body(&fixture, &format!("/v1/accounts/{address}/transfers/{sequence}")).await;
+        let found: FinalTransfer = serde_json::from_slice(&body).unwrap();
+        assert_eq!(found.certificate.unwrap().parse(&network).unwrap().verify(&network), Ok(id));
+        let (_, file) = fetch_body(&fixture, &format!("/v1/transfers/{id}/certificate")).await;
+        assert_eq!(CertificateFile::decode(&file).unwrap().verify(&network), Ok(id));
+        let path = format!("/v1/transfers/{id}/certificate?output_index=0");
+        assert_eq!(fetch_body(&fixture, &path).await.0, if sequence == 1 { 200 } else { 404 });
+    }
+
+    let page = client.read_certified_history(&address, None, 9).await.unwrap();
+    let listed = page.cancellations.iter().map(|each| {
+        let id = each.decode_certificate().unwrap().unwrap().verify(&network).unwrap();
+        (each.entry_index, each.sequence.0, id)
+    });
+    assert_eq!(
+        (page.entries.len(), Vec::from_iter(listed)),
+        (1, vec![(0, 2, ids[2]), (1, 0, ids[0])])
+    );
+    let first = client.read_history(&address, None, 1).await.unwrap();
+    let second = client.read_history(&address, first.cursor.as_deref(), 1).await.unwrap();
+    assert_eq!((first.entries.len(), first.cancellations.len(), second.entries.len()), (0, 1, 1));
+
+    fixture.expire_payments().await;
+    let counts = fixture.create_client().read_counts(&address).await.unwrap();
+    assert_eq!((counts.next_sequence.0, counts.gap.unwrap().expired_transfer_count.0), (3, 3));
+}

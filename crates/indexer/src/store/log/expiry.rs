@@ -65,7 +65,7 @@ impl RecordLog {
                     };
                     (*change.address, entry)
                 }));
-                payment_count += transfer.count_outputs();
+                payment_count += transfer.count_outputs().max(1);
             }
             start.advance(&entry.record.compute_id());
             chains.push(start.chain);

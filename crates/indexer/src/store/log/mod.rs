@@ -85,6 +85,12 @@ impl LogEntry {
     }
 }
 
+/// What a position refers to. A cancellation has the position of its transfer's output 0.
+pub enum HistoryItem {
+    Payment(Payment),
+    Cancellation { transfer_id: TransferId, slot: Slot, vote_time: Timestamp },
+}
+
 /// One output of a final transfer.
 pub struct Payment {
     pub transfer_id: TransferId,

@@ -4,7 +4,7 @@ use itertools::Itertools;
 use quorumpay_protocol::{BatchTree, Certificate, IndexSet, Output, Transfer, VoteList};
 
 use super::{
-    LogEntry, Payment, Position, RecordLog, Result, StoreError, build_chunk_key,
+    HistoryItem, LogEntry, Payment, Position, RecordLog, Result, StoreError, build_chunk_key,
     chunk::{CHUNK_LENGTH, Chunk, StoredTransfer, find_segment_start},
     read_required,
 };
@@ -80,9 +80,19 @@ impl RecordLog {
     /// Returns the payment at each of `positions`. Consecutive positions share the read of a chunk or
     /// of a segment.
     pub fn read_payments(&self, positions: &[Position]) -> Result<Vec<Payment>> {
+        let items = self.read_items(positions)?.into_iter().zip(positions);
+        let payments = items.map(|(item, position)| match item {
+            HistoryItem::Payment(payment) => Ok(payment),
+            HistoryItem::Cancellation { .. } => Err(StoreError::MissingPayment(*position)),
+        });
+        payments.collect()
+    }
+
+    /// Like [`Self::read_payments`], for positions that may be those of cancellations.
+    pub fn read_items(&self, positions: &[Position]) -> Result<Vec<HistoryItem>> {
         let get_segment =
             |at: &Position| (at.get_transfer_index(), find_segment_start(at.get_output_index()));
-        let mut payments = Vec::with_capacity(positions.len());
+        let mut items = Vec::with_capacity(positions.len());
         for in_chunk in positions.chunk_by(is_same_chunk) {
             let chunk = self.read_chunk(in_chunk[0])?;
             for in_segment in in_chunk.chunk_by(|a, b| get_segment(a) == get_segment(b)) {
@@ -92,19 +102,23 @@ impl RecordLog {
                     None => (0, stored.head.get_outputs()),
                 };
                 let transfer_id = stored.compute_id(&self.network_id);
+                let (slot, vote_time) = (*stored.head.get_slot(), stored.get_vote_time());
                 for position in in_segment {
                     let output = outputs.get(position.get_output_index() - start);
-                    payments.push(Payment {
-                        transfer_id,
-                        slot: *stored.head.get_slot(),
-                        output_index: position.get_output_index() as u16,
-                        output: output.ok_or(StoreError::MissingPayment(*position))?.clone(),
-                        vote_time: stored.get_vote_time(),
+                    items.push(match stored.head.is_cancellation() {
+                        true => HistoryItem::Cancellation { transfer_id, slot, vote_time },
+                        false => HistoryItem::Payment(Payment {
+                            transfer_id,
+                            slot,
+                            output_index: position.get_output_index() as u16,
+                            output: output.ok_or(StoreError::MissingPayment(*position))?.clone(),
+                            vote_time,
+                        }),
                     });
                 }
             }
         }
-        Ok(payments)
+        Ok(items)
     }
 
     /// Returns the vote time, in milliseconds, of the payment at each of `positions`.

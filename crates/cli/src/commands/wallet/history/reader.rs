@@ -143,16 +143,23 @@ impl<'a> HistoryReader<'a> {
             let page = self.send_request(&mut client, async |client, address| {
                 client.read_certified_history(address, cursor.as_deref(), limit).await
             })?;
-            let length = page.entries.len();
+            let length = page.entries.len() + page.cancellations.len();
             if length > limit || (length == 0 && page.cursor.is_some()) {
                 return Err(ReadError::Indexer(anyhow!(
                     "its page has {length} entries, expected 1 to {limit}"
                 )));
             }
-            remaining_count -= length;
+            remaining_count -= page.entries.len();
             self.gap = page.gap;
             verifier.allows_gaps = self.allows_gap(rows.len());
-            for entry in &page.entries {
+            let mut cancellations = page.cancellations.iter().peekable();
+            for index in 0..=page.entries.len() {
+                while let Some(next) = cancellations.next_if(|next| next.entry_index <= index) {
+                    let address = session.directory.get_address();
+                    (verifier.verify_cancellation(&session.network, address, next))
+                        .map_err(ReadError::Indexer)?;
+                }
+                let Some(entry) = page.entries.get(index) else { break };
                 verifier.verify_entry(&session.network, entry).map_err(ReadError::Indexer)?;
                 let row = Row::new(&session.network, &session.directory.get_address(), entry);
                 let row = row.map_err(ReadError::Indexer)?;
@@ -162,6 +169,11 @@ impl<'a> HistoryReader<'a> {
                     add_row(row)?
                 }
                 verifier.allows_gaps = self.allows_gap(rows.len());
+            }
+            if cancellations.next().is_some() {
+                return Err(ReadError::Indexer(anyhow!(
+                    "its page has a cancellation beyond its end"
+                )));
             }
             cursor = page.cursor;
             if cursor.is_none() {

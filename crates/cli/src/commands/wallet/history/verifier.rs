@@ -5,10 +5,10 @@ use std::collections::HashSet;
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 use quorumpay_indexer::compute_vote_time;
-use quorumpay_indexer_client::schema::{Direction, HistoryEntry};
+use quorumpay_indexer_client::schema::{Cancellation, Direction, HistoryEntry};
 use quorumpay_protocol::{
-    BatchId, Certificate, CertificateFile, IndexSet, Network, Output, Slot, TransferHeader,
-    TransferId, VoteList, verify_votes,
+    Address, BatchId, Certificate, CertificateFile, IndexSet, Network, Output, Slot, Transfer,
+    TransferHeader, TransferId, VoteList, verify_votes,
 };
 
 /// What one certificate proves.
@@ -52,7 +52,8 @@ pub(super) struct HistoryVerifier {
 impl HistoryVerifier {
     /// Succeeds if a certificate proves every field of `entry`, and that continues the listing.
     pub fn verify_entry(&mut self, network: &Network, entry: &HistoryEntry) -> Result<()> {
-        self.update_certificate(network, entry).context("it sent an invalid certificate")?;
+        (entry.decode_certificate().and_then(|file| self.update_certificate(network, file)))
+            .context("it sent an invalid certificate")?;
         let certificate = self.certificate.as_ref().context("it sent no certificate")?;
         let VerifiedCertificate { id, header, first_index, ref outputs, vote_time, .. } =
             *certificate;
@@ -80,9 +81,32 @@ impl HistoryVerifier {
         Ok(())
     }
 
-    /// Verifies and keeps the certificate of `entry`, if it has one.
-    fn update_certificate(&mut self, network: &Network, entry: &HistoryEntry) -> Result<()> {
-        let (id, header, first_index, outputs, mut proof) = match entry.decode_certificate()? {
+    /// Succeeds if a certificate proves that `sender` has cancelled that sequence, and that continues the listing.
+    pub fn verify_cancellation(
+        &mut self,
+        network: &Network,
+        sender: Address,
+        cancellation: &Cancellation,
+    ) -> Result<()> {
+        (cancellation.decode_certificate().and_then(|file| self.update_certificate(network, file)))
+            .context("it sent an invalid certificate")?;
+        let slot = Slot { sender, sequence: cancellation.sequence.into() };
+        let header = Transfer::new_cancellation(slot).get_header();
+        ensure!(
+            self.certificate.as_ref().is_some_and(|certificate| certificate.header == header),
+            "it sent no certificate for the cancellation of sequence {}",
+            slot.sequence
+        );
+        self.add_debit(&header, 0)
+    }
+
+    /// Verifies and keeps `file`, if there is one.
+    fn update_certificate(
+        &mut self,
+        network: &Network,
+        file: Option<CertificateFile>,
+    ) -> Result<()> {
+        let (id, header, first_index, outputs, mut proof) = match file {
             None => return Ok(()),
             Some(CertificateFile::Transfer(Certificate { transfer, proof })) => {
                 let id = transfer.compute_id(network.get_id());
@@ -114,7 +138,7 @@ impl HistoryVerifier {
     /// Debits descend by sequence and output index, without a gap.
     fn add_debit(&mut self, header: &TransferHeader, index: usize) -> Result<()> {
         let sequence = header.slot.sequence.0;
-        let is_last_output = index + 1 == usize::from(header.output_count);
+        let is_last_output = index + 1 == usize::from(header.output_count.max(1));
         let is_consecutive = match self.previous_debit.replace((sequence, index)) {
             None => is_last_output,
             Some((previous, 0)) if is_last_output && self.allows_gaps => previous > sequence,
