@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
     Announcement, BatchId, NetworkId, Record, Signature, SignedTransfer, codec,
     compact::{AccountIndex, RecordHeader},
+    expiry::SlotExpiry,
     proposal::{ProposalHeader, ProposedTransfer},
     recovery::TransferEntries,
 };
@@ -44,6 +45,8 @@ pub enum LogEntry<'a> {
         transfer: Option<Arc<ProposedTransfer>>,
     },
     SlotEntries(Box<TransferEntries>),
+    /// New requests for the next slot of each account.
+    Expiries(Vec<(AccountIndex, SlotExpiry)>),
 }
 
 /// New locks: compact transfers, and the signature of each.

@@ -23,6 +23,7 @@ mod batch;
 mod converter;
 mod cut;
 mod error;
+mod expiring;
 mod format;
 mod importer;
 mod installation;
@@ -44,6 +45,7 @@ pub use crate::{
     converter::{RecordConverter, encode_archived_record},
     cut::{CutError, CutState, RowSorter},
     error::{Inconsistency, LoadError},
+    expiring::VerifiedExpiries,
     format::{decode_lock_entry, encode_lock_entry, measure_lock_entry},
     importer::{ImportError, RecordImporter},
     installation::InstallationPlan,
@@ -54,8 +56,9 @@ pub use crate::{
         checkpoints::{CheckpointTable, CoveredPrefix, Installation},
         incarnations::IncarnationTable,
         locks::{
-            ArchivedTransfer, LockIdentity, LockReader, LockedId, MAX_RECENT_LOCK_AGE, RecentLock,
-            SlotEntries, SlotLocation, StoredEntries, TransferLocation,
+            ArchivedTransfer, ListedExpiry, LockIdentity, LockReader, LockedId,
+            MAX_RECENT_LOCK_AGE, RecentLock, SlotEntries, SlotLocation, StoredEntries,
+            TransferLocation,
         },
         openings::OpeningAllowance,
     },

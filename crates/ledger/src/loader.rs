@@ -171,6 +171,10 @@ impl LedgerLoader {
                     slot.ok_or(Inconsistency::InvalidArchivedSlot(account))?;
                     local.locks.entries.set_slot(account, entries);
                 }
+                SnapshotItem::Expiry(account, expiry) => {
+                    let (account, expiry) = (check_index(account)?, Arc::unwrap_or_clone(expiry));
+                    local.locks.insert_expiry(accounts, account, expiry, LogPosition::ZERO);
+                }
                 SnapshotItem::Withheld(account) => {
                     accounts.set_flag(check_index(account)?, Flag::MayBeStale);
                 }
@@ -247,6 +251,13 @@ impl LedgerLoader {
         (actual == expected).then_some(()).ok_or(LoadError::WrongNetwork { expected, actual })
     }
 
+    fn check_account(&self, account: AccountIndex) -> Result<(), Inconsistency> {
+        let account_count = self.ledger.accounts.get_table().len();
+        (account.0 < account_count)
+            .then_some(())
+            .ok_or(Inconsistency::AccountOutOfRange { account, account_count })
+    }
+
     fn load_header(&mut self, header: Header) -> Result<(), LoadError> {
         self.check_network_id(header.network_id)?;
         if self.ledger.accounts.get_table().is_loading() {
@@ -295,11 +306,15 @@ impl LedgerLoader {
                 self.ledger.set_recovering(is_recovering);
             }
             LogEntry::Proposal { account, header, transfer } => {
-                let account_count = self.ledger.accounts.get_table().len();
-                if account.0 >= account_count {
-                    return Err(Inconsistency::AccountOutOfRange { account, account_count }.into());
-                }
+                self.check_account(account)?;
                 self.ledger.local.proposals.grant_proposal(account, header, transfer);
+            }
+            LogEntry::Expiries(expiries) => {
+                for (account, expiry) in expiries {
+                    self.check_account(account)?;
+                    let Ledger { accounts, local, .. } = &mut self.ledger;
+                    local.locks.insert_expiry(accounts, account, expiry, LogPosition::ZERO);
+                }
             }
             LogEntry::Network(id) => self.check_network_id(id)?,
             LogEntry::Checkpoints(table) => {

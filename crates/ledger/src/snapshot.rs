@@ -12,6 +12,7 @@ use quorumpay_protocol::{
     AccountState, Address, Amount, HashedRecord, NetworkId, Record, Sequence, SignedTransfer,
     codec::{self, read_varint, write_varint},
     compact::AccountIndex,
+    expiry::SlotExpiry,
 };
 
 use crate::{
@@ -66,6 +67,8 @@ pub enum SnapshotItem {
     ListsWithheldAccounts,
     /// It follows the account's [`Self::ArchivedSlot`].
     SlotEntries(AccountIndex, SlotEntries),
+    /// It follows the account's [`Self::ArchivedSlot`] too.
+    Expiry(AccountIndex, Arc<SlotExpiry>),
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -115,6 +118,7 @@ pub struct SnapshotWriter {
     deferred_records: Vec<Arc<HashedRecord>>,
     acceptor_entries: Vec<(AccountIndex, Arc<AcceptorEntry>)>,
     slot_entries: Vec<(AccountIndex, SlotEntries)>,
+    expiries: Vec<(AccountIndex, Arc<SlotExpiry>)>,
     unwritten_base: Range<u32>,
 }
 
@@ -136,6 +140,7 @@ impl SnapshotWriter {
             deferred_records: local.deferred.iter_records().cloned().collect(),
             acceptor_entries: local.proposals.list_entries(),
             slot_entries: local.locks.entries.list_slots(),
+            expiries: local.locks.expiries.list_slots(),
             unwritten_base: accounts.get_genesis_count()..accounts.get_table().len(),
         }
     }
@@ -190,6 +195,9 @@ impl SnapshotWriter {
         }
         if let Some((account, entries)) = self.slot_entries.pop() {
             return Some(SnapshotItem::SlotEntries(account, entries));
+        }
+        if let Some((account, expiry)) = self.expiries.pop() {
+            return Some(SnapshotItem::Expiry(account, expiry));
         }
         Some(match self.recent_locks.pop() {
             Some(lock) => {

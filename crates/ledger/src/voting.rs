@@ -36,6 +36,8 @@ pub struct PrecheckResult {
     /// The transfers that are admitted whatever their recipients, because other validators have locked
     /// them. The same thread sets it.
     pub endorsed_indexes: IndexSet,
+    /// Whether the transfers are confirmed or inherited. Endorsements do not override a revocation.
+    pub(crate) ignores_revocations: bool,
 }
 
 impl PrecheckResult {
@@ -74,8 +76,14 @@ fn precheck_resolved(
         table.prefetch(group.iter().filter_map(|resolved| resolved.sender));
         refusals.extend(group.iter().map(precheck_transfer));
     }
-    let (small_order_indexes, endorsed_indexes) = Default::default();
-    PrecheckResult { resolved_accounts, refusals, small_order_indexes, endorsed_indexes }
+    let (small_order_indexes, endorsed_indexes, ignores_revocations) = Default::default();
+    PrecheckResult {
+        resolved_accounts,
+        refusals,
+        small_order_indexes,
+        endorsed_indexes,
+        ignores_revocations,
+    }
 }
 
 pub fn lock_batch(
@@ -101,7 +109,10 @@ pub fn lock_batch(
         }
         let (sender, state) = resolved.read_sender(accounts.get_table());
         let lock = sender.map_or(LockState::Unlocked, |sender| {
-            locks.get_state(accounts, sender, &hashed.ids[index])
+            match locks.is_revoked(accounts, sender) && !precheck.ignores_revocations {
+                true => LockState::Revoked,
+                false => locks.get_state(accounts, sender, &hashed.ids[index]),
+            }
         });
         let decision = decide_vote(resolved.transfer, &state, &lock);
         let find_refusal = |allowance: &mut OpeningAllowance,
@@ -245,6 +256,7 @@ pub fn adopt_locks(
     let mut precheck = precheck_batch(accounts, &reported.batch);
     // A forgotten vote may be in a certificate, so safety requires every reported lock.
     precheck.endorsed_indexes = (0..reported.ids.len()).collect();
+    precheck.ignores_revocations = true;
     let (refused, reasons) = lock_batch(accounts, local, fee, reported, &precheck, now);
     let LocalState { locks, log, .. } = local;
     let mut undecided = Vec::new();

@@ -42,9 +42,11 @@ impl Request {
     pub fn get_class(&self) -> RequestClass {
         match self {
             Self::Certify(_) | Self::Apply(_) | Self::ApplyCompact(_) => RequestClass::Certificate,
-            Self::Vote(_) | Self::HintedVote(_) | Self::PartialVote(_) | Self::PrefixedVote(_) => {
-                RequestClass::Vote
-            }
+            Self::Vote(_)
+            | Self::HintedVote(_)
+            | Self::PartialVote(_)
+            | Self::PrefixedVote(_)
+            | Self::ExpiryVote(_) => RequestClass::Vote,
             Self::Read(_)
             | Self::ReadUnsigned(_)
             | Self::ReadPartial(_)
@@ -54,6 +56,9 @@ impl Request {
             Self::QuerySlots(_)
             | Self::GetCertificate(_)
             | Self::QuerySignedSlot { .. }
+            | Self::QuerySlotDetails(_)
+            | Self::QuerySignedSlotDetails { .. }
+            | Self::ListDecisions { .. }
             | Self::SubmitProofs(_)
             | Self::ApplyPayment(_)
             | Self::ListRecords { .. }
@@ -109,12 +114,17 @@ fn estimate_reply_cost(request: &Request) -> usize {
         }
         Request::FetchChunk { .. } => TARGET_LIST_BYTES,
         Request::GetPadding { size_kib } => usize::from(*size_kib) << 10,
-        Request::QuerySlots(slots) => slots.len() * SLOT_STATUS_BYTES,
-        Request::QuerySignedSlot { .. } | Request::ApplyPayment(_) | Request::Propose(_) => {
-            SLOT_STATUS_BYTES
+        Request::QuerySlots(slots) | Request::QuerySlotDetails(slots) => {
+            slots.len() * SLOT_STATUS_BYTES
         }
+        Request::QuerySignedSlot { .. }
+        | Request::QuerySignedSlotDetails { .. }
+        | Request::ApplyPayment(_)
+        | Request::Propose(_) => SLOT_STATUS_BYTES,
         Request::ListRecords { limit, .. } => usize::from(*limit) * 4,
-        Request::Audit { .. } | Request::ListLocks { .. } => RECORD_BYTES,
+        Request::Audit { .. } | Request::ListLocks { .. } | Request::ListDecisions { .. } => {
+            RECORD_BYTES
+        }
         Request::Report { .. }
         | Request::ReportEntries { .. }
         | Request::Recover(RecoveryInput::Page(_) | RecoveryInput::Entries(_)) => 4 * RECORD_BYTES,
@@ -122,6 +132,7 @@ fn estimate_reply_cost(request: &Request) -> usize {
         | Request::HintedVote(_)
         | Request::PartialVote(_)
         | Request::PrefixedVote(_)
+        | Request::ExpiryVote(_)
         | Request::Certify(_)
         | Request::Apply(_)
         | Request::ApplyCompact(_)

@@ -22,6 +22,7 @@ use crate::{
     codec::{self, read_list, read_position, read_validator_list},
     compact::CompactRecord,
     evidence::{Accusation, DoubleSigningRequest, Evidence, Heartbeat},
+    expiry::{ExpiryBatch, SlotDetails},
     preflight::{PreflightBatch, PreflightReply},
     proposal::{AcceptorReport, SignedProposal},
     recovery::{
@@ -173,6 +174,16 @@ pub enum Request {
     CancelDeferred,
     /// Answered by [`Response::Preflight`].
     Preflight(Arc<PreflightBatch>),
+    /// Votes on revocations, cancellations or confirmations. The validator does not keep them for `Certify`.
+    /// Answered by [`Response::Vote`].
+    ExpiryVote(Arc<ExpiryBatch>),
+    /// [`Request::QuerySlots`] with those requests. Answered by [`Response::SlotDetails`].
+    QuerySlotDetails(#[borsh(deserialize_with = "read_list")] Vec<SlotQuery>),
+    /// [`Request::QuerySignedSlot`] with those requests. Answered by [`Response::SignedSlotDetails`].
+    QuerySignedSlotDetails { query: SlotQuery, nonce: [u8; 16] },
+    /// Lists the slots with a stored cancellation or confirmation, from the local account index `start`.
+    /// Accepted from the validator's own relay only. Answered by [`Response::Decisions`].
+    ListDecisions { start: u32 },
 }
 
 impl Request {
@@ -257,6 +268,17 @@ pub enum Response {
     Padding(Vec<u8>),
     ReportEntries(Box<Signed<EntryPage>>),
     Preflight(Box<PreflightReply>),
+    SlotDetails(#[borsh(deserialize_with = "read_list")] Vec<SlotDetails>),
+    SignedSlotDetails {
+        state: Signed<SlotState>,
+        details: Box<SlotDetails>,
+    },
+    Decisions {
+        #[borsh(deserialize_with = "read_list")]
+        slots: Vec<Slot>,
+        /// The `start` of the next page, or `None` on the last.
+        next: Option<u32>,
+    },
 }
 
 impl CutQuery {
@@ -348,7 +370,8 @@ pub enum RefusalReason {
     /// An earlier slot of the sender is not applied.
     SequenceGap,
     InsufficientFunds,
-    /// The slot is locked on another transfer, or the validator abstains on it.
+    /// The slot is locked on another transfer, or the validator abstains on it, or it stores a revocation,
+    /// a cancellation or a confirmation that excludes the request.
     Conflict,
     /// A later slot of the sender is applied too, so `GetCertificate` no longer finds this one.
     AppliedEarlier,
@@ -450,7 +473,7 @@ pub enum SlotState {
     Applied,
     SequenceGap,
     Unlocked,
-    /// The validator holds a lock or an equivocation proof.
+    /// The validator holds a lock or an equivocation proof, or any request of [`SlotDetails::expiry`].
     Locked,
 }
 
@@ -501,6 +524,7 @@ pub struct Status {
     /// Transfers applied since genesis. Equal certificate sets give equal counts.
     pub applied_count: u64,
     pub deferred_count: u64,
+    /// The locks, plus the open slots with a revocation, a cancellation or a confirmation.
     pub lock_count: u64,
     pub proof_count: u64,
 }

@@ -10,6 +10,7 @@ use crate::{
     IncarnationVector, IndexSet, RecordId, Signed, SignedTransfer, Slot, Statement, Transfer,
     TransferId, ValidatorIndex, Vote,
     codec::{read_list, read_position, read_validator_list},
+    expiry::SlotExpiry,
 };
 
 /// Ties replies to one attempt of one validator, so that a recorded reply is useless.
@@ -103,6 +104,9 @@ impl ReportPage {
     /// As `next`, it says that the reporter's [`EntryPage`]s follow, and then the page with this `start`,
     /// which lists no lock. A subject that does not decode entry pages requests only that page.
     pub const AFTER_ENTRIES_START: u32 = u32::MAX - 1;
+    /// Like [`Self::AFTER_ENTRIES_START`], which is still the `start` of the last page, but safety depends on
+    /// the entries. A request with this `start` is rejected, so a subject that skips them never ends the report.
+    pub const REQUIRED_ENTRIES_START: u32 = u32::MAX - 2;
 }
 
 impl Statement for ReportPage {
@@ -152,13 +156,20 @@ pub struct TransferEntries {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ReportEntry {
     Slot(TransferEntries),
+    Expiry(Slot, SlotExpiry),
 }
 
 /// The sort key of a [`ReportEntry`]. The transfers of one slot can exceed a frame, so a page may end inside it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum EntryCursor {
     /// `account` is the reporter's local index.
-    Slot { account: u32, transfer_id: TransferId },
+    Slot {
+        account: u32,
+        transfer_id: TransferId,
+    },
+    Expiry {
+        account: u32,
+    },
 }
 
 impl EntryCursor {

@@ -153,6 +153,7 @@ impl<K> Context<K> {
                 | Request::FetchCompactRecords(_)
                 | Request::FetchChunk { .. }
                 | Request::QuerySlots(_)
+                | Request::QuerySlotDetails(_)
                 | Request::Report { .. }
                 | Request::ReportEntries { .. }
         );

@@ -6,6 +6,7 @@
 //! | `catch_up` | hands it the records of other validators' archives that it lacks |
 //! | `checkpoints` | carries cuts to it, and collects the signatures of checkpoints |
 //! | `abandoned` | completes its old locks, or proves that their sender equivocated |
+//! | `expiry` | completes its stored cancellations and confirmations, and finds revoked transfers |
 //! | `repair` | hands it copies of the records and checkpoint chunks that its disk has damaged |
 //!
 //! [`Relay`] is the deterministic state machine, and [`run`] the process around it. No safety
@@ -19,12 +20,15 @@ mod context;
 mod cursors;
 mod delegation;
 mod double_signing;
+mod expiry;
+mod rank;
 mod recovery;
 mod relay;
 mod repair;
 mod server;
 mod state_sync;
 mod statistics;
+mod vote_set;
 
 pub use config::Config;
 pub use context::{Options, OutgoingFrame};

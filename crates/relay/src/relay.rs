@@ -15,6 +15,10 @@ use crate::{
     checkpoints::{self, CheckpointCollector},
     context::{Context, FIRST_REQUEST_ID, Options, OutgoingFrame, RequestResult},
     double_signing::{self, DoubleSigningMonitor},
+    expiry::{
+        decisions::{self, DecisionForwarder},
+        revocations,
+    },
     recovery::{self, RecoveryClient},
     repair::{self, RepairClient},
     state_sync::{self, Backlog, StateSync},
@@ -32,6 +36,8 @@ enum RequestKind {
     Checkpoint(checkpoints::RequestKind),
     StateSync(state_sync::RequestKind),
     Repair(repair::RequestKind),
+    Decision(decisions::RequestKind),
+    Revocation,
 }
 
 /// One validator's relay, without I/O.
@@ -47,6 +53,7 @@ pub struct Relay {
     checkpoints: CheckpointCollector,
     state_sync: StateSync,
     repair: RepairClient,
+    decisions: DecisionForwarder,
     status_deadlines: BTreeMap<ValidatorIndex, Duration>,
 }
 
@@ -61,6 +68,7 @@ impl Relay {
             checkpoints: CheckpointCollector::default(),
             state_sync: StateSync::new(&context),
             repair: RepairClient::default(),
+            decisions: DecisionForwarder::default(),
             status_deadlines: BTreeMap::new(),
             resolver: StaleLockResolver::new(&mut context),
             context,
@@ -98,6 +106,12 @@ impl Relay {
     ) {
         self.context.timer.now = now;
         if response.id < FIRST_REQUEST_ID {
+            if let Response::Status(status) = &response.body
+                && validator == self.context.own_validator
+            {
+                self.decisions.has_open_slots = status.lock_count > 0;
+            }
+            self.resolver.revocations.observe_response(now, validator, &response.body);
             self.resolver.driver.handle_response(now, validator, response);
         } else if let Some((kind, reply)) = self.context.finish_request(validator, response) {
             self.dispatch_reply(kind, reply);
@@ -138,6 +152,7 @@ impl Relay {
             });
             if self.recovery.is_validator_active() {
                 self.resolver.poll_locks(context);
+                self.decisions.poll(context);
                 self.checkpoints.poll(context);
             }
             if self.recovery.has_damage() {
@@ -145,6 +160,7 @@ impl Relay {
             }
         }
         self.resolver.poll_driver(context);
+        self.resolver.revocations.poll(context);
         mem::take(&mut context.frames)
     }
 
@@ -208,6 +224,7 @@ impl Relay {
         self.checkpoints = CheckpointCollector::default();
         self.state_sync = StateSync::new(&self.context);
         self.repair = RepairClient::default();
+        self.decisions = DecisionForwarder::default();
         self.resolver.restart(&self.context);
     }
 
@@ -234,6 +251,8 @@ impl Relay {
                 }
             }
             RequestKind::Repair(kind) => self.repair.handle_reply(context, kind, reply),
+            RequestKind::Decision(kind) => self.decisions.handle_reply(context, kind, reply),
+            RequestKind::Revocation => self.resolver.revocations.handle_reply(context, reply),
             RequestKind::Abandoned(kind) => self.resolver.handle_reply(context, kind, reply),
             RequestKind::CatchUp(kind) => {
                 if reply.validator == context.own_validator {
@@ -287,5 +306,17 @@ impl From<state_sync::RequestKind> for RequestKind {
 impl From<repair::RequestKind> for RequestKind {
     fn from(kind: repair::RequestKind) -> Self {
         Self::Repair(kind)
+    }
+}
+
+impl From<decisions::RequestKind> for RequestKind {
+    fn from(kind: decisions::RequestKind) -> Self {
+        Self::Decision(kind)
+    }
+}
+
+impl From<revocations::RequestKind> for RequestKind {
+    fn from(_: revocations::RequestKind) -> Self {
+        Self::Revocation
     }
 }

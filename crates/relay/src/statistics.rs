@@ -20,6 +20,10 @@ pub struct Statistics {
     pub queried_slot_count: u64,
     /// Abandoned transfers for which the relay has obtained a certificate.
     pub completed_transfer_count: u64,
+    /// Abandoned cancellations and confirmations for which the relay has obtained a certificate.
+    pub completed_decision_count: u64,
+    /// Old locks that the relay no longer tries to complete, because f + 1 validators store their revocation.
+    pub revoked_transfer_count: u64,
     /// Equivocation proofs that the relay has sent to all validators.
     pub proof_count: u64,
     /// By validator index: timeouts, rejections, false data and rebuilt archives.
@@ -37,6 +41,8 @@ impl Statistics {
             ("quorumpay_relay_duplicate_records_total", self.duplicate_record_count),
             ("quorumpay_relay_queried_slots_total", self.queried_slot_count),
             ("quorumpay_relay_completed_transfers_total", self.completed_transfer_count),
+            ("quorumpay_relay_completed_decisions_total", self.completed_decision_count),
+            ("quorumpay_relay_revoked_transfers_total", self.revoked_transfer_count),
             ("quorumpay_relay_proofs_total", self.proof_count),
         ] {
             counter!(name).absolute(count);

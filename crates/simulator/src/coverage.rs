@@ -44,6 +44,10 @@ pub enum Counter {
     /// Recoveries that have kept a certifiable transfer only through its lock votes.
     TransfersKeptByLockVotes,
     CertifiedTransfers,
+    CertifiedCancellations,
+    CertifiedConfirmations,
+    /// Open slots with a revocation, a cancellation or a confirmation at the end of a recovery.
+    RecoveredExpiries,
     CertifiedCheckpoints,
     /// Signatures for a cut that lacks transfers which the signer has applied.
     CheckpointsBehindLedger,
@@ -80,6 +84,7 @@ pub enum Counter {
     RelayFetchedRecords,
     RelayCompletions,
     RelayProofs,
+    RelayDecisions,
     WalletCrashes,
     WalletPayments,
     DevicePayments,

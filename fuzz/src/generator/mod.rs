@@ -7,6 +7,7 @@
 
 mod checkpoints;
 mod double_signing;
+mod expiry;
 mod preflights;
 mod requests;
 mod responses;
@@ -133,8 +134,7 @@ impl<'a> Generator<'a> {
             byte => Transfer::new_randomized(slot, outputs, [byte as u8; 16]),
         };
         let transfer = transfer.or_else(|_| Transfer::new(slot, [smallest]));
-        let key = ACCOUNT_KEYS.iter().find(|key| Address::from(*key) == slot.sender);
-        let key = key.filter(|_| !self.choose_rarely(64)).unwrap_or(&TEST.validator_keys[0]);
+        let key = self.choose_key(&slot);
         transfer.expect("one small output is valid").sign(TEST.network.get_id(), key)
     }
 
@@ -221,6 +221,7 @@ impl<'a> Generator<'a> {
             indexes,
         };
         match self.choose_index(24) {
+            20 => return self.generate_decision_record().unwrap_or(record),
             21 => record.leaf_count = self.generate_integer() as u16,
             22 => record.indexes = self.generate_indexes(8),
             23 => record.cover = self.generate_list(|_| [0; 32]),

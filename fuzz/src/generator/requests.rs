@@ -44,6 +44,7 @@ impl Generator<'_> {
     pub fn generate_request(&mut self) -> Request {
         match self.choose_index(31) {
             0 => Request::Vote(self.generate_batch()),
+            1 if self.choose_rarely(2) => Request::ExpiryVote(self.generate_expiry_batch().into()),
             1 => Request::PartialVote(self.generate_partial_batch()),
             2 if self.choose_rarely(2) => Request::PrefixedVote(self.generate_prefixed_batch()),
             2 => {
@@ -80,6 +81,14 @@ impl Generator<'_> {
             9 if self.choose_rarely(2) => {
                 Request::QuerySignedSlot { query: self.generate_slot_query(), nonce: [0; 16] }
             }
+            9 if self.choose_rarely(2) => match self.choose_index(3) {
+                0 => Request::QuerySlotDetails(self.generate_long_list(Self::generate_slot_query)),
+                1 => Request::QuerySignedSlotDetails {
+                    query: self.generate_slot_query(),
+                    nonce: [0; 16],
+                },
+                _ => Request::ListDecisions { start: self.generate_integer() as u32 },
+            },
             9 => Request::QuerySlots(self.generate_long_list(Self::generate_slot_query)),
             10 if self.choose_rarely(2) => Request::Propose(self.generate_proposal()),
             10 => Request::GetCertificate(self.generate_slot_query()),
@@ -262,7 +271,9 @@ impl Generator<'_> {
     }
 
     pub(super) fn generate_entry_query(&mut self) -> EntryQuery {
-        let start = EntryCursor::from_account(self.generate_integer() as u32);
+        let account = self.generate_integer() as u32;
+        let start = self
+            .choose_item(&[EntryCursor::from_account(account), EntryCursor::Expiry { account }]);
         EntryQuery { start, includes_transfers: self.choose_rarely(2) }
     }
 
@@ -273,6 +284,10 @@ impl Generator<'_> {
     ) -> Box<Signed<EntryPage>> {
         let generate_entry = |this: &mut Self| {
             let signed = this.generate_transfer();
+            if this.choose_rarely(2) {
+                let slot = *signed.transfer.get_slot();
+                return ReportEntry::Expiry(slot, this.generate_slot_expiry(slot));
+            }
             let transfer_id = signed.transfer.compute_id(TEST.network.get_id());
             let entries = this.generate_list(|this| {
                 let vote = LockVote { incarnation: Incarnation(this.generate_integer() as u32) };

@@ -94,6 +94,27 @@ impl Generator<'_> {
                 let state = Self::sign_statement(signer, &(*nonce, query.slot), (&status).into());
                 Response::SignedSlot { state, status }
             }
+            Request::ExpiryVote(batch) => self.generate_vote_reply(
+                signer,
+                &batch.build_tree(TEST.network.get_id()),
+                &(0..batch.get_requests().len()).collect(),
+            ),
+            Request::QuerySlotDetails(queries) => {
+                let mut slots = queries.iter().map(|query| query.slot);
+                Response::SlotDetails(self.generate_list(|this| {
+                    let slot = slots.next().unwrap_or_else(|| this.generate_slot());
+                    this.generate_slot_details(slot)
+                }))
+            }
+            Request::QuerySignedSlotDetails { query, nonce } => {
+                let details = Box::new(self.generate_slot_details(query.slot));
+                let state = Self::sign_statement(signer, &(*nonce, query.slot), (&*details).into());
+                Response::SignedSlotDetails { state, details }
+            }
+            Request::ListDecisions { .. } => Response::Decisions {
+                slots: self.generate_list(Self::generate_slot),
+                next: self.choose_rarely(4).then(|| self.generate_integer() as u32),
+            },
             Request::GetCertificate(query) => Response::Certificate(
                 self.generate_option(|this| this.generate_certificate(query.slot)),
             ),
@@ -216,7 +237,7 @@ impl Generator<'_> {
         }
     }
 
-    fn generate_slot_status(&mut self, slot: Slot) -> SlotStatus {
+    pub(super) fn generate_slot_status(&mut self, slot: Slot) -> SlotStatus {
         match self.choose_index(4) {
             0 => SlotStatus::Applied,
             1 => SlotStatus::SequenceGap,

@@ -5,11 +5,13 @@
 //! diverge by delivery order.
 
 mod apply;
+mod expiry;
 #[cfg(test)]
 mod tests;
 mod vote;
 
 pub use self::{
     apply::{ApplyDecision, decide_apply},
+    expiry::find_expiry_refusal,
     vote::{LockState, VoteDecision, decide_vote, precheck_vote},
 };

@@ -13,6 +13,8 @@ pub enum LockState {
     /// This validator may have voted for another transfer: recovery found conflicting locks, or the
     /// lock has a truncated fingerprint.
     Abstaining,
+    /// The slot has a revocation, with or without a lock.
+    Revoked,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,7 +34,7 @@ pub fn decide_vote(transfer: &Transfer, sender: &AccountState, lock: &LockState)
     match lock {
         LockState::Unlocked => VoteDecision::LockAndAccept,
         LockState::LockedOnSame => VoteDecision::AcceptAgain,
-        LockState::LockedOnOther | LockState::Abstaining => {
+        LockState::LockedOnOther | LockState::Abstaining | LockState::Revoked => {
             VoteDecision::Refuse(RefusalReason::Conflict)
         }
     }

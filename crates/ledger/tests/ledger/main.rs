@@ -3,6 +3,7 @@
 mod apply;
 mod cut;
 mod durability;
+mod expiry;
 mod lock_price;
 mod openings;
 mod proposals;

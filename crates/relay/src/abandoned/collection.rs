@@ -5,13 +5,13 @@
 
 use std::collections::BTreeMap;
 
-use quorumpay_driver::{Announcements, ValidatorSet};
+use quorumpay_driver::ValidatorSet;
 use quorumpay_protocol::{
     Batch, BatchTree, Committee, IndexSet, Network, PartialBatch, Record, SignedTransfer,
-    ValidatorIndex, Vote, VoteList, get_certified_indexes,
-    limits::MAX_BATCH_OUTPUTS,
-    message::{Request, Response},
+    ValidatorIndex, limits::MAX_BATCH_OUTPUTS, message::Request,
 };
+
+use crate::vote_set::VoteSet;
 
 /// A transfer of an equivocating sender, and the quorum that reports it as its lock.
 pub(super) struct QuorumLock {
@@ -21,11 +21,7 @@ pub(super) struct QuorumLock {
 
 pub(super) struct Collection {
     batch: Batch,
-    tree: BatchTree,
-    announcements: Announcements,
-    /// Verified and compatible.
-    votes: BTreeMap<ValidatorIndex, Vote>,
-    awaited_count: usize,
+    pub(super) votes: VoteSet,
 }
 
 impl Collection {
@@ -52,36 +48,15 @@ impl Collection {
             (holder, Request::PartialVote(PartialBatch::new(&batch, &tree, indexes)))
         };
         let requests: Vec<_> = leaves.into_iter().map(build_request).collect();
-        let (announcements, votes) = Default::default();
-        (Self { batch, tree, announcements, votes, awaited_count: requests.len() }, requests)
-    }
-
-    /// Records the end of one request, and returns whether the collection has ended.
-    pub(super) fn add_response(
-        &mut self,
-        committee: &Committee,
-        validator: ValidatorIndex,
-        response: Option<Response>,
-    ) -> bool {
-        self.awaited_count -= 1;
-        if let Some(Response::Vote(reply)) = response
-            && reply.vote.signer == validator
-            && reply.vote.body.refused.get_end() <= self.batch.transfers.len()
-            && reply.vote.verify(committee, &self.tree.get_batch_id())
-            && self.announcements.adopt_view(committee, &reply)
-        {
-            self.votes.insert(validator, reply.vote);
-        }
-        self.votes.retain(|_, vote| self.announcements.find_superseding(vote).is_none());
-        self.awaited_count == 0 || self.count_votes(committee).1.len() == self.batch.transfers.len()
+        (Self { batch, votes: VoteSet::new(tree, requests.len()) }, requests)
     }
 
     /// Returns the record of the certified transfers, if there is one.
     pub(super) fn into_record(self, committee: &Committee) -> Option<Record> {
-        let (votes, indexes) = self.count_votes(committee);
+        let (votes, indexes) = self.votes.count_votes(committee);
         (!indexes.is_empty()).then(|| Record {
-            leaf_count: self.tree.get_leaf_count(),
-            cover: self.tree.get_cover(indexes.iter()),
+            leaf_count: self.votes.tree.get_leaf_count(),
+            cover: self.votes.tree.get_cover(indexes.iter()),
             transfers: indexes
                 .iter()
                 .map(|index| self.batch.transfers[index].transfer.clone())
@@ -89,12 +64,5 @@ impl Collection {
             indexes,
             votes,
         })
-    }
-
-    /// Returns the votes, and the indexes that they certify.
-    fn count_votes(&self, committee: &Committee) -> (VoteList, IndexSet) {
-        let votes: VoteList = self.votes.values().cloned().collect();
-        let indexes = get_certified_indexes(committee, self.tree.get_leaf_count(), &votes);
-        (votes, indexes)
     }
 }

@@ -28,7 +28,10 @@ use self::{
     retries::{LockRange, ProvenSlotRetries, RetryStep},
     schedule::{DueSlot, ListKind, Schedule},
 };
-use crate::context::{Context, OutgoingFrame, RequestResult};
+use crate::{
+    context::{Context, OutgoingFrame, RequestResult},
+    expiry::revocations::RevocationFinder,
+};
 
 /// Slots wait for others to share a query's 2n requests with. Each slot of a query delays the next query
 /// by this much, so a flood of equivocations makes queries larger and less frequent.
@@ -71,6 +74,7 @@ pub(crate) enum RequestKind {
 pub(crate) struct StaleLockResolver {
     /// It outlives the own validator's connection, like the requests that it has sent to peers.
     pub(crate) driver: Driver<Slot>,
+    pub(crate) revocations: RevocationFinder,
     /// The output count of each transfer in the driver.
     completing: BTreeMap<Slot, usize>,
     schedule: Schedule,
@@ -93,6 +97,7 @@ impl StaleLockResolver {
             DriverConfig { cached_outputs: 0, monitors_activity: true, ..DriverConfig::default() };
         Self {
             driver: Driver::new(context.network.clone(), config, context.random.random()),
+            revocations: RevocationFinder::default(),
             completing: BTreeMap::new(),
             schedule: Schedule::new(&context.network, context.own_validator, context.timer.now),
             retries: ProvenSlotRetries::default(),
@@ -114,6 +119,7 @@ impl StaleLockResolver {
         self.queries.clear();
         self.collections.clear();
         self.large_proof_slots.clear();
+        self.revocations.cancel_query();
     }
 
     /// Finds and queries old locks. It needs an active own validator.
@@ -192,6 +198,8 @@ impl StaleLockResolver {
             self.completing.remove(&completion.tag);
             if let quorumpay_driver::Reply::Outcome(Outcome::Final(_)) = completion.reply {
                 context.statistics.completed_transfer_count += 1;
+            } else {
+                self.revocations.record_failure(completion.tag);
             }
         }
         if let Some(timeout) = self.driver.get_next_timeout() {
@@ -201,7 +209,9 @@ impl StaleLockResolver {
 
     fn complete_transfers<K>(&mut self, context: &Context<K>, transfers: Vec<SignedTransfer>) {
         let mut output_count: usize = self.completing.values().sum();
-        let operations = transfers.into_iter().filter_map(|transfer| {
+        let is_unrevoked =
+            |signed: &SignedTransfer| !self.revocations.is_revoked(signed.transfer.get_slot());
+        let operations = transfers.into_iter().filter(is_unrevoked).filter_map(|transfer| {
             let tag = (*transfer.transfer.get_slot(), transfer.transfer.count_outputs());
             output_count += tag.1;
             (output_count <= MAX_COMPLETING_OUTPUTS)
@@ -245,8 +255,10 @@ impl StaleLockResolver {
             // A validator that missed a proof still lists the slot to its own relay.
             RequestKind::Submit => return,
         };
-        let is_unproven = |due: &DueSlot| !self.large_proof_slots.contains(&due.slot);
-        self.due_slots.extend(due.into_iter().filter(is_unproven));
+        let needs_round = |DueSlot { slot, .. }: &DueSlot| {
+            !self.large_proof_slots.contains(slot) && !self.revocations.is_revoked(slot)
+        };
+        self.due_slots.extend(due.into_iter().filter(needs_round));
         self.due_slots.truncate(MAX_DUE_QUERIES * get_max_query_slots(context));
     }
 
@@ -338,7 +350,7 @@ impl StaleLockResolver {
     ) {
         let committee = context.network.get_committee();
         if let Entry::Occupied(mut entry) = self.collections.entry(query_id)
-            && entry.get_mut().add_response(committee, reply.validator, reply.response)
+            && entry.get_mut().votes.add_response(committee, reply.validator, reply.response)
             && let Some(record) = entry.remove().into_record(committee)
         {
             context.statistics.completed_transfer_count += record.transfers.len() as u64;

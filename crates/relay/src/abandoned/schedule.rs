@@ -19,6 +19,7 @@ use quorumpay_protocol::{
 use quorumpay_sansio::Timer;
 
 use super::retries::{LockRange, MIN_LIST_INTERVAL, RangeQueue};
+use crate::rank::Ranking;
 
 const LIST_INTERVAL: Duration = Duration::from_millis(500);
 /// Each slot that repeats its rounds delays the next page of the rescan: 10 s for a full page.
@@ -57,10 +58,7 @@ pub(crate) enum ListKind {
 }
 
 pub(super) struct Schedule {
-    /// The own validator's position among the sorted keys. Validators with adjacent indexes tend to
-    /// fail together, so ranks do not follow indexes.
-    position: u64,
-    validator_count: u64,
+    ranking: Ranking,
     /// The start of the new locks.
     cursor: LockPosition,
     /// `None` while a request is in flight, like `rescan_time`.
@@ -75,11 +73,8 @@ pub(super) struct Schedule {
 
 impl Schedule {
     pub(super) fn new(network: &Network, own_validator: ValidatorIndex, now: Duration) -> Self {
-        let validators = &network.get_file().validators;
-        let own_key = validators[usize::from(own_validator)].public_key;
         Self {
-            position: validators.iter().filter(|entry| entry.public_key < own_key).count() as u64,
-            validator_count: validators.len() as u64,
+            ranking: Ranking::new(network, own_validator),
             cursor: LockPosition::ZERO,
             scan_time: Some(now),
             rescan_ranges: RangeQueue::default(),
@@ -166,26 +161,18 @@ impl Schedule {
     fn run_round(&mut self, mut page: Page, now: Duration) -> Vec<DueSlot> {
         let rank_limit = 1 << page.round;
         let needs_quorum_of_locks = page.round < FIRST_MINORITY_ROUND;
-        let due = page.slots.iter().filter(|slot| self.compute_rank(slot) < rank_limit);
+        let due = page.slots.iter().filter(|slot| self.ranking.compute_rank(slot) < rank_limit);
         let is_first_round = page.round == 0;
         let due = due
             .map(|slot| DueSlot { slot: *slot, needs_quorum_of_locks, is_first_round })
             .collect();
         // A committee has at least four members, so the last round is a minority round.
-        if !page.slots.is_empty() && rank_limit < self.validator_count {
+        if !page.slots.is_empty() && rank_limit < self.ranking.validator_count {
             page.round += 1;
             self.pages.push_back((now + ROUND_INTERVAL, page));
         } else if !page.slots.is_empty() {
             self.rescan_ranges.push_range(now, page.range);
         }
         due
-    }
-
-    /// A sender is a public key, so its bytes serve as the slot's hash.
-    fn compute_rank(&self, slot: &Slot) -> u64 {
-        let [a, b, c, d, ..] = slot.sender.0;
-        let hash =
-            u64::from(u32::from_le_bytes([a, b, c, d])) + slot.sequence.0 % self.validator_count;
-        (hash + self.position) % self.validator_count
     }
 }

@@ -7,6 +7,7 @@ mod checkpoints;
 mod cluster;
 mod double_signing;
 mod duplicates;
+mod expiry;
 mod faulty_peers;
 mod full_disk;
 mod pruning;

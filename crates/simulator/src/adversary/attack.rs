@@ -8,8 +8,10 @@ use std::{
 
 use quorumpay_driver::Operation;
 use quorumpay_protocol::{
-    Batch, BatchCertificate, BatchTree, CertificateError, IncarnationVector, IndexSet, Record,
-    SignedTransfer, Vote, VoteBody, VoteList, codec,
+    Batch, BatchCertificate, BatchTree, CertificateError, FinalityProof, IncarnationVector,
+    IndexSet, NetworkId, Record, SignedTransfer, Transfer, Vote, VoteBody, VoteList, codec,
+    count_leaves,
+    expiry::{Cancellation, ExpiryBatch, ExpiryRequest},
     message::{Envelope, Request, Response},
     recovery::ReportPage,
     verify_votes,
@@ -49,6 +51,14 @@ pub enum Step {
         batch: usize,
         validators: Vec<usize>,
     },
+    /// Replaces the batch `decision` by the cancellation of `account`, with a proof from the votes held for the
+    /// batch `revocation`. If they are too few, it uses the batch `fallback`, or else the invalid proof.
+    Decide {
+        account: usize,
+        revocation: usize,
+        decision: usize,
+        fallback: Option<usize>,
+    },
     Send {
         request: Request,
         validators: Vec<usize>,
@@ -70,9 +80,43 @@ pub enum Step {
     },
 }
 
+#[derive(Clone)]
+#[expect(clippy::large_enum_variant, reason = "a script has at most four")]
+pub enum ScriptBatch {
+    Transfers(Arc<Batch>),
+    Expiry(ExpiryRequest),
+}
+
+impl ScriptBatch {
+    fn build_request(&self) -> Request {
+        match self {
+            Self::Transfers(batch) => Request::Vote(batch.clone()),
+            Self::Expiry(request) => Request::ExpiryVote(Arc::new(request.clone().into())),
+        }
+    }
+
+    /// Returns the tree, and what a record of each leaf holds.
+    fn build_leaves(&self, network_id: &NetworkId) -> (BatchTree, Vec<Transfer>) {
+        match self {
+            Self::Transfers(batch) => (
+                BatchTree::build(&batch.compute_ids(network_id)),
+                batch.transfers.iter().map(|signed| signed.transfer.clone()).collect(),
+            ),
+            Self::Expiry(request) => {
+                let transfer = match request {
+                    ExpiryRequest::Confirmation(request) => request.transfer.transfer.clone(),
+                    // For a revocation, it tries to pass its votes off as those of the cancellation.
+                    _ => Transfer::new_cancellation(*request.get_slot()),
+                };
+                (ExpiryBatch::from(request.clone()).build_tree(network_id), vec![transfer])
+            }
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Script {
-    pub batches: Vec<Arc<Batch>>,
+    pub batches: Vec<ScriptBatch>,
     pub steps: VecDeque<Step>,
     /// The locks in the reports of Byzantine validators, once the script restricts the reporters.
     pub reported_locks: Vec<SignedTransfer>,
@@ -199,13 +243,34 @@ impl Attack {
                     validators.iter().copied().filter(|v| !self.voters.contains(v)).collect();
                 if scheduler.now >= self.next_resend {
                     self.next_resend = scheduler.now + RESEND_INTERVAL;
-                    let body = Request::Vote(self.script.batches[*batch].clone());
+                    let body = self.script.batches[*batch].build_request();
                     self.send_request(environment, &missing, &Envelope { id: *batch as u64, body });
+                    if let ScriptBatch::Expiry(request) = &self.script.batches[*batch]
+                        && !request.verify(&environment.scenario.network)
+                    {
+                        return Ok(true);
+                    }
                 }
                 return Ok(missing.is_empty());
             }
             Step::Certify { batch, validators } => {
                 self.certify_batch(environment, *batch, validators)?
+            }
+            &Step::Decide { account, revocation, decision, fallback } => {
+                let network = environment.scenario.network.clone();
+                let (tree, transfers) =
+                    self.script.batches[revocation].build_leaves(network.get_id());
+                let (votes, certified) = self.assemble_votes(environment, revocation, &tree);
+                let (slot, key) =
+                    (*transfers[0].get_slot(), &environment.scenario.account_keys[account]);
+                let proof = FinalityProof::new(&tree, 0, votes);
+                self.script.batches[decision] =
+                    match fallback.filter(|_| certified.is_empty()) {
+                        Some(fallback) => self.script.batches[fallback].clone(),
+                        None => ScriptBatch::Expiry(ExpiryRequest::Cancellation(
+                            Cancellation::sign(network.get_id(), slot, proof, key),
+                        )),
+                    };
             }
             Step::Send { request, validators } => {
                 self.send_once(environment, validators, request.clone())
@@ -278,19 +343,17 @@ impl Attack {
         }
     }
 
-    /// Lets the real verifier judge each vote set, and reports what it accepts to the checker.
-    fn certify_batch(
-        &mut self,
+    /// Lets the real verifier judge several vote sets, and returns the best with the indexes that it certifies.
+    fn assemble_votes(
+        &self,
         environment: &mut Environment,
         index: usize,
-        validators: &[usize],
-    ) -> Checked {
-        let (network, batch) =
-            (environment.scenario.network.clone(), self.script.batches[index].clone());
-        let tree = BatchTree::build(&batch.compute_ids(network.get_id()));
+        tree: &BatchTree,
+    ) -> (VoteList, IndexSet) {
+        let network = environment.scenario.network.clone();
         let mut best = (VoteList::default(), IndexSet::default());
         for _ in 0..ASSEMBLY_ATTEMPT_COUNT {
-            let votes = self.draw_votes(environment, index, &tree);
+            let votes = self.draw_votes(environment, index, tree);
             let result = verify_votes(
                 network.get_committee(),
                 &tree.get_batch_id(),
@@ -300,21 +363,35 @@ impl Attack {
             let is_fenced = matches!(result, Err(CertificateError::SupersededVote(_)));
             environment.scheduler.coverage.add(Counter::FencedCertificates, is_fenced.into());
             let certified = result.unwrap_or_default();
-            for position in certified.iter() {
-                environment.checker.check_certified(&batch.transfers[position].transfer)?;
-            }
             if certified.len() >= best.1.len() {
                 best = (votes, certified);
             }
         }
-        let (votes, certified) = best;
+        best
+    }
+
+    /// Reports to the checker what the held votes certify, and sends it to `validators`.
+    fn certify_batch(
+        &mut self,
+        environment: &mut Environment,
+        index: usize,
+        validators: &[usize],
+    ) -> Checked {
+        let batch = &self.script.batches[index];
+        let (tree, transfers) = batch.build_leaves(environment.scenario.network.get_id());
+        let (votes, certified) = self.assemble_votes(environment, index, &tree);
+        if !matches!(batch, ScriptBatch::Expiry(ExpiryRequest::Revocation(_))) {
+            for position in certified.iter() {
+                environment.checker.check_certified(&transfers[position])?;
+            }
+        }
         environment
             .scheduler
             .coverage
             .add(Counter::AdversaryCertificates, (!certified.is_empty()).into());
         let mut candidates = Vec::from_iter(certified.iter());
         if candidates.is_empty() {
-            candidates.extend(0..batch.transfers.len());
+            candidates.extend(0..transfers.len());
         }
         for validator in validators {
             let random = &mut environment.scheduler.random;
@@ -333,7 +410,7 @@ impl Attack {
                     votes: votes.clone(),
                     transfers: positions
                         .iter()
-                        .map(|position| batch.transfers[*position].transfer.clone())
+                        .map(|position| transfers[*position].clone())
                         .collect(),
                 };
                 Request::Apply(vec![record.encode()])
@@ -353,7 +430,7 @@ impl Attack {
         let (random, scenario) = (&mut environment.scheduler.random, &environment.scenario);
         let mut held: Vec<Vote> =
             self.votes[index].values().map(|votes| random.draw_item(votes)).collect();
-        held.retain(|vote| vote.body.refused.len() < tree.get_leaf_count().into());
+        held.retain(|vote| vote.body.refused.len() < count_leaves(tree.get_leaf_count()).into());
         let count = scenario.get_honest_quorum() - 1 + random.draw_item(&[0, 1, 1, held.len()]);
         let mut votes = random.draw_items(&held, count);
         let highest: IncarnationVector =

@@ -3,10 +3,14 @@
 
 use std::{sync::Arc, time::Duration};
 
-use quorumpay_protocol::{Batch, EquivocationProof, SignedTransfer, message::Request};
+use quorumpay_protocol::{
+    Batch, EquivocationProof, SignedTransfer,
+    expiry::{Confirmation, ExpiryRequest, Revocation},
+    message::Request,
+};
 use rand::Rng;
 
-use super::attack::{Script, Step};
+use super::attack::{Script, ScriptBatch, Step};
 use crate::{
     environment::{Draw, Environment, Random},
     faults::{Fault, draw_damage},
@@ -17,6 +21,11 @@ use crate::{
 /// The indexes of the batches of an equivocation.
 const A: usize = 0;
 const B: usize = 1;
+/// The indexes of the batches of an expiry. `DECISION` is empty until a [`Step::Decide`].
+const TRANSFER: usize = 0;
+const REVOCATION: usize = 1;
+const CONFIRMATION: usize = 2;
+const DECISION: usize = 3;
 const ACCOUNTS_PER_SCRIPT: usize = 4;
 /// All honest voters of a certificate among 7 validators.
 const MAX_WIPED_VOTER_COUNT: usize = 3;
@@ -34,7 +43,7 @@ pub fn draw_scripts(environment: &mut Environment, directed_damage: Damage) -> V
             .mul_f64(environment.scheduler.random.random_range(0.1..0.7));
         let mut builder = Builder { environment, account, script: Script::default() };
         builder.push_step(Step::Sleep(start));
-        match builder.get_random().random_range(0..9) {
+        match builder.get_random().random_range(0..12) {
             _ if is_directed => builder.overlap_recoveries(directed_damage),
             0 | 1 => builder.retry_after_faults(),
             2 => builder.hide_conflict(),
@@ -43,6 +52,8 @@ pub fn draw_scripts(environment: &mut Environment, directed_damage: Damage) -> V
             5 => builder.equivocate_at_gateways(),
             6 => builder.submit_invalid_transfers(),
             7 => builder.displace_transfer(),
+            8 => builder.abandon_expiry(),
+            9 | 10 => builder.pay_and_cancel(),
             _ => builder.replay_requests(),
         }
         builder.script
@@ -72,6 +83,14 @@ impl Builder<'_> {
         if self.get_random().random() {
             self.submit_proof(transfers, &honest);
         }
+        self.switch_voters([A, B], voters, others);
+        self.certify_batches(&[A, B]);
+    }
+
+    /// Crashes or wipes some `voters` for the batch `first`. Then it offers `second` to those and to `others`,
+    /// and `first` to all.
+    fn switch_voters(&mut self, [first, second]: [usize; 2], voters: &[usize], others: &[usize]) {
+        let honest_quorum = self.environment.scenario.get_honest_quorum();
         let victims = self.get_random().draw_items(voters, 2);
         for victim in &victims {
             let max_delay_ms = self.get_random().draw_item(&[1, 300, 1500]);
@@ -89,10 +108,72 @@ impl Builder<'_> {
             self.push_step(Step::WaitUntilRecovered(*victim));
         }
         let second_count =
-            if voter_count == honest_quorum { others.len() } else { honest_quorum - 1 };
-        self.request_votes(B, &[&victims, &others[..second_count]].concat());
-        self.request_votes(A, &honest);
-        self.certify_both();
+            if voters.len() == honest_quorum { others.len() } else { honest_quorum - 1 };
+        self.request_votes(second, &[&victims, &others[..second_count]].concat());
+        self.request_votes(first, &[voters, others].concat());
+    }
+
+    /// Collects votes for one of two requests that exclude each other, and after faults for the other. It
+    /// signs both the cancellation and the confirmation.
+    fn pay_and_cancel(&mut self) {
+        self.add_expiry();
+        let (honest, account) = (self.shuffle_honest(), self.account);
+        let decide =
+            Step::Decide { account, revocation: REVOCATION, decision: DECISION, fallback: None };
+        let is_first_round = self.get_random().random();
+        let mut pair =
+            if is_first_round { [TRANSFER, REVOCATION] } else { [CONFIRMATION, DECISION] };
+        if !is_first_round {
+            self.request_votes(REVOCATION, &honest);
+            self.push_step(decide.clone());
+        }
+        pair.rotate_left(self.get_random().random_range(0..2));
+        let honest_quorum = self.environment.scenario.get_honest_quorum();
+        let voter_count = self.get_random().draw_item(&[1, honest_quorum - 1, honest_quorum]);
+        let (voters, others) = honest.split_at(voter_count);
+        self.request_votes(pair[0], voters);
+        self.switch_voters(pair, voters, others);
+        if is_first_round {
+            self.push_step(decide);
+        }
+        let batches = [TRANSFER, REVOCATION, CONFIRMATION, DECISION];
+        for batch in self.get_random().draw_items(&batches, batches.len()) {
+            let voters = self.get_random().draw_subset(&honest);
+            self.request_votes(batch, &voters);
+        }
+        self.certify_batches(&batches);
+    }
+
+    /// Revokes a transfer that some validators have locked, sends some validators the one decision that an honest
+    /// owner takes, and vanishes.
+    fn abandon_expiry(&mut self) {
+        self.add_expiry();
+        let (honest, account) = (self.shuffle_honest(), self.account);
+        let lock_count = self.get_random().random_range(0..honest.len());
+        self.request_votes(TRANSFER, &honest[..lock_count]);
+        self.request_votes(REVOCATION, &honest);
+        let fallback = Some(CONFIRMATION);
+        self.push_step(Step::Decide {
+            account,
+            revocation: REVOCATION,
+            decision: DECISION,
+            fallback,
+        });
+        let voters = self.get_random().draw_subset(&honest);
+        self.request_votes(DECISION, &voters);
+    }
+
+    fn add_expiry(&mut self) {
+        let transfer = self.sign_transfer(0, 0, 1);
+        let scenario = &self.environment.scenario;
+        let (network_id, key) = (scenario.network.get_id(), &scenario.account_keys[self.account]);
+        let revocation = Revocation::sign(network_id, *transfer.transfer.get_slot(), key);
+        let confirmation = Confirmation::sign(network_id, transfer.clone(), key);
+        self.add_batch(vec![transfer]);
+        let requests =
+            [ExpiryRequest::Revocation(revocation), ExpiryRequest::Confirmation(confirmation)];
+        self.script.batches.extend(requests.map(ScriptBatch::Expiry));
+        self.add_batch(Vec::new());
     }
 
     /// Makes one voter for A abstain, and then lets a second one recover from that abstention and
@@ -118,7 +199,7 @@ impl Builder<'_> {
         });
         self.wipe_and_recover(voters[1]);
         self.request_votes(B, &voters[..2]);
-        self.certify_both();
+        self.certify_batches(&[A, B]);
     }
 
     /// Collects a certificate's votes for a transfer with two outputs, and wipes the voters one after the
@@ -162,7 +243,7 @@ impl Builder<'_> {
         self.push_step(Step::WaitUntilRecovered(first));
         self.request_votes(A, &[&[second], uninformed].concat());
         self.request_votes(B, &[&[first], reporters].concat());
-        self.certify_both();
+        self.certify_batches(&[A, B]);
     }
 
     /// Certifies a batch whose senders all equivocate, so that no relay completes them, and hands a
@@ -267,7 +348,7 @@ impl Builder<'_> {
     }
 
     fn add_batch(&mut self, transfers: Vec<SignedTransfer>) {
-        self.script.batches.push(Arc::new(Batch { transfers }));
+        self.script.batches.push(ScriptBatch::Transfers(Arc::new(Batch { transfers })));
     }
 
     fn add_equivocation(&mut self) -> [SignedTransfer; 2] {
@@ -292,8 +373,8 @@ impl Builder<'_> {
         self.push_step(Step::WaitUntilRecovered(validator));
     }
 
-    fn certify_both(&mut self) {
-        for batch in [A, B] {
+    fn certify_batches(&mut self, batches: &[usize]) {
+        for &batch in batches {
             let (honest, count) = (self.shuffle_honest(), self.get_random().random_range(0..=2));
             self.push_step(Step::Certify { batch, validators: honest[..count].to_vec() });
         }

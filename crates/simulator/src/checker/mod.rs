@@ -2,6 +2,7 @@
 //! validator, and every record that one applies. It has its own implementation of each rule.
 
 mod checkpoints;
+mod expiry;
 mod history;
 mod reads;
 mod votes;
@@ -18,11 +19,12 @@ use quorumpay_ledger::{AccountIndex, Ledger, RecordConverter, SlotLocation, Tran
 use quorumpay_protocol::{
     Address, Certificate, IncarnationVector, LogPosition, Memo, Network, Record, Sequence,
     Signature, Signed, SignedTransfer, Slot, Transfer, TransferId, ValidatorIndex, Vote,
-    message::Request, recovery::ReportPage,
+    expiry::Revocation, message::Request, recovery::ReportPage,
 };
 
 use self::{
     checkpoints::CheckpointChecker,
+    expiry::SentExpiries,
     history::{History, StateId},
     votes::SlotVotes,
 };
@@ -36,6 +38,8 @@ use crate::{
 pub enum Invariant {
     #[error("two transfers for one slot are never both certified")]
     OneCertificatePerSlot,
+    #[error("no slot is both paid and cancelled")]
+    NeverPaidAndCancelled,
     #[error("an honest validator accepts one transfer per slot, across any restart")]
     OneVotePerSlot,
     #[error("a certificate needs compatible votes of a quorum")]
@@ -89,7 +93,11 @@ struct SlotState {
     multi_output_ids: BTreeSet<TransferId>,
     /// Each validator's `loss_count` when a device first sent a proposal for the slot.
     initial_loss_counts: Vec<u32>,
+    /// Those on its transfers and its revocation.
     votes: SlotVotes,
+    /// Those on its cancellation and its confirmations.
+    decision_votes: SlotVotes,
+    expiries: SentExpiries,
     certified: Option<TransferId>,
     /// The first record of the slot that a validator applied.
     record: Option<Arc<Record>>,
@@ -100,6 +108,8 @@ struct ValidatorState {
     loss_count: u32,
     /// Each transfer that it has accepted since its last disk loss, with the view of the vote.
     accepted: Vec<(Transfer, IncarnationVector)>,
+    /// The leaf of each revocation, cancellation and confirmation that it has accepted since then.
+    accepted_expiries: Vec<(Slot, TransferId)>,
     /// The announcements that its reports have confirmed since its last disk loss.
     reported_view: IncarnationVector,
     /// The transfers that were applied or deferred at its last commit.
@@ -121,6 +131,7 @@ pub struct CommitPoint {
 pub struct DiskState {
     loss_count: u32,
     accepted: Vec<(Transfer, IncarnationVector)>,
+    accepted_expiries: Vec<(Slot, TransferId)>,
     reported_view: IncarnationVector,
     reported_sequences: HashMap<Address, Sequence>,
     commit: CommitPoint,
@@ -148,6 +159,7 @@ impl Checker {
             history: History::new(scenario),
             loss_count: 0,
             accepted: Vec::new(),
+            accepted_expiries: Vec::new(),
             reported_view: IncarnationVector::default(),
             stored_count: 0,
             reported_sequences: HashMap::default(),
@@ -210,6 +222,7 @@ impl Checker {
         DiskState {
             loss_count,
             accepted: mem::take(&mut state.accepted),
+            accepted_expiries: mem::take(&mut state.accepted_expiries),
             reported_view: mem::take(&mut state.reported_view),
             reported_sequences: mem::take(&mut state.reported_sequences),
             commit: CommitPoint {
@@ -250,6 +263,7 @@ impl Checker {
         }
         // A vote in the meantime would also have to be on the returned disks.
         state.accepted.extend(returned.accepted);
+        state.accepted_expiries.extend(returned.accepted_expiries);
         state.reported_view = returned.reported_view;
         state.reported_sequences = returned.reported_sequences;
         self.finish_commit(validator, returned.commit);
@@ -257,10 +271,6 @@ impl Checker {
 
     /// Checks a vote as it leaves an honest validator, whether or not it ever arrives.
     pub fn check_vote(&mut self, request: &Request, vote: &Vote) -> Checked {
-        let (batch, indexes) = request
-            .get_batch()
-            .zip(request.get_leaf_indexes())
-            .expect("only a vote request gets a vote");
         let signer = usize::from(vote.signer);
         let validator = &mut self.validators[signer];
         let view = &vote.body.view;
@@ -273,6 +283,13 @@ impl Checker {
             "validator {signer} voted with {view:?} after it reported {:?}",
             validator.reported_view
         );
+        if let Request::ExpiryVote(batch) = request {
+            return self.check_expiry_vote(batch, vote);
+        }
+        let (batch, indexes) = request
+            .get_batch()
+            .zip(request.get_leaf_indexes())
+            .expect("only a vote request gets a vote");
         require!(
             has_accepted_leaves(request, vote),
             LedgerRules,
@@ -297,6 +314,7 @@ impl Checker {
             validator.accepted.push((signed.transfer.clone(), vote.body.view.clone()));
             state.votes.add_vote(id, vote, validator.loss_count, &mut self.coverage)?;
             state.votes.check_quorums(id, &self.is_compromised, self.honest_quorum)?;
+            state.check_rounds(Revocation::compute_id(self.network.get_id(), &slot))?;
         }
         Ok(())
     }
@@ -309,7 +327,16 @@ impl Checker {
             require!(other == id, OneCertificatePerSlot, "{other} and {id} are both certified");
             return Ok(());
         }
-        require!(state.votes.has_quorum(id), QuorumOfVotes, "{id} is certified without them");
+        let is_decided = state.decision_votes.has_quorum(id);
+        require!(
+            is_decided || state.votes.has_quorum(id),
+            QuorumOfVotes,
+            "{id} is certified without them"
+        );
+        match transfer.is_cancellation() {
+            true => self.coverage.increment(Counter::CertifiedCancellations),
+            false => self.coverage.add(Counter::CertifiedConfirmations, is_decided.into()),
+        }
         self.coverage.increment(Counter::CertifiedTransfers);
         self.checkpoints.record_transfer(transfer);
         let (payments, opening_fee) = transfer.split_opening_fee();
@@ -430,7 +457,7 @@ impl Checker {
                 "validator {validator} has lost its lock on {slot:?}"
             );
         }
-        Ok(())
+        self.check_stored_expiries(validator, ledger)
     }
 
     /// Checks that a validator which has just recovered knows each slot that earlier votes certify.
@@ -443,6 +470,8 @@ impl Checker {
                 &self.is_compromised,
                 self.honest_quorum,
             );
+            let unfenced =
+                unfenced.filter(|id| *id != Revocation::compute_id(self.network.get_id(), slot));
             let is_known = match &ledger.get_locks().locate_slots(&[*slot])[0] {
                 SlotLocation::Applied => true,
                 SlotLocation::SequenceGap | SlotLocation::Open { lock: None, proof: None } => false,
@@ -477,7 +506,7 @@ impl Checker {
         self.coverage.add(Counter::Abstentions, abstentions.count() as u64);
         self.coverage.increment(Counter::RecoveriesCompleted);
         self.checkpoints.record_recovery(validator, ledger);
-        Ok(())
+        self.check_recovered_expiries(validator, ledger)
     }
 
     /// Checks a report page as it leaves an honest validator. It must reveal every pending vote in its range
@@ -515,12 +544,7 @@ impl Checker {
     /// is still locked there.
     pub fn find_unsettled_slot(&self, ledger: &Ledger) -> Option<Slot> {
         let mut slots = self.slots.iter().filter(|(_, state)| state.signed.len() == 1);
-        let unsettled =
-            slots.find(|(slot, state)| match &ledger.get_locks().locate_slots(&[**slot])[0] {
-                SlotLocation::Applied => false,
-                SlotLocation::Open { lock: Some(_), .. } => true,
-                _ => state.certified.is_some(),
-            });
+        let unsettled = slots.find(|(slot, state)| state.is_unsettled(slot, ledger));
         unsettled.map(|(slot, _)| *slot)
     }
 }

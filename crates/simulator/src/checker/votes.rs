@@ -114,6 +114,10 @@ impl SlotVotes {
         votes.filter(|vote| !is_compromised[usize::from(vote.signer)]).collect()
     }
 
+    pub fn get_certifiable(&self) -> Option<TransferId> {
+        self.certifiable
+    }
+
     pub fn has_quorum(&self, transfer: TransferId) -> bool {
         self.certifiable == Some(transfer)
     }

@@ -62,6 +62,7 @@ impl RelayNode {
         coverage.add(Counter::RelayFetchedRecords, statistics.fetched_record_count);
         coverage.add(Counter::RelayCompletions, statistics.completed_transfer_count);
         coverage.add(Counter::RelayProofs, statistics.proof_count);
+        coverage.add(Counter::RelayDecisions, statistics.completed_decision_count);
     }
 
     pub fn handle_input(

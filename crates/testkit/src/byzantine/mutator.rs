@@ -93,6 +93,13 @@ impl ResponseMutator {
                     indexes: partial.indexes.clone(),
                 })
             }
+            Request::ExpiryVote(batch) => {
+                let (id, leaf_count) = (
+                    batch.build_tree(self.network.get_id()).get_batch_id(),
+                    batch.get_requests().len(),
+                );
+                SigningContext::Batch { id, leaf_count, indexes: (0..leaf_count).collect() }
+            }
             Request::Read(read) | Request::ReadRecipients(read) => {
                 SigningContext::Read(read.compute_hash())
             }
@@ -100,7 +107,10 @@ impl ResponseMutator {
             Request::Preflight(batch) => {
                 SigningContext::Preflight(batch.build_tree().get_batch_id(), batch.clone())
             }
-            Request::QuerySignedSlot { query, nonce } => SigningContext::Slot((*nonce, query.slot)),
+            Request::QuerySignedSlot { query, nonce }
+            | Request::QuerySignedSlotDetails { query, nonce } => {
+                SigningContext::Slot((*nonce, query.slot))
+            }
             Request::Attest(challenge)
             | Request::Report { challenge, .. }
             | Request::ReportEntries { challenge, .. } => SigningContext::Challenge(*challenge),
@@ -130,6 +140,9 @@ impl ResponseMutator {
             }
             (SigningContext::Slot(context), Response::SignedSlot { state, status }) => {
                 *state = self.sign_statement(context, SlotState::from(&*status))
+            }
+            (SigningContext::Slot(context), Response::SignedSlotDetails { state, details }) => {
+                *state = self.sign_statement(context, SlotState::from(&**details))
             }
             (SigningContext::Challenge(challenge), Response::Attestation(attestation)) => {
                 self.sign_again(challenge, &mut **attestation)

@@ -3,6 +3,7 @@
 use quorumpay_protocol::{
     AccountState, Address, Amount, Certificate, EquivocationProof, OpeningFee, Sequence,
     SignedTransfer, Slot, Transfer,
+    expiry::{SlotDetails, SlotExpiry},
     message::{Response, SlotStatus},
 };
 use rand::{Rng, RngCore};
@@ -32,6 +33,30 @@ pub enum ReadMutation {
 }
 
 impl ReadMutation {
+    fn mutate_status(&self, status: &mut SlotStatus, context: &mut Context) {
+        let mut unsigned = Response::Slots(vec![status.clone()]);
+        self.apply_to(&mut unsigned, context);
+        if let Response::Slots(mut statuses) = unsigned
+            && let Some(mutated) = statuses.pop()
+        {
+            *status = mutated;
+        }
+    }
+
+    /// A replaced slot loses its expiry requests, and a randomized one gets forged ones or none.
+    fn mutate_details(&self, details: &mut SlotDetails, context: &mut Context) {
+        self.mutate_status(&mut details.status, context);
+        match self {
+            Self::ReplaceSlots(_) => details.expiry = SlotExpiry::default(),
+            Self::Randomize => {
+                let [revocation, cancellation] =
+                    [(); 2].map(|()| context.random.random::<bool>().then_some([1; 64]));
+                details.expiry = SlotExpiry { revocation, cancellation, ..SlotExpiry::default() };
+            }
+            _ => {}
+        }
+    }
+
     fn mutate_accounts(&self, accounts: &mut [AccountState], random: &mut dyn RngCore) {
         for account in accounts {
             match self {
@@ -47,14 +72,16 @@ impl ReadMutation {
 
 impl Mutation for ReadMutation {
     fn apply_to(&self, response: &mut Response, context: &mut Context) {
-        if let Response::SignedSlot { status, .. } = response {
-            let mut unsigned = Response::Slots(vec![status.clone()]);
-            self.apply_to(&mut unsigned, context);
-            if let Response::Slots(mut statuses) = unsigned
-                && let Some(mutated) = statuses.pop()
-            {
-                *status = mutated;
+        match response {
+            Response::SignedSlot { status, .. } => self.mutate_status(status, context),
+            Response::SignedSlotDetails { details, .. } => self.mutate_details(details, context),
+            Response::SlotDetails(slots) => {
+                slots.iter_mut().for_each(|details| self.mutate_details(details, context));
+                if let Self::TruncateSlots(length) = self {
+                    slots.truncate(*length);
+                }
             }
+            _ => {}
         }
         let random = &mut context.random;
         match (self, response) {

@@ -1,10 +1,12 @@
 //! False attestations and reports, for a validator that starts or recovers.
 
+use std::mem;
+
 use quorumpay_protocol::{
     Announcement, ArchivePosition, BatchId, ChainHash, Incarnation, LogPosition, VoteBody,
     limits::MAX_ARCHIVE_LENGTH,
     message::Response,
-    recovery::{ArchiveCursor, Attestation, Phase},
+    recovery::{ArchiveCursor, Attestation, Phase, ReportEntry},
 };
 use rand::Rng;
 
@@ -49,7 +51,7 @@ pub enum ReportMutation {
     OmitEverything,
     /// Never ends the report, and claims the longest possible archive.
     NeverEnd,
-    /// Changes a recipient of each lock, and the archive's chain hash.
+    /// Changes a recipient of each lock and the archive's chain hash, and forges cancellations.
     Corrupt,
     /// Replaces the start of the next page, the archive's length and the announcements.
     Replace { next: Option<u32>, record_count: u64, announcements: Vec<Announcement> },
@@ -57,6 +59,14 @@ pub enum ReportMutation {
 
 impl Mutation for ReportMutation {
     fn apply_to(&self, response: &mut Response, Context { random, .. }: &mut Context) {
+        if let (Self::Corrupt, Response::ReportEntries(page)) = (self, &mut *response) {
+            for entry in &mut page.body.entries {
+                if let ReportEntry::Expiry(_, expiry) = entry {
+                    // The owner has signed each of these for another request.
+                    mem::swap(&mut expiry.revocation, &mut expiry.cancellation);
+                }
+            }
+        }
         let Response::Report(signed) = response else { return };
         let page = &mut signed.body;
         match self {

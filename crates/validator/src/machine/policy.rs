@@ -68,7 +68,8 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
         Request::Vote(_)
         | Request::HintedVote(_)
         | Request::PartialVote(_)
-        | Request::PrefixedVote(_) => (Anyone, Payment, Active, Writes),
+        | Request::PrefixedVote(_)
+        | Request::ExpiryVote(_) => (Anyone, Payment, Active, Writes),
         Request::Read(_)
         | Request::ReadUnsigned(_)
         | Request::ReadPartial(_)
@@ -79,8 +80,10 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
         Request::ApplyCompact(_) => (OwnRelay, Certificate, AnyPhase, Writes),
         Request::GetStatus => (Anyone, Status, AnyPhase, Reads),
         // A validator that may have forgotten a lock must not report its slot as unlocked.
-        Request::QuerySlots(queries) => (get_slot_access(queries), Query, Active, Reads),
-        Request::QuerySignedSlot { query, .. } => {
+        Request::QuerySlots(queries) | Request::QuerySlotDetails(queries) => {
+            (get_slot_access(queries), Query, Active, Reads)
+        }
+        Request::QuerySignedSlot { query, .. } | Request::QuerySignedSlotDetails { query, .. } => {
             (get_slot_access(&[*query]), Query, Active, Reads)
         }
         Request::Propose(_) => (Anyone, Query, Active, Writes),
@@ -105,9 +108,10 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
         | Request::Acknowledge(_)
         | Request::Authorize(_) => (Delegates, Query, AnyPhase, Reads),
         Request::GetCheckpointProgress => (Delegates, Query, Active, Reads),
-        Request::GetDelegation { .. } | Request::AdvanceCheckpoint(_) | Request::Repair(_) => {
-            (OwnRelay, Query, AnyPhase, Reads)
-        }
+        Request::GetDelegation { .. }
+        | Request::AdvanceCheckpoint(_)
+        | Request::Repair(_)
+        | Request::ListDecisions { .. } => (OwnRelay, Query, AnyPhase, Reads),
         Request::Recover(input) => match input {
             // Evidence of a rollback is recorded even in the space that `min_free_bytes` reserves.
             RecoveryInput::Poll | RecoveryInput::Attestation(_) => {

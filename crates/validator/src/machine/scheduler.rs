@@ -15,6 +15,7 @@ use quorumpay_protocol::{
 use super::{
     admission::AdmissionPermit,
     client::{ClientId, ConnectionId, TrafficClass},
+    components::expiry_votes::ExpiryVerification,
     work::{
         certificates::{PendingCertificate, PendingImport, VerifiedRecord},
         pages::VerifiedPage,
@@ -53,6 +54,7 @@ pub(crate) enum Task {
     AdoptPage(AdmissionPermit, Option<VerifiedPage>),
     /// A proposal whose signature is verified.
     RecordProposal(AdmissionPermit, Box<(ProposalHeader, Proposal)>),
+    VoteOnExpiries(AdmissionPermit, ExpiryVerification),
 }
 
 /// An `Apply` or `ApplyCompact` request. It applies one record per step.
@@ -78,6 +80,7 @@ impl Task {
             | Self::FilterLocks { permit, .. }
             | Self::StoreProofs(permit, _)
             | Self::RecordProposal(permit, _)
+            | Self::VoteOnExpiries(permit, _)
             | Self::AdoptPage(permit, _) => permit,
         }
     }

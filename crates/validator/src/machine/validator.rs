@@ -21,8 +21,10 @@ use super::{
         checkpoint_receiver::CheckpointReceiver,
         checkpoints::CheckpointSigner,
         double_signing::{DoubleSigningDetector, DuplicateMarker, EvidenceStore},
+        expiry_votes::{list_decisions, verify_expiries, vote_on_expiries},
         lock_queries::{
-            filter_locks, list_locks, query_signed_slot, query_slots, store_proofs, submit_proofs,
+            filter_locks, list_locks, query_signed_slot, query_signed_slot_details,
+            query_slot_details, query_slots, store_proofs, submit_proofs,
         },
         payment_certificates::apply_payment,
         preflights::answer_preflights,
@@ -274,7 +276,7 @@ impl Validator {
             record_count: ledger.get_log().get_archive_cursor().get_record_count(),
             applied_count: counts.applied_transfers,
             deferred_count: counts.deferred_transfers,
-            lock_count: counts.locks,
+            lock_count: counts.locks + ledger.get_locks().get_expiry_count(),
             proof_count: counts.proofs,
         }
     }
@@ -423,6 +425,9 @@ impl Validator {
                     Err(rejection) => context.outbox.reject_request(context.now, permit, rejection),
                 }
             }
+            Task::VoteOnExpiries(permit, verification) => {
+                vote_on_expiries(context, availability, permit, verification)
+            }
             Task::AdoptPage(permit, page) => recovery.adopt_page(context, permit, page),
         }
     }
@@ -479,6 +484,14 @@ impl Validator {
             Request::QuerySignedSlot { query, nonce } => {
                 query_signed_slot(context, server, permit, query, nonce)
             }
+            Request::ExpiryVote(batch) => verify_expiries(context, permit, batch),
+            Request::QuerySlotDetails(queries) => {
+                query_slot_details(context, server, permit, queries)
+            }
+            Request::QuerySignedSlotDetails { query, nonce } => {
+                query_signed_slot_details(context, server, permit, query, nonce)
+            }
+            Request::ListDecisions { start } => list_decisions(context, permit, start),
             Request::GetCertificate(query) => find_certificate(
                 context,
                 server,

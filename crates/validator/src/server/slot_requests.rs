@@ -71,6 +71,8 @@ impl SlotRequests {
             request.body,
             Request::QuerySlots(_)
                 | Request::QuerySignedSlot { .. }
+                | Request::QuerySlotDetails(_)
+                | Request::QuerySignedSlotDetails { .. }
                 | Request::GetCertificate(_)
                 | Request::Propose(_)
         ) {

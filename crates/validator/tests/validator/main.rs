@@ -8,6 +8,7 @@ mod copied_files;
 mod counterexamples;
 mod damaged_files;
 mod double_signing;
+mod expiry;
 mod flow_control;
 mod format;
 mod full_disk;

@@ -272,7 +272,7 @@ fn entry_page_ends_after_as_many_lock_bytes_as_a_page_of_locks() {
     while let Some(current) = query {
         let EntryPage { entries, next, .. } = cluster.fetch_entry_page(0, 1, current).body;
         assert!(entries.len() <= max_entry_count, "entry_count={}", entries.len());
-        slots.extend(entries.into_iter().map(|ReportEntry::Slot(each)| each.slot));
+        slots.extend(entries.into_iter().map(|entry| expect_slot_entry(entry).slot));
         query = next.map(|start| EntryQuery { start, ..current });
     }
     assert_eq!(slots.len(), SENDER_COUNT);
@@ -332,7 +332,7 @@ fn transfers_of_one_slot_that_exceed_a_frame_are_reported_in_several_pages() {
         assert!(get_encoded_length(&page) < MAX_FRAME_BYTES);
         start = page.body.next;
         reported.extend(
-            page.body.entries.into_iter().flat_map(|ReportEntry::Slot(each)| each.transfer),
+            page.body.entries.into_iter().flat_map(|entry| expect_slot_entry(entry).transfer),
         );
     }
     assert_eq!(reported.len(), transfers.len());
@@ -349,4 +349,11 @@ fn report_is_complete_without_its_entry_pages() {
     assert_eq!((first.locks, first.next), (vec![paid], Some(ReportPage::AFTER_ENTRIES_START)));
     let last = cluster.fetch_page(0, 1, ReportPage::AFTER_ENTRIES_START).body;
     assert_eq!((last.locks, last.next), (vec![], None));
+}
+
+fn expect_slot_entry(entry: ReportEntry) -> TransferEntries {
+    match entry {
+        ReportEntry::Slot(entries) => entries,
+        ReportEntry::Expiry(slot, _) => panic!("{slot:?} has an unexpected expiry request"),
+    }
 }

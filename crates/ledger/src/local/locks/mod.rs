@@ -8,6 +8,7 @@
 
 mod archived;
 mod entries;
+mod expiries;
 mod migrations;
 mod packed;
 mod reader;
@@ -18,6 +19,7 @@ mod table;
 
 pub use self::{
     entries::{SlotEntries, StoredEntries},
+    expiries::ListedExpiry,
     migrations::{Format1Slot, TruncatedSlot, WithheldListing},
     packed::PackedSlot,
     reader::{LockIdentity, LockReader, SlotLocation},

@@ -10,6 +10,7 @@ use quorumpay_protocol::{
 use super::{
     archived::{AccountSet, ArchivedSlots},
     entries::EntryTable,
+    expiries::ExpiryTable,
     packed::PackedSlot,
     recent::RecentLocks,
     slot::{ArchivedSlot, BorrowedLock, FingerprintKey, LockedId},
@@ -33,6 +34,8 @@ pub struct LockTable {
     archived: ArchivedSlots,
     /// Only an archived slot has entries.
     pub entries: EntryTable,
+    /// Only an archived slot has these too.
+    pub expiries: ExpiryTable,
     /// The accounts with an archived slot, so that listing them scans no rows.
     archived_accounts: AccountSet,
     /// The keys of the recent locks that were taken after their slot's proof, whose key the row holds.
@@ -54,6 +57,7 @@ impl LockTable {
             fingerprint_key: FingerprintKey::generate(),
             archived: ArchivedSlots::default(),
             entries: EntryTable::default(),
+            expiries: ExpiryTable::default(),
             archived_accounts: AccountSet::default(),
             displaced_keys: BTreeMap::new(),
             snapshot_copies: BTreeMap::new(),
@@ -177,12 +181,16 @@ impl LockTable {
         if accounts.get_annotations(account).has_flag(Flag::HasArchivedSlot) {
             self.remove_archived_slot(accounts, account);
             self.entries.take_slot(account);
+            self.expiries.clear_slot(account);
         }
     }
 
-    /// Flags each account that is locked now as [`Flag::MayBeStale`]. Snapshots store that flag, so one
+    /// Flags each account that is locked or cancelled now as [`Flag::MayBeStale`]. Snapshots store that flag, so one
     /// in progress gets a copy of the row. `requires_proof` omits the accounts without an equivocation proof.
     pub fn withhold_locked_accounts(&self, accounts: &mut AccountStore, requires_proof: bool) {
+        for account in self.expiries.iter_cancelled_accounts() {
+            accounts.get_account_mut(account).annotations.set_flag(Flag::MayBeStale);
+        }
         let recent = self.iter_recent_locks().map(|lock| lock.account);
         for account in self.iter_archived_accounts(AccountIndex(0)).chain(recent) {
             let is_skipped =
@@ -257,7 +265,8 @@ impl LockTable {
         let mut rivals = Vec::from_iter(ids.into_iter().zip(transfers));
         rivals.retain(|(id, _)| !locked_id.is_some_and(|locked_id| locked_id.matches(id)));
         // A truncated fingerprint refuses even the locked transfer, which is no proof.
-        if rivals.is_empty() {
+        // Nor is a single transfer that a revocation has refused.
+        if rivals.len() + usize::from(self.is_locked(accounts, account)) < 2 {
             return false;
         }
         self.archive_recent_lock(accounts, log, account);

@@ -291,6 +291,9 @@ impl Host {
         client: RequestSource,
         request: Envelope<Request>,
     ) -> Checked {
+        if let Request::ExpiryVote(batch) = &request.body {
+            environment.checker.record_expiries(batch);
+        }
         let Some(process) = &mut self.process else {
             return self.serve_standby(environment, client, request);
         };
@@ -299,6 +302,7 @@ impl Host {
             Request::Vote(_)
                 | Request::HintedVote(_)
                 | Request::PartialVote(_)
+                | Request::ExpiryVote(_)
                 | Request::PrefixedVote(_)
                 | Request::Read(_)
                 | Request::ReadPartial(_)

@@ -1,9 +1,12 @@
 //! The requests about open slots: slot queries, the list of old locks, and equivocation proofs.
 
+use std::sync::Arc;
+
 use quorumpay_protocol::{
     EquivocationProof, LockPosition, SignedTransfer, Slot,
     access::{AccessError, SlotQuery, verify_slot_proofs},
     codec::get_encoded_length,
+    expiry::{SlotDetails, SlotExpiry},
     limits::TARGET_LIST_BYTES,
     message::{Response, SlotState},
 };
@@ -40,26 +43,21 @@ pub(crate) fn query_slots(
     permit: AdmissionPermit,
     queries: Vec<SlotQuery>,
 ) {
-    let slots: Vec<Slot> = queries.iter().map(|query| query.slot).collect();
-    let locations = context.ledger.get_locks().locate_slots(&slots);
-    let check_proofs = create_proof_check(context, permit.role, queries);
-    server.queue_query_after_commit(context, permit, move |archives| {
-        check_proofs()?;
-        let (mut statuses, mut byte_count) = (Vec::new(), 0);
-        for location in locations {
-            let status = match archives.read_slot(location) {
-                // The response is a prefix, so a rejection is always about the first slot.
-                Err(_) if !statuses.is_empty() => break,
-                result => result?,
-            };
-            byte_count += get_encoded_length(&status);
-            statuses.push(status);
-            if byte_count >= TARGET_LIST_BYTES {
-                break;
-            }
-        }
-        Ok(Response::Slots(statuses))
+    let expiries = vec![None; queries.len()];
+    read_slots(context, server, permit, queries, expiries, |slots| {
+        Response::Slots(slots.into_iter().map(|details| details.status).collect())
     });
+}
+
+pub(crate) fn query_slot_details(
+    context: &Context,
+    server: &mut ArchiveServer,
+    permit: AdmissionPermit,
+    queries: Vec<SlotQuery>,
+) {
+    let locks = context.ledger.get_locks();
+    let expiries = queries.iter().map(|query| locks.get_expiry(&query.slot)).collect();
+    read_slots(context, server, permit, queries, expiries, Response::SlotDetails);
 }
 
 pub(crate) fn query_signed_slot(
@@ -69,14 +67,60 @@ pub(crate) fn query_signed_slot(
     query: SlotQuery,
     nonce: [u8; 16],
 ) {
-    let location = context.ledger.get_locks().locate_slots(&[query.slot]).remove(0);
-    let check_proofs = create_proof_check(context, permit.role, vec![query]);
     let signer = context.signer.clone();
+    read_slots(context, server, permit, vec![query], vec![None], move |mut slots| {
+        let status = slots.remove(0).status;
+        let state = signer.sign_statement(&(nonce, query.slot), SlotState::from(&status));
+        Response::SignedSlot { state, status }
+    });
+}
+
+pub(crate) fn query_signed_slot_details(
+    context: &Context,
+    server: &mut ArchiveServer,
+    permit: AdmissionPermit,
+    query: SlotQuery,
+    nonce: [u8; 16],
+) {
+    let (signer, expiry) =
+        (context.signer.clone(), context.ledger.get_locks().get_expiry(&query.slot));
+    read_slots(context, server, permit, vec![query], vec![expiry], move |mut slots| {
+        let details = Box::new(slots.remove(0));
+        let state = signer.sign_statement(&(nonce, query.slot), SlotState::from(&*details));
+        Response::SignedSlotDetails { state, details }
+    });
+}
+
+/// Reads a prefix of the slots of `queries`, which has the first, and pairs each with one of `expiries`.
+fn read_slots(
+    context: &Context,
+    server: &mut ArchiveServer,
+    permit: AdmissionPermit,
+    queries: Vec<SlotQuery>,
+    expiries: Vec<Option<Arc<SlotExpiry>>>,
+    build_response: impl FnOnce(Vec<SlotDetails>) -> Response + Send + 'static,
+) {
+    let slots: Vec<Slot> = queries.iter().map(|query| query.slot).collect();
+    let locations = context.ledger.get_locks().locate_slots(&slots);
+    let check_proofs = create_proof_check(context, permit.role, queries);
     server.queue_query_after_commit(context, permit, move |archives| {
         check_proofs()?;
-        let status = archives.read_slot(location)?;
-        let state = signer.sign_statement(&(nonce, query.slot), SlotState::from(&status));
-        Ok(Response::SignedSlot { state, status })
+        let (mut slots, mut byte_count) = (Vec::new(), 0);
+        for (location, expiry) in locations.into_iter().zip(expiries) {
+            let status = match archives.read_slot(location) {
+                // The response is a prefix, so a rejection is always about the first slot.
+                Err(_) if !slots.is_empty() => break,
+                result => result?,
+            };
+            byte_count +=
+                get_encoded_length(&status) + expiry.as_ref().map_or(0, get_encoded_length);
+            let expiry = expiry.map(Arc::unwrap_or_clone).unwrap_or_default();
+            slots.push(SlotDetails { status, expiry });
+            if byte_count >= TARGET_LIST_BYTES {
+                break;
+            }
+        }
+        Ok(build_response(slots))
     });
 }
 

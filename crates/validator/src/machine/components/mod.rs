@@ -10,6 +10,7 @@ pub(super) mod checkpoints;
 mod confirmations;
 mod cover_cache;
 pub(super) mod double_signing;
+pub(super) mod expiry_votes;
 mod incarnation_range;
 pub(super) mod lock_queries;
 pub(super) mod payment_certificates;

@@ -25,7 +25,7 @@ use quorumpay_protocol::{
 use crate::machine::{
     context::Context,
     work::{
-        entry_pages::verify_slot_entries,
+        entry_pages::{verify_expiries, verify_slot_entries},
         pages::{VerifiedPage, build_view},
     },
 };
@@ -147,9 +147,12 @@ impl Report {
             self.applied_prefix = page.suffix_start;
         }
         let locks = context.ledger.adopt_locks(&locks, context.now);
-        self.next_page = page.next;
+        self.next_page = page.next.map(|next| match next {
+            ReportPage::REQUIRED_ENTRIES_START => ReportPage::AFTER_ENTRIES_START,
+            next => next,
+        });
         self.next_entry_page =
-            (page.next == Some(ReportPage::AFTER_ENTRIES_START)).then_some(EntryQuery::FIRST);
+            (self.next_page == Some(ReportPage::AFTER_ENTRIES_START)).then_some(EntryQuery::FIRST);
         if page.next.is_none() || self.next_entry_page.is_some() || !locks.is_empty() {
             self.catch_up = Some(CatchUp {
                 page_start: page.start,
@@ -172,20 +175,27 @@ impl Report {
         {
             return;
         }
-        let mut slot_entries = Vec::new();
+        let (mut slot_entries, mut expiries) = (Vec::new(), Vec::new());
         for entry in page.entries {
             match entry {
                 ReportEntry::Slot(mut offered) => {
                     context.ledger.get_locks().retain_new_entries(&mut offered);
                     slot_entries.extend((!offered.entries.is_empty()).then_some(offered));
                 }
+                ReportEntry::Expiry(slot, mut offered) => {
+                    if context.ledger.get_locks().retain_new_requests(&slot, &mut offered) {
+                        expiries.push((slot, offered));
+                    }
+                }
             }
         }
         if !verify_slot_entries(&context.signer.network, &slot_entries)
+            || !verify_expiries(&context.signer.network, &expiries)
             || !self.check_page_order(page.view.get_incarnation(reporter), page.archive_end)
         {
             return;
         }
+        context.ledger.adopt_expiries(expiries);
         let mut includes_transfers = false;
         for mut offered in slot_entries {
             // An earlier entry of this page may have superseded these.

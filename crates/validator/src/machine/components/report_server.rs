@@ -17,7 +17,7 @@ use crate::machine::{
     client::ConnectionId,
     context::Context,
     work::{
-        entry_pages::{ReportedSlot, fill_entry_page},
+        entry_pages::{ReportedSlot, fill_entry_page, fill_expiry_page},
         pages::build_view,
     },
 };
@@ -81,14 +81,20 @@ impl ReportServer {
         start: u32,
         checkpoint: CheckpointRank,
     ) {
+        if start == ReportPage::REQUIRED_ENTRIES_START {
+            // Release 0.4.0 requests this page instead of the entries, and decodes no `Unsupported`.
+            let reject = |_: &mut _| Ok(Response::Rejected(Rejection::Unreadable));
+            return server.queue_query_after_commit(context, permit, reject);
+        }
         let (cutoff, ledger) =
             (self.choose_cutoff(context, permit.connection, challenge), &context.ledger);
         let (accounts, next) =
             ledger.get_locks().list_locks(AccountIndex(start), self.page_length, cutoff);
-        let has_entries =
-            || start < ReportPage::AFTER_ENTRIES_START && ledger.get_locks().may_report_entries();
-        let next = (next.map(|account| account.0))
-            .or_else(|| has_entries().then_some(ReportPage::AFTER_ENTRIES_START));
+        let next = next.map(|account| account.0).or_else(|| match ledger.get_locks() {
+            _ if start >= ReportPage::AFTER_ENTRIES_START => None,
+            locks if locks.get_expiry_count() > 0 => Some(ReportPage::REQUIRED_ENTRIES_START),
+            locks => locks.may_report_entries().then_some(ReportPage::AFTER_ENTRIES_START),
+        });
         let identities = Vec::from_iter(
             accounts.iter().map(|(account, _)| ledger.get_locks().identify_lock(*account)),
         );
@@ -149,17 +155,31 @@ impl ReportServer {
     ) {
         let (cutoff, ledger) =
             (self.choose_cutoff(context, permit.connection, challenge), &context.ledger);
-        let (locks, EntryCursor::Slot { account, .. }) = (ledger.get_locks(), query.start);
-        let (accounts, next) = locks.list_locks(AccountIndex(account), self.page_length, cutoff);
-        let slots = Vec::from_iter(accounts.into_iter().map(|(account, locations)| ReportedSlot {
-            account,
-            identity: locks.identify_lock(account),
-            locations,
-            entries: locks.get_entries(account),
-        }));
+        let (locks, mut slots, mut expiries) = (ledger.get_locks(), Vec::new(), Vec::new());
+        let next = match query.start {
+            EntryCursor::Slot { account, .. } => {
+                let (accounts, next) =
+                    locks.list_locks(AccountIndex(account), self.page_length, cutoff);
+                slots.extend(accounts.into_iter().map(|(account, locations)| ReportedSlot {
+                    account,
+                    identity: locks.identify_lock(account),
+                    locations,
+                    entries: locks.get_entries(account),
+                }));
+                let has_expiries = locks.get_expiry_count() > 0;
+                (next.map(|account| EntryCursor::from_account(account.0)))
+                    .or(has_expiries.then_some(EntryCursor::Expiry { account: 0 }))
+            }
+            EntryCursor::Expiry { account } => {
+                let limit = self.page_length.min(MAX_LIST_LENGTH);
+                let next;
+                (expiries, next) = locks.list_expiries(AccountIndex(account), limit, cutoff);
+                next.map(|account| EntryCursor::Expiry { account: account.0 })
+            }
+        };
         let mut page = EntryPage {
             query,
-            next: next.map(|account| EntryCursor::from_account(account.0)),
+            next,
             view: build_view(&ledger.get_incarnations().get_announcements()),
             archive_end: ledger.get_log().get_archive_cursor().position,
             entries: Vec::new(),
@@ -171,6 +191,7 @@ impl ReportServer {
                 return Ok(Response::Rejected(Rejection::NotActive));
             }
             fill_entry_page(archives, &signer, slots, &mut page)?;
+            fill_expiry_page(expiries, &mut page);
             Ok(Response::ReportEntries(signer.sign_statement(&challenge, page).into()))
         });
     }

@@ -1,11 +1,12 @@
 //! Fills the entry pages of this validator's reports, and verifies the entries of other validators' reports.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
-use quorumpay_ledger::{AccountIndex, LockIdentity, SlotEntries, TransferLocation};
+use quorumpay_ledger::{AccountIndex, ListedExpiry, LockIdentity, SlotEntries, TransferLocation};
 use quorumpay_protocol::{
-    Network, SenderSignatures, SignedTransfer, TransferId,
+    Network, SenderSignatures, SignedTransfer, Slot, TransferId,
     codec::get_encoded_length,
+    expiry::{Revocation, SlotExpiry},
     limits::{MAX_LIST_LENGTH, TARGET_LIST_BYTES},
     recovery::{EntryCursor, EntryPage, LockVote, ReportEntry, SlotEntry, TransferEntries},
 };
@@ -70,6 +71,20 @@ pub(crate) fn fill_entry_page(
     Ok(())
 }
 
+/// Adds `expiries` to `page`, and lowers `page.next` if they do not all fit.
+pub(crate) fn fill_expiry_page(expiries: Vec<ListedExpiry>, page: &mut EntryPage) {
+    let mut byte_count = 0;
+    for (account, slot, expiry) in expiries {
+        if byte_count >= TARGET_LIST_BYTES {
+            page.next = Some(EntryCursor::Expiry { account: account.0 });
+            break;
+        }
+        let entry = ReportEntry::Expiry(slot, Arc::unwrap_or_clone(expiry));
+        byte_count += get_encoded_length(&entry);
+        page.entries.push(entry);
+    }
+}
+
 /// Returns the id of the lock of `slot`, if the report has this validator's lock vote for it.
 fn find_voted_lock(
     archives: &mut MeteredArchives,
@@ -103,4 +118,15 @@ pub(crate) fn verify_slot_entries(network: &Network, offered: &[TransferEntries]
     Option::<Vec<_>>::from_iter(signatures)
         .is_some_and(|signatures| committee.get_prepared_keys().verify_batch(&signatures))
         && senders.verify_all()
+}
+
+/// Returns whether every owner's signature and revocation proof in `offered` is valid.
+pub(crate) fn verify_expiries(network: &Network, offered: &[(Slot, SlotExpiry)]) -> bool {
+    let signatures =
+        offered.iter().flat_map(|(slot, expiry)| expiry.iter_signatures(network.get_id(), slot));
+    quorumpay_crypto::verify_batch(&Vec::from_iter(signatures))
+        && offered.iter().all(|(slot, expiry)| {
+            (expiry.revocation_proof.as_ref())
+                .is_none_or(|proof| Revocation::verify_proof(network, slot, proof).is_ok())
+        })
 }
