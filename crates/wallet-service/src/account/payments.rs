@@ -7,13 +7,16 @@ use std::{
     collections::{BTreeSet, HashMap},
     mem::take,
     sync::Arc,
+    time::Duration,
 };
 
 use metrics::counter;
 use quorumpay_crypto::sha256;
 use quorumpay_protocol::{CertificateFile, Hash, VoteList, codec};
 use quorumpay_service::read_unix_time;
-use quorumpay_wallet::{self as wallet, IdempotencyKey, Receipt, WalletError, WalletMachine};
+use quorumpay_wallet::{
+    self as wallet, IdempotencyKey, PaymentRequest, Receipt, WalletError, WalletMachine,
+};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::{Answer, NewPayment, store_view::StoreView};
@@ -103,14 +106,27 @@ impl Payments {
         if new.is_repeat_confirmed {
             machine.confirm_repeats([key.clone()]);
         }
-        if stored.is_some_and(|stored| stored.status == PaymentStatus::Pending) {
+        let stored_expiry = stored.and_then(|stored| stored.expires_at);
+        let expires_at = new.expires_at.into_iter().chain(stored_expiry).min();
+        let is_pending = stored.is_some_and(|stored| stored.status == PaymentStatus::Pending);
+        if is_pending && expires_at == stored_expiry {
             return Ok(None);
         }
-        let expires_at = stored.map_or(new.expires_at, |stored| stored.expires_at);
-        match machine.enqueue(std::slice::from_ref(&new.payment))?.remove(0) {
+        let request = PaymentRequest {
+            payment: new.payment.clone(),
+            expires_at: expires_at.map(|time| Duration::from_micros(time as u64)),
+        };
+        match machine.enqueue_requests(&[request])?.remove(0) {
             wallet::PaymentStatus::Final(receipt) => return Ok(Some((key.clone(), Ok(receipt)))),
+            wallet::PaymentStatus::Expired(expiry) => {
+                return Ok(Some((key.clone(), Err(WalletError::Expired(expiry)))));
+            }
             wallet::PaymentStatus::Indeterminate => return Ok(None),
-            _ => {}
+            _ => self.changed_keys.insert(key.as_str().into()),
+        };
+        if is_pending {
+            Arc::make_mut(&mut self.get_cached(key)?.record).expires_at = expires_at;
+            return Ok(None);
         }
         let record = PaymentRecord {
             account: account.into(),
@@ -125,7 +141,6 @@ impl Payments {
             error: None,
             finality: None,
         };
-        self.changed_keys.insert(record.key.clone());
         self.insert_record(record, permit);
         Ok(None)
     }
@@ -244,6 +259,7 @@ impl Payments {
 fn classify_failure(error: &WalletError) -> (PaymentStatus, Option<ServiceError>) {
     let status = match error {
         WalletError::Cancelled(_) => return (PaymentStatus::Cancelled, None),
+        WalletError::Expired(_) => return (PaymentStatus::Expired, None),
         WalletError::InsufficientFunds { .. }
         | WalletError::InvalidRecipient
         | WalletError::SignerFailed(_) => PaymentStatus::Failed,

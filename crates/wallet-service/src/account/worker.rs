@@ -4,6 +4,7 @@ use std::{future::pending, iter, mem::take, pin::pin};
 
 use futures::future::{Fuse, FusedFuture, FutureExt};
 use quorumpay_protocol::limits::MAX_OUTPUTS;
+use quorumpay_service::read_unix_time;
 use quorumpay_wallet::{
     AccountSigner, Action, ActionResult, IdempotencyKey, WalletError, WalletMachine,
 };
@@ -146,7 +147,9 @@ impl<'a> Worker<'a> {
             true => Box::pin(self.advance_restore()).await?,
             false => None,
         };
-        let effects = self.machine.poll(self.accounts.clock.now())?;
+        let now = self.accounts.clock.now();
+        self.machine.set_unix_time(now, read_unix_time());
+        let effects = self.machine.poll(now)?;
         self.has_open_action |= effects.action.is_some();
         results.extend(effects.results);
         self.record_results(&results).await?;

@@ -85,7 +85,7 @@ fn parse_payment(network: &Network, request: &PaymentRequest) -> Result<NewPayme
     let output = Output { recipient, amount: request.amount.0, memo };
     Ok(NewPayment {
         payment: wallet::Payment { key: parse_key(&request.key)?, output },
-        expires_at: None,
+        expires_at: request.expires_at.map(|time| time.as_microsecond().max(0)),
         is_repeat_confirmed: request.confirm_repeat,
     })
 }

@@ -55,6 +55,11 @@ pub struct PaymentRequest {
     /// Up to 64 bytes in hexadecimal, instead of `memo`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub memo_hex: Option<String>,
+    /// The deadline, after which the service cancels the payment, and reports it as `expired`. It becomes final
+    /// instead if validators have already accepted it. Of several requests with one key, the earliest counts.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub expires_at: Option<Timestamp>,
     /// Makes the payment in spite of `possible_repeat` or `blocked`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub confirm_repeat: bool,
@@ -73,6 +78,9 @@ pub struct Payment {
     pub error: Option<ServiceError>,
     #[schema(value_type = String, format = DateTime)]
     pub accepted_at: Timestamp,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub expires_at: Option<Timestamp>,
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub finished_at: Option<Timestamp>,
@@ -98,6 +106,7 @@ impl From<&PaymentRecord> for Payment {
             status: record.status,
             error: record.error.clone(),
             accepted_at: to_timestamp(record.accepted_at),
+            expires_at: record.expires_at.map(to_timestamp),
             finished_at: record.finished_at.map(to_timestamp),
             transfer_id: finality.map(|each| Bytes32(each.transfer_id)),
             sequence: finality.map(|each| Integer(each.sequence)),

@@ -1,5 +1,7 @@
 //! Each route, with both stores. With PostgreSQL, another instance owns some of the accounts.
 
+use std::time::Duration;
+
 use quorumpay_protocol::CertificateFile;
 use serde_json::{Value, json};
 
@@ -36,6 +38,7 @@ async fn check_routes(service: &TestService) {
     check_bulk_payments(service).await;
     check_refusals(service).await;
     check_outage(service).await;
+    check_deadlines(service).await;
     service.wait_until_idle().await;
 }
 
@@ -164,6 +167,7 @@ async fn check_refusals(service: &TestService) {
         ("amount", json!("0"), 400, "greater than zero"),
         ("memo", json!("m".repeat(65)), 400, "memo: "),
         ("memo_hex", json!("xyz"), 400, "memo_hex: "),
+        ("expires_at", json!("2030-01-01T00:00:00"), 400, "expires_at"),
         ("ammount", json!("1"), 400, "unknown field `ammount`"),
     ] {
         let mut request = payment.clone();
@@ -229,4 +233,34 @@ async fn check_outage(service: &TestService) {
     assert_eq!(service.post_json("/v1/accounts/user-5/payments/z/cancel", &json!({})).await.0, 404);
     assert_eq!(list_unfinished_keys(service, "limit=9").await, [""; 0]);
     service.wait_for_balance("user-5", "999999.000000").await;
+}
+
+async fn check_deadlines(service: &TestService) {
+    let build_request = |key, expires_at: &str| {
+        let mut request = service.build_payment("user-6", key, "1");
+        request["expires_at"] = expires_at.into();
+        request
+    };
+    let (past, future) = ("1960-01-01T00:00:00Z", "2999-01-01T01:00:00+01:00");
+    let timely = service.make_payment(&build_request("timely", future)).await;
+    assert_eq!([&timely["status"], &timely["expires_at"]], ["final", "2999-01-01T00:00:00Z"]);
+    assert_eq!(service.make_payment(&build_request("timely", past)).await, timely);
+    assert_eq!(service.make_payment(&build_request("late", past)).await["status"], "expired");
+    assert_eq!(service.make_payment(&build_request("late", future)).await["status"], "expired");
+
+    service.wait_until_idle().await;
+    service.set_outage(true);
+    let deadline = (jiff::Timestamp::now() + Duration::from_secs(1)).round(jiff::Unit::Millisecond);
+    let deadline = deadline.unwrap().to_string();
+    for (expires_at, expected) in
+        [(future, "2999-01-01T00:00:00Z"), (&deadline, &deadline), (future, &deadline)]
+    {
+        service.post_json("/v1/payments?wait_ms=0", &build_request("delayed", expires_at)).await;
+        let payment = service.get_json("/v1/accounts/user-6/payments/delayed").await.1;
+        assert_eq!(payment["expires_at"], expected);
+    }
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    service.set_outage(false);
+    assert_eq!(service.wait_for_outcome("user-6", "delayed").await["status"], "expired");
+    service.wait_for_balance("user-6", "999998.000000").await;
 }

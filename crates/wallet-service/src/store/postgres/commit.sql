@@ -33,10 +33,10 @@ WITH leased AS MATERIALIZED (
     WHERE (account IN (SELECT name FROM committed)) IS TRUE
     ON CONFLICT (account, key) DO UPDATE
     SET (
-        finished_at, status, error_code, error_detail,
+        expires_at, finished_at, status, error_code, error_detail,
         transfer_id, sequence, output_index, certificate_prefix, votes_id
     ) = (
-        excluded.finished_at, excluded.status, excluded.error_code, excluded.error_detail,
+        excluded.expires_at, excluded.finished_at, excluded.status, excluded.error_code, excluded.error_detail,
         excluded.transfer_id, excluded.sequence, excluded.output_index, excluded.certificate_prefix,
         excluded.votes_id
     )
