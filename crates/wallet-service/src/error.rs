@@ -46,6 +46,7 @@ pub enum ErrorCode {
     Overloaded,
     Unavailable,
     StorageFailure,
+    Delayed,
 }
 
 /// Why an operation was refused, or why a payment is not final.

@@ -15,7 +15,8 @@ use quorumpay_crypto::sha256;
 use quorumpay_protocol::{CertificateFile, Hash, VoteList, codec};
 use quorumpay_service::read_unix_time;
 use quorumpay_wallet::{
-    self as wallet, IdempotencyKey, PaymentRequest, Receipt, WalletError, WalletMachine,
+    self as wallet, IdempotencyKey, PaymentRequest, Receipt, RetryReason, WalletError,
+    WalletMachine,
 };
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
@@ -228,8 +229,12 @@ impl Payments {
         take(&mut self.changed_keys).iter().map(|key| self.cached[key].record.clone()).collect()
     }
 
-    /// Follows the commit.
-    pub fn build_answer(&mut self, key: &IdempotencyKey) -> Result<Answer, ServiceError> {
+    /// Follows the commit. The answer for a pending payment names the wallet's `obstacle`, which is not stored.
+    pub fn build_answer(
+        &mut self,
+        key: &IdempotencyKey,
+        obstacle: Option<&RetryReason>,
+    ) -> Result<Answer, ServiceError> {
         let cached = self.get_cached(key)?;
         let outcome = (cached.record.status == PaymentStatus::Pending).then(|| {
             let (waiter, outcome) = oneshot::channel();
@@ -237,7 +242,12 @@ impl Payments {
             cached.waiters.push(waiter);
             outcome
         });
-        Ok(Answer::Payment(cached.record.clone(), outcome))
+        let mut record = cached.record.clone();
+        if let Some(obstacle) = obstacle.filter(|_| outcome.is_some() && record.error.is_none()) {
+            Arc::make_mut(&mut record).error =
+                Some(ServiceError::new(ErrorCode::Delayed, obstacle));
+        }
+        Ok(Answer::Payment(record, outcome))
     }
 
     /// Follows the answers. It reports and forgets the payments that are not pending.

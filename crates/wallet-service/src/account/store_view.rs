@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// Several times the entries of one payment.
-const MAX_CACHED_ENTRIES: usize = 64;
+const CACHED_ENTRIES_PER_PAYMENT: usize = 16;
 
 #[derive(Clone, Default)]
 pub(super) struct StoreView(Arc<Mutex<Contents>>);
@@ -116,10 +116,17 @@ impl StoreView {
             Entry { key, value, votes_id: split.map(|(_, id)| id) }
         };
         let entries = take(&mut contents.changed_keys).into_iter().map(build_entry).collect();
+        take(&mut contents.has_changes).then_some(entries)
+    }
+
+    /// Follows the commit. It empties a cache that is mostly of finished payments.
+    pub fn limit_cache(&self, unfinished_count: usize) {
+        let mut contents = self.0.lock();
         // A poll that lacks an entry is repeated, and then needs the others again.
-        if contents.cached.len() > MAX_CACHED_ENTRIES && contents.missing_keys.is_empty() {
+        if contents.cached.len() > CACHED_ENTRIES_PER_PAYMENT * (unfinished_count + 1)
+            && contents.missing_keys.is_empty()
+        {
             contents.cached.clear();
         }
-        take(&mut contents.has_changes).then_some(entries)
     }
 }

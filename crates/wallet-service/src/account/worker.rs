@@ -6,7 +6,7 @@ use futures::future::{Fuse, FusedFuture, FutureExt};
 use quorumpay_protocol::limits::MAX_OUTPUTS;
 use quorumpay_service::read_unix_time;
 use quorumpay_wallet::{
-    AccountSigner, Action, ActionResult, IdempotencyKey, WalletError, WalletMachine,
+    AccountSigner, Action, ActionResult, IdempotencyKey, Progress, WalletError, WalletMachine,
 };
 use tokio::time::sleep_until;
 
@@ -153,9 +153,17 @@ impl<'a> Worker<'a> {
         self.has_open_action |= effects.action.is_some();
         results.extend(effects.results);
         self.record_results(&results).await?;
-        self.commit_changes().await?;
+        let progress = self.machine.get_progress();
+        self.commit_changes(&progress).await?;
+        self.view.limit_cache(progress.unfinished_count);
         for (responder, key) in answers {
-            responder.send(key.and_then(|key| self.payments.build_answer(&key))).ok();
+            responder
+                .send(
+                    key.and_then(|key| {
+                        self.payments.build_answer(&key, progress.obstacle.as_ref())
+                    }),
+                )
+                .ok();
         }
         self.payments.publish_results();
         if let Some((responders, outcome)) = restore_outcome {
@@ -232,8 +240,7 @@ impl<'a> Worker<'a> {
         Ok(())
     }
 
-    async fn commit_changes(&mut self) -> Result<(), ServiceError> {
-        let progress = self.machine.get_progress();
+    async fn commit_changes(&mut self, progress: &Progress) -> Result<(), ServiceError> {
         let has_work = progress.unfinished_count + progress.undelivered_count > 0;
         let can_continue = self.has_open_action || self.machine.get_next_timeout().is_some();
         let is_active = (has_work || self.restore.is_some()) && can_continue;

@@ -73,7 +73,7 @@ pub struct Payment {
     pub amount: Amount,
     pub memo_hex: String,
     pub status: PaymentStatus,
-    /// Why it has failed, is indeterminate, or is blocked.
+    /// Why it has failed or is indeterminate, or what delays it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<ServiceError>,
     #[schema(value_type = String, format = DateTime)]

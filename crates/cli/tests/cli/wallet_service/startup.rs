@@ -16,7 +16,7 @@ use quorumpay_wallet_service::{AccountKeyHandle, KeySource, SeedKeys, WalletServ
 use serde_json::json;
 
 use super::{TestService, postgres::PostgresServer};
-use crate::shell::Shell;
+use crate::{network::wait_until, shell::Shell};
 
 /// Runs `subcommand` with `old` replaced by `new` in the configuration, and expects `expected` in its error.
 #[track_caller]
@@ -103,7 +103,12 @@ async fn signer_holds_the_keys_and_active_accounts_are_limited() {
     let _running = WalletService::start(&config, Arc::new(keys), Readiness::new()).await.unwrap();
     service.post_json("/v1/accounts", &json!({"names": ["user-0", "user-1"]})).await;
     let request = service.build_payment("user-0", "order", "1");
-    assert_eq!(service.post_json("/v1/payments?wait_ms=300", &request).await.0, 202);
+    wait_until(async || {
+        let (status, payment) = service.post_json("/v1/payments?wait_ms=0", &request).await;
+        assert_eq!(status, 202, "{payment}");
+        payment["error"]["detail"].as_str()?.contains("the HSM is offline").then_some(())
+    })
+    .await;
     let (status, refusal) =
         service.post_json("/v1/payments", &service.build_payment("user-1", "order", "1")).await;
     assert_eq!((status, &refusal["code"]), (429, &json!("overloaded")));
