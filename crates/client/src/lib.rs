@@ -43,8 +43,8 @@ pub use credential::{
 };
 pub use pipeline::Pipeline;
 pub use quorumpay_driver::{
-    self as driver, CertifiedTransfer, Completion, Failure, Operation, Outcome, PendingReason,
-    Refusal, Reply, SlotReport, VerifiedOperation, Verifier, verify_operations,
+    self as driver, CertifiedTransfer, Completion, ExpiryOutcome, Failure, Operation, Outcome,
+    PendingReason, Refusal, Reply, SlotReport, VerifiedOperation, Verifier, verify_operations,
 };
 pub use route::estimate_direct_upload_time;
 pub use router::{GatewayRanking, GatewayRouter, RouterAction, RouterEvent, RouterOutput};

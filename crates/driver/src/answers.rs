@@ -4,14 +4,15 @@
 //! with a forged signature would make every reply of an honest gateway useless.
 
 use quorumpay_protocol::{
-    Hash, Network, Sequence, Signed, Slot, SlotEvidence, Statement, ValidatorIndex,
+    Hash, Network, Sequence, Signature, Signed, Slot, SlotEvidence, Statement, ValidatorIndex,
     codec::get_encoded_length,
+    expiry::Revocation,
     message::{ReadReply, ReadRequest, RecipientsReply, Response, SlotState},
     proposal::{AcceptorReport, Proposal},
 };
 
 use crate::{
-    Failure, Reply, SlotReport, ValidatorSet,
+    CertifiedTransfer, ExpiryOutcome, Failure, Reply, SlotReport, ValidatorSet,
     slot_proofs::SlotProofs,
     verifier::{find_signed_fee, remove_forged_statements},
 };
@@ -31,6 +32,13 @@ pub enum Answers {
         evidence: SlotEvidence,
         states: Statements<SlotState>,
         proofs: Box<SlotProofs>,
+        /// The first valid one.
+        revocation: Option<Signature>,
+    },
+    /// The certificate of a slot for which a cancellation or a confirmation came too late.
+    Certificate {
+        slot: Slot,
+        found: Option<CertifiedTransfer>,
     },
     /// The validators in `refused` have stored nothing, mostly because the slot is used.
     Proposal {
@@ -83,6 +91,7 @@ impl Answers {
             evidence: SlotEvidence::new(slot),
             states: Statements::new((nonce, slot)),
             proofs: proofs.into(),
+            revocation: None,
         }
     }
 
@@ -100,6 +109,7 @@ impl Answers {
         match self {
             Self::SignedRead { .. } | Self::Recipients { .. } => None,
             Self::Slot { evidence, .. } => Some(evidence.slot),
+            Self::Certificate { slot, .. } => Some(*slot),
             Self::Proposal { proposal, .. } => Some(proposal.slot),
         }
     }
@@ -122,11 +132,22 @@ impl Answers {
             {
                 replies.add_statement(network, reply);
             }
-            (Self::Slot { evidence, states, .. }, Response::SignedSlot { state, status })
-                if state.signer == validator =>
-            {
-                SlotEvidence::add_statuses(network.get_id(), [(evidence, status)]);
+            (
+                Self::Slot { evidence, states, revocation, .. },
+                Response::SignedSlotDetails { state, details },
+            ) if state.signer == validator => {
+                let (network_id, slot) = (network.get_id(), evidence.slot);
+                let is_valid =
+                    |signature: &_| Revocation { slot, signature: *signature }.verify(network_id);
+                *revocation = revocation.or_else(|| details.expiry.revocation.filter(is_valid));
+                SlotEvidence::add_statuses(network_id, [(evidence, details.status)]);
                 states.add_statement(network, state);
+            }
+            (Self::Certificate { slot, found }, Response::Certificate(certificate)) => {
+                let certificate = certificate.filter(|each| each.transfer.get_slot() == slot);
+                *found = found
+                    .take()
+                    .or_else(|| CertifiedTransfer::verify(network, &*certificate?).ok());
             }
             (Self::Proposal { awaits_all, refused, .. }, Response::Acceptor(answer))
                 if answer.states.is_empty() =>
@@ -153,6 +174,7 @@ impl Answers {
             Self::SignedRead { replies, .. } => replies.verified.len(),
             Self::Recipients { replies, .. } => replies.verified.len(),
             Self::Slot { states, .. } => states.verified.len(),
+            Self::Certificate { .. } => 0,
             Self::Proposal { report, .. } => report.states.len(),
         }
     }
@@ -187,6 +209,7 @@ impl Answers {
                     && find_signed_fee(network, &replies.verified).is_some()
             }
             Self::Slot { states, .. } => states.response_count == committee.get_size(),
+            Self::Certificate { found, .. } => found.is_some(),
             Self::Proposal { awaits_all, report, .. } => {
                 !awaits_all && report.states.len() >= committee.get_quorum()
             }
@@ -196,7 +219,7 @@ impl Answers {
     /// Returns the encoded size of the transfers that the responses held.
     pub fn count_fetched_bytes(&self) -> usize {
         match self {
-            Self::SignedRead { .. } | Self::Recipients { .. } => 0,
+            Self::SignedRead { .. } | Self::Recipients { .. } | Self::Certificate { .. } => 0,
             Self::Slot { evidence, .. } => {
                 evidence.transfers.iter().map(|known| get_encoded_length(&known.signed)).sum()
             }
@@ -213,13 +236,18 @@ impl Answers {
                 replies.into_quorum(network).map(Reply::SignedAccounts)
             }
             Self::Recipients { replies, .. } => replies.into_quorum(network).map(Reply::Recipients),
-            Self::Slot { mut evidence, states, .. } => {
+            Self::Certificate { found, .. } => {
+                Some(Reply::Expiry(found.map_or(ExpiryOutcome::Refused, ExpiryOutcome::Closed)))
+            }
+            Self::Slot { mut evidence, states, revocation, .. } => {
                 // A wallet submits the first.
                 evidence.transfers.sort_by_key(|known| std::cmp::Reverse(known.lock_count));
                 let max_lock_count = evidence.transfers.first().map(|most| most.lock_count as u16);
                 let transfers = evidence.transfers.into_iter().map(|known| known.signed).collect();
                 let report = states.into_quorum(network).map(|all| SlotReport::new(all, transfers));
-                report.map(|report| Reply::Slot(SlotReport { max_lock_count, ..report }))
+                report.map(|report| {
+                    Reply::from_slot_report(SlotReport { max_lock_count, revocation, ..report })
+                })
             }
             Self::Proposal { report, .. } => (report.states.len()
                 >= network.get_committee().get_quorum())

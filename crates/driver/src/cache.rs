@@ -8,7 +8,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use quorumpay_protocol::{HashedRecord, TransferId};
+use quorumpay_protocol::{HashedRecord, TransferId, count_leaves};
 
 use crate::CertifiedTransfer;
 
@@ -25,7 +25,7 @@ pub const VOTES_WEIGHT: usize = 16;
 /// Returns the memory that `record` retains, in outputs.
 pub fn get_record_weight(record: &HashedRecord) -> usize {
     let output_count: usize = record.record.transfers.iter().map(|t| t.count_outputs()).sum();
-    output_count.max(record.record.leaf_count.into()) + VOTES_WEIGHT
+    output_count.max(count_leaves(record.record.leaf_count).into()) + VOTES_WEIGHT
 }
 
 pub struct FinalCache {

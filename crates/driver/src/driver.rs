@@ -24,6 +24,7 @@ use crate::{
     reads::Reads,
     request::Component,
     transfers::Transfers,
+    voting::expiries::{Expiries, ExpiryLookup},
 };
 
 /// Some state changes with time and arms no timer, such as the loss of a request. Polls at least this far
@@ -43,6 +44,7 @@ pub struct Driver<T> {
     reads: Reads<T>,
     preflights: Preflights<T>,
     queries: Queries<T>,
+    expiries: Expiries<T>,
 }
 
 /// Inputs and outputs.
@@ -59,6 +61,7 @@ impl<T: Clone> Driver<T> {
             reads: Reads::new(&config),
             preflights: Preflights::new(&config),
             queries: Queries::new(&config),
+            expiries: Expiries::new(&config),
             context: Context::new(
                 network,
                 peers,
@@ -130,6 +133,9 @@ impl<T: Clone> Driver<T> {
                 let answers = Answers::for_proposal(signed.proposal.clone(), awaits_all);
                 self.queries.start_query(context, tag, class, Request::Propose(signed), answers);
             }
+            Verified::SubmitExpiry(request) => {
+                self.expiries.submit_request(context, &self.transfers, tag, class, *request)
+            }
             Verified::SubmitPayment(payment) => {
                 self.transfers.deliveries.deliver_payment(context, payment, tag)
             }
@@ -184,6 +190,7 @@ impl<T: Clone> Driver<T> {
             Component::Reads => self.reads.handle_response(context, validator, id, body),
             Component::Preflights => self.preflights.handle_response(context, validator, id, body),
             Component::Queries => self.queries.handle_response(context, validator, id, body),
+            Component::Expiries => self.expiries.handle_response(context, validator, id, body),
             Component::Status => context.peers.handle_status(now, validator, &body),
             Component::Notifications => {
                 transfers.voting.double_votes.handle_response(validator, id, &body)
@@ -220,6 +227,7 @@ impl<T: Clone> Driver<T> {
         self.reads.handle_disconnected(validator);
         self.preflights.handle_disconnected(validator);
         self.queries.handle_disconnected(validator);
+        self.expiries.handle_disconnected(validator);
     }
 
     /// Costs nearly nothing after a vote that completes no quorum, or an acknowledgment.
@@ -238,6 +246,10 @@ impl<T: Clone> Driver<T> {
         context.peers.poll_windows(&mut context.timer);
         if self.monitors_activity {
             context.request_statuses();
+        }
+        for ExpiryLookup { tag, class, query } in self.expiries.poll(context, &mut self.transfers) {
+            let answers = Answers::Certificate { slot: query.slot, found: None };
+            self.queries.start_query(context, tag, class, Request::GetCertificate(query), answers);
         }
         self.transfers.poll(context);
         self.preflights.poll(context);

@@ -54,7 +54,8 @@ pub use output::{BatchStatistics, DriverOutput, FrameKind, RecordStatistics, Req
 pub use rate_window::RateWindow;
 pub use reads::compute_medians;
 pub use reply::{
-    CertifiedTransfer, Completion, Failure, Outcome, PendingReason, Refusal, Reply, SlotReport,
+    CertifiedTransfer, Completion, ExpiryOutcome, Failure, Outcome, PendingReason, Refusal, Reply,
+    SlotReport,
 };
 pub use validator_set::ValidatorSet;
 pub use verifier::{

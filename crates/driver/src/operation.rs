@@ -12,6 +12,7 @@ use quorumpay_protocol::{
     access::{AccessError, SlotProof},
     codec::build_decode_error,
     compute_transfer_ids,
+    expiry::ExpiryRequest,
     limits::MAX_SIGNED_READ_ADDRESSES,
     message::ReadRequest,
     preflight::{Preflight, SignedPreflight},
@@ -54,6 +55,8 @@ pub enum Operation {
     ReadPartial { address: Address, sequence: Sequence, nonce: [u8; 16] },
     /// Has a quorum decide each predicate. Answered by [`Reply::Preflight`].
     Preflight(SignedPreflight),
+    /// Collects the votes on a revocation, a cancellation or a confirmation. Answered by [`Reply::Expiry`].
+    SubmitExpiry(Box<ExpiryRequest>),
 }
 
 fn read_bounded_request(reader: &mut impl io::Read) -> io::Result<ReadRequest> {
@@ -91,6 +94,7 @@ impl Operation {
             Self::QuerySlot { slot, .. } => &slot.sender,
             Self::Propose { signed, .. } => &signed.proposal.slot.sender,
             Self::SubmitCertificate(certificate) => &certificate.transfer.get_slot().sender,
+            Self::SubmitExpiry(request) => &request.get_slot().sender,
             Self::SubmitPayment(payment) => &payment.header.slot.sender,
             Self::ReadSignedBatch(request) | Self::ReadRecipients(request) => {
                 request.addresses.first().unwrap_or(&Address([0; 32]))
@@ -163,6 +167,7 @@ pub(crate) enum Verified {
         signed: Box<SignedProposal>,
         awaits_all: bool,
     },
+    SubmitExpiry(Box<ExpiryRequest>),
     SubmitCertificate(CertifiedTransfer),
     SubmitPayment(Box<PaymentCertificate>),
 }
@@ -182,6 +187,7 @@ pub fn verify_operations<T>(
         .collect();
     let mut results = verify_transfers(network, &transfers).into_iter();
     let mut preflight_results = verify_preflights(network, &operations).into_iter();
+    let mut expiry_results = verify_expiries(network, &operations);
     let (mut valid, mut invalid) = (Vec::with_capacity(operations.len()), Vec::new());
     for (tag, operation) in operations {
         let verified = match operation {
@@ -220,6 +226,10 @@ pub fn verify_operations<T>(
                 true => Ok(Verified::Propose { signed, awaits_all }),
                 false => Err(Reply::Failed(Failure::InvalidProof(AccessError::InvalidSignature))),
             },
+            Operation::SubmitExpiry(request) => match expiry_results.next() {
+                Some(true) => Ok(Verified::SubmitExpiry(request)),
+                _ => Err(Reply::Failed(Failure::InvalidProof(AccessError::InvalidSignature))),
+            },
             Operation::SubmitPayment(payment) => match payment.verify(network) {
                 Ok(_) => Ok(Verified::SubmitPayment(payment)),
                 Err(_) => Err(Reply::Failed(Failure::InvalidCertificate)),
@@ -257,6 +267,19 @@ fn verify_preflights<T>(network: &Network, operations: &[(T, Operation)]) -> Vec
         invalid_indexes.into_iter().for_each(|index| results[positions[index]] = false);
     }
     results
+}
+
+/// Iterates over whether each [`Operation::SubmitExpiry`] of `operations` is valid.
+fn verify_expiries<T>(
+    network: &Network,
+    operations: &[(T, Operation)],
+) -> impl Iterator<Item = bool> + use<T> {
+    let requests = Vec::from_iter(operations.iter().filter_map(|(_, operation)| match operation {
+        Operation::SubmitExpiry(request) => Some((**request).clone()),
+        _ => None,
+    }));
+    let invalid = ExpiryRequest::find_invalid(network, &requests);
+    (0..requests.len()).map(move |index| invalid.binary_search(&index).is_err())
 }
 
 /// Returns the id and the coordinate hint of each transfer whose signature is valid.

@@ -4,8 +4,8 @@ use std::{convert::Infallible, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
-    AccountState, Amount, Certificate, CertificateError, HashedRecord, Network, Signed,
-    SignedTransfer, Transfer, TransferId,
+    AccountState, Amount, Certificate, CertificateError, FinalityProof, HashedRecord, Network,
+    Signature, Signed, SignedTransfer, Transfer, TransferId,
     access::AccessError,
     codec::{read_list, read_validator_list},
     message::{ReadReply, RecipientsReply, SlotState},
@@ -40,9 +40,28 @@ pub enum Reply<C = CertifiedTransfer> {
     Recipients(#[borsh(deserialize_with = "read_validator_list")] Vec<Signed<RecipientsReply>>),
     /// The valid answers of at least a quorum, which may refuse predicates.
     Preflight(PreflightProof),
+    Expiry(ExpiryOutcome<C>),
+    /// [`Self::Slot`] and its [`SlotReport::revocation`], which release 0.4.0 cannot decode.
+    RevokedSlot(Box<(SlotReport, Signature)>),
 }
 
 impl<C> Reply<C> {
+    pub fn from_slot_report(report: SlotReport) -> Self {
+        match report.revocation {
+            Some(signature) => Self::RevokedSlot(Box::new((report, signature))),
+            None => Self::Slot(report),
+        }
+    }
+
+    /// Returns the report of a slot query.
+    pub fn into_slot_report(self) -> Option<SlotReport> {
+        match self {
+            Self::Slot(report) => Some(report),
+            Self::RevokedSlot(parts) => Some(SlotReport { revocation: Some(parts.1), ..parts.0 }),
+            _ => None,
+        }
+    }
+
     /// Like [`Self::map_certificate`], with a conversion that can fail.
     pub fn try_map_certificate<D, E>(
         self,
@@ -57,6 +76,12 @@ impl<C> Reply<C> {
                 Outcome::Pending(reason) => Outcome::Pending(reason),
                 Outcome::Overloaded => Outcome::Overloaded,
             }),
+            Self::Expiry(outcome) => Reply::Expiry(match outcome {
+                ExpiryOutcome::Revoked(proof) => ExpiryOutcome::Revoked(proof),
+                ExpiryOutcome::Closed(certificate) => ExpiryOutcome::Closed(convert(certificate)?),
+                ExpiryOutcome::Refused => ExpiryOutcome::Refused,
+            }),
+            Self::RevokedSlot(parts) => Reply::RevokedSlot(parts),
             Self::Spendable => Reply::Spendable,
             Self::Account(state) => Reply::Account(state),
             Self::SignedAccounts(replies) => Reply::SignedAccounts(replies),
@@ -95,6 +120,18 @@ pub enum Outcome<C = Certificate> {
     Refused(Refusal),
     Pending(PendingReason),
     Overloaded,
+}
+
+/// What became of a revocation, a cancellation or a confirmation.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ExpiryOutcome<C = Certificate> {
+    /// A quorum has accepted the revocation.
+    Revoked(Box<FinalityProof>),
+    /// The certificate of the slot, which need not be the request's.
+    Closed(C),
+    /// More than f validators refuse it, or a quorum has answered and too few have accepted it within 2 s.
+    /// It is unsigned, and a slot query shows the cause.
+    Refused,
 }
 
 /// Why the validators do not accept a transfer.
@@ -173,6 +210,9 @@ pub struct SlotReport {
     /// The most validators that hold one transfer. It is unsigned, and only the HTTP API sends it.
     #[borsh(skip)]
     pub max_lock_count: Option<u16>,
+    /// The sender's signature of the slot's revocation, if a validator stores it.
+    #[borsh(skip)]
+    pub revocation: Option<Signature>,
 }
 
 impl SlotReport {
@@ -185,6 +225,7 @@ impl SlotReport {
             states,
             transfers,
             max_lock_count: None,
+            revocation: None,
         }
     }
 }

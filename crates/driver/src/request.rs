@@ -18,19 +18,21 @@ pub enum Component {
     Reads,
     Preflights,
     Queries,
+    Expiries,
     Status,
     /// Announcements, cancellations and evidence.
     Notifications,
 }
 
 impl Component {
-    const ALL: [Self; 8] = [
+    const ALL: [Self; 9] = [
         Self::Voting,
         Self::Delivery,
         Self::Lookups,
         Self::Reads,
         Self::Preflights,
         Self::Queries,
+        Self::Expiries,
         Self::Status,
         Self::Notifications,
     ];

@@ -47,7 +47,7 @@ impl SlotProofs {
 
     fn build_request(&self, proof: SlotProof) -> Request {
         let query = SlotQuery { slot: self.slot, proof: Some(proof) };
-        Request::QuerySignedSlot { query, nonce: self.nonce }
+        Request::QuerySignedSlotDetails { query, nonce: self.nonce }
     }
 
     /// Returns whether a proof for another time can resolve `error`.

@@ -32,7 +32,7 @@ const RETRY_BUDGET: Budget = Budget::new(1000, 1000);
 
 pub struct Transfers<T> {
     pub attempts: Attempts<T>,
-    cache: FinalCache,
+    pub cache: FinalCache,
     /// Transfers whose slot is applied and whose lookup was shed, each with the validators left to ask.
     /// A resubmission skips the vote, so shedding it again costs no validator anything.
     shed_lookups: LruCache<TransferId, ValidatorSet>,

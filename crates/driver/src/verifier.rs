@@ -1,20 +1,22 @@
 //! Checks certificates, and everything else in a gateway's reply that can be checked. Every terminal
 //! outcome can.
 
-use std::{mem::take, num::NonZeroUsize, sync::Arc, time::Duration};
+use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 
 use lru::LruCache;
 use quorumpay_crypto::sha256;
 use quorumpay_protocol::{
     Certificate, EquivocationProof, Hash, HashedRecord, Network, OpeningFee, Record, Signed,
-    SignedTransfer, Statement, codec, get_certified_indexes,
+    SignedTransfer, Slot, Statement, codec,
+    expiry::{ExpiryRequest, Revocation},
+    get_certified_indexes,
     message::{ReadReply, ReadRequest, RecipientsReply},
     verify_votes,
 };
 
 use crate::{
-    CertifiedTransfer, Failure, Operation, Outcome, Refusal, Reply, SlotReport, ValidatorSet,
-    build_read_request,
+    CertifiedTransfer, ExpiryOutcome, Failure, Operation, Outcome, Refusal, Reply, SlotReport,
+    ValidatorSet, build_read_request,
 };
 
 /// Remembered batch certificates: a minute of two gateways' batches, in 3 MB.
@@ -107,20 +109,20 @@ impl Verifier {
             (Operation::Propose { signed, .. }, Reply::Acceptors(report)) => {
                 report.verify(network, &signed.proposal, quorum)
             }
-            (Operation::QuerySlot { slot, nonce, .. }, Reply::Slot(report)) => {
-                remove_forged_statements(network, &(*nonce, *slot), &mut report.states);
-                *report = SlotReport::new(take(&mut report.states), take(&mut report.transfers));
-                let is_genuine = |signed: &SignedTransfer| {
-                    signed.transfer.get_slot() == slot && signed.verify(network.get_id()).is_some()
-                };
-                report.states.len() >= quorum
-                    && match &report.transfers[..] {
-                        [] => true,
-                        [only] => is_genuine(only),
-                        [a, b] => a.transfer != b.transfer && is_genuine(a) && is_genuine(b),
-                        _ => false,
-                    }
+            (Operation::QuerySlot { slot, nonce, .. }, Reply::Slot(_) | Reply::RevokedSlot(_)) => {
+                let report = self.verify_slot_report(*slot, *nonce, reply.into_slot_report()?)?;
+                return Some(Reply::from_slot_report(report));
             }
+            (Operation::SubmitExpiry(request), Reply::Expiry(outcome)) => match outcome {
+                ExpiryOutcome::Revoked(proof) => {
+                    matches!(**request, ExpiryRequest::Revocation(_))
+                        && Revocation::verify_proof(network, request.get_slot(), proof).is_ok()
+                }
+                ExpiryOutcome::Closed(certified) => {
+                    certified.get_transfer().get_slot() == request.get_slot()
+                }
+                ExpiryOutcome::Refused => true,
+            },
             (
                 Operation::SubmitCertificate(_) | Operation::SubmitPayment(_),
                 Reply::Acknowledged,
@@ -133,6 +135,30 @@ impl Verifier {
             (_, reply) => matches!(reply, Reply::Failed(_)),
         };
         is_valid.then_some(reply)
+    }
+
+    fn verify_slot_report(
+        &self,
+        slot: Slot,
+        nonce: [u8; 16],
+        report: SlotReport,
+    ) -> Option<SlotReport> {
+        let (network, SlotReport { mut states, transfers, revocation, .. }) =
+            (&*self.network, report);
+        remove_forged_statements(network, &(nonce, slot), &mut states);
+        let is_genuine = |signed: &SignedTransfer| {
+            *signed.transfer.get_slot() == slot && signed.verify(network.get_id()).is_some()
+        };
+        let is_valid = states.len() >= network.get_committee().get_quorum()
+            && revocation
+                .is_none_or(|signature| Revocation { slot, signature }.verify(network.get_id()))
+            && match &transfers[..] {
+                [] => true,
+                [only] => is_genuine(only),
+                [a, b] => a.transfer != b.transfer && is_genuine(a) && is_genuine(b),
+                _ => false,
+            };
+        is_valid.then(|| SlotReport { revocation, ..SlotReport::new(states, transfers) })
     }
 
     /// Returns whether `operation` has a slot proof that is invalid at the Unix time `now`.

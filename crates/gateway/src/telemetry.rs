@@ -29,6 +29,8 @@ fn classify_reply(reply: &Reply) -> usize {
         | Reply::Recipients(_)
         | Reply::Preflight(_)
         | Reply::Slot(_)
+        | Reply::RevokedSlot(_)
+        | Reply::Expiry(_)
         | Reply::Acceptors(_)
         | Reply::Acknowledged => 6,
         Reply::Failed(_) => 7,

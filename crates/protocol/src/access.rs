@@ -10,7 +10,7 @@ use quorumpay_crypto::{SignedDigest, SigningKey};
 
 use crate::{
     Address, Committee, Domain, Hash, NetworkId, Sequence, Signature, Signed, SignedTransfer, Slot,
-    Statement, TransferHeader, TransferKind, codec,
+    Statement, TransferHeader, TransferKind, codec, expiry::Cancellation,
 };
 
 /// Why a signature grants no access.
@@ -195,6 +195,8 @@ pub enum SlotProof {
     /// With [`QueryScope::Slot`].
     Query(AccountQuery),
     Transfer(TransferProof),
+    /// That of the slot's [`Cancellation`].
+    Cancellation(Signature),
 }
 
 impl SlotProof {
@@ -221,7 +223,7 @@ impl SlotProof {
     pub fn verify_signature(&self, network_id: &NetworkId, slot: &Slot) -> Result<(), AccessError> {
         let last_second = match self {
             Self::Query(query) => query.expires_at.saturating_sub(1),
-            Self::Transfer(_) => 0,
+            Self::Transfer(_) | Self::Cancellation(_) => 0,
         };
         self.verify(network_id, slot, Duration::from_secs(last_second))
     }
@@ -230,7 +232,7 @@ impl SlotProof {
     pub fn check_expiry(&self, now: Duration) -> Result<(), AccessError> {
         match self {
             Self::Query(query) => check_expiry(query.expires_at, now, AccountQuery::MAX_LIFETIME),
-            Self::Transfer(_) => Ok(()),
+            Self::Transfer(_) | Self::Cancellation(_) => Ok(()),
         }
     }
 
@@ -244,6 +246,10 @@ impl SlotProof {
             Self::Query(query) => {
                 let scope = QueryScope::Slot(slot.sequence);
                 query.to_signed_digest(network_id, &slot.sender, scope, now)
+            }
+            Self::Cancellation(signature) => {
+                let digest = Cancellation::compute_id(network_id, slot).0;
+                Ok(SignedDigest { public_key: slot.sender.0, digest, signature })
             }
             Self::Transfer(TransferProof { kind, output_count, output_root, signature }) => {
                 let header = TransferHeader { kind, slot: *slot, output_count };
@@ -295,6 +301,12 @@ impl From<Slot> for SlotQuery {
 impl From<&SignedTransfer> for SlotQuery {
     fn from(signed: &SignedTransfer) -> Self {
         Self { slot: *signed.transfer.get_slot(), proof: Some(SlotProof::Transfer(signed.into())) }
+    }
+}
+
+impl From<&Cancellation> for SlotQuery {
+    fn from(&Cancellation { slot, signature, .. }: &Cancellation) -> Self {
+        Self { slot, proof: Some(SlotProof::Cancellation(signature)) }
     }
 }
 

@@ -212,18 +212,13 @@ impl OpenBatch {
             }
             return;
         };
-        let (committee, leaf_count) = (context.network.get_committee(), self.leaves.get_count());
-        // A forger must not make the verification of a whole quorum fail.
-        let is_verified = context.peers.has_forged(validator);
-        let is_valid = reply.vote.signer == validator
-            && reply.vote.body.refused.get_end() <= leaf_count
-            && announcements.adopt_view(committee, &reply)
-            && (!is_verified || reply.vote.verify(committee, &self.leaves.tree.get_batch_id()));
-        if is_valid && self.tally.add_vote(reply, partial_indexes.as_ref(), is_verified) {
-            self.needs_evaluation = true;
-        } else {
-            context.peers.record_forgery(validator);
-        }
+        self.needs_evaluation |= self.tally.add_reply(
+            context,
+            announcements,
+            validator,
+            reply,
+            partial_indexes.as_ref(),
+        );
     }
 
     /// Estimates the end of the upload, once. Of f + 1 voters one is honest, so the client's link has
@@ -251,7 +246,7 @@ impl OpenBatch {
             if !has_quorum && self.round.poll_expected(&mut context.timer) {
                 return;
             }
-            self.remove_superseded_votes(context, announcements);
+            self.tally.remove_superseded_votes(context, announcements, &mut self.round);
             self.hints = self.tally.collect_hints(|index| self.leaves.get_state(index).is_open());
             self.remove_refused_transfers(context, results);
             let indexes = self.find_accepted_indexes(context.get_quorum());
@@ -321,23 +316,6 @@ impl OpenBatch {
             results.decisions.push(Decision::Expired(self.leaves.get_id(index)));
         }
         self.hints.clear();
-    }
-
-    fn remove_superseded_votes<T>(
-        &mut self,
-        context: &mut Context<T>,
-        announcements: &Announcements,
-    ) {
-        self.tally.retain_votes(|vote| {
-            let Some(announcement) = announcements.find_superseding(vote) else { return true };
-            // The signer stops voting when it sees its own higher announcement, and recovers.
-            let request = Request::Announce(vec![announcement.clone()]);
-            context.send_notification(ValidatorSet::from_iter([vote.signer]), request);
-            if !self.round.get_outstanding().contains(vote.signer) {
-                self.round.record_failure(vote.signer);
-            }
-            false
-        });
     }
 
     fn remove_refused_transfers<T>(&mut self, context: &Context<T>, results: &mut Results) {

@@ -2,6 +2,7 @@
 
 mod batch;
 mod double_votes;
+pub mod expiries;
 mod hints;
 mod leaves;
 mod tally;

@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 
 use quorumpay_protocol::{
     BatchId, Committee, IndexSet, ValidatorIndex, Vote, VoteList,
-    message::{RefusalReason, VoteReply},
+    message::{RefusalReason, Request, VoteReply},
 };
 
-use super::hints::Hints;
-use crate::{ValidatorSet, peers::Peers};
+use super::{hints::Hints, views::Announcements};
+use crate::{ValidatorSet, context::Context, peers::Peers, round::Round};
 
 /// A vote that is consistent with its request.
 struct Ballot {
@@ -36,9 +36,51 @@ impl Tally {
         Self { batch_id, leaf_count, ballots: Vec::new(), first_refusals: Vec::new() }
     }
 
-    /// Adds the reply to a request for `partial_indexes`, or for the whole batch. Returns false, and adds
-    /// nothing, unless the reply has one reason for each requested index that it refuses.
-    pub fn add_vote(
+    /// Adds the reply of `validator` to a request for `partial_indexes`, or for the whole batch. Returns false,
+    /// and records a forgery, if no honest validator gives that reply.
+    pub fn add_reply<T>(
+        &mut self,
+        context: &mut Context<T>,
+        announcements: &mut Announcements,
+        validator: ValidatorIndex,
+        reply: VoteReply,
+        partial_indexes: Option<&IndexSet>,
+    ) -> bool {
+        let committee = context.network.get_committee();
+        // A forger must not make the verification of a whole quorum fail.
+        let is_verified = context.peers.has_forged(validator);
+        let is_valid = reply.vote.signer == validator
+            && reply.vote.body.refused.get_end() <= self.leaf_count
+            && announcements.adopt_view(committee, &reply)
+            && (!is_verified || reply.vote.verify(committee, &self.batch_id))
+            && self.add_vote(reply, partial_indexes, is_verified);
+        if !is_valid {
+            context.peers.record_forgery(validator);
+        }
+        is_valid
+    }
+
+    /// Removes the votes of incarnations that have been replaced, and lets `round` ask their signers again.
+    pub fn remove_superseded_votes<T>(
+        &mut self,
+        context: &mut Context<T>,
+        announcements: &Announcements,
+        round: &mut Round,
+    ) {
+        self.retain_votes(|vote| {
+            let Some(announcement) = announcements.find_superseding(vote) else { return true };
+            // The signer stops voting when it sees its own higher announcement, and recovers.
+            let request = Request::Announce(vec![announcement.clone()]);
+            context.send_notification(ValidatorSet::from_iter([vote.signer]), request);
+            if !round.get_outstanding().contains(vote.signer) {
+                round.record_failure(vote.signer);
+            }
+            false
+        });
+    }
+
+    /// Returns false, and adds nothing, unless the reply has one reason for each requested index that it refuses.
+    fn add_vote(
         &mut self,
         VoteReply { vote, reasons, .. }: VoteReply,
         partial_indexes: Option<&IndexSet>,
@@ -62,7 +104,7 @@ impl Tally {
         &self.first_refusals
     }
 
-    pub fn retain_votes(&mut self, mut is_kept: impl FnMut(&Vote) -> bool) {
+    fn retain_votes(&mut self, mut is_kept: impl FnMut(&Vote) -> bool) {
         self.ballots.retain(|ballot| is_kept(&ballot.vote));
     }
 

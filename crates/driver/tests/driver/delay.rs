@@ -365,8 +365,8 @@ fn rejected_lookup_pauses_other_queries_only_if_it_was_not_cancelled() {
         simulation.run_for(1504);
         simulation.submit_operation(other_query);
         simulation.run_for(0);
-        let query_count =
-            simulation.count_requests(|request| matches!(request, Request::QuerySignedSlot { .. }));
+        let query_count = simulation
+            .count_requests(|request| matches!(request, Request::QuerySignedSlotDetails { .. }));
         assert_eq!(query_count - 4, expected_count, "{output_count} outputs");
     }
 }

@@ -4,6 +4,7 @@ mod behavior;
 mod delay;
 mod delivery;
 mod double_votes;
+mod expiries;
 mod faults;
 mod hints;
 mod lagging;

@@ -154,7 +154,7 @@ fn rejected_slot_proofs_do_not_delay_another_query() {
         Vec::from_iter((0..21).map(|sender| simulation.sign_transfer(sender, 0, &[(1, 1)])));
     for node in &mut simulation.cluster.nodes {
         node.interceptor = Some(Box::new(|request, response| match request {
-            Request::QuerySignedSlot { nonce: [0, ..], .. } => {
+            Request::QuerySignedSlotDetails { nonce: [0, ..], .. } => {
                 let error = AccessError::Expired { expires_at: 1, now: 1 };
                 Some(Response::Rejected(Rejection::InvalidProof(error)))
             }
@@ -191,7 +191,9 @@ fn simulate_clock_offsets(offsets: &[i64]) -> Simulation {
     for (node, offset) in simulation.cluster.nodes.iter_mut().zip(offsets) {
         let time = Duration::from_secs(simulation.now.as_secs().saturating_add_signed(60 * offset));
         node.interceptor = Some(Box::new(move |request, response| {
-            let Request::QuerySignedSlot { query, .. } = request else { return Some(response) };
+            let Request::QuerySignedSlotDetails { query, .. } = request else {
+                return Some(response);
+            };
             let rejection = query.proof?.check_expiry(time).err().map(Rejection::InvalidProof);
             Some(rejection.map_or(response, Response::Rejected))
         }));

@@ -6,6 +6,7 @@
 
 mod api;
 mod client;
+mod expiries;
 mod preflights;
 mod proposals;
 mod reads;

@@ -241,16 +241,16 @@ pub async fn query_slot(
     let proof = SlotProof::Query(parse_account_query(&headers)?);
     let convert_transfer = |signed| SignedTransfer::new(client.handle.get_network(), &signed);
     let operation = Operation::QuerySlot { slot, proof, nonce: parameters?.nonce };
-    let report = execute_operation(&client, operation, |reply| match reply {
-        Reply::Slot(report) => Some(SlotReport {
+    let report = execute_operation(&client, operation, |reply| {
+        reply.into_slot_report().map(|report| SlotReport {
             reply_count: report.reply_count,
             applied_count: report.applied_count,
             gap_count: report.gap_count,
             states: report.states.into_iter().map(Into::into).collect(),
             transfers: report.transfers.into_iter().map(convert_transfer).collect(),
             max_lock_count: report.max_lock_count,
-        }),
-        _ => None,
+            revocation: report.revocation.map(super::schema::Signature),
+        })
     });
     Ok((NO_STORE, Json(report.await?)))
 }

@@ -7,7 +7,7 @@ use quorumpay_http::{BodyReader, HttpConfig, Problem, complete_router, render_op
 use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use super::{api::Api, preflights, proposals, reads, transfers, votes::VoteCache};
+use super::{api::Api, expiries, preflights, proposals, reads, transfers, votes::VoteCache};
 use crate::GatewayHandle;
 
 #[derive(OpenApi)]
@@ -28,6 +28,7 @@ fn list_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(reads::read_recipients))
         .routes(routes!(reads::query_slot))
         .routes(routes!(proposals::submit_proposal))
+        .routes(routes!(expiries::submit_expiry))
         .routes(routes!(reads::describe_network))
 }
 

@@ -37,6 +37,11 @@ const QUERY_BYTES_PER_S: usize = 2000 * (BASE_REQUEST_COST + 128);
 const MIN_CERTIFICATE_COST: usize = BASE_REQUEST_COST + 2560;
 /// 1,000 certificates of 27 votes per second, which cost every validator 10% of a core.
 const CERTIFICATE_BYTES_PER_S: usize = 1000 * MIN_CERTIFICATE_COST;
+/// A revocation costs every validator a signature check and a write of its own.
+const MIN_EXPIRY_COST: usize = 512;
+/// 2,000 revocations and their cancellations per second, whose proofs have 27 votes. Each pair also needs
+/// two proposals, which are queries.
+const EXPIRY_BYTES_PER_S: usize = 2000 * (MIN_EXPIRY_COST + 2560);
 /// A budget with a longer debt is charged no more, so that one client cannot close a class for long.
 const MAX_DEBT_DURATION: Duration = Duration::from_secs(1);
 /// A budget holds the work of one of this many parts of a second, which is the longest batch interval.
@@ -54,18 +59,21 @@ pub enum Class {
     Read,
     /// A signed read or a slot query, which goes to every validator alone.
     Query,
+    /// A revocation, a cancellation or a confirmation.
+    Expiry,
     /// Any operation but a certificate, of a client whose work is mostly unproductive.
     Restricted,
 }
 
 impl Class {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Certificate,
         Self::Resubmission,
         Self::Payment,
         Self::Preflight,
         Self::Read,
         Self::Query,
+        Self::Expiry,
         Self::Restricted,
     ];
 
@@ -73,6 +81,7 @@ impl Class {
     pub fn classify_operation(operation: &Operation, is_restricted: bool) -> (Self, usize) {
         let (class, fixed_cost) = match operation {
             Operation::Submit { .. } => (Self::Payment, 0),
+            Operation::SubmitExpiry(_) => (Self::Expiry, 0),
             Operation::Read { .. } => (Self::Read, 0),
             Operation::Preflight(signed) => match signed.preflight.get_predicate() {
                 Some(Predicate::State(_)) => (Self::Read, 0),
@@ -89,12 +98,16 @@ impl Class {
             }
         };
         let class = if is_restricted && class.is_restrictable() { Self::Restricted } else { class };
-        let min_cost = if class == Self::Certificate { MIN_CERTIFICATE_COST } else { 0 };
+        let min_cost = match operation {
+            Operation::SubmitExpiry(_) => MIN_EXPIRY_COST,
+            _ if class == Self::Certificate => MIN_CERTIFICATE_COST,
+            _ => 0,
+        };
         (class, min_cost.max(fixed_cost + codec::get_encoded_length(operation)))
     }
 
     pub fn is_restrictable(self) -> bool {
-        matches!(self, Self::Payment | Self::Preflight | Self::Read | Self::Query)
+        matches!(self, Self::Payment | Self::Preflight | Self::Read | Self::Query | Self::Expiry)
     }
 
     pub fn get_transfer_class(self) -> TransferClass {
@@ -108,6 +121,7 @@ impl Class {
             Self::Preflight => PREFLIGHT_BYTES_PER_S,
             Self::Read => READ_BYTES_PER_S,
             Self::Query => QUERY_BYTES_PER_S,
+            Self::Expiry => EXPIRY_BYTES_PER_S,
             Self::Restricted => RESTRICTED_BYTES_PER_S,
         };
         Some(Budget::new(bytes_per_s as u64, bytes_per_s / BURSTS_PER_S))
@@ -209,7 +223,8 @@ impl Admission {
             | Class::Resubmission
             | Class::Preflight
             | Class::Read
-            | Class::Query => return None,
+            | Class::Query
+            | Class::Expiry => return None,
         };
         let room = window.saturating_sub(driver.get_open_bytes(class.get_transfer_class()));
         // A batch for the last of the window would cost as much as a full one.

@@ -26,7 +26,7 @@ use clients::Clients;
 use fair_queue::FairQueue;
 use large_replies::{LARGE_REPLY_BYTES, LargeReplyBudget};
 use quorumpay_client::{
-    Completion, Failure, Operation, Outcome, Refusal, Reply,
+    Completion, ExpiryOutcome, Failure, Operation, Outcome, Refusal, Reply,
     driver::{Driver, DriverConfig, DriverOutput, FrameKind, RequestFrame},
 };
 use quorumpay_protocol::{Network, codec::get_encoded_length};
@@ -403,6 +403,8 @@ fn count_fetched_bytes<T>(open: &OpenOperation<T>, reply: &Reply) -> usize {
         Reply::Outcome(Outcome::Superseded(other)) => get_encoded_length(other.get_transfer()),
         Reply::Outcome(Outcome::Refused(Refusal::Equivocation(other))) => get_encoded_length(other),
         Reply::Slot(report) => get_encoded_length(&report.transfers),
+        Reply::RevokedSlot(parts) => get_encoded_length(&parts.0.transfers),
+        Reply::Expiry(ExpiryOutcome::Closed(other)) => get_encoded_length(other.get_transfer()),
         Reply::Acceptors(report) => get_encoded_length(&report.transfer),
         _ => 0,
     };

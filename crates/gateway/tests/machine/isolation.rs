@@ -89,8 +89,9 @@ fn queries_for_a_slot_with_two_maximum_transfers_are_charged_for_their_replies()
         }
     });
     simulation.run_until_idle();
-    let query_count = simulation
-        .sum_requests(0, |request| matches!(request, Request::QuerySignedSlot { .. }).into());
+    let query_count = simulation.sum_requests(0, |request| {
+        matches!(request, Request::QuerySignedSlotDetails { .. }).into()
+    });
     assert!(query_count <= 16, "{query_count} of 400 queries were sent");
     // Two queries precede the restriction, and each reply occupies a validator for 7 ms.
     assert!(simulation.get_max_final_latency(&tags) <= MAX_LATENCY + Duration::from_millis(14));
@@ -281,8 +282,9 @@ fn failed_queries_for_large_slots_restrict_their_client_to_a_few_at_once() {
         }
         simulation.run_for(2100);
     }
-    let query_count = simulation
-        .sum_requests(0, |request| matches!(request, Request::QuerySignedSlot { .. }).into());
+    let query_count = simulation.sum_requests(0, |request| {
+        matches!(request, Request::QuerySignedSlotDetails { .. }).into()
+    });
     assert_eq!(query_count, 1 + 4);
 }
 

@@ -2,6 +2,7 @@
 //!
 //! The doc comments of the types are the descriptions in the OpenAPI document.
 
+mod expiries;
 mod preflights;
 mod proposals;
 mod reads;
@@ -11,6 +12,7 @@ use std::{fmt::Display, sync::Arc};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use borsh::{BorshDeserialize, BorshSerialize};
+pub use expiries::{ExpiryRequest, ExpiryResult};
 pub use preflights::{PreflightRequest, PreflightResponse};
 pub use proposals::{AcceptorReport, ProposalRequest};
 use quorumpay_protocol::{self as protocol, Sequence, VoteList, codec};

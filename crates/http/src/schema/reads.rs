@@ -218,6 +218,9 @@ pub struct SlotReport {
     /// The validators that have locked the first of `transfers`, which has the most locks.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_lock_count: Option<u16>,
+    /// The sender's signature of the sequence's revocation, if a validator stores it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub revocation: Option<Signature>,
 }
 
 /// The network file without the binary endpoints. Compute the network id from it, and compare that

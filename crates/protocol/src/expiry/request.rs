@@ -29,6 +29,16 @@ impl Revocation {
         TransferId(Domain::Revocation.hash(&[&network_id.0, &codec::encode(slot)]))
     }
 
+    /// Returns whether the slot's sender has signed it.
+    pub fn verify(&self, network_id: &NetworkId) -> bool {
+        let (public_key, digest) = (self.slot.sender.0, Self::compute_id(network_id, &self.slot).0);
+        quorumpay_crypto::verify_signature(&SignedDigest {
+            public_key,
+            digest,
+            signature: self.signature,
+        })
+    }
+
     /// Verifies that a quorum has accepted the revocation of `slot`.
     pub fn verify_proof(
         network: &Network,
