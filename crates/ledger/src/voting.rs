@@ -94,6 +94,26 @@ pub fn lock_batch(
     precheck: &PrecheckResult,
     now: Duration,
 ) -> (IndexSet, Vec<RefusalReason>) {
+    let (refused, reasons) = take_locks(accounts, local, fee, hashed, precheck, now);
+    let LocalState { locks, log, .. } = local;
+    // A conflict may be with a lock of this batch, so it follows that lock in the log.
+    for (index, reason) in refused.iter().zip(&reasons) {
+        if *reason == RefusalReason::Conflict {
+            let signed = hashed.batch.transfers[index].clone();
+            store_proof(accounts, locks, log, fee, vec![signed]);
+        }
+    }
+    (refused, reasons)
+}
+
+fn take_locks(
+    accounts: &mut AccountStore,
+    local: &mut LocalState,
+    fee: &OpeningFee,
+    hashed: &Arc<HashedBatch>,
+    precheck: &PrecheckResult,
+    now: Duration,
+) -> (IndexSet, Vec<RefusalReason>) {
     let LocalState { locks, log, .. } = local;
     let transfers = precheck.resolved_accounts.attach_transfers(hashed.iter_transfers());
     let (mut refused, mut reasons) = (IndexSet::default(), Vec::new());
@@ -184,13 +204,6 @@ pub fn lock_batch(
     if !logged.signatures.is_empty() {
         log.append_entry(&LogEntry::Lock(logged));
     }
-    // A conflict may be with a lock of this batch, so it follows that lock in the log.
-    for (index, reason) in refused.iter().zip(&reasons) {
-        if *reason == RefusalReason::Conflict {
-            let signed = hashed.batch.transfers[index].clone();
-            store_proof(accounts, locks, log, fee, vec![signed]);
-        }
-    }
     (refused, reasons)
 }
 
@@ -257,7 +270,7 @@ pub fn adopt_locks(
     // A forgotten vote may be in a certificate, so safety requires every reported lock.
     precheck.endorsed_indexes = (0..reported.ids.len()).collect();
     precheck.ignores_revocations = true;
-    let (refused, reasons) = lock_batch(accounts, local, fee, reported, &precheck, now);
+    let (refused, reasons) = take_locks(accounts, local, fee, reported, &precheck, now);
     let LocalState { locks, log, .. } = local;
     let mut undecided = Vec::new();
     for (index, reason) in refused.iter().zip(reasons) {

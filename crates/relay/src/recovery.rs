@@ -2,7 +2,8 @@
 //!
 //! The validator verifies and decides everything. The client runs one job for each peer that the
 //! current [`RecoveryTask`] names. A job has one request in flight and backs off when it makes no
-//! progress, so a faulty peer delays only its own job, and any quorum of jobs suffices.
+//! progress, so a faulty peer delays only its own job, and any quorum of jobs suffices. Once the validator
+//! has advanced from one page of a report to the next, the job fetches pages while it adopts earlier ones.
 //!
 //! The validator also checks each reporter's record ids, and names those that it lacks. They go to
 //! an [`ArchiveFollower`] apart from that of catch-up, whose cursors may be past them already.
@@ -18,7 +19,7 @@ use quorumpay_protocol::{
     codec::get_encoded_length,
     limits::{MAX_LIST_LENGTH, TARGET_LIST_BYTES},
     message::{ApplyResult, RecordIds, Rejection, Request, Response},
-    recovery::{ArchiveCursor, EntryQuery, RecoveryInput, RecoveryTask, ReportStep},
+    recovery::{ArchiveCursor, EntryQuery, RecoveryInput, RecoveryTask, ReportPage, ReportStep},
 };
 use quorumpay_sansio::{Backoff, BackoffTimer};
 use rand::seq::SliceRandom;
@@ -32,16 +33,25 @@ const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const JOB_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(1));
 /// A third of the time without progress after which the validator requests a report's page again.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(3);
+/// The pages of one report at the own validator, which hashes, verifies, adopts and commits them in a pipeline.
+const MAX_SUBMITTED_PAGES: usize = 4;
 
 pub(crate) enum RequestKind {
     Poll,
     Keepalive,
     /// An attestation, a report page or chain ids, from a peer.
-    FetchInput(Step),
+    FetchInput {
+        step: Step,
+        /// Whether the step is a page that the task does not name yet.
+        is_prefetched: bool,
+    },
     /// The same input, to the own validator. `list` holds the chain ids, if any.
     SubmitInput {
         peer: ValidatorIndex,
         step: Step,
+        is_prefetched: bool,
+        /// The step after a page, if that is another page.
+        next_step: Option<Step>,
         list: Option<RecordIds>,
     },
     FetchRecords(Chunk),
@@ -58,7 +68,13 @@ pub(crate) enum Step {
 }
 
 struct RetryState {
-    is_busy: bool,
+    is_fetching: bool,
+    /// The inputs that the own validator has yet to answer.
+    submitted_count: usize,
+    /// The `next_step` of the last of those.
+    next_step: Option<Step>,
+    /// Whether the validator has answered the last page with its `next_step`.
+    may_prefetch: bool,
     backoff: BackoffTimer,
     /// The steps without progress since the last with it. An honest peer's missing records cause one.
     failure_count: u32,
@@ -69,14 +85,28 @@ struct RetryState {
 
 impl RetryState {
     const IDLE: Self = Self {
-        is_busy: false,
+        is_fetching: false,
+        submitted_count: 0,
+        next_step: None,
+        may_prefetch: false,
         backoff: BackoffTimer::new(JOB_BACKOFF),
         failure_count: 0,
         request_time: Duration::ZERO,
         checkpoint: CheckpointRank::ZERO,
     };
 
+    /// Returns the step to fetch now, if the task names `current`.
+    fn select_step(&self, current: Step) -> Option<Step> {
+        match self.submitted_count {
+            _ if self.is_fetching => None,
+            0 => Some(current),
+            1..MAX_SUBMITTED_PAGES => self.next_step.filter(|_| self.may_prefetch),
+            _ => None,
+        }
+    }
+
     fn record_failure(&mut self, now: Duration) {
+        self.may_prefetch = false;
         self.backoff.record_failure(now);
         self.failure_count = self.failure_count.saturating_add(1);
     }
@@ -213,7 +243,7 @@ impl RecoveryClient {
         steps.sort_by_key(|(peer, _)| self.jobs[usize::from(*peer)].request_time);
         for (peer, step) in steps {
             let job = &self.jobs[usize::from(peer)];
-            if !job.is_busy
+            if let Some(step) = job.select_step(step)
                 && context.is_connected(peer)
                 && !self.follower.get_listing(peer).has_queued_records()
                 && context.timer.poll_deadline(job.backoff.get_end_time())
@@ -223,11 +253,12 @@ impl RecoveryClient {
                 && let Some(request) = self.build_request(step)
             {
                 let job = &mut self.jobs[usize::from(peer)];
-                (job.is_busy, job.request_time) = (true, context.timer.now);
+                (job.is_fetching, job.request_time) = (true, context.timer.now);
+                let kind = RequestKind::FetchInput { step, is_prefetched: job.submitted_count > 0 };
                 if let Some(window) = self.find_window(step) {
                     window.start_fetch(context.timer.now, peer);
                 }
-                context.send_request(peer, &request, RequestKind::FetchInput(step));
+                context.send_request(peer, &request, kind);
             }
         }
     }
@@ -337,10 +368,15 @@ impl RecoveryClient {
                 self.poll_time = Some(context.timer.now + interval);
             }
             (RequestKind::Keepalive, _) => {}
-            (RequestKind::FetchInput(step), response) => {
+            (RequestKind::FetchInput { step, is_prefetched }, response) => {
+                let job = &mut self.jobs[usize::from(peer)];
+                (job.is_fetching, job.next_step) = (false, None);
                 let mut measures_link = matches!(response, Some(Response::RecordIds(_)));
                 if let Some(Response::Report(page)) = &response {
-                    self.jobs[usize::from(peer)].checkpoint = page.body.checkpoint;
+                    job.checkpoint = page.body.checkpoint;
+                    job.next_step = (page.body.next)
+                        .filter(|start| *start < ReportPage::REQUIRED_ENTRIES_START)
+                        .map(|start| Step::Page { start });
                 }
                 if let Some(page @ (Response::Report(_) | Response::ReportEntries(_))) = &response {
                     let byte_count = get_encoded_length(page).min(TARGET_LIST_BYTES);
@@ -355,17 +391,29 @@ impl RecoveryClient {
                     _ => None,
                 };
                 let Some(input) = response.and_then(|body| build_input(peer, step, body)) else {
-                    return self.finish_step(now, peer, false);
+                    return self.jobs[usize::from(peer)].record_failure(now);
                 };
-                let kind = RequestKind::SubmitInput { peer, step, list };
+                let job = &mut self.jobs[usize::from(peer)];
+                job.submitted_count += 1;
+                let next_step = job.next_step;
+                let kind = RequestKind::SubmitInput { peer, step, is_prefetched, next_step, list };
                 context.send_own_request(&Request::Recover(input), kind);
             }
-            (RequestKind::SubmitInput { peer, step, list }, response) => {
+            (RequestKind::SubmitInput { peer, step, is_prefetched, next_step, list }, response) => {
                 self.handle_task(now, response);
-                let has_progress = self.find_step(peer) != Some(step);
-                self.finish_step(now, peer, has_progress);
-                if !has_progress && let Some(list) = list {
-                    self.queue_missing_records(now, peer, &list);
+                let (current, job) = (self.find_step(peer), &mut self.jobs[usize::from(peer)]);
+                job.submitted_count -= 1;
+                if is_prefetched && !job.may_prefetch {
+                    // The validator has stopped at an earlier page, whose result has set the backoff.
+                } else if current != Some(step) {
+                    job.backoff.reset();
+                    job.failure_count = 0;
+                    job.may_prefetch = next_step.is_some() && current == next_step;
+                } else {
+                    job.record_failure(now);
+                    if let Some(list) = list {
+                        self.queue_missing_records(now, peer, &list);
+                    }
                 }
             }
             (RequestKind::FetchRecords(chunk), response) => {
@@ -414,17 +462,6 @@ impl RecoveryClient {
                 tracing::error!("the validator's `relay_key` is not the public key of this relay");
             }
             _ => {}
-        }
-    }
-
-    fn finish_step(&mut self, now: Duration, peer: ValidatorIndex, has_progress: bool) {
-        let job = &mut self.jobs[usize::from(peer)];
-        job.is_busy = false;
-        if has_progress {
-            job.backoff.reset();
-            job.failure_count = 0;
-        } else {
-            job.record_failure(now);
         }
     }
 

@@ -87,3 +87,14 @@ fn long_run_of_later_locks_does_not_hide_the_locks_behind_it() {
     let listed = Vec::from_iter(locks.iter().map(|(account, _)| account.0 as usize));
     assert_eq!((listed, next), (vec![LATER_COUNT, LATER_COUNT + 1], None));
 }
+
+#[test]
+fn adopted_conflict_archives_each_transfer_once() {
+    let network = TestNetwork::new(4, &[100]);
+    let mut ledger = create_ledger(&network);
+    for amount in [1, 2, 1, 2] {
+        let reported = hash_batch(&ledger, &[network.sign_transfer(0, 0, &[(0, amount)])]);
+        ledger.adopt_locks(&reported, Duration::ZERO);
+    }
+    assert_eq!((ledger.get_counts().proofs, ledger.take_changes().locks.len()), (1, 2));
+}

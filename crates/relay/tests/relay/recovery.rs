@@ -3,17 +3,19 @@
 use std::time::Duration;
 
 use quorumpay_protocol::{
-    Incarnation,
+    Incarnation, SignedTransfer,
     message::{Request, Response, SlotStatus},
     recovery::Phase,
 };
 use quorumpay_testkit::byzantine::{
     IdListMutation, ReportMutation, ResponseMutator, corrupt_signature,
 };
+use quorumpay_validator::MAX_RECENT_LOCK_AGE;
 
 use crate::cluster::Cluster;
 
 const SECOND: Duration = Duration::from_secs(1);
+const LOCK_COUNT: usize = 200;
 
 fn wipe_validator(cluster: &mut Cluster, index: usize) {
     cluster.stop_validator(index);
@@ -181,4 +183,61 @@ fn stalled_recovery_names_the_peers_that_it_waits_for_and_keeps_its_adopted_page
         _ => None,
     });
     assert_eq!(Vec::from_iter(starts), [u32::MAX, u32::MAX, 0, 2, 2, 2]);
+}
+
+/// Returns a cluster whose validators have archived `LOCK_COUNT` locks, and report two per page.
+fn start_with_long_reports(validator_count: usize) -> (Cluster, Vec<SignedTransfer>) {
+    let mut cluster = Cluster::start(validator_count);
+    for index in 0..validator_count {
+        cluster.nodes[index].settings.report_page_length = 2;
+        cluster.stop_validator(index);
+        cluster.start_validator(index);
+        wait_until_active(&mut cluster, SECOND, index);
+    }
+    (0..validator_count).for_each(|index| drop(cluster.stop_relay(index)));
+    let sign_transfer = |sender| cluster.test.sign_transfer(sender, 0, &[(0, 1)]);
+    let transfers = Vec::from_iter((0..LOCK_COUNT).map(sign_transfer));
+    cluster.lock_transfers(0..validator_count, &transfers);
+    cluster.run_for(MAX_RECENT_LOCK_AGE + SECOND);
+    (cluster, transfers)
+}
+
+#[test]
+fn long_report_is_pipelined_and_has_no_entry_pages_for_single_payments() {
+    let (mut cluster, _) = start_with_long_reports(4);
+    wipe_validator(&mut cluster, 0);
+    cluster.start_relay(0, &Default::default());
+    // A page at a time would wait for a commit, which takes up to 10 ms.
+    wait_until_active(&mut cluster, Duration::from_millis(5) * (LOCK_COUNT / 2) as u32, 0);
+    assert_eq!(cluster.get_status(0).lock_count, LOCK_COUNT as u64);
+    let starts = cluster.requests.iter().filter_map(|sent| match sent.request {
+        Request::Report { start, .. } if sent.validator == 1 && start != u32::MAX => Some(start),
+        Request::ReportEntries { .. } => panic!("validator {} has entry pages", sent.validator),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(starts), Vec::from_iter((0..LOCK_COUNT as u32).step_by(2)));
+}
+
+#[test]
+fn forged_signature_in_one_report_neither_is_stored_nor_hides_the_lock_in_others() {
+    for liar in 1..7 {
+        let (mut cluster, transfers) = start_with_long_reports(7);
+        let mutator = ResponseMutator::for_validator(&cluster.test, liar);
+        cluster.nodes[liar].interceptor = Some(Box::new(move |request, mut response| {
+            if let (Request::Report { challenge, .. }, Response::Report(page)) =
+                (request, &mut response)
+            {
+                page.body.locks.iter_mut().for_each(|lock| lock.signature[0] ^= 1);
+                **page = mutator.sign_statement(challenge, page.body.clone());
+            }
+            Some(response)
+        }));
+        wipe_validator(&mut cluster, 0);
+        cluster.start_relay(0, &Default::default());
+        wait_until_active(&mut cluster, 3 * SECOND, 0);
+        for signed in transfers {
+            let status = cluster.get_slot_status(0, signed.transfer.get_slot());
+            assert_eq!(status, SlotStatus::Open { lock: Some(signed.into()), proof: None });
+        }
+    }
 }

@@ -10,7 +10,6 @@ use crate::format::{Magic, append_encoded, compute_checksum, format_numbered_nam
 
 pub(super) const MAGIC: Magic = *b"QPAR";
 pub(super) const RECORD_SIZE: usize = 96;
-const BODY_SIZE: usize = RECORD_SIZE - size_of::<u64>();
 
 /// The file names of one archive.
 pub(crate) struct ArchiveNames {
@@ -53,7 +52,7 @@ pub(super) struct DataLocation {
     pub(super) offset: u64,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize)]
 pub(super) struct IndexRecord {
     pub(super) id: [u8; 32],
     pub(super) chain: [u8; 32],
@@ -77,8 +76,12 @@ impl IndexRecord {
 
     /// Returns `None` if `bytes` are corrupt.
     pub(super) fn decode(number: u64, bytes: &[u8; RECORD_SIZE]) -> Option<Self> {
-        let (record, checksum): (Self, u64) = borsh::from_slice(bytes).ok()?;
-        let is_intact = checksum == compute_checksum(number, &bytes[..BODY_SIZE])
+        let (body, checksum) = bytes.split_last_chunk()?;
+        let ((&id, rest), checksum) = (body.split_first_chunk()?, u64::from_le_bytes(*checksum));
+        let (&chain, rest) = rest.split_first_chunk()?;
+        let (start, payload_length, payload_checksum) = borsh::from_slice(rest).ok()?;
+        let record = Self { id, chain, start, payload_length, payload_checksum };
+        let is_intact = checksum == compute_checksum(number, body)
             && record.payload_length as usize <= MAX_PAYLOAD_SIZE;
         is_intact.then_some(record)
     }

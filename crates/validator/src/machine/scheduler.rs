@@ -18,7 +18,7 @@ use super::{
     components::expiry_votes::ExpiryVerification,
     work::{
         certificates::{PendingCertificate, PendingImport, VerifiedRecord},
-        pages::VerifiedPage,
+        pages::PageResult,
     },
 };
 use crate::round_robin::RoundRobin;
@@ -51,7 +51,7 @@ pub(crate) enum Task {
     },
     /// For each proof, its verified transfers other than the slot's lock.
     StoreProofs(AdmissionPermit, Vec<Vec<SignedTransfer>>),
-    AdoptPage(AdmissionPermit, Option<VerifiedPage>),
+    AdoptPage(AdmissionPermit, PageResult),
     /// A proposal whose signature is verified.
     RecordProposal(AdmissionPermit, Box<(ProposalHeader, Proposal)>),
     VoteOnExpiries(AdmissionPermit, ExpiryVerification),

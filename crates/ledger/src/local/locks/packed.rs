@@ -12,14 +12,15 @@ const IS_ABSTAINING: u128 = 1 << (2 * POSITION_BITS);
 /// Without it, the proof's first transfer directly precedes its second in the archive.
 const PROOF_STARTS_WITH_ENTRY: u128 = IS_ABSTAINING << 1;
 const LOG_POSITION_SHIFT: u32 = 2 * POSITION_BITS + 2;
-/// 8 years at 1,000 votes per second. A lower value than the true one only lengthens reports.
-const MAX_LOG_POSITION: u64 = (u128::MAX >> LOG_POSITION_SHIFT) as u64;
+const OMITS_LOCK_VOTE: u128 = 1 << 127;
+/// 4 years at 1,000 votes per second. A lower value than the true one only lengthens reports.
+const MAX_LOG_POSITION: u64 = ((OMITS_LOCK_VOTE - 1) >> LOG_POSITION_SHIFT) as u64;
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub struct PackedSlot {
     pub(super) fingerprint: Fingerprint,
-    /// From the low bits: the entry and the proof's second position, each plus one or else zero, the two
-    /// flags, and the log position.
+    /// From the low bits: the entry and the proof's second position, each plus one or else zero, two
+    /// flags, the log position, and the third flag.
     pub(super) bits: u128,
 }
 
@@ -38,6 +39,9 @@ impl PackedSlot {
         if slot.is_abstaining {
             bits |= IS_ABSTAINING;
         }
+        if slot.omits_lock_vote {
+            bits |= OMITS_LOCK_VOTE;
+        }
         if slot.proof.is_some_and(|[first, _]| Some(first) == slot.entry) {
             bits |= PROOF_STARTS_WITH_ENTRY;
         }
@@ -52,11 +56,12 @@ impl PackedSlot {
         let first = entry.filter(|_| self.bits & PROOF_STARTS_WITH_ENTRY != 0);
         ArchivedSlot {
             is_abstaining: self.bits & IS_ABSTAINING != 0,
+            omits_lock_vote: self.bits & OMITS_LOCK_VOTE != 0,
             fingerprint: self.fingerprint,
             entry,
             proof: decode(self.bits >> POSITION_BITS)
                 .map(|second| [first.unwrap_or(LockPosition(second.0.saturating_sub(1))), second]),
-            log_position: LogPosition((self.bits >> LOG_POSITION_SHIFT) as u64),
+            log_position: LogPosition((self.bits >> LOG_POSITION_SHIFT) as u64 & MAX_LOG_POSITION),
         }
     }
 
@@ -88,6 +93,7 @@ mod tests {
         ] {
             let slot = ArchivedSlot {
                 is_abstaining: proof.is_some(),
+                omits_lock_vote: entry.is_some(),
                 fingerprint: [7; 32],
                 entry: entry.map(LockPosition),
                 proof: proof.map(|positions| positions.map(LockPosition)),

@@ -11,7 +11,7 @@ use quorumpay_protocol::{
 
 use super::{
     entries::SlotEntries,
-    slot::{LockedId, TransferLocation},
+    slot::{ArchivedSlot, LockedId, TransferLocation},
     table::LockTable,
 };
 use crate::{
@@ -21,6 +21,9 @@ use crate::{
 
 /// Archived slots that one page of locks scans: about 1 ms of work, at two cache misses each.
 const MAX_SCANNED_SLOTS: usize = 1 << 13;
+
+/// Accounts with the locations of their reported transfers, and the start of the next page.
+type LockPage = (Vec<(AccountIndex, Vec<TransferLocation>)>, Option<AccountIndex>);
 
 /// One slot, with the location of each signed transfer that the validator holds for it.
 #[derive(Clone, Debug)]
@@ -112,9 +115,9 @@ impl LockReader<'_> {
         self.locks.entries.get_transfer_count()
     }
 
-    /// Returns false if a report has no entry. Whether an archived lock needs a vote is unknown in memory.
+    /// Returns false if a report has no entry.
     pub fn may_report_entries(&self) -> bool {
-        self.locks.iter_archived_accounts(AccountIndex(0)).next().is_some()
+        self.locks.lock_vote_candidate_count + self.get_entry_transfer_count() > 0
             || (self.locks.iter_recent_locks())
                 .any(|lock| LockVote::is_needed(&lock.get_transfer().transfer))
     }
@@ -184,18 +187,39 @@ impl LockReader<'_> {
     /// Lists up to `limit` accounts from `start` that were locked at the log position `cutoff`, each
     /// with the locked transfer, or both transfers of an abstention. Also returns the `start` of
     /// the next page.
-    pub fn list_locks(
+    pub fn list_locks(&self, start: AccountIndex, limit: usize, cutoff: LogPosition) -> LockPage {
+        self.list_selected_locks(start, limit, cutoff, |_, _| true)
+    }
+
+    /// Like [`Self::list_locks`], without the archived slots for which a report has no entry.
+    pub fn list_entry_locks(
         &self,
         start: AccountIndex,
         limit: usize,
         cutoff: LogPosition,
-    ) -> (Vec<(AccountIndex, Vec<TransferLocation>)>, Option<AccountIndex>) {
+    ) -> LockPage {
+        if !self.may_report_entries() {
+            return LockPage::default();
+        }
+        self.list_selected_locks(start, limit, cutoff, |account, slot| {
+            slot.may_need_lock_vote() || self.locks.entries.iter_transfers(account).next().is_some()
+        })
+    }
+
+    fn list_selected_locks(
+        &self,
+        start: AccountIndex,
+        limit: usize,
+        cutoff: LogPosition,
+        is_selected: impl Fn(AccountIndex, &ArchivedSlot) -> bool,
+    ) -> LockPage {
         let mut archived = self.locks.iter_archived_accounts(start);
         let mut locks: Vec<_> = (archived.by_ref().take(MAX_SCANNED_SLOTS))
             .filter_map(|account| {
                 Some((account, self.locks.get_archived_slot(self.accounts, account)?))
             })
             .filter(|(_, slot)| slot.is_locked() && slot.log_position <= cutoff)
+            .filter(|(account, slot)| is_selected(*account, slot))
             .map(|(account, slot)| (account, slot.locate_reported_transfers()))
             .take(limit)
             .collect();

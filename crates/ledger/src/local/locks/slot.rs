@@ -90,6 +90,8 @@ impl LockedId {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ArchivedSlot {
     pub is_abstaining: bool,
+    /// Whether the transfer at `entry` is known to need no lock vote. Release 0.4.0 has not stored this.
+    pub omits_lock_vote: bool,
     /// That of the transfer at `entry`.
     pub fingerprint: Fingerprint,
     /// The archive position of the transfer that was locked.
@@ -106,6 +108,11 @@ impl ArchivedSlot {
     /// Returns false if the slot has only a proof. It may then have a recent lock.
     pub fn is_locked(&self) -> bool {
         self.is_abstaining || self.entry.is_some()
+    }
+
+    /// Returns whether a report has to read the locked transfer to decide on its lock vote.
+    pub fn may_need_lock_vote(&self) -> bool {
+        self.locate_lock().is_some() && !self.omits_lock_vote
     }
 
     pub fn locate_lock(&self) -> Option<TransferLocation> {

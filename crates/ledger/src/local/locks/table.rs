@@ -3,8 +3,10 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use quorumpay_protocol::{
-    LockPosition, LogPosition, NetworkId, SignedTransfer, Slot, TransferId, compact::AccountIndex,
-    compute_transfer_ids, recovery::TransferEntries,
+    LockPosition, LogPosition, NetworkId, SignedTransfer, Slot, TransferId,
+    compact::AccountIndex,
+    compute_transfer_ids,
+    recovery::{LockVote, TransferEntries},
 };
 
 use super::{
@@ -45,6 +47,8 @@ pub struct LockTable {
     /// The number of archived slots that are not unlocked.
     archived_lock_count: u64,
     proof_count: u64,
+    /// The number of archived slots that [`ArchivedSlot::may_need_lock_vote`].
+    pub(super) lock_vote_candidate_count: u64,
     /// No slot has an entry of the lock archive before this. It is not stored.
     pub unreferenced_end: LockPosition,
 }
@@ -63,6 +67,7 @@ impl LockTable {
             snapshot_copies: BTreeMap::new(),
             archived_lock_count: 0,
             proof_count: 0,
+            lock_vote_candidate_count: 0,
             unreferenced_end: LockPosition::ZERO,
         }
     }
@@ -352,6 +357,7 @@ impl LockTable {
             self.proof_count += 1;
         }
         self.archived_lock_count += u64::from(slot.is_locked());
+        self.lock_vote_candidate_count += u64::from(slot.may_need_lock_vote());
     }
 
     /// Returns the archived slot that `account` had at the start of the snapshot in progress. The
@@ -382,6 +388,7 @@ impl LockTable {
         self.archived_accounts.remove(account);
         let packed = self.archived.remove_slot(key);
         self.archived_lock_count -= u64::from(packed.unpack().is_locked());
+        self.lock_vote_candidate_count -= u64::from(packed.unpack().may_need_lock_vote());
         self.proof_count -= u64::from(packed.unpack().proof.is_some());
         if is_scanning {
             self.snapshot_copies.entry(account).or_insert(packed);
@@ -414,6 +421,7 @@ impl LockTable {
         };
         let slot = ArchivedSlot {
             is_abstaining: false,
+            omits_lock_vote: !LockVote::is_needed(&lock.get_transfer().transfer),
             fingerprint: self.fingerprint_key.compute_fingerprint(&lock.get_id()),
             entry: Some(log.archive_transfer(lock.get_id(), lock.get_transfer())),
             // A slot that was archived while unlocked holds a proof, which stays as it is.

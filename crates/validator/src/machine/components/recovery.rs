@@ -36,6 +36,7 @@ use super::{
     confirmations::Confirmations,
     double_signing::DuplicateMarker,
     incarnation_range::{IncarnationRange, is_range_start},
+    page_queue::PageQueue,
     report::Report,
 };
 use crate::machine::{
@@ -45,8 +46,7 @@ use crate::machine::{
     context::Context,
     effect::WatermarkUpdate,
     job::{Job, JobResult},
-    scheduler::Task,
-    work::pages::{VerifiedPage, verify_page},
+    work::pages::{PageResult, VerifiedPage},
 };
 
 /// Each announcement costs every validator a log entry, so one signer gets one per interval for each
@@ -90,6 +90,7 @@ pub(crate) struct Recovery {
     /// By signer, by whether the announcement starts a range, and by its parity.
     announcement_times: BTreeMap<(ValidatorIndex, bool, u32), Duration>,
     archives: Archives,
+    pages: PageQueue,
 }
 
 impl Recovery {
@@ -108,6 +109,7 @@ impl Recovery {
             applied: None,
             announcement_times: BTreeMap::new(),
             archives,
+            pages: PageQueue::default(),
         };
         recovery.start_attempt(context);
         recovery
@@ -210,13 +212,7 @@ impl Recovery {
                 if let Stage::Confirming { challenge, .. } | Stage::Reporting { challenge, .. } =
                     self.stage
                 {
-                    let network = context.signer.network.clone();
-                    return context.outbox.start_job(Job::new(permit.class, move || {
-                        JobResult::Resume(Task::AdoptPage(
-                            permit,
-                            verify_page(&network, challenge, *page),
-                        ))
-                    }));
+                    return self.pages.push_page(context, permit, challenge, *page);
                 }
             }
             RecoveryInput::Entries(page) => {
@@ -236,8 +232,20 @@ impl Recovery {
         self.send_task(context, permit);
     }
 
-    /// Continues [`Self::handle_input`] with a page that a job has verified, or `None` if it is invalid.
+    /// Continues [`Self::handle_input`] with the `result` of a job for a page.
     pub fn adopt_page(
+        &mut self,
+        context: &mut Context,
+        permit: AdmissionPermit,
+        result: PageResult,
+    ) {
+        self.pages.finish_job(context, permit, result);
+        while let Some((permit, verified)) = self.pages.pop_page() {
+            self.adopt_verified_page(context, permit, verified);
+        }
+    }
+
+    fn adopt_verified_page(
         &mut self,
         context: &mut Context,
         permit: AdmissionPermit,

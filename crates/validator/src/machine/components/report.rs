@@ -14,8 +14,8 @@ use std::{
 
 use quorumpay_ledger::HashedBatch;
 use quorumpay_protocol::{
-    ArchivePosition, Batch, Incarnation, IncarnationVector, IndexSet, RecordId, SenderSignatures,
-    Signed, SignedTransfer, Slot, ValidatorIndex,
+    ArchivePosition, Batch, Incarnation, IncarnationVector, IndexSet, RecordId, Signed,
+    SignedTransfer, Slot, ValidatorIndex,
     recovery::{
         ArchiveCursor, EntryPage, EntryQuery, ReportEntry, ReportPage, ReportStep, SlotEntry,
         TransferEntries,
@@ -26,7 +26,7 @@ use crate::machine::{
     context::Context,
     work::{
         entry_pages::{verify_expiries, verify_slot_entries},
-        pages::{VerifiedPage, build_view},
+        pages::{VerifiedPage, build_view, verify_locks},
     },
 };
 
@@ -124,7 +124,7 @@ impl Report {
         applied_ids: &HashSet<RecordId>,
         verified: &VerifiedPage,
     ) {
-        let VerifiedPage { reporter, page, locks, .. } = verified;
+        let VerifiedPage { reporter, page, locks, verified_locks, .. } = verified;
         let view = build_view(&page.announcements);
         if self.get_step() != Some(ReportStep::Page { start: page.start })
             || page.next.is_some_and(|next| next <= page.start)
@@ -133,10 +133,9 @@ impl Report {
         {
             return;
         }
-        // Reporters mostly hold the same locks. Verifying here instead of in a job means that each
-        // page sees the previous one adopted, and a recovering validator has no vote to delay.
+        // These are new only if the page whose job has verified them was ignored.
         let locks = context.ledger.select_new_locks(locks);
-        if !SenderSignatures::from_iter(locks.batch.transfers.iter().zip(&locks.ids)).verify_all() {
+        if !verify_locks(&locks) {
             return;
         }
         let previous_end = self.reported_end;
@@ -146,7 +145,8 @@ impl Report {
         if page.suffix_start.position > self.applied_prefix.position {
             self.applied_prefix = page.suffix_start;
         }
-        let locks = context.ledger.adopt_locks(&locks, context.now);
+        let adopt_locks = |locks| context.ledger.adopt_locks(locks, context.now);
+        let locks = Vec::from_iter(verified_locks.iter().chain([&locks]).flat_map(adopt_locks));
         self.next_page = page.next.map(|next| match next {
             ReportPage::REQUIRED_ENTRIES_START => ReportPage::AFTER_ENTRIES_START,
             next => next,

@@ -159,7 +159,7 @@ impl ReportServer {
         let next = match query.start {
             EntryCursor::Slot { account, .. } => {
                 let (accounts, next) =
-                    locks.list_locks(AccountIndex(account), self.page_length, cutoff);
+                    locks.list_entry_locks(AccountIndex(account), self.page_length, cutoff);
                 slots.extend(accounts.into_iter().map(|(account, locations)| ReportedSlot {
                     account,
                     identity: locks.identify_lock(account),

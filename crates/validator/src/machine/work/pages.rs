@@ -4,17 +4,29 @@ use std::{mem, sync::Arc};
 
 use quorumpay_ledger::HashedBatch;
 use quorumpay_protocol::{
-    Announcement, Batch, IncarnationVector, Network, Signed, ValidatorIndex,
+    Announcement, Batch, IncarnationVector, Network, SenderSignatures, Signed, ValidatorIndex,
     recovery::{Challenge, ReportPage},
 };
 
-/// A page whose own signature and announcements are valid. Its locks are hashed, but unverified.
+/// The result of a job for the page with the number `serial`, which is `None` if it is invalid.
+pub(crate) struct PageResult {
+    pub serial: usize,
+    pub page: Option<VerifiedPage>,
+}
+
+/// A page whose own signature and announcements are valid.
 pub(crate) struct VerifiedPage {
     pub challenge: Challenge,
     pub reporter: ValidatorIndex,
-    /// Its locks have moved to `locks`.
+    /// Its locks have moved to the next two fields, or were known already.
     pub page: ReportPage,
+    /// Hashed, but unverified.
     pub locks: Arc<HashedBatch>,
+    pub verified_locks: Option<Arc<HashedBatch>>,
+}
+
+pub(crate) fn verify_locks(locks: &HashedBatch) -> bool {
+    SenderSignatures::from_iter(locks.batch.transfers.iter().zip(&locks.ids)).verify_all()
 }
 
 pub(crate) fn build_view(announcements: &[Announcement]) -> IncarnationVector {
@@ -38,5 +50,5 @@ pub(crate) fn verify_page(
         Arc::new(Batch { transfers: mem::take(&mut page.locks) }),
         network.get_id(),
     );
-    Some(VerifiedPage { challenge, reporter, page, locks })
+    Some(VerifiedPage { challenge, reporter, page, locks, verified_locks: None })
 }
