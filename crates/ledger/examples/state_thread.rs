@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use quorumpay_ledger::{HashedBatch, Ledger, RecordImporter, RecordSource};
+use quorumpay_ledger::{HashedBatch, Ledger, PrecheckResult, RecordImporter, RecordSource};
 use quorumpay_protocol::{
     Address, Amount, Batch, BatchTree, Memo, Network, Output, Sequence, SignedTransfer, Slot,
     Transfer, genesis::write_genesis, message::ApplyResult, testing::TestNetwork,
@@ -60,7 +60,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut record = test.certify_batch(&draw_batch(0));
     ledger.apply_record(&record.clone().compute_hashes(network.get_id())?, RecordSource::CatchUp);
 
-    // As in a validator, importing must not load the accounts into the TLB of the ledger's thread.
+    // As in a validator, a preparation must not load the accounts into the TLB of the ledger's thread.
     let ((jobs, job_receiver), (import_sender, imports)) = (mpsc::channel(), mpsc::channel());
     thread::spawn(move || {
         job_receiver.iter().try_for_each(|(finder, compact)| {
@@ -68,18 +68,27 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         })
     });
 
-    let [mut precheck_time, mut lock, mut apply, mut catch_up] = [Duration::ZERO; 4];
+    let ((batches, batch_receiver), (precheck_sender, prechecks)) =
+        (mpsc::channel(), mpsc::channel());
+    let finder = ledger.get_accounts().create_finder();
+    thread::spawn(move || {
+        batch_receiver.iter().try_for_each(|batch: Arc<Batch>| {
+            precheck_sender.send(PrecheckResult::new(&finder, &batch)).ok()
+        })
+    });
+
+    let [mut lock, mut apply, mut catch_up] = [Duration::ZERO; 3];
     let mut firsts = (batch_length..).step_by(batch_length);
     for first in firsts.by_ref().take(TRANSFERS_PER_PATH / batch_length) {
         let hashed_batch =
             HashedBatch::new(Arc::new(Batch { transfers: draw_batch(first) }), network.get_id());
         let tree = BatchTree::build(&hashed_batch.ids);
-        let precheck = measure(&mut precheck_time, || ledger.precheck_batch(&hashed_batch.batch));
+        batches.send(hashed_batch.batch.clone())?;
+        let precheck = prechecks.recv()?;
         measure(&mut lock, || ledger.lock_batch(&hashed_batch, &precheck, Duration::ZERO));
-        let (resolved_accounts, indexes, votes) =
-            (&precheck.resolved_accounts, &record.indexes, &record.votes);
+        let (prepared, indexes, votes) = (&precheck.prepared, &record.indexes, &record.votes);
         let live = measure(&mut apply, || {
-            ledger.apply_batch(&hashed_batch, resolved_accounts, &tree, indexes, votes)
+            ledger.apply_batch(&hashed_batch, prepared, &tree, indexes, votes)
         });
         assert!(matches!(live, ApplyResult::Applied(_)));
         ledger.take_changes();
@@ -89,16 +98,15 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         record.transfers = batch.into_iter().map(|signed| signed.transfer).collect();
         let compact = record.encode_compact(&vec![true; 2 * batch_length]);
         jobs.send((ledger.get_accounts().create_finder(), compact))?;
-        let (imported, resolved_accounts) = imports.recv()??;
+        let (imported, prepared) = imports.recv()??;
         let hashed = imported.compute_hashes(network.get_id())?;
-        let late =
-            measure(&mut catch_up, || ledger.apply_imported_record(&hashed, resolved_accounts));
+        let late = measure(&mut catch_up, || {
+            ledger.apply_prepared_record(&hashed, prepared, RecordSource::CatchUp)
+        });
         assert!(matches!(late, ApplyResult::Applied(_)));
         ledger.take_changes();
     }
-    for (name, total) in
-        [("precheck", precheck_time), ("lock", lock), ("apply", apply), ("catch-up", catch_up)]
-    {
+    for (name, total) in [("lock", lock), ("apply", apply), ("catch-up", catch_up)] {
         println!("{name}: {:.0} ns", total.as_secs_f64() * 1e9 / TRANSFERS_PER_PATH as f64);
     }
     Ok(())

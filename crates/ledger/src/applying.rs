@@ -3,14 +3,17 @@
 use std::borrow::Cow;
 
 use quorumpay_protocol::{
-    BatchId, BatchTree, HashedRecord, IndexSet, NetworkId, Record, VoteList, compact::RecordHeader,
+    Amount, BatchId, BatchTree, HashedRecord, IndexSet, NetworkId, Record, Sequence, Slot,
+    VoteList,
+    compact::{AccountIndex, RecordHeader},
     message::ApplyResult,
 };
 
 use crate::{
     format::{LogEntry, encode_record_entry},
     local::{LocalState, deferred::DeferredPosition},
-    replicated::{AccountStore, ResolvedAccounts, ResolvedTransfer},
+    prepared::{PreparedTransfer, PreparedTransfers, SimplePayment},
+    replicated::{AccountStore, ResolvedTransfer},
     rules::{ApplyDecision, decide_apply},
     table::PREFETCH_GROUP_LENGTH,
 };
@@ -25,7 +28,7 @@ pub enum RecordSource {
 }
 
 /// A certified transfer and its index in the batch.
-pub type Leaf<'a> = (usize, ResolvedTransfer<'a>);
+pub type Leaf<'a> = (usize, PreparedTransfer<'a>);
 
 /// Applies one record, and then the deferred transfers that it unblocks.
 pub struct RecordApplier<'a> {
@@ -48,12 +51,11 @@ impl<'a> RecordApplier<'a> {
     pub fn apply_record(
         self,
         hashed: &HashedRecord,
-        resolved_accounts: &ResolvedAccounts,
+        prepared: &PreparedTransfers,
         source: RecordSource,
     ) -> ApplyResult {
         let Record { indexes, transfers, votes, .. } = &hashed.record;
-        let leaves: Vec<Leaf> =
-            indexes.iter().zip(resolved_accounts.attach_transfers(transfers)).collect();
+        let leaves: Vec<Leaf> = indexes.iter().zip(prepared.attach_transfers(transfers)).collect();
         self.apply_leaves(&hashed.tree, votes, &leaves, source)
     }
 
@@ -67,7 +69,7 @@ impl<'a> RecordApplier<'a> {
     ) -> ApplyResult {
         if source == RecordSource::Live {
             let LocalState { decline_policy, deferred, .. } = self.local;
-            let transfers = leaves.iter().map(|(_, resolved)| resolved);
+            let transfers = leaves.iter().map(|(_, prepared)| *prepared);
             if decline_policy.decide_to_decline(self.accounts.get_table(), deferred, transfers) {
                 return ApplyResult::Declined;
             }
@@ -79,9 +81,9 @@ impl<'a> RecordApplier<'a> {
 
         let indexes = leaves.iter().map(|(index, _)| *index).collect();
         let id = tree.get_batch_id().compute_record_id(&indexes);
-        let is_applied = |(_, resolved): &Leaf| {
-            let (_, sender) = resolved.read_sender(self.accounts.get_table());
-            decide_apply(resolved.transfer, &sender) == ApplyDecision::AlreadyApplied
+        let is_applied = |(_, prepared): &Leaf| {
+            let (_, sender) = prepared.get_resolved().read_sender(self.accounts.get_table());
+            decide_apply(prepared.transfer, &sender) == ApplyDecision::AlreadyApplied
         };
         match blocked.iter().all(is_applied) {
             true if self.accounts.get_applied_count() == previous_count => {
@@ -97,24 +99,28 @@ impl<'a> RecordApplier<'a> {
     /// [`ApplyDecision::Apply`]. The caller then passes the transfer to [`Self::archive_record`].
     #[inline]
     pub fn apply_transfer(&mut self, resolved: &ResolvedTransfer) -> ApplyDecision {
-        let (accounts, transfer) = (&mut *self.accounts, resolved.transfer);
-        let LocalState { locks, deferred, proposals, log, .. } = self.local;
-        let (sender, state) = resolved.read_sender(accounts.get_table());
+        let transfer = resolved.transfer;
+        let (sender, state) = resolved.read_sender(self.accounts.get_table());
         let decision = decide_apply(transfer, &state);
         if decision != ApplyDecision::Apply {
             return decision;
         }
-        let sender = sender.expect("a sender with a positive balance has an account");
-        accounts.debit_account(sender, transfer, log.get_archive_cursor().position);
-        locks.clear_slot(accounts, sender);
-        proposals.remove_entry(sender);
-        deferred.handle_debit(accounts, sender, transfer.get_slot(), &mut self.retry_queue);
+        let sender = sender.expect("the apply rule defers a transfer without an account");
+        let (slot, total) = (transfer.get_slot(), transfer.get_total());
+        let own_credits = transfer.iter_credits().filter(|credit| *credit.address == slot.sender);
+        self.debit_sender(
+            sender,
+            slot,
+            (slot.sequence, total),
+            own_credits.map(|credit| credit.amount),
+        );
         let credits = transfer.iter_credits().zip(resolved.recipients);
         let credit_count = credits.len();
         if credit_count > 1 {
             let unresolved = credits.clone().filter(|(_, recipient)| recipient.is_none());
-            accounts.get_table().prefetch_index(unresolved.map(|(credit, _)| credit.address));
+            self.accounts.get_table().prefetch_index(unresolved.map(|(credit, _)| credit.address));
         }
+        let (accounts, deferred) = (&mut *self.accounts, &self.local.deferred);
         let mut credits = credits.map(|(credit, recipient)| {
             let recipient = recipient.unwrap_or_else(|| {
                 let recipient = accounts.find_or_create_account(credit.address);
@@ -144,6 +150,36 @@ impl<'a> RecordApplier<'a> {
         decision
     }
 
+    /// [`Self::apply_transfer`], which reads only the preparation of a simple payment.
+    #[inline]
+    fn apply_prepared(&mut self, prepared: &PreparedTransfer) -> ApplyDecision {
+        let Some(payment) = prepared.confirm_payment(self.accounts.get_table()) else {
+            return self.apply_transfer(&prepared.get_resolved());
+        };
+        let SimplePayment { sender, recipient, sequence, amount } = payment;
+        self.debit_sender(sender, prepared.transfer.get_slot(), (sequence, amount), []);
+        self.accounts.get_account_mut(recipient).add_credit(amount);
+        self.local.deferred.handle_credit(self.accounts, recipient, &mut self.retry_queue);
+        ApplyDecision::Apply
+    }
+
+    /// `sequence` and `total` are those of the transfer for `slot`, which is read only if the sender may have deferred ones.
+    #[inline]
+    fn debit_sender(
+        &mut self,
+        sender: AccountIndex,
+        slot: &Slot,
+        (sequence, total): (Sequence, Amount),
+        own_credits: impl IntoIterator<Item = Amount>,
+    ) {
+        let LocalState { locks, deferred, proposals, log, .. } = self.local;
+        let position = log.get_archive_cursor().position;
+        self.accounts.debit_account(sender, sequence, total, own_credits, position);
+        locks.clear_slot(self.accounts, sender);
+        proposals.remove_entry(sender);
+        deferred.handle_debit(self.accounts, sender, slot, &mut self.retry_queue);
+    }
+
     pub fn retry_all_deferred_transfers(mut self) {
         self.retry_queue.extend(self.local.deferred.iter_positions());
         self.retry_deferred_transfers();
@@ -166,13 +202,13 @@ impl<'a> RecordApplier<'a> {
         let mut compact_transfers =
             Vec::with_capacity(ResolvedTransfer::RESERVED_BYTES * leaves.len());
         for group in leaves.chunks(PREFETCH_GROUP_LENGTH) {
-            let accounts = group.iter().flat_map(|(_, resolved)| resolved.iter_accounts());
-            self.accounts.get_table().prefetch(accounts);
-            for leaf @ (index, resolved) in group {
-                match self.apply_transfer(resolved) {
+            let accounts = group.iter().flat_map(|(_, prepared)| prepared.get_accounts());
+            self.accounts.get_table().prefetch(accounts.flatten().copied());
+            for leaf @ (index, prepared) in group {
+                match self.apply_prepared(prepared) {
                     ApplyDecision::Apply => {
                         indexes.push(*index);
-                        resolved.push_compact(&mut compact_transfers);
+                        compact_transfers.extend_from_slice(prepared.get_compact());
                     }
                     ApplyDecision::Defer => blocked.push(*leaf),
                     ApplyDecision::AlreadyApplied => {}
@@ -194,7 +230,7 @@ impl<'a> RecordApplier<'a> {
     /// Adds `blocked` to the deferred set unless it is full, and returns whether it holds them all.
     fn defer_leaves(&mut self, tree: &BatchTree, votes: &VoteList, blocked: &[Leaf]) -> bool {
         let LocalState { deferred, log, .. } = self.local;
-        let new: Vec<_> = (blocked.iter().map(|(index, resolved)| (*index, resolved.transfer)))
+        let new: Vec<_> = (blocked.iter().map(|(index, prepared)| (*index, prepared.transfer)))
             .filter(|(_, transfer)| !deferred.contains_slot(transfer.get_slot()))
             .collect();
         if new.is_empty() {
@@ -236,8 +272,9 @@ impl<'a> RecordApplier<'a> {
                 let indexes: Vec<usize> = indexes.iter().collect();
                 let indexes = group.iter().map(|position| indexes[position.offset]);
                 let transfers = group.iter().map(|position| &transfers[position.offset]);
-                let resolved = ResolvedAccounts::new(self.accounts.get_table(), transfers.clone());
-                let leaves: Vec<Leaf> = indexes.zip(resolved.attach_transfers(transfers)).collect();
+                let view = self.accounts.get_table().get_view();
+                let prepared = PreparedTransfers::from_view(view, transfers.clone());
+                let leaves: Vec<Leaf> = indexes.zip(prepared.attach_transfers(transfers)).collect();
                 self.apply_step(&hashed.tree, votes, &leaves);
             }
         }

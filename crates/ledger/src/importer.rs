@@ -6,7 +6,7 @@ use quorumpay_protocol::{
     Address, KeyPrefix, Record, Transfer, codec::DecodeError, compact::CompactRecord,
 };
 
-use crate::{replicated::ResolvedAccounts, table::AccountFinder};
+use crate::{prepared::PreparedTransfers, replicated::ResolvedAccounts, table::AccountFinder};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ImportError {
@@ -30,10 +30,11 @@ impl RecordImporter {
         &mut self,
         finder: &AccountFinder,
         compact: &CompactRecord,
-    ) -> Result<(Record, ResolvedAccounts), ImportError> {
+    ) -> Result<(Record, PreparedTransfers), ImportError> {
         let (mut record, is_truncated) = compact.decode()?;
-        let mut resolved = ResolvedAccounts(vec![None; is_truncated.len()]);
-        resolved.resolve_addresses(finder.get_view(), iter_addresses(&mut record), &is_truncated);
+        let view = finder.get_view();
+        let resolved =
+            ResolvedAccounts::from_truncated(view, iter_addresses(&mut record), &is_truncated);
         let entries = iter_addresses(&mut record).zip(is_truncated).zip(&resolved.0);
         let mut is_restored = true;
         for ((address, is_truncated), _) in entries.filter(|(_, account)| account.is_none()) {
@@ -45,7 +46,12 @@ impl RecordImporter {
                 is_restored = false;
             }
         }
-        is_restored.then_some((record, resolved)).ok_or(ImportError::UnknownPrefix)
+        if !is_restored {
+            return Err(ImportError::UnknownPrefix);
+        }
+        let prepared =
+            PreparedTransfers::from_resolved(view, record.transfers.iter(), resolved, |_, _| {});
+        Ok((record, prepared))
     }
 }
 

@@ -4,7 +4,7 @@ use std::{io::Read, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
     Announcement, ArchivePosition, Batch, BatchTree, CheckpointRank, HashedRecord, IndexSet,
-    LockPosition, Network, PrefixedBatch, SignedTransfer, Transfer, TransferId, VoteList,
+    LockPosition, Network, SignedTransfer, Transfer, TransferId, VoteList,
     compact::AccountIndex,
     message::{ApplyResult, RefusalReason},
     recovery::TransferEntries,
@@ -24,9 +24,11 @@ use crate::{
         incarnations::IncarnationTable,
         locks::LockReader,
     },
-    replicated::{AccountStore, ResolvedAccounts},
+    precheck::PrecheckResult,
+    prepared::PreparedTransfers,
+    replicated::AccountStore,
     snapshot::SnapshotWriter,
-    voting::{self, PrecheckResult},
+    voting,
 };
 
 /// The durable state of one validator.
@@ -96,17 +98,7 @@ impl Ledger {
 
     /// Selects the transfers of `batch` whose signatures [`Self::lock_batch`] needs verified.
     pub fn precheck_batch(&self, batch: &Batch) -> PrecheckResult {
-        voting::precheck_batch(&self.accounts, batch)
-    }
-
-    /// Restores the addresses of `prefixed` and prechecks it, unless a prefix has no account. `resolved` is
-    /// empty, or from a finder of this ledger. The caller checks the batch id before [`Self::lock_batch`].
-    pub fn precheck_prefixed(
-        &self,
-        prefixed: &mut PrefixedBatch,
-        resolved: ResolvedAccounts,
-    ) -> Option<PrecheckResult> {
-        voting::precheck_prefixed(&self.accounts, prefixed, resolved)
+        PrecheckResult::new(&self.accounts.create_finder(), batch)
     }
 
     /// Votes on a batch whose `precheck` candidates all have valid signatures. Returns the refused
@@ -199,30 +191,35 @@ impl Ledger {
     pub fn apply_batch(
         &mut self,
         batch: &HashedBatch,
-        resolved_accounts: &ResolvedAccounts,
+        prepared: &PreparedTransfers,
         tree: &BatchTree,
         certified: &IndexSet,
         votes: &VoteList,
     ) -> ApplyResult {
-        let transfers = resolved_accounts.attach_transfers(batch.iter_transfers());
-        let leaves: Vec<Leaf> = certified.iter().map(|index| (index, transfers[index])).collect();
+        let (transfers, mut leaves) =
+            (&batch.batch.transfers, Vec::<Leaf>::with_capacity(certified.len()));
+        for index in certified.iter() {
+            leaves.push((index, prepared.attach_transfer(index, &transfers[index].transfer)));
+        }
         self.create_applier().apply_leaves(tree, votes, &leaves, RecordSource::Live)
     }
 
     /// Applies a record that the caller has verified.
     pub fn apply_record(&mut self, hashed: &HashedRecord, source: RecordSource) -> ApplyResult {
-        let resolved = ResolvedAccounts::new(self.accounts.get_table(), &hashed.record.transfers);
-        self.create_applier().apply_record(hashed, &resolved, source)
+        let prepared =
+            PreparedTransfers::new(&self.accounts.create_finder(), &hashed.record.transfers);
+        self.apply_prepared_record(hashed, prepared, source)
     }
 
-    /// Applies a record from [`crate::RecordImporter::import_record`] that the caller has verified.
-    pub fn apply_imported_record(
+    /// [`Self::apply_record`] for a record whose transfers another thread has prepared.
+    pub fn apply_prepared_record(
         &mut self,
         hashed: &HashedRecord,
-        mut resolved: ResolvedAccounts,
+        mut prepared: PreparedTransfers,
+        source: RecordSource,
     ) -> ApplyResult {
-        resolved.resolve_remaining_accounts(self.accounts.get_table(), &hashed.record.transfers);
-        self.create_applier().apply_record(hashed, &resolved, RecordSource::CatchUp)
+        prepared.resolve_new_accounts(self.accounts.get_table(), &hashed.record.transfers);
+        self.create_applier().apply_record(hashed, &prepared, source)
     }
 
     /// Returns whether the ledger is so far behind that it would decline a live record with

@@ -12,6 +12,7 @@
 //! | `error`, `batch` | load errors, and a batch with its transfer ids |
 //! | `format`, `table` | the log's encoding; the memory layout and hash index of the accounts |
 //! | `replicated` | state that is equal at validators that have applied the same certificates |
+//! | `prepared`, `precheck` | the work on a list of transfers that any thread can do |
 //! | `local` | state that depends on what this validator received, and in which order |
 //! | `voting`, `applying`, `snapshot`, `converter`, `importer` | operations that span components |
 //! | `ledger` | the owner of the components |
@@ -30,6 +31,8 @@ mod installation;
 mod ledger;
 mod loader;
 mod local;
+mod precheck;
+mod prepared;
 mod proposing;
 mod replicated;
 mod rules;
@@ -62,8 +65,9 @@ pub use crate::{
         },
         openings::OpeningAllowance,
     },
+    precheck::{PrecheckResult, mark_invalid_recipients},
+    prepared::PreparedTransfers,
     replicated::{AccountStore, ResolvedAccounts},
     snapshot::count_base_rows,
     table::{AccountFinder, AccountView, SharedAccountFinder, get_loader_count},
-    voting::PrecheckResult,
 };

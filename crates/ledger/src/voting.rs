@@ -1,12 +1,13 @@
 //! Runs the vote rule over a batch, and takes the locks that it decides on.
 //!
-//! Signatures are most of the cost, so [`precheck_batch`] filters by state first, the caller
-//! verifies the rest on another thread, and [`lock_batch`] checks the state again.
+//! Signatures are most of the cost, so a [`PrecheckResult`] filters by state first, the same thread
+//! verifies the rest, and [`lock_batch`] checks the state again.
 
 use std::{sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
-    Amount, Batch, IndexSet, OpeningFee, PrefixedBatch, SignedTransfer, Transfer,
+    Amount, Batch, IndexSet, OpeningFee, SignedTransfer, Transfer,
+    compact::AccountIndex,
     limits::{OUTPUTS_PER_OPENING_FEE, count_covered_outputs},
     message::RefusalReason,
 };
@@ -21,70 +22,12 @@ use crate::{
         locks::{LockTable, RecentLock},
         openings::OpeningAllowance,
     },
-    replicated::{AccountStore, ResolvedAccounts, ResolvedTransfer},
-    rules::{LockState, VoteDecision, decide_vote, precheck_vote},
-    table::{Flag, PREFETCH_GROUP_LENGTH},
+    precheck::{PrecheckResult, Verdict},
+    prepared::PreparedTransfer,
+    replicated::{AccountStore, ResolvedTransfer},
+    rules::{LockState, VoteDecision, decide_vote},
+    table::{Flag, PREFETCH_GROUP_LENGTH, prefetch},
 };
-
-/// The result of the first pass over a batch.
-pub struct PrecheckResult {
-    pub resolved_accounts: ResolvedAccounts,
-    /// For each transfer, the reason to refuse it without verifying its signature.
-    refusals: Vec<Option<RefusalReason>>,
-    /// The transfers with a recipient that is no valid key. The thread that verifies the signatures sets it.
-    pub small_order_indexes: IndexSet,
-    /// The transfers that are admitted whatever their recipients, because other validators have locked
-    /// them. The same thread sets it.
-    pub endorsed_indexes: IndexSet,
-    /// Whether the transfers are confirmed or inherited. Endorsements do not override a revocation.
-    pub(crate) ignores_revocations: bool,
-}
-
-impl PrecheckResult {
-    /// Iterates over the indexes of the transfers whose signatures the caller must verify.
-    pub fn iter_candidates(&self) -> impl Iterator<Item = usize> + '_ {
-        (0..self.refusals.len()).filter(|index| self.refusals[*index].is_none())
-    }
-}
-
-pub fn precheck_batch(accounts: &AccountStore, batch: &Batch) -> PrecheckResult {
-    let transfers = batch.transfers.iter().map(|signed| &signed.transfer);
-    precheck_resolved(accounts, batch, ResolvedAccounts::new(accounts.get_table(), transfers))
-}
-
-pub fn precheck_prefixed(
-    accounts: &AccountStore,
-    prefixed: &mut PrefixedBatch,
-    mut resolved: ResolvedAccounts,
-) -> Option<PrecheckResult> {
-    let is_restored = resolved.resolve_prefixed(accounts.get_table().get_view(), prefixed);
-    is_restored.then(|| precheck_resolved(accounts, &prefixed.batch, resolved))
-}
-
-fn precheck_resolved(
-    accounts: &AccountStore,
-    batch: &Batch,
-    resolved_accounts: ResolvedAccounts,
-) -> PrecheckResult {
-    let table = accounts.get_table();
-    let precheck_transfer = |resolved: &ResolvedTransfer| {
-        precheck_vote(resolved.transfer, &resolved.read_sender(table).1)
-    };
-    let transfers = batch.transfers.iter().map(|signed| &signed.transfer);
-    let mut refusals = Vec::with_capacity(batch.transfers.len());
-    for group in resolved_accounts.attach_transfers(transfers).chunks(PREFETCH_GROUP_LENGTH) {
-        table.prefetch(group.iter().filter_map(|resolved| resolved.sender));
-        refusals.extend(group.iter().map(precheck_transfer));
-    }
-    let (small_order_indexes, endorsed_indexes, ignores_revocations) = Default::default();
-    PrecheckResult {
-        resolved_accounts,
-        refusals,
-        small_order_indexes,
-        endorsed_indexes,
-        ignores_revocations,
-    }
-}
 
 pub fn lock_batch(
     accounts: &mut AccountStore,
@@ -115,18 +58,37 @@ fn take_locks(
     now: Duration,
 ) -> (IndexSet, Vec<RefusalReason>) {
     let LocalState { locks, log, .. } = local;
-    let transfers = precheck.resolved_accounts.attach_transfers(hashed.iter_transfers());
+    let transfers = Vec::from_iter(precheck.prepared.attach_transfers(hashed.iter_transfers()));
     let (mut refused, mut reasons) = (IndexSet::default(), Vec::new());
     let mut logged = LoggedLocks {
-        transfers: Vec::with_capacity(ResolvedTransfer::RESERVED_BYTES * transfers.len()),
+        transfers: Vec::with_capacity(precheck.prepared.get_compact_length()),
         signatures: Vec::with_capacity(transfers.len()),
     };
     let log_position = log.get_position() + 1;
-    for (index, resolved) in transfers.iter().enumerate() {
+    let mut take_lock = |accounts: &mut _, locks: &mut LockTable, index: usize, account| {
+        let lock = RecentLock {
+            batch: hashed,
+            index: index as u16,
+            account,
+            locked_at: now,
+            log_position,
+        };
+        locks.insert_lock(accounts, lock);
+        logged.transfers.extend_from_slice(transfers[index].get_compact());
+        logged.signatures.push(hashed.batch.transfers[index].signature);
+    };
+    for (index, prepared) in transfers.iter().enumerate() {
         if index % PREFETCH_GROUP_LENGTH == 0 {
             let group = transfers[index..].iter().take(PREFETCH_GROUP_LENGTH);
-            accounts.get_table().prefetch(group.filter_map(|resolved| resolved.sender));
+            accounts.get_table().prefetch(group.filter_map(|prepared| prepared.get_accounts()[0]));
+            let group = hashed.batch.transfers[index..].iter().take(PREFETCH_GROUP_LENGTH);
+            prefetch(group.map(|signed| &signed.signature));
         }
+        if let Some(account) = confirm_acceptance(accounts, precheck, index, prepared) {
+            take_lock(accounts, locks, index, account);
+            continue;
+        }
+        let resolved = &prepared.get_resolved();
         let (sender, state) = resolved.read_sender(accounts.get_table());
         let lock = sender.map_or(LockState::Unlocked, |sender| {
             match locks.is_revoked(accounts, sender) && !precheck.ignores_revocations {
@@ -153,7 +115,7 @@ fn take_locks(
             }
             (!is_admitted).then_some(RefusalReason::OpeningFee)
         };
-        match (precheck.refusals[index], decision) {
+        match (precheck.get_refusal(index), decision) {
             (None, VoteDecision::LockAndAccept) => {
                 if let Some(reason) =
                     find_refusal(&mut local.opening_allowance, &mut local.lock_allowance)
@@ -163,16 +125,7 @@ fn take_locks(
                     continue;
                 }
                 let account = sender.expect("a sender with a positive balance has an account");
-                let lock = RecentLock {
-                    batch: hashed,
-                    index: index as u16,
-                    account,
-                    locked_at: now,
-                    log_position,
-                };
-                locks.insert_lock(accounts, lock);
-                resolved.push_compact(&mut logged.transfers);
-                logged.signatures.push(hashed.batch.transfers[index].signature);
+                take_lock(accounts, locks, index, account);
             }
             (None, VoteDecision::AcceptAgain) => {
                 // A recovery adopts even a liar's locks, and this vote would help to endorse them.
@@ -207,6 +160,22 @@ fn take_locks(
     (refused, reasons)
 }
 
+/// Returns the sender if the precheck's acceptance still holds, and no allowance is needed: a simple payment
+/// opens no account, and its one output is always covered.
+#[inline]
+fn confirm_acceptance(
+    accounts: &AccountStore,
+    precheck: &PrecheckResult,
+    index: usize,
+    prepared: &PreparedTransfer,
+) -> Option<AccountIndex> {
+    let sender = prepared.confirm_payment(accounts.get_table())?.sender;
+    let is_accepted = precheck.verdicts[index] == Verdict::AcceptIfUnlocked
+        && !accounts.get_table()[sender].is_slot_used()
+        && !precheck.small_order_indexes.contains(index);
+    is_accepted.then_some(sender)
+}
+
 /// No vote or report depends on a proof, so one with an uncovered transfer is dropped.
 pub fn store_proof(
     accounts: &mut AccountStore,
@@ -237,15 +206,15 @@ pub fn select_new_locks(
     locks: &LockTable,
     reported: &HashedBatch,
 ) -> Arc<HashedBatch> {
-    let PrecheckResult { resolved_accounts, refusals, .. } =
-        precheck_batch(accounts, &reported.batch);
-    let resolved = resolved_accounts.attach_transfers(reported.iter_transfers());
+    let precheck = PrecheckResult::new(&accounts.create_finder(), &reported.batch);
+    let prepared = precheck.prepared.attach_transfers(reported.iter_transfers());
+    let resolved = Vec::from_iter(prepared.map(|prepared| prepared.get_resolved()));
     // The precheck also passes the following slot, about which the lock table says nothing.
     let is_next = |resolved: &ResolvedTransfer| {
         resolved.transfer.get_slot().sequence
             == resolved.read_sender(accounts.get_table()).1.next_sequence
     };
-    let is_new = |index: &usize| match (refusals[*index], resolved[*index].sender) {
+    let is_new = |index: &usize| match (precheck.get_refusal(*index), resolved[*index].sender) {
         (Some(RefusalReason::Applied | RefusalReason::AppliedEarlier), _) => false,
         (None, Some(sender)) if is_next(&resolved[*index]) => matches!(
             locks.get_state(accounts, sender, &reported.ids[*index]),
@@ -253,7 +222,7 @@ pub fn select_new_locks(
         ),
         _ => true,
     };
-    let (transfers, ids) = ((0..refusals.len()).filter(is_new))
+    let (transfers, ids) = ((0..resolved.len()).filter(is_new))
         .map(|index| (reported.batch.transfers[index].clone(), reported.ids[index]))
         .unzip();
     Arc::new(HashedBatch { batch: Arc::new(Batch { transfers }), ids })
@@ -266,7 +235,7 @@ pub fn adopt_locks(
     reported: &Arc<HashedBatch>,
     now: Duration,
 ) -> Vec<SignedTransfer> {
-    let mut precheck = precheck_batch(accounts, &reported.batch);
+    let mut precheck = PrecheckResult::new(&accounts.create_finder(), &reported.batch);
     // A forgotten vote may be in a certificate, so safety requires every reported lock.
     precheck.endorsed_indexes = (0..reported.ids.len()).collect();
     precheck.ignores_revocations = true;

@@ -238,9 +238,8 @@ impl Node {
 
     fn queue_request(&mut self, client: RequestSource, request: Envelope<Request>) {
         let (now, frame_bytes) = (self.now, get_encoded_length(&request));
-        let mut request = IncomingRequest::new(&self.network, client, request, frame_bytes);
+        let request = IncomingRequest::new(&self.network, client, request, frame_bytes);
         let validator = &mut self.get_components().validator;
-        request.resolve_accounts(validator.get_account_finder());
         validator.handle_event(now, Event::Request(request));
     }
 

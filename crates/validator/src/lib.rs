@@ -31,7 +31,7 @@ pub use disks::{Directory, Disks, OpenError};
 pub use lost_files::FileLoss;
 pub use machine::{
     Action, ClientId, Commit, Completion, ConnectionId, Effect, Event, IncomingRequest, Job, Load,
-    RequestSource, Role, RoutedResponse, Settings, SharedAccountFinder, TrafficClass, Validator,
+    RequestSource, Role, RoutedResponse, Settings, TrafficClass, Validator,
 };
 pub use maintenance::{Maintenance, SnapshotRequest};
 pub use quorumpay_ledger::MAX_RECENT_LOCK_AGE;

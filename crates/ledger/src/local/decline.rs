@@ -5,6 +5,7 @@ use quorumpay_protocol::Transfer;
 
 use super::deferred::DeferredSet;
 use crate::{
+    prepared::PreparedTransfer,
     replicated::{ResolvedAccounts, ResolvedTransfer},
     rules::{ApplyDecision, decide_apply},
     table::{AccountTable, PREFETCH_GROUP_LENGTH},
@@ -34,9 +35,13 @@ impl DeclinePolicy {
         &mut self,
         table: &AccountTable,
         deferred: &DeferredSet,
-        transfers: impl Iterator<Item = &'a ResolvedTransfer<'a>> + Clone,
+        transfers: impl Iterator<Item = PreparedTransfer<'a>> + Clone,
     ) -> bool {
-        let blocked_count = count_blocked_transfers(table, deferred, transfers.take(SAMPLE_LENGTH));
+        let sample = transfers.take(SAMPLE_LENGTH);
+        table.prefetch(sample.clone().filter_map(|prepared| prepared.get_accounts()[0]));
+        let unconfirmed = sample.filter(|prepared| prepared.confirm_payment(table).is_none());
+        let resolved = unconfirmed.map(|prepared| prepared.get_resolved());
+        let blocked_count = count_blocked_transfers(table, deferred, resolved);
         self.is_far_behind = blocked_count > MAX_BLOCKED_SAMPLES
             || deferred.get_partial_count() >= MAX_SPLIT_RECORDS
             || deferred.is_full()
@@ -57,9 +62,9 @@ impl DeclinePolicy {
         let sample: Vec<_> = transfers.take(SAMPLE_LENGTH).collect();
         let mut blocked_count = 0;
         for step in sample.chunks(SAMPLE_STEP_LENGTH) {
-            let accounts = ResolvedAccounts::new(table, step.iter().copied());
+            let accounts = ResolvedAccounts::new(table.get_view(), step.iter().copied());
             let resolved = accounts.attach_transfers(step.iter().copied());
-            blocked_count += count_blocked_transfers(table, deferred, resolved.iter());
+            blocked_count += count_blocked_transfers(table, deferred, resolved.into_iter());
             if blocked_count > MAX_BLOCKED_SAMPLES {
                 return true;
             }
@@ -71,10 +76,9 @@ impl DeclinePolicy {
 fn count_blocked_transfers<'a>(
     table: &AccountTable,
     deferred: &DeferredSet,
-    sample: impl Iterator<Item = &'a ResolvedTransfer<'a>> + Clone,
+    sample: impl Iterator<Item = ResolvedTransfer<'a>>,
 ) -> usize {
-    table.prefetch(sample.clone().filter_map(|resolved| resolved.sender));
-    let is_blocked = |resolved: &&ResolvedTransfer| {
+    let is_blocked = |resolved: &ResolvedTransfer| {
         let (_, sender) = resolved.read_sender(table);
         decide_apply(resolved.transfer, &sender) == ApplyDecision::Defer
             && !deferred.contains_slot(resolved.transfer.get_slot())

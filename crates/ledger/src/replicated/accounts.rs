@@ -3,7 +3,7 @@
 use std::io::Read;
 
 use quorumpay_protocol::{
-    AccountState, Address, Amount, ArchivePosition, Slot, Transfer,
+    AccountState, Address, Amount, ArchivePosition, Sequence, Slot,
     compact::AccountIndex,
     genesis::GenesisSummary,
     limits::MAX_LIST_LENGTH,
@@ -135,8 +135,8 @@ impl AccountStore {
         self.table.find_or_create(address)
     }
 
-    /// Debits `sender` for `transfer`, which the record at `record_position` of the archive holds, and credits
-    /// its outputs to `sender` in the same write of the row.
+    /// Debits `sender` by `total` for its slot `sequence`, whose transfer the record at `record_position` of the
+    /// archive holds. It adds `own_credits`, the outputs to `sender`, in the same write of the row.
     ///
     /// # Panics
     /// If the debit is out of sequence or exceeds the balance. The apply rule excludes both.
@@ -144,24 +144,22 @@ impl AccountStore {
     pub(crate) fn debit_account(
         &mut self,
         sender: AccountIndex,
-        transfer: &Transfer,
+        sequence: Sequence,
+        total: Amount,
+        own_credits: impl IntoIterator<Item = Amount>,
         record_position: ArchivePosition,
     ) {
         self.applied_count += 1;
         let mut account = self.get_account_mut(sender);
         assert!(
-            transfer.get_slot().sequence == account.get_next_sequence()
-                && transfer.get_total().0 <= account.balance,
+            sequence == account.get_next_sequence() && total.0 <= account.balance,
             "a debit must have the next sequence and at most the balance of {:?}",
             account.get_state()
         );
-        account.balance -= transfer.get_total().0;
+        account.balance -= total.0;
         account.advance_sequence();
         account.set_last_record(record_position);
-        let address = &transfer.get_slot().sender;
-        for credit in transfer.iter_credits().filter(|credit| credit.address == address) {
-            account.add_credit(credit.amount);
-        }
+        own_credits.into_iter().for_each(|amount| account.add_credit(amount));
     }
 
     /// Replaces the state of `index` by `state`, which follows from further transfers that the archive

@@ -24,7 +24,7 @@ pub(crate) struct ResolvedTransfer<'a> {
 
 impl ResolvedAccounts {
     pub(crate) fn new<'a>(
-        table: &AccountTable,
+        view: IndexView,
         transfers: impl IntoIterator<Item = &'a Transfer>,
     ) -> Self {
         let transfers = transfers.into_iter();
@@ -33,70 +33,38 @@ impl ResolvedAccounts {
             addresses.push(&transfer.get_slot().sender);
             addresses.extend(transfer.iter_recipients());
         }
-        Self(table.find_many(addresses))
+        Self(view.find_many(addresses.into_iter().map(|address| (address, false))))
     }
 
-    /// Looks up the accounts of `transfers` that are still `None`.
-    pub(crate) fn resolve_remaining_accounts(
-        &mut self,
-        table: &AccountTable,
-        transfers: &[Transfer],
-    ) {
-        let addresses = transfers.iter().flat_map(Transfer::iter_addresses);
-        let unresolved = addresses.zip(&self.0).filter(|(_, account)| account.is_none());
-        let found = table.find_many(unresolved.map(|(address, _)| address));
-        for (account, found) in self.0.iter_mut().filter(|account| account.is_none()).zip(found) {
-            *account = found;
-        }
-    }
-
-    /// Looks up the accounts of `prefixed` in `finder`, and restores the truncated addresses that it finds.
-    /// Only the batch id shows whether they are the intended ones.
-    pub fn from_prefixed(finder: &AccountFinder, prefixed: &mut PrefixedBatch) -> Self {
-        let mut resolved = Self::default();
-        resolved.resolve_prefixed(finder.get_view(), prefixed);
-        resolved
-    }
-
-    /// Continues [`Self::from_prefixed`] for the accounts that are still `None`. Returns whether every
-    /// truncated address is restored.
-    pub(crate) fn resolve_prefixed(
-        &mut self,
-        view: IndexView,
-        prefixed: &mut PrefixedBatch,
-    ) -> bool {
+    /// Looks up the accounts of `prefixed` in `finder`, and restores its truncated addresses. Returns `None` if
+    /// a prefix has no account. Only the batch id shows whether they are the intended ones.
+    pub fn from_prefixed(finder: &AccountFinder, prefixed: &mut PrefixedBatch) -> Option<Self> {
         let PrefixedBatch { batch, is_truncated, .. } = prefixed;
-        self.0.resize(is_truncated.len(), None);
-        if !self.0.contains(&None) {
-            return true;
-        }
         let transfers = Arc::make_mut(batch).transfers.iter_mut();
         let addresses = transfers.flat_map(|signed| signed.transfer.iter_addresses_mut());
-        self.resolve_addresses(view, addresses, is_truncated)
+        let resolved = Self::from_truncated(finder.get_view(), addresses, is_truncated);
+        let mut entries = resolved.0.iter().zip(is_truncated);
+        entries
+            .all(|(account, is_truncated)| account.is_some() || !*is_truncated)
+            .then_some(resolved)
     }
 
-    /// Looks up the `addresses` whose account is still `None`, and returns whether it has restored every
-    /// truncated one.
-    pub(crate) fn resolve_addresses<'a>(
-        &mut self,
+    /// Looks up `addresses`, and restores each truncated one that has an account.
+    pub(crate) fn from_truncated<'a>(
         view: IndexView,
         addresses: impl Iterator<Item = &'a mut Address>,
         is_truncated: &[bool],
-    ) -> bool {
-        let entries = addresses.zip(is_truncated.iter().copied()).zip(&mut self.0);
-        let mut unresolved = Vec::with_capacity(is_truncated.len());
-        unresolved.extend(entries.filter(|(_, account)| account.is_none()));
-        let found =
-            view.find_many(unresolved.iter().map(|((address, flag), _)| (&**address, *flag)));
-        let mut is_restored = true;
-        for (((address, is_truncated), account), found) in unresolved.into_iter().zip(found) {
-            *account = found;
-            match found {
-                Some(found) => *address = *view.get_address(found),
-                None => is_restored &= !is_truncated,
+    ) -> Self {
+        let mut targets = Vec::with_capacity(is_truncated.len());
+        addresses.for_each(|address| targets.push(address));
+        let keys = targets.iter().map(|address| &**address).zip(is_truncated.iter().copied());
+        let accounts = view.find_many(keys);
+        for (target, account) in targets.into_iter().zip(&accounts) {
+            if let Some(account) = account {
+                *target = *view.get_address(*account);
             }
         }
-        is_restored
+        Self(accounts)
     }
 
     /// Pairs the accounts with the `transfers` that they were resolved for.
@@ -115,8 +83,9 @@ impl ResolvedAccounts {
 }
 
 impl ResolvedTransfer<'_> {
-    /// The capacity to reserve for a compact transfer. One with a single output takes about 18 bytes.
-    pub const RESERVED_BYTES: usize = 24;
+    /// The capacity to reserve for a compact transfer. One with a single output takes about 18 bytes, plus its
+    /// nonce and memo.
+    pub const RESERVED_BYTES: usize = 52;
 
     pub fn iter_accounts(&self) -> impl Iterator<Item = AccountIndex> {
         self.sender.into_iter().chain(self.recipients.iter().flatten().copied())

@@ -14,7 +14,7 @@ use super::{
     index::{AccountRun, BulkInsertion, HashIndex, Splits},
     memory::{Block, PREFETCH_GROUP_LENGTH, prefetch},
     parallel::get_loader_count,
-    rows::{AccountMut, AddressReader, ROWS_PER_BLOCK, Rows},
+    rows::{AccountMut, AddressReader, ROWS_PER_BLOCK, RowBit, Rows},
 };
 use crate::error::{Inconsistency, LoadError};
 
@@ -161,8 +161,8 @@ impl AccountTable {
 
     fn index_account(&mut self, hash: u32, account: AccountIndex) {
         if let Some(oldest) = self.get_view().find_prefix(self.get_address(account)) {
-            self.rows.mark_ambiguous_prefix(oldest);
-            self.rows.mark_ambiguous_prefix(account);
+            self.get_address_reader().set_bit(oldest, RowBit::AmbiguousPrefix);
+            self.get_address_reader().set_bit(account, RowBit::AmbiguousPrefix);
         }
         self.index.insert(hash, account, &mut self.splits);
     }
@@ -439,9 +439,9 @@ mod tests {
         let finder = table.get_shared_finder().get_latest();
         std::thread::scope(|scope| {
             scope.spawn(|| {
-                let mut view = finder.read_account(index);
+                let mut view = finder.get_view().read_account(index);
                 while view.state.next_sequence.0 < STEP_COUNT {
-                    view = finder.read_account(index);
+                    view = finder.get_view().read_account(index);
                     let (debit_count, credit_count) =
                         (view.state.next_sequence.0, view.state.credit_count);
                     assert_eq!(view.state.balance.0, 7 * credit_count - 3 * debit_count);

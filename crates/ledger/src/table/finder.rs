@@ -21,7 +21,7 @@ use super::{
     account::AccountView,
     index::HashIndex,
     memory::{PREFETCH_GROUP_LENGTH, prefetch},
-    rows::AddressReader,
+    rows::{AddressReader, RowBit},
 };
 
 /// SipHash under a key from the system's random generator, because senders choose recipient addresses and
@@ -100,12 +100,7 @@ impl AccountFinder {
         addresses: impl IntoIterator<Item = &'a Address>,
     ) -> Vec<Option<AccountView>> {
         let keys = addresses.into_iter().map(|address| (address, false));
-        self.get_view().map_accounts(keys, |account| self.read_account(account))
-    }
-
-    #[inline]
-    pub(crate) fn read_account(&self, account: AccountIndex) -> AccountView {
-        self.addresses.load_account(account).get_view()
+        self.get_view().map_accounts(keys, |account| self.get_view().read_account(account))
     }
 
     pub(crate) fn get_view(&self) -> IndexView<'_> {
@@ -179,6 +174,37 @@ impl<'a> IndexView<'a> {
     #[inline]
     pub fn get_address(self, account: AccountIndex) -> &'a Address {
         self.addresses.get_address(account)
+    }
+
+    pub fn count_accounts(self) -> u32 {
+        self.addresses.len()
+    }
+
+    #[inline]
+    pub fn read_account(self, account: AccountIndex) -> AccountView {
+        self.addresses.load_account(account).get_view()
+    }
+
+    /// Loads a group of `accounts` into the cache. See [`PREFETCH_GROUP_LENGTH`].
+    #[inline]
+    pub fn prefetch_rows(self, accounts: impl Iterator<Item = AccountIndex>) {
+        prefetch(accounts.map(|account| self.get_address(account)));
+    }
+
+    /// Loads what [`Self::has_checked_key`] reads for a group of `accounts`.
+    #[inline]
+    pub fn prefetch_key_checks(self, accounts: impl Iterator<Item = AccountIndex>) {
+        prefetch(accounts.map(|account| self.addresses.get_bit_word(account, RowBit::CheckedKey)));
+    }
+
+    #[inline]
+    pub fn has_checked_key(self, account: AccountIndex) -> bool {
+        self.addresses.has_bit(account, RowBit::CheckedKey)
+    }
+
+    /// Records that the address of `account` is a valid public key.
+    pub fn mark_checked_key(self, account: AccountIndex) {
+        self.addresses.set_bit(account, RowBit::CheckedKey);
     }
 
     /// Skips the accounts that the table has inserted since `addresses` was cloned.

@@ -122,8 +122,17 @@ struct SharedBlock {
     /// A copy of the mapping's address, which saves a dependent load in each access.
     first_row: *mut Row,
     _memory: Arc<MmapRaw>,
-    /// One bit for each row, which is set if another account has its prefix.
-    ambiguous_prefixes: Arc<[AtomicU64; ROWS_PER_BLOCK / 64]>,
+    /// For each [`RowBit`], one bit for each row.
+    bits: Arc<[[AtomicU64; ROWS_PER_BLOCK / 64]; 2]>,
+}
+
+/// A fact about an address, which any thread may set and none clears.
+#[derive(Clone, Copy)]
+pub enum RowBit {
+    /// Another account has the same prefix.
+    AmbiguousPrefix,
+    /// The address is a valid public key.
+    CheckedKey,
 }
 
 // SAFETY: the mapping belongs to no thread, and invariants 2 and 3 exclude data races.
@@ -170,14 +179,22 @@ impl AddressReader {
     /// Returns whether another account has the same prefix as `account`.
     #[inline]
     pub fn has_ambiguous_prefix(&self, account: AccountIndex) -> bool {
-        let (word, mask) = self.locate_ambiguity_bit(account);
-        word.load(Relaxed) & mask != 0
+        self.has_bit(account, RowBit::AmbiguousPrefix)
     }
 
     #[inline]
-    fn locate_ambiguity_bit(&self, AccountIndex(index): AccountIndex) -> (&AtomicU64, u64) {
+    pub fn has_bit(&self, account: AccountIndex, bit: RowBit) -> bool {
+        self.get_bit_word(account, bit).load(Relaxed) & 1 << (account.0 % 64) != 0
+    }
+
+    pub fn set_bit(&self, account: AccountIndex, bit: RowBit) {
+        self.get_bit_word(account, bit).fetch_or(1 << (account.0 % 64), Relaxed);
+    }
+
+    #[inline]
+    pub fn get_bit_word(&self, AccountIndex(index): AccountIndex, bit: RowBit) -> &AtomicU64 {
         let block = &self.blocks[index as usize / ROWS_PER_BLOCK];
-        (&block.ambiguous_prefixes[index as usize % ROWS_PER_BLOCK / 64], 1 << (index % 64))
+        &block.bits[bit as usize][index as usize % ROWS_PER_BLOCK / 64]
     }
 
     /// Returns a pointer to an aligned row inside a block. It panics beyond the last block.
@@ -199,12 +216,8 @@ impl Rows {
 
     pub fn push_block(&mut self, block: Block<u8>) {
         let memory = Arc::new(block.into_raw());
-        let ambiguous_prefixes = Arc::new([const { AtomicU64::new(0) }; _]);
-        let block = SharedBlock {
-            first_row: memory.as_mut_ptr().cast(),
-            _memory: memory,
-            ambiguous_prefixes,
-        };
+        let bits = Arc::new([const { [const { AtomicU64::new(0) }; _] }; _]);
+        let block = SharedBlock { first_row: memory.as_mut_ptr().cast(), _memory: memory, bits };
         Arc::make_mut(&mut self.0.blocks).push(block);
     }
 
@@ -223,11 +236,6 @@ impl Rows {
     #[inline]
     pub fn get_account_mut(&mut self, account: AccountIndex) -> AccountMut<'_> {
         AccountMut { value: self[account], row: self.0.get_shared_account(account) }
-    }
-
-    pub fn mark_ambiguous_prefix(&mut self, account: AccountIndex) {
-        let (word, mask) = self.0.locate_ambiguity_bit(account);
-        word.fetch_or(mask, Relaxed);
     }
 
     /// Makes the addresses below `length` readable and immutable.

@@ -41,12 +41,12 @@ fn any_delivery_order_with_duplicates_gives_the_same_state_and_supply() {
         for entry in ledger.take_changes().records {
             let converter = RecordConverter::new(ledger.get_accounts());
             let exported = converter.export_record(&entry.payload).unwrap();
-            let (record, resolved_accounts) = RecordImporter::default()
+            let (record, prepared) = RecordImporter::default()
                 .import_record(&follower.get_accounts().create_finder(), &exported)
                 .unwrap();
             assert_eq!(record, converter.expand_record(&entry.payload).unwrap(), "seed {seed}");
             let record = record.verify(&network.network).unwrap();
-            let result = follower.apply_imported_record(&record, resolved_accounts);
+            let result = follower.apply_prepared_record(&record, prepared, RecordSource::CatchUp);
             assert_eq!(
                 result,
                 ApplyResult::Applied(quorumpay_protocol::RecordId(entry.id)),

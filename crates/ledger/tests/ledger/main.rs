@@ -6,6 +6,7 @@ mod durability;
 mod expiry;
 mod lock_price;
 mod openings;
+mod prepared;
 mod proposals;
 mod report;
 mod support;

@@ -1,11 +1,10 @@
 //! A request on its way to the state machine.
 //!
-//! The thread that receives a listed gateway's requests verifies their certificates and looks up their
-//! accounts before it takes the state machine. Those of other clients wait for their admission.
+//! The thread that receives a listed gateway's requests verifies their certificates
+//! before it takes the state machine. Those of other clients wait for their admission.
 
-use quorumpay_ledger::{ResolvedAccounts, SharedAccountFinder};
 use quorumpay_protocol::{
-    Network, PrefixedBatch,
+    Network,
     message::{Envelope, Request},
 };
 
@@ -24,7 +23,6 @@ pub struct IncomingRequest {
 
 pub(crate) enum IncomingBody {
     Certificate(PendingCertificate),
-    PrefixedVote(PrefixedBatch, ResolvedAccounts),
     Other(Request),
 }
 
@@ -48,9 +46,6 @@ impl IncomingRequest {
             Request::Certify(certificate) if is_listed => {
                 IncomingBody::Certificate(PendingCertificate::new(certificate))
             }
-            Request::PrefixedVote(prefixed) if is_listed => {
-                IncomingBody::PrefixedVote(prefixed, ResolvedAccounts::default())
-            }
             body => IncomingBody::Other(body),
         };
         Self { client, id, cost, body }
@@ -62,13 +57,6 @@ impl IncomingRequest {
         let IncomingBody::Certificate(pending) = &self.body else { return false };
         pending.verify_votes(network.get_committee());
         true
-    }
-
-    /// Saves the state machine the account lookups. `finder` is that of the validator that gets the request.
-    pub fn resolve_accounts(&mut self, finder: &SharedAccountFinder) {
-        if let IncomingBody::PrefixedVote(prefixed, resolved) = &mut self.body {
-            *resolved = ResolvedAccounts::from_prefixed(&finder.get_latest(), prefixed);
-        }
     }
 
     /// Returns the client and its request. The body is `None` if [`Self::new`] has converted it.

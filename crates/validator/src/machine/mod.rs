@@ -37,8 +37,6 @@ mod stage_times;
 mod validator;
 mod work;
 
-pub use quorumpay_ledger::SharedAccountFinder;
-
 pub use self::{
     client::{ClientId, ConnectionId, RequestSource, Role, TrafficClass},
     effect::{Action, Commit, Effect, Event, Load, RoutedResponse},

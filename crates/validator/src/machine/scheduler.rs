@@ -5,9 +5,8 @@
 
 use std::vec;
 
-use quorumpay_ledger::ResolvedAccounts;
 use quorumpay_protocol::{
-    LockPosition, PrefixedBatch, SignedTransfer, Slot,
+    LockPosition, SignedTransfer, Slot,
     message::{ApplyResult, Request},
     proposal::{Proposal, ProposalHeader},
 };
@@ -39,7 +38,6 @@ pub(crate) enum Step {
 /// A new request, or the continuation of one after a job.
 pub(crate) enum Task {
     Request(AdmissionPermit, Request),
-    PrefixedVote(AdmissionPermit, PrefixedBatch, ResolvedAccounts),
     Certify(AdmissionPermit, PendingCertificate),
     Apply(ApplyTask),
     /// The slots of consecutive entries of the lock archive, and the number of the first.
@@ -74,7 +72,6 @@ impl Task {
     pub fn get_permit(&self) -> &AdmissionPermit {
         match self {
             Self::Request(permit, _)
-            | Self::PrefixedVote(permit, ..)
             | Self::Certify(permit, _)
             | Self::Apply(ApplyTask { permit, .. })
             | Self::FilterLocks { permit, .. }

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use quorumpay_ledger::{InstallationPlan, Ledger, ResolvedAccounts, SharedAccountFinder};
+use quorumpay_ledger::{InstallationPlan, Ledger};
 use quorumpay_protocol::{
     HintedBatch, Incarnation, ValidatorIndex,
     message::{Rejection, Request, Response, Status},
@@ -256,11 +256,6 @@ impl Validator {
         &self.context.ledger
     }
 
-    /// Returns the argument for [`IncomingRequest::resolve_accounts`].
-    pub fn get_account_finder(&self) -> &SharedAccountFinder {
-        self.context.ledger.get_accounts().get_shared_finder()
-    }
-
     pub fn get_status(&self) -> Status {
         let Context { ledger, signer, .. } = &self.context;
         let counts = ledger.get_counts();
@@ -361,9 +356,6 @@ impl Validator {
             IncomingBody::Certificate(pending) => {
                 scheduler.push_back(Task::Certify(permit, pending))
             }
-            IncomingBody::PrefixedVote(prefixed, resolved) => {
-                scheduler.push_back(Task::PrefixedVote(permit, prefixed, resolved))
-            }
             // The certificate pipeline checks the availability when it applies.
             IncomingBody::Other(request) if permit.policy.kind == RequestKind::Certificate => {
                 self.serve_request(permit, request)
@@ -383,13 +375,6 @@ impl Validator {
             Task::Request(permit, request) => {
                 match permit.policy.check_availability(availability) {
                     Ok(()) => self.serve_request(permit, request),
-                    Err(rejection) => context.outbox.reject_request(context.now, permit, rejection),
-                }
-            }
-            Task::PrefixedVote(permit, prefixed, resolved) => {
-                let votes = &mut self.vote_pipelines[permit.class as usize];
-                match permit.policy.check_availability(availability) {
-                    Ok(()) => votes.stage_prefixed(context, permit, prefixed, resolved),
                     Err(rejection) => context.outbox.reject_request(context.now, permit, rejection),
                 }
             }
@@ -438,16 +423,16 @@ impl Validator {
         let votes = &mut self.vote_pipelines[permit.class as usize];
         match request {
             Request::Vote(batch) => {
-                votes.stage_batch(&context.ledger, permit, VoteRequest::Whole(batch, Vec::new()))
+                votes.stage_batch(permit, VoteRequest::Whole(batch, Vec::new()))
             }
             Request::HintedVote(HintedBatch { batch, hints }) => {
-                votes.stage_batch(&context.ledger, permit, VoteRequest::Whole(batch, hints))
+                votes.stage_batch(permit, VoteRequest::Whole(batch, hints))
             }
             Request::PrefixedVote(prefixed) => {
-                votes.stage_prefixed(context, permit, prefixed, ResolvedAccounts::default())
+                votes.stage_batch(permit, VoteRequest::Prefixed(prefixed))
             }
             Request::PartialVote(partial) => {
-                votes.stage_batch(&context.ledger, permit, VoteRequest::Partial(partial))
+                votes.stage_batch(permit, VoteRequest::Partial(partial))
             }
             Request::Certify(certificate) => {
                 scheduler.push_back(Task::Certify(permit, PendingCertificate::new(certificate)))

@@ -32,7 +32,7 @@ use super::{
 };
 use crate::{
     ClientId, Config, ConnectionId, Consumer, Event, IncomingRequest, PublicKey, RequestSource,
-    Role, RoutedResponse, SharedAccountFinder,
+    Role, RoutedResponse,
 };
 
 /// A relay keeps several full record lists in flight. A client further behind is disconnected.
@@ -40,8 +40,6 @@ const MAX_QUEUED_REPLY_BYTES: usize = 16 << 20;
 
 pub struct Connections {
     network: Arc<Network>,
-    /// A standby has none.
-    account_finder: Option<SharedAccountFinder>,
     /// One for each of `history_keys`. A standby has none.
     pub consumers: BTreeMap<[u8; 32], Arc<Consumer>>,
     pub side_budget: Arc<SideBudget>,
@@ -52,14 +50,9 @@ pub struct Connections {
 }
 
 impl Connections {
-    pub fn new(
-        network: Arc<Network>,
-        coalescer: Arc<WakeUpCoalescer>,
-        account_finder: Option<SharedAccountFinder>,
-    ) -> Self {
+    pub fn new(network: Arc<Network>, coalescer: Arc<WakeUpCoalescer>) -> Self {
         Self {
             network,
-            account_finder,
             consumers: BTreeMap::new(),
             side_budget: Arc::default(),
             senders: Senders::default(),
@@ -215,10 +208,7 @@ impl Connections {
             let timer = monitoring::find_receipt_histogram(request.body.get_class())
                 .filter(|_| role == Role::Gateway)
                 .map(|histogram| ReceiptTimer { received_at, histogram });
-            let mut request = IncomingRequest::new(&self.network, source, request, frame.len());
-            if let Some(finder) = &self.account_finder {
-                request.resolve_accounts(finder);
-            }
+            let request = IncomingRequest::new(&self.network, source, request, frame.len());
             let has_verified = verifies_certificates && request.verify_certificate(&self.network);
             inbox
                 .send(Input::Request(request, timer, permit))

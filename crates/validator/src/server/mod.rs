@@ -86,9 +86,7 @@ pub fn run(config: &Config) -> Result<()> {
         return Ok(());
     };
 
-    let account_finder = components.validator.get_account_finder().clone();
-    let mut connections =
-        Connections::new(start_up.network.clone(), coalescer, Some(account_finder));
+    let mut connections = Connections::new(start_up.network.clone(), coalescer);
     for key in BTreeSet::from_iter(config.history_keys.iter().map(|key| key.0)) {
         let consumer = components.maintenance.get_retention().add_consumer(&hex::encode(key));
         connections.consumers.insert(key, consumer.context("configuration key `history_keys`")?);

@@ -139,7 +139,7 @@ impl StartUp {
         report_progress(0);
 
         let mut standby = Standby::new(self.network.clone(), subject, key.clone(), rand::random());
-        let connections = Arc::new(Connections::new(self.network.clone(), Arc::default(), None));
+        let connections = Arc::new(Connections::new(self.network.clone(), Arc::default()));
         let (inboxes, mut inputs) = create_queues();
         let answer_requests = async {
             while needs_operator || !standby.has_quorum() {

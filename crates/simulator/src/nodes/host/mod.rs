@@ -326,8 +326,7 @@ impl Host {
         }
         let frame_bytes = codec::get_encoded_length(&request);
         let network = process.parts.validator.get_ledger().get_network();
-        let mut request = validator::IncomingRequest::new(network, client, request, frame_bytes);
-        request.resolve_accounts(process.parts.validator.get_account_finder());
+        let request = validator::IncomingRequest::new(network, client, request, frame_bytes);
         self.deliver_event(environment, validator::Event::Request(request))
     }
 

@@ -1,8 +1,9 @@
 //! The batches that the validator has voted on, kept so that their certificates need only the votes.
 //!
-//! Nothing expires, so a late certificate costs no more than a prompt one. A batch leaves once all of
-//! it is certified. Under mixed traffic most keep a few leaves that never are. Such a **residual** batch
-//! moves to a smaller tier, where it cannot displace a batch that still awaits its certificate.
+//! Nothing expires, so a late certificate costs no more than a prompt one. A batch leaves once each
+//! leaf is certified, or refused by every vote of a certificate. A **residual** batch has a few other leaves,
+//! which may never be certified. It moves to a smaller tier, where it cannot displace a batch that still
+//! awaits its certificate.
 
 use std::{
     collections::{BTreeSet, HashMap},
@@ -10,20 +11,20 @@ use std::{
 };
 
 use lru::LruCache;
-use quorumpay_ledger::{HashedBatch, ResolvedAccounts};
-use quorumpay_protocol::{BatchId, BatchTree, IndexSet};
+use quorumpay_ledger::{HashedBatch, PreparedTransfers};
+use quorumpay_protocol::{BatchId, BatchTree, IndexSet, Vote};
 
 use crate::machine::client::{ClientId, TrafficClass};
 
 /// The allocations of an entry and of its client's queue.
 const ENTRY_BYTES: usize = 1 << 10;
-/// For each transfer, two tree nodes of 40 bytes and two account indexes of 8.
-const LEAF_BYTES: usize = 96;
+/// For each transfer, two tree nodes of 40 bytes.
+const LEAF_BYTES: usize = 80;
 /// A batch is residual if at most one leaf in this many is expected to be certified. Should it be
 /// evicted, the record that replaces it is that much shorter than the batch.
 const RESIDUAL_DIVISOR: usize = 8;
 
-/// Bounds on memory, in bytes. A transfer takes about 350.
+/// Bounds on memory, in bytes. A transfer takes about 450.
 #[derive(Clone, Copy)]
 struct Limits {
     per_client: usize,
@@ -31,8 +32,8 @@ struct Limits {
 }
 
 /// For each gateway, 2.5 full windows of votes. Ten gateways can use that together.
-const GATEWAY_LIMITS: Limits = Limits { per_client: 48 << 20, total: 480 << 20 };
-/// A second of a gateway's 48,000 transfers/s, which covers its retries, and of 190,000 in all.
+const GATEWAY_LIMITS: Limits = Limits { per_client: 60 << 20, total: 600 << 20 };
+/// A second of a gateway's 37,000 transfers/s, which covers its retries, and of 150,000 in all.
 const GATEWAY_RESIDUAL_LIMITS: Limits = Limits { per_client: 16 << 20, total: 64 << 20 };
 /// 24,000 batches of one: six times what admission lets unlisted clients have unanswered.
 const UNLISTED_LIMITS: Limits = Limits { per_client: 16 << 20, total: 32 << 20 };
@@ -41,7 +42,7 @@ const UNLISTED_RESIDUAL_LIMITS: Limits = Limits { per_client: 4 << 20, total: 8 
 
 pub(super) struct CachedBatch {
     pub hashed_batch: Arc<HashedBatch>,
-    pub resolved_accounts: ResolvedAccounts,
+    pub prepared: PreparedTransfers,
     pub tree: BatchTree,
 }
 
@@ -76,18 +77,32 @@ impl BatchCache {
     pub fn insert_batch(&mut self, client: ClientId, batch: CachedBatch, accepted_count: usize) {
         self.remove_entry(client, &batch.tree.get_batch_id());
         let leaf_count = batch.hashed_batch.ids.len();
-        let byte_count =
-            ENTRY_BYTES + leaf_count * LEAF_BYTES + batch.hashed_batch.estimate_memory_bytes();
+        let byte_count = ENTRY_BYTES
+            + leaf_count * LEAF_BYTES
+            + batch.hashed_batch.estimate_memory_bytes()
+            + batch.prepared.estimate_memory_bytes();
         let uncertified = IndexSet::default().build_complement(leaf_count);
         self.insert_entry(client, Entry { batch, uncertified, byte_count }, accepted_count);
     }
 
-    /// Records that the ledger has taken the leaves at `certified`.
-    pub fn record_certified(&mut self, client: ClientId, batch_id: &BatchId, certified: &IndexSet) {
+    /// Records that the ledger has taken the leaves at `certified`, which `votes` certify. A gateway gives up
+    /// a leaf that a quorum refuses. Should it be certified after all, its record replaces the batch.
+    pub fn record_certified(
+        &mut self,
+        client: ClientId,
+        batch_id: &BatchId,
+        certified: &IndexSet,
+        votes: &[Vote],
+    ) {
         let Some(mut entry) = self.remove_entry(client, batch_id) else { return };
+        let mut refused_sets = Vec::from_iter(votes.iter().map(|vote| &vote.body.refused));
+        refused_sets.dedup();
+        let is_open = |index: &usize| {
+            entry.uncertified.contains(*index)
+                && refused_sets.iter().any(|refused| !refused.contains(*index))
+        };
         let others = certified.build_complement(entry.batch.hashed_batch.ids.len());
-        entry.uncertified =
-            others.iter().filter(|index| entry.uncertified.contains(*index)).collect();
+        entry.uncertified = others.iter().filter(is_open).collect();
         if let expected_count @ 1.. = entry.uncertified.len() {
             self.insert_entry(client, entry, expected_count);
         }
@@ -160,7 +175,7 @@ impl Tier {
 
 #[cfg(test)]
 mod tests {
-    use quorumpay_protocol::{Batch, TransferId, testing::TestNetwork};
+    use quorumpay_protocol::{Batch, TransferId, VoteBody, testing::TestNetwork};
 
     use super::*;
 
@@ -178,9 +193,27 @@ mod tests {
         let tree = BatchTree::build(&ids);
         let (batch_id, batch) = (tree.get_batch_id(), Batch { transfers }.into());
         let hashed_batch = Arc::new(HashedBatch { batch, ids });
-        let cached = CachedBatch { hashed_batch, resolved_accounts: Default::default(), tree };
+        let cached = CachedBatch { hashed_batch, prepared: Default::default(), tree };
         cache.insert_batch(client, cached, LEAF_COUNT);
         batch_id
+    }
+
+    fn build_votes<const N: usize>(refused_sets: [&[usize]; N]) -> [Vote; N] {
+        refused_sets.map(|refused| {
+            let body =
+                VoteBody { refused: refused.iter().copied().collect(), ..VoteBody::default() };
+            TestNetwork::new(4, &[1]).sign_vote(0, &BatchId([0; 32]), body)
+        })
+    }
+
+    #[test]
+    fn batch_leaves_if_every_vote_refuses_its_uncertified_leaves() {
+        let (mut cache, certified) = (create_cache(), (2..LEAF_COUNT).collect());
+        for (second_refused, is_kept) in [(&[0, 1][..], false), (&[0], true)] {
+            let id = insert_batch(&mut cache, QUIET, 0);
+            cache.record_certified(QUIET, &id, &certified, &build_votes([&[0, 1], second_refused]));
+            assert_eq!(cache.get_batch(QUIET, &id).is_some(), is_kept);
+        }
     }
 
     #[test]
@@ -204,12 +237,17 @@ mod tests {
         let mut last_id = awaited_id;
         for seed in 1..20 {
             last_id = insert_batch(&mut cache, QUIET, seed);
-            cache.record_certified(QUIET, &last_id, &(1..LEAF_COUNT).collect());
+            cache.record_certified(
+                QUIET,
+                &last_id,
+                &(1..LEAF_COUNT).collect(),
+                &build_votes([&[0], &[]]),
+            );
         }
         assert!(cache.get_batch(QUIET, &awaited_id).is_some());
         assert!(cache.get_batch(QUIET, &last_id).is_some());
         assert!(cache.residual.byte_count <= LIMITS.per_client);
-        cache.record_certified(QUIET, &last_id, &IndexSet::from_iter([0]));
+        cache.record_certified(QUIET, &last_id, &IndexSet::from_iter([0]), &build_votes([&[]]));
         assert!(cache.get_batch(QUIET, &last_id).is_none());
     }
 }

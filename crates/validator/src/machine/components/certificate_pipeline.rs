@@ -167,12 +167,12 @@ impl CertificatePipeline {
         let is_valid = pending.verify_votes(committee).is_some_and(|minimum| minimum <= leaf_count);
         let mut result = ApplyResult::Invalid;
         if is_valid && !certified.is_empty() {
-            let CachedBatch { hashed_batch, resolved_accounts, tree } = cached;
+            let CachedBatch { hashed_batch, prepared, tree } = cached;
             (result, _) = self.apply_leaves(context, tree, &certified, |ledger| {
-                ledger.apply_batch(hashed_batch, resolved_accounts, tree, &certified, votes)
+                ledger.apply_batch(hashed_batch, prepared, tree, &certified, votes)
             });
             if result != ApplyResult::Declined {
-                cache.record_certified(client, batch_id, &certified);
+                cache.record_certified(client, batch_id, &certified, votes);
             }
         }
         recovery.check_own_votes(context);
@@ -183,7 +183,7 @@ impl CertificatePipeline {
         &mut self,
         context: &mut Context,
         role: Role,
-        VerifiedRecord { hashed, resolved_accounts }: VerifiedRecord,
+        VerifiedRecord { hashed, prepared }: VerifiedRecord,
     ) -> ApplyResult {
         let source = match role {
             Role::Relay => RecordSource::CatchUp,
@@ -202,9 +202,9 @@ impl CertificatePipeline {
         {
             return ApplyResult::Declined;
         }
-        let apply = |ledger: &mut Ledger| match resolved_accounts {
+        let apply = |ledger: &mut Ledger| match prepared {
             None => ledger.apply_record(&hashed, source),
-            Some(accounts) => ledger.apply_imported_record(&hashed, accounts),
+            Some(prepared) => ledger.apply_prepared_record(&hashed, prepared, source),
         };
         let changes = context.ledger.get_log().get_changes();
         let (log_bytes, record_count) = (changes.log.len(), changes.records.len());
@@ -281,8 +281,12 @@ pub(crate) fn queue_records(
 ) {
     let (class, network) = (permit.class, context.signer.network.clone());
     let serial = scheduler.push_records(permit, None);
+    let accounts = context.ledger.get_accounts().get_shared_finder().clone();
     context.outbox.start_job(Job::new(class, move || {
-        JobResult::Records(serial, verify_records(records, &network), PendingImport::default())
+        let mut records = verify_records(records, &network);
+        let finder = accounts.get_latest();
+        records.iter_mut().flatten().for_each(|record| record.prepare_transfers(&finder));
+        JobResult::Records(serial, records, PendingImport::default())
     }));
 }
 

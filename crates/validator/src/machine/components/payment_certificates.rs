@@ -75,7 +75,7 @@ fn look_up_payment(
     let Some(transfer) = transfer else { return Ok(Lookup::Finished(ApplyResult::Declined)) };
     let record = Certificate { transfer, proof: payment.proof }.to_record()?;
     let hashed = record.compute_hashes(network.get_id())?;
-    Ok(Lookup::Found(VerifiedRecord { hashed, resolved_accounts: None }.into()))
+    Ok(Lookup::Found(VerifiedRecord { hashed, prepared: None }.into()))
 }
 
 fn find_transfer(

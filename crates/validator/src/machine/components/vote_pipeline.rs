@@ -1,11 +1,10 @@
-//! The path of a batch: prechecked by state, staged, hashed and verified by a job together with the
-//! other staged batches, locked, signed, and cached for its certificate.
+//! The path of a batch: staged, prepared and verified by a job together with the other staged batches,
+//! locked, signed, and cached for its certificate.
 
 use std::{collections::BTreeSet, mem, time::Duration};
 
-use quorumpay_ledger::{Ledger, ResolvedAccounts};
 use quorumpay_protocol::{
-    IndexSet, PrefixedBatch, VoteBody,
+    IndexSet, VoteBody,
     message::{Rejection, Response, VoteReply},
     recovery::Phase,
 };
@@ -20,7 +19,9 @@ use crate::machine::{
     policy::Availability,
     scheduler::Scheduler,
     stage_times::Stage,
-    work::batches::{StagedBatch, UnsignedVote, VerifiedBatch, VoteRequest, verify_batches},
+    work::batches::{
+        PreparedBatch, StagedBatch, UnsignedVote, VerifiedBatch, VoteRequest, verify_batches,
+    },
 };
 
 /// Beyond this many signatures, a larger job gains little per signature and adds latency.
@@ -40,7 +41,7 @@ pub(crate) fn compute_public_interval(batch_count: u32) -> Duration {
     (PUBLIC_DELAY_PER_BATCH * batch_count).clamp(MIN_PUBLIC_INTERVAL, MAX_PUBLIC_INTERVAL)
 }
 
-/// The batches of one class, from their precheck to their certificate.
+/// The batches of one class, from their arrival to their certificate.
 pub(crate) struct VotePipeline {
     class: TrafficClass,
     worker_count: usize,
@@ -67,32 +68,9 @@ impl VotePipeline {
         }
     }
 
-    pub fn stage_batch(&mut self, ledger: &Ledger, permit: AdmissionPermit, request: VoteRequest) {
-        let precheck = ledger.precheck_batch(request.get_batch());
-        self.push_staged(StagedBatch { permit, request, precheck });
-    }
-
-    /// `resolved` has the accounts that the receiving thread has found.
-    pub fn stage_prefixed(
-        &mut self,
-        context: &mut Context,
-        permit: AdmissionPermit,
-        mut prefixed: PrefixedBatch,
-        resolved: ResolvedAccounts,
-    ) {
-        let Some(precheck) = context.ledger.precheck_prefixed(&mut prefixed, resolved) else {
-            return context.outbox.reject_request(context.now, permit, Rejection::UnresolvedPrefix);
-        };
-        self.push_staged(StagedBatch {
-            permit,
-            request: VoteRequest::Prefixed(prefixed),
-            precheck,
-        });
-    }
-
-    fn push_staged(&mut self, staged: StagedBatch) {
-        self.staged_transfer_count += staged.request.get_batch().transfers.len();
-        self.staged.push(staged);
+    pub fn stage_batch(&mut self, permit: AdmissionPermit, request: VoteRequest) {
+        self.staged_transfer_count += request.get_batch().transfers.len();
+        self.staged.push(StagedBatch { permit, request });
     }
 
     /// Returns whether requests of this class wait for the state machine or for a worker.
@@ -132,7 +110,10 @@ impl VotePipeline {
             self.next_dispatch_time = context.now + compute_public_interval(staged.len() as u32);
         }
         let network = context.signer.network.clone();
-        let work = move || JobResult::Batches(serial, verify_batches(&network, staged));
+        let accounts = context.ledger.get_accounts().get_shared_finder().clone();
+        let work = move || {
+            JobResult::Batches(serial, verify_batches(&network, &accounts.get_latest(), staged))
+        };
         context.outbox.start_job(Job::new(self.class, work));
     }
 
@@ -167,12 +148,12 @@ impl VotePipeline {
         availability: Availability,
         verified: VerifiedBatch,
     ) -> Option<UnsignedVote> {
-        let VerifiedBatch { mut permit, hashed_batch, partial_indexes, precheck, tree } = verified;
+        let VerifiedBatch { mut permit, result } = verified;
         context.outbox.stage_times.finish_stage(context.now, &mut permit, Stage::VoteVerification);
-        let tree = match tree
-            .and_then(|tree| permit.policy.check_availability(availability).and(Ok(tree)))
+        let PreparedBatch { hashed_batch, partial_indexes, precheck, tree } = match result
+            .and_then(|prepared| permit.policy.check_availability(availability).and(Ok(prepared)))
         {
-            Ok(tree) => tree,
+            Ok(prepared) => prepared,
             Err(rejection) => {
                 context.outbox.reject_request(context.now, permit, rejection);
                 return None;
@@ -196,8 +177,7 @@ impl VotePipeline {
         let (batch_id, announcements) = (tree.get_batch_id(), incarnations.get_announcements());
         if partial_indexes.is_none() {
             let accepted_count = hashed_batch.ids.len() - reasons.len();
-            let resolved_accounts = precheck.resolved_accounts;
-            let cached = CachedBatch { hashed_batch, resolved_accounts, tree };
+            let cached = CachedBatch { hashed_batch, prepared: precheck.prepared, tree };
             self.cache.insert_batch(permit.client, cached, accepted_count);
         }
         Some(UnsignedVote { permit, batch_id, body, reasons, announcements })

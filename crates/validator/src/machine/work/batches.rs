@@ -1,9 +1,10 @@
-//! Hashes batches, verifies their senders' signatures, and signs votes.
+//! Prepares batches for the ledger, verifies their senders' signatures, and signs votes.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
-use quorumpay_crypto::{Backend, is_valid_public_key};
-use quorumpay_ledger::{HashedBatch, PrecheckResult};
+use quorumpay_ledger::{
+    AccountFinder, HashedBatch, PrecheckResult, ResolvedAccounts, mark_invalid_recipients,
+};
 use quorumpay_protocol::{
     Announcement, Batch, BatchId, BatchTree, CoordinateHint, IndexSet, MISSING_HINT, Network,
     PartialBatch, PrefixedBatch, SenderSignatures, Vote, VoteBody,
@@ -13,14 +14,10 @@ use quorumpay_protocol::{
 
 use crate::machine::{admission::AdmissionPermit, signer::Signer};
 
-/// The recipients that are decompressed together. A group with an invalid one is checked again key by key.
-const RECIPIENT_GROUP_LENGTH: usize = 32;
-
 pub(crate) enum VoteRequest {
     /// With no hints, or one per transfer.
     Whole(Arc<Batch>, Vec<CoordinateHint>),
     Partial(PartialBatch),
-    /// With its addresses restored, possibly to those of other accounts.
     Prefixed(PrefixedBatch),
 }
 
@@ -36,17 +33,20 @@ impl VoteRequest {
 pub(crate) struct StagedBatch {
     pub permit: AdmissionPermit,
     pub request: VoteRequest,
-    pub precheck: PrecheckResult,
 }
 
-pub(crate) struct VerifiedBatch {
-    pub permit: AdmissionPermit,
+/// A valid request, with all that locking it needs.
+pub(crate) struct PreparedBatch {
     pub hashed_batch: Arc<HashedBatch>,
     /// The leaf index of each transfer, if the request was for a part of its batch.
     pub partial_indexes: Option<IndexSet>,
     pub precheck: PrecheckResult,
-    /// An error if the request is invalid.
-    pub tree: Result<BatchTree, Rejection>,
+    pub tree: BatchTree,
+}
+
+pub(crate) struct VerifiedBatch {
+    pub permit: AdmissionPermit,
+    pub result: Result<PreparedBatch, Rejection>,
 }
 
 pub(crate) struct UnsignedVote {
@@ -73,70 +73,77 @@ impl UnsignedVote {
     }
 }
 
-/// Hashes the batches, and verifies the signatures of all their candidates together.
-pub(crate) fn verify_batches(network: &Network, staged: Vec<StagedBatch>) -> Vec<VerifiedBatch> {
+/// Prepares the batches, and verifies the signatures of all their candidates together.
+pub(crate) fn verify_batches(
+    network: &Network,
+    finder: &AccountFinder,
+    staged: Vec<StagedBatch>,
+) -> Vec<VerifiedBatch> {
     let transfer_count =
         staged.iter().map(|staged| staged.request.get_batch().transfers.len()).sum();
     let mut signatures = SenderSignatures::with_capacity(transfer_count);
-    let mut signature_hints = Vec::with_capacity(transfer_count);
-    let mut ends = Vec::with_capacity(staged.len());
-    let hash_batch = |StagedBatch { permit, request, mut precheck }| {
-        let hashed_batch = HashedBatch::new(request.get_batch().clone(), network.get_id());
-        let HashedBatch { batch, ids } = &*hashed_batch;
-        let (tree, partial_indexes, hints) = match request {
-            VoteRequest::Whole(_, hints) => (Ok(BatchTree::build(ids)), None, hints),
-            VoteRequest::Prefixed(PrefixedBatch { batch_id, hints, .. }) => {
-                let tree =
-                    Some(BatchTree::build(ids)).filter(|tree| tree.get_batch_id() == batch_id);
-                (tree.ok_or(Rejection::UnresolvedPrefix), None, hints)
+    let (mut signature_hints, mut ends) = (Vec::new(), Vec::with_capacity(staged.len()));
+    let collect_signatures = |StagedBatch { permit, request }| {
+        let result = prepare_batch(network, finder, request).map(|(prepared, hints)| {
+            let HashedBatch { batch, ids } = &*prepared.hashed_batch;
+            if !hints.is_empty() {
+                signature_hints.resize(signatures.get_transfer_count(), MISSING_HINT);
+                signature_hints.reserve(hints.len());
             }
-            VoteRequest::Partial(partial) => {
-                let tree = partial.build_tree(ids).map_err(|_| Rejection::MalformedBatch);
-                let tree = tree.and_then(|tree| {
-                    precheck.endorsed_indexes = find_endorsed_offsets(network, &partial, &tree)?;
-                    Ok(tree)
-                });
-                (tree, Some(partial.indexes), Vec::new())
+            for index in prepared.precheck.iter_candidates() {
+                signatures.push_transfer(&batch.transfers[index], &ids[index]);
+                signature_hints.extend(hints.get(index));
             }
-        };
-        for index in precheck.iter_candidates().filter(|_| tree.is_ok()) {
-            signatures.push_transfer(&batch.transfers[index], &ids[index]);
-            signature_hints.push(*hints.get(index).unwrap_or(&MISSING_HINT));
-        }
+            prepared
+        });
         ends.push(signatures.get_transfer_count());
-        VerifiedBatch { permit, hashed_batch, partial_indexes, precheck, tree }
+        VerifiedBatch { permit, result }
     };
-    let mut batches: Vec<VerifiedBatch> = staged.into_iter().map(hash_batch).collect();
-    if signature_hints.iter().all(|hint| *hint == MISSING_HINT) {
-        // The verification would otherwise compute them.
-        signature_hints.clear();
+    let mut batches: Vec<VerifiedBatch> = staged.into_iter().map(collect_signatures).collect();
+    // Without any hint, the verification does not compute them either.
+    if !signature_hints.is_empty() {
+        signature_hints.resize(signatures.get_transfer_count(), MISSING_HINT);
     }
     for invalid in signatures.find_invalid(&mut signature_hints) {
-        batches[ends.partition_point(|end| *end <= invalid)].tree =
+        batches[ends.partition_point(|end| *end <= invalid)].result =
             Err(Rejection::InvalidSignature);
     }
-    mark_invalid_recipients(&mut batches);
+    let valid = batches.iter_mut().filter_map(|batch| batch.result.as_mut().ok());
+    let valid = valid.map(|prepared| (&*prepared.hashed_batch.batch, &mut prepared.precheck));
+    mark_invalid_recipients(finder, &mut Vec::from_iter(valid));
     batches
 }
 
-/// Sets [`PrecheckResult::small_order_indexes`] of each valid batch.
-fn mark_invalid_recipients(batches: &mut [VerifiedBatch]) {
-    let (mut keys, mut owners) = (Vec::new(), Vec::new());
-    for (batch_index, batch) in batches.iter().enumerate().filter(|(_, batch)| batch.tree.is_ok()) {
-        for index in batch.precheck.iter_candidates() {
-            let transfer = &batch.hashed_batch.batch.transfers[index].transfer;
-            keys.extend(transfer.iter_recipients().map(|recipient| recipient.0));
-            owners.resize(keys.len(), (batch_index, index));
+/// Resolves, prechecks and hashes the batch of `request`. Also returns no hints, or one per transfer.
+fn prepare_batch(
+    network: &Network,
+    finder: &AccountFinder,
+    mut request: VoteRequest,
+) -> Result<(PreparedBatch, Vec<CoordinateHint>), Rejection> {
+    let mut precheck = match &mut request {
+        VoteRequest::Prefixed(prefixed) => {
+            let accounts = ResolvedAccounts::from_prefixed(finder, prefixed)
+                .ok_or(Rejection::UnresolvedPrefix)?;
+            PrecheckResult::from_resolved(finder, &prefixed.batch, accounts)
         }
-    }
-    let groups = keys.chunks(RECIPIENT_GROUP_LENGTH).zip(owners.chunks(RECIPIENT_GROUP_LENGTH));
-    let invalid = groups
-        .filter(|(keys, _)| !Backend::get_selected().are_valid_public_keys(keys))
-        .flat_map(|(keys, owners)| keys.iter().zip(owners))
-        .filter_map(|(key, owner)| (!is_valid_public_key(key)).then_some(*owner));
-    for (batch_index, index) in BTreeSet::from_iter(invalid) {
-        batches[batch_index].precheck.small_order_indexes.push(index);
-    }
+        other => PrecheckResult::new(finder, other.get_batch()),
+    };
+    let hashed_batch = HashedBatch::new(request.get_batch().clone(), network.get_id());
+    let ids = &hashed_batch.ids;
+    let (tree, partial_indexes, hints) = match request {
+        VoteRequest::Whole(_, hints) => (BatchTree::build(ids), None, hints),
+        VoteRequest::Prefixed(PrefixedBatch { batch_id, hints, .. }) => {
+            // A prefix may have resolved to another account.
+            let tree = Some(BatchTree::build(ids)).filter(|tree| tree.get_batch_id() == batch_id);
+            (tree.ok_or(Rejection::UnresolvedPrefix)?, None, hints)
+        }
+        VoteRequest::Partial(partial) => {
+            let tree = partial.build_tree(ids).map_err(|_| Rejection::MalformedBatch)?;
+            precheck.endorsed_indexes = find_endorsed_offsets(network, &partial, &tree)?;
+            (tree, Some(partial.indexes), Vec::new())
+        }
+    };
+    Ok((PreparedBatch { hashed_batch, partial_indexes, precheck, tree }, hints))
 }
 
 /// Returns the offsets in `partial.batch` of the transfers that f + 1 of its votes accept.

@@ -2,16 +2,23 @@
 
 use std::cell::OnceCell;
 
-use quorumpay_ledger::{AccountFinder, ImportError, RecordImporter, ResolvedAccounts};
+use quorumpay_ledger::{AccountFinder, ImportError, PreparedTransfers, RecordImporter};
 use quorumpay_protocol::{
     BatchCertificate, Committee, EncodedRecord, HashedRecord, Network, PreparedSignature, Record,
     RecordId, compact::CompactRecord, prepare_votes,
 };
 
-/// A certified record. One that arrived in the compact form has its accounts resolved.
+/// A certified record.
 pub(crate) struct VerifiedRecord {
     pub hashed: HashedRecord,
-    pub resolved_accounts: Option<ResolvedAccounts>,
+    /// The ledger prepares a record that lacks this.
+    pub prepared: Option<PreparedTransfers>,
+}
+
+impl VerifiedRecord {
+    pub fn prepare_transfers(&mut self, finder: &AccountFinder) {
+        self.prepared = Some(PreparedTransfers::new(finder, &self.hashed.record.transfers));
+    }
 }
 
 /// A `Certify` request, whose votes are verified at most once, and before or after its batch is found.
@@ -47,9 +54,7 @@ pub(crate) fn verify_records(
 ) -> Vec<Option<VerifiedRecord>> {
     let records = encoded.into_iter().map(|record| record.decode().ok());
     let verified = Record::verify_all(records, network).into_iter();
-    verified
-        .map(|hashed| Some(VerifiedRecord { hashed: hashed?, resolved_accounts: None }))
-        .collect()
+    verified.map(|hashed| Some(VerifiedRecord { hashed: hashed?, prepared: None })).collect()
 }
 
 /// The records of an `ApplyCompact` request that are not verified yet, each with its offset in the request.
@@ -83,18 +88,18 @@ impl PendingImport {
         let (mut records, mut expectations) = (Vec::new(), Vec::new());
         self.records.retain(|(offset, (id, compact))| {
             match self.importer.import_record(finder, compact) {
-                Ok((record, accounts)) => {
+                Ok((record, prepared)) => {
                     records.push(Some(record));
-                    expectations.push((*offset, *id, Some(accounts)));
+                    expectations.push((*offset, *id, Some(prepared)));
                     false
                 }
                 Err(error) => matches!(error, ImportError::UnknownPrefix),
             }
         });
         let verified = Record::verify_all(records, network).into_iter().zip(expectations);
-        for (hashed, (offset, id, resolved_accounts)) in verified {
+        for (hashed, (offset, id, prepared)) in verified {
             let hashed = hashed.filter(|hashed| hashed.compute_id() == id);
-            results[offset] = hashed.map(|hashed| VerifiedRecord { hashed, resolved_accounts });
+            results[offset] = hashed.map(|hashed| VerifiedRecord { hashed, prepared });
         }
     }
 }
