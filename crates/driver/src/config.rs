@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::CoordinateHints;
+
 #[derive(Clone, Copy, Debug)]
 pub struct DriverConfig {
     pub spare_votes: SpareVotes,
@@ -17,10 +19,8 @@ pub struct DriverConfig {
     /// The outputs of recent final transfers that are kept for resubmissions, at about 270 bytes
     /// each.
     pub cached_outputs: usize,
-    /// Whether vote requests carry the x-coordinates that verification found: 64 more bytes per
-    /// transfer, which save each voter a third of its signature check. Turn it on where bytes
-    /// cost less than CPU time (journal/signature-verification.md).
-    pub coordinate_hints: bool,
+    /// Gateways use [`CoordinateHints::OnDemand`]; a wallet's batches are too short to gain from hints.
+    pub coordinate_hints: CoordinateHints,
     /// Whether vote requests truncate the addresses of existing accounts, which saves a third of their
     /// bytes. Gateways turn it on; a wallet would only risk a round trip (journal/address-prefixes.md).
     pub truncates_addresses: bool,
@@ -42,7 +42,7 @@ impl Default for DriverConfig {
             timeout: Duration::from_secs(2),
             output_upload_time: Duration::ZERO,
             cached_outputs: 16_384,
-            coordinate_hints: false,
+            coordinate_hints: CoordinateHints::Never,
             truncates_addresses: false,
             monitors_activity: false,
             cancels_deferred_requests: false,

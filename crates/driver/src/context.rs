@@ -7,6 +7,7 @@ use quorumpay_sansio::Timer;
 
 use crate::{
     Completion, DriverOutput, Reply, RequestFrame, ValidatorSet,
+    coordinate_hints::HintPolicy,
     peers::Peers,
     prefixes::PrefixPolicy,
     request::{Component, EncodedRequest},
@@ -18,14 +19,20 @@ pub struct Context<T> {
     pub peers: Peers,
     /// `None` if every address is sent in full.
     pub prefix_policy: Option<PrefixPolicy>,
+    pub hint_policy: HintPolicy,
     pub output: DriverOutput<T>,
     request_count: u64,
 }
 
 impl<T> Context<T> {
-    pub fn new(network: Arc<Network>, peers: Peers, prefix_policy: Option<PrefixPolicy>) -> Self {
+    pub fn new(
+        network: Arc<Network>,
+        peers: Peers,
+        prefix_policy: Option<PrefixPolicy>,
+        hint_policy: HintPolicy,
+    ) -> Self {
         let (timer, output) = (Timer::default(), DriverOutput::default());
-        Self { network, timer, peers, prefix_policy, output, request_count: 0 }
+        Self { network, timer, peers, prefix_policy, hint_policy, output, request_count: 0 }
     }
 
     pub fn get_time(&self) -> Duration {
@@ -66,6 +73,14 @@ impl<T> Context<T> {
         if !validators.is_empty() {
             let request = self.encode_request(Component::Status, Request::GetStatus);
             self.push_frame(validators, &request);
+        }
+    }
+
+    /// Asks the connected validators whether they need coordinate hints, if that is due. It bypasses the windows.
+    pub fn request_hint_demands(&mut self) {
+        if self.hint_policy.poll_request(self.timer.now) {
+            let request = self.encode_request(Component::Notifications, Request::GetHintDemand);
+            self.push_frame(self.peers.get_connected(), &request);
         }
     }
 

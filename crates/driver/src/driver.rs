@@ -15,6 +15,7 @@ use crate::{
     attempts::Submitter,
     candidate::{Candidate, Charge},
     context::Context,
+    coordinate_hints::HintPolicy,
     delivery::DeliverySubscribers,
     operation::Verified,
     peers::{Peers, ResponseKind},
@@ -66,6 +67,7 @@ impl<T: Clone> Driver<T> {
                 network,
                 peers,
                 config.truncates_addresses.then(PrefixPolicy::default),
+                HintPolicy::new(config.coordinate_hints),
             ),
         }
     }
@@ -193,6 +195,9 @@ impl<T: Clone> Driver<T> {
             Component::Expiries => self.expiries.handle_response(context, validator, id, body),
             Component::Status => context.peers.handle_status(now, validator, &body),
             Component::Notifications => {
+                if let Response::HintDemand { needs_hints } = body {
+                    context.hint_policy.record_demand(validator, needs_hints);
+                }
                 transfers.voting.double_votes.handle_response(validator, id, &body)
             }
         }

@@ -24,6 +24,7 @@ mod candidate;
 mod certificate_search;
 mod config;
 mod context;
+mod coordinate_hints;
 mod delivery;
 mod driver;
 mod lookups;
@@ -46,6 +47,7 @@ mod voting;
 
 pub use candidate::TransferClass;
 pub use config::{DriverConfig, SpareVotes, estimate_upload_time};
+pub use coordinate_hints::{CoordinateHints, HintPolicy};
 pub use driver::Driver;
 pub use operation::{
     Operation, VerifiedOperation, build_read_request, check_address_count, verify_operations,

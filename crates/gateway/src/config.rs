@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use quorumpay_client::driver::{DriverConfig, SpareVotes};
+use quorumpay_client::driver::{CoordinateHints, DriverConfig, SpareVotes};
 use quorumpay_service::{AdminConfig, ConfigError, LogConfig, load_config, resolve_path};
 use serde::{Deserialize, Serialize};
 
@@ -35,9 +35,9 @@ pub struct Config {
     pub listen: SocketAddr,
     /// The validators beyond a quorum that are asked to vote on each batch: 3, or `"all"`.
     pub spare_votes: Option<SpareVotes>,
-    /// Whether vote requests carry coordinate hints: false. They save each voter a third of its
-    /// signature check, but add a third to the gateway's traffic, which is its first limit. Turn them
-    /// on where bytes cost less than CPU time, as on one machine (journal/separate-machines.md).
+    /// Whether every voter or none gets coordinate hints. By default, those that lack CPU time do. Hints save
+    /// a voter a third of its signature check, but for all voters they add a third to the gateway's traffic,
+    /// which is its first limit (journal/separate-machines.md).
     pub coordinate_hints: Option<bool>,
     /// The number of threads for the binary interface and the quorum driver: one per core, up to 2.
     pub worker_threads: Option<NonZeroUsize>,
@@ -114,7 +114,11 @@ impl Config {
             spare_votes: self.spare_votes.unwrap_or_default(),
             batch_delay: Duration::from_millis(batch_delay_ms.into()),
             cached_outputs: self.cached_outputs.unwrap_or(DEFAULT_CACHED_OUTPUTS) as usize,
-            coordinate_hints: self.coordinate_hints.unwrap_or(false),
+            coordinate_hints: match self.coordinate_hints {
+                None => CoordinateHints::OnDemand,
+                Some(true) => CoordinateHints::Always,
+                Some(false) => CoordinateHints::Never,
+            },
             ..DriverConfig::default()
         }
     }

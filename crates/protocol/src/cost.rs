@@ -72,6 +72,7 @@ impl Request {
             | Self::Recover(_)
             | Self::CancelDeferred
             | Self::GetStatus
+            | Self::GetHintDemand
             | Self::Audit { .. }
             | Self::Authorize(_)
             | Self::GetDelegation { .. }
@@ -149,6 +150,7 @@ fn estimate_reply_cost(request: &Request) -> usize {
         | Request::Attest(_)
         | Request::Recover(_)
         | Request::GetStatus
+        | Request::GetHintDemand
         | Request::Authorize(_)
         | Request::GetDelegation { .. }
         | Request::ListCheckpoints

@@ -184,6 +184,8 @@ pub enum Request {
     /// Lists the slots with a stored cancellation or confirmation, from the local account index `start`.
     /// Accepted from the validator's own relay only. Answered by [`Response::Decisions`].
     ListDecisions { start: u32 },
+    /// Answered by [`Response::HintDemand`]. A gateway repeats it while it sends batches.
+    GetHintDemand,
 }
 
 impl Request {
@@ -278,6 +280,10 @@ pub enum Response {
         slots: Vec<Slot>,
         /// The `start` of the next page, or `None` on the last.
         next: Option<u32>,
+    },
+    HintDemand {
+        /// Whether the validator lacks CPU time, so that its batches should have coordinate hints.
+        needs_hints: bool,
     },
 }
 

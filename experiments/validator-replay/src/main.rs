@@ -48,9 +48,9 @@ struct Options {
     /// The share of each of those cores that a real-time thread takes
     #[arg(long, default_value_t = 25, value_parser = value_parser!(u8).range(..=90))]
     steal_percent: u8,
-    /// Send coordinate hints, as a gateway with `coordinate_hints` does
+    /// The gateways' `coordinate_hints`. By default, they send hints while the validator asks for them
     #[arg(long)]
-    hints: bool,
+    hints: Option<bool>,
     /// The parent of the validator's temporary directory
     #[arg(long, default_value_os_t = std::env::temp_dir())]
     directory: PathBuf,
@@ -69,7 +69,7 @@ fn main() -> Result<()> {
     let mut validator = Validator::start(&options)?;
     let traffic = Traffic::generate(&options, &validator.network, &validator.accounts)?;
     let relay_connection = runtime.block_on(validator.activate())?;
-    let connections = runtime.block_on(replay::Connections::open(&validator.network))?;
+    let connections = runtime.block_on(replay::Connections::open(&validator.network, options.hints))?;
 
     let contention = Contention::start(&options.cores, options.steal_percent)?;
     let initial_cpu_time = validator.read_cpu_time()?;

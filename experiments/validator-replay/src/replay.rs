@@ -1,12 +1,13 @@
 //! Sends the requests on schedule, and records their responses.
 
 use std::{
-    sync::Arc,
+    sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail};
 use quorumpay_client::{DelegateCredential, ValidatorConnection, sign_delegation};
+use quorumpay_driver::{CoordinateHints, HintPolicy};
 use quorumpay_harness::accounts::derive_key;
 use quorumpay_protocol::{
     BatchCertificate, LockPosition, Network,
@@ -32,11 +33,14 @@ pub struct Outcome {
     pub response: Response,
     /// When the validator acknowledged the certificate, if the event is a batch.
     pub settlement_time: Option<Duration>,
+    /// Whether the event is a batch that was sent with coordinate hints.
+    pub has_hints: bool,
 }
 
 struct Connection {
     inner: ValidatorConnection,
     window: Semaphore,
+    hint_policy: Mutex<HintPolicy>,
 }
 
 #[derive(Default)]
@@ -47,16 +51,21 @@ pub struct Connections {
 }
 
 impl Connections {
-    pub async fn open(network: &Network) -> Result<Self> {
+    pub async fn open(network: &Network, hints: Option<bool>) -> Result<Self> {
+        let hint_mode = match hints {
+            None if supports_hint_demand(network).await? => CoordinateHints::OnDemand,
+            None | Some(false) => CoordinateHints::Never,
+            Some(true) => CoordinateHints::Always,
+        };
         let mut connections = Self::default();
         for index in 0..GATEWAY_COUNT as u64 {
             let key = derive_key(SEED, "gateway", index);
             let connection = ValidatorConnection::connect(network, SUBJECT, Some(&key)).await?;
-            connections.gateways.push(Connection::new(connection));
+            connections.gateways.push(Connection::new(connection, hint_mode));
         }
         for _ in 0..EQUIVOCATOR_CONNECTION_COUNT {
             let connection = ValidatorConnection::connect(network, SUBJECT, None).await?;
-            connections.equivocators.push(Connection::new(connection));
+            connections.equivocators.push(Connection::new(connection, CoordinateHints::Never));
         }
         for index in 1..=PEER_COUNT as u64 {
             let [validator_key, key] =
@@ -71,7 +80,7 @@ impl Connections {
             let credential = DelegateCredential { key, delegation };
             let connection =
                 ValidatorConnection::connect_as_delegate(network, SUBJECT, &credential).await?;
-            connections.relays.push(Connection::new(connection));
+            connections.relays.push(Connection::new(connection, CoordinateHints::Never));
         }
         Ok(connections)
     }
@@ -85,9 +94,33 @@ impl Connections {
     }
 }
 
+/// Release 0.4.0 closes the connection at that request, and its gateways send no hints by default.
+async fn supports_hint_demand(network: &Network) -> Result<bool> {
+    let connection = ValidatorConnection::connect(network, SUBJECT, None).await?;
+    let response = connection.send_request(Request::GetHintDemand).await;
+    Ok(matches!(response, Ok(Response::HintDemand { .. })))
+}
+
 impl Connection {
-    fn new(inner: ValidatorConnection) -> Arc<Self> {
-        Arc::new(Self { inner, window: Semaphore::new(WINDOW_PAYMENTS) })
+    fn new(inner: ValidatorConnection, hint_mode: CoordinateHints) -> Arc<Self> {
+        let hint_policy = Mutex::new(HintPolicy::new(hint_mode));
+        Arc::new(Self { inner, window: Semaphore::new(WINDOW_PAYMENTS), hint_policy })
+    }
+
+    /// Runs a gateway's policy for a new batch, and returns whether that batch has hints.
+    fn decide_hints(self: &Arc<Self>, now: Duration) -> bool {
+        let mut policy = self.hint_policy.lock().expect("no holder panics");
+        if policy.poll_request(now) {
+            let this = self.clone();
+            tokio::spawn(async move {
+                let response = this.inner.send_request(Request::GetHintDemand).await;
+                if let Ok(Response::HintDemand { needs_hints }) = response {
+                    let mut policy = this.hint_policy.lock().expect("no holder panics");
+                    policy.record_demand(SUBJECT, needs_hints);
+                }
+            });
+        }
+        policy.is_recipient(SUBJECT)
     }
 
     async fn send_until_admitted(&self, request: Request) -> Result<Response> {
@@ -131,11 +164,15 @@ impl Connection {
 
     async fn run_event(
         self: Arc<Self>,
-        request: Request,
+        mut request: Request,
         batch: Option<Arc<PreparedBatch>>,
         start: Instant,
     ) -> Result<Outcome> {
         let dispatch_time = start.elapsed();
+        let has_hints = batch.is_some() && self.decide_hints(dispatch_time);
+        if let (Request::PrefixedVote(prefixed), false) = (&mut request, has_hints) {
+            prefixed.hints.clear();
+        }
         let response = match &batch {
             Some(batch) => self.request_vote(request, batch).await?,
             None => self.inner.send_request(request).await?,
@@ -145,7 +182,7 @@ impl Connection {
             self.certify_batch(&batch, &response).await?;
             settlement_time = Some(start.elapsed());
         }
-        Ok(Outcome { dispatch_time, response_time, response, settlement_time })
+        Ok(Outcome { dispatch_time, response_time, response, settlement_time, has_hints })
     }
 }
 

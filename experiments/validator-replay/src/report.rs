@@ -39,6 +39,7 @@ pub fn build_report(
         }
     }
     let quantiles = latencies.iter().map(|(name, latency)| (name, latency.get_quantiles()));
+    let hinted_count = outcomes.iter().filter(|outcome| outcome.has_hints).count();
     json!({
         "executable": options.executable.display().to_string(),
         "validator_count": VALIDATOR_COUNT,
@@ -46,6 +47,7 @@ pub fn build_report(
         "core_count": options.cores.len(),
         "steal_percent": options.steal_percent,
         "hints": options.hints,
+        "hinted_batch_percent": 100 * hinted_count / traffic.batches.len(),
         "duration_s": options.duration_s,
         "offered_per_s": options.rate,
         "settled_per_s": settled_count / options.duration_s as usize,

@@ -264,12 +264,9 @@ impl Generator<'_> {
             Event { time: Duration::from_secs_f64(time_s), client, request, kind }
         };
 
-        let mut hints = Vec::new();
-        if self.options.hints {
-            let ids = batch.compute_ids(self.network.get_id());
-            hints.resize(ids.len(), MISSING_HINT);
-            SenderSignatures::from_iter(batch.transfers.iter().zip(&ids)).find_invalid(&mut hints);
-        }
+        let ids = batch.compute_ids(self.network.get_id());
+        let mut hints = vec![MISSING_HINT; ids.len()];
+        SenderSignatures::from_iter(batch.transfers.iter().zip(&ids)).find_invalid(&mut hints);
         // Every sender and two recipients of three are truncated.
         let is_truncated = (0..2 * batch.transfers.len()).map(|index| index % 6 != 5).collect();
         let request = Request::PrefixedVote(PrefixedBatch {

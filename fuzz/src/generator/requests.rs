@@ -119,6 +119,7 @@ impl Generator<'_> {
                 start: self.generate_integer() as u32,
                 checkpoint: CheckpointRank(self.generate_integer()),
             },
+            18 if self.choose_rarely(4) => Request::GetHintDemand,
             18 => Request::GetStatus,
             19 => Request::Audit {
                 start: self.generate_integer() as u32,

@@ -63,6 +63,7 @@ impl Generator<'_> {
             }
             Request::Preflight(batch) => self.generate_preflight_reply(signer, batch),
             Request::CancelDeferred => Response::Done,
+            Request::GetHintDemand => Response::HintDemand { needs_hints: self.choose_rarely(2) },
             Request::Propose(signed) => {
                 let promised = signed.compute_header(TEST.network.get_id());
                 let state = AcceptorState {

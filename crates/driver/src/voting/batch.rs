@@ -98,14 +98,13 @@ impl OpenBatch {
     pub fn start<T>(
         context: &mut Context<T>,
         candidates: Vec<Candidate>,
-        sends_hints: bool,
         output_upload_time: Duration,
     ) -> Self {
         let output_count: usize =
             candidates.iter().map(|each| each.transfer.transfer.count_outputs()).sum();
         let upload_time = estimate_upload_time(output_upload_time, output_count);
         context.peers.deposit_retries(candidates.len());
-        let (request, leaves) = WholeRequest::new(context, candidates, sends_hints);
+        let (request, leaves) = WholeRequest::new(context, candidates);
         let mut batch = Self {
             tally: Tally::new(leaves.tree.get_batch_id(), leaves.get_count()),
             leaves,

@@ -54,7 +54,6 @@ impl SettledBatch {
 }
 
 pub struct Voting {
-    sends_coordinate_hints: bool,
     output_upload_time: Duration,
     batcher: Batcher<Candidate>,
     pub is_batch_held: bool,
@@ -69,7 +68,6 @@ pub struct Voting {
 impl Voting {
     pub fn new(network: Arc<Network>, config: &DriverConfig) -> Self {
         Self {
-            sends_coordinate_hints: config.coordinate_hints,
             output_upload_time: config.output_upload_time,
             batcher: Batcher::new(RequestClass::Vote, config.batch_delay),
             is_batch_held: false,
@@ -213,12 +211,7 @@ impl Voting {
         let start_times: SmallVec<[_; 2]> =
             queued_batches.map(|batch| batch.start_time).take(2).collect();
         for candidates in self.batcher.poll_batches(context, start_times.into_iter()) {
-            let batch = OpenBatch::start(
-                context,
-                candidates,
-                self.sends_coordinate_hints,
-                self.output_upload_time,
-            );
+            let batch = OpenBatch::start(context, candidates, self.output_upload_time);
             context.timer.arm_timeout(batch.expiry_time);
             self.batches.insert(batch.get_request_id(), batch.into());
         }

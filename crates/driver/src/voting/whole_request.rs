@@ -24,20 +24,19 @@ pub struct WholeRequest {
     hints: Vec<CoordinateHint>,
     /// For each address, the shortest form that has it in full.
     address_forms: Vec<Form>,
-    /// By form: the request, encoded at its first use, and the validators that have been sent it.
-    requests: [Option<EncodedRequest>; Form::ALL.len()],
+    /// By form: the request without and with hints, each encoded at its first use.
+    requests: [[Option<EncodedRequest>; 2]; Form::ALL.len()],
+    /// By form: the validators that have been sent it.
     recipients: [ValidatorSet; Form::ALL.len()],
 }
 
 impl WholeRequest {
     /// Also returns the leaves of the batch of `candidates`.
-    pub fn new<T>(
-        context: &mut Context<T>,
-        candidates: Vec<Candidate>,
-        sends_coordinate_hints: bool,
-    ) -> (Self, Leaves) {
+    pub fn new<T>(context: &mut Context<T>, candidates: Vec<Candidate>) -> (Self, Leaves) {
+        context.request_hint_demands();
         let hints = candidates.iter().map(|candidate| candidate.coordinate_hint);
-        let has_hints = sends_coordinate_hints && hints.clone().any(|hint| hint != MISSING_HINT);
+        let has_hints =
+            context.hint_policy.is_enabled() && hints.clone().any(|hint| hint != MISSING_HINT);
         let hints = if has_hints { hints.collect() } else { Vec::new() };
         let address_forms =
             Form::classify_addresses(&candidates, context.network.get_opening_fee());
@@ -63,7 +62,7 @@ impl WholeRequest {
     }
 
     pub fn send_request<T>(&mut self, context: &mut Context<T>, validators: ValidatorSet) {
-        let mut selections = [ValidatorSet::default(); Form::ALL.len()];
+        let mut selections = [[ValidatorSet::default(); 2]; Form::ALL.len()];
         for validator in validators.iter() {
             let form = match &context.prefix_policy {
                 Some(policy) if !self.recipients[Form::Full as usize].contains(validator) => {
@@ -71,20 +70,27 @@ impl WholeRequest {
                 }
                 _ => Form::Full,
             };
-            selections[form as usize].insert(validator);
+            let has_hints = !self.hints.is_empty() && context.hint_policy.is_recipient(validator);
+            selections[form as usize][usize::from(has_hints)].insert(validator);
         }
-        for (form, selected) in Form::ALL.into_iter().zip(selections) {
+        for (form, has_hints) in
+            Form::ALL.into_iter().flat_map(|form| [(form, false), (form, true)])
+        {
+            let (form_index, hint_index) = (form as usize, usize::from(has_hints));
+            let selected = selections[form_index][hint_index];
             if !selected.is_empty() {
-                let request = self.requests[form as usize].take();
-                let request = request.unwrap_or_else(|| self.encode_request(form));
-                context.send_request(selected, self.requests[form as usize].insert(request));
-                self.recipients[form as usize] = self.recipients[form as usize] | selected;
+                let request = self.requests[form_index][hint_index].take();
+                let request = request.unwrap_or_else(|| self.encode_request(form, has_hints));
+                context
+                    .send_request(selected, self.requests[form_index][hint_index].insert(request));
+                self.recipients[form_index] = self.recipients[form_index] | selected;
             }
         }
     }
 
-    fn encode_request(&self, form: Form) -> EncodedRequest {
-        let (batch_id, batch, hints) = (self.batch_id, self.batch.clone(), self.hints.clone());
+    fn encode_request(&self, form: Form, has_hints: bool) -> EncodedRequest {
+        let (batch_id, batch) = (self.batch_id, self.batch.clone());
+        let hints = if has_hints { self.hints.clone() } else { Vec::new() };
         let request = match form {
             Form::Full if hints.is_empty() => Request::Vote(batch),
             Form::Full => Request::HintedVote(HintedBatch { batch, hints }),

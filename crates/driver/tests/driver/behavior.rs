@@ -18,6 +18,8 @@ pub enum Behavior {
     CatchUp,
     /// Has evicted each batch by the time that its certificate arrives.
     EvictBatches,
+    /// Asks for coordinate hints.
+    LacksCpuTime,
     AcceptEverything,
     RefuseEverything(RefusalReason),
     /// Refuses a pseudorandom half of each batch.
@@ -44,6 +46,9 @@ impl Behavior {
             (Self::Reject(rejection), _) => Response::Rejected(rejection),
             (Self::CatchUp, Request::Apply(_)) => Response::Applied(vec![ApplyResult::Declined]),
             (Self::CatchUp, _) => Response::Rejected(Rejection::Overloaded),
+            (Self::LacksCpuTime, Request::GetHintDemand) => {
+                Response::HintDemand { needs_hints: true }
+            }
             (Self::EvictBatches, Request::Certify(_)) => {
                 Response::Rejected(Rejection::UnknownBatch)
             }

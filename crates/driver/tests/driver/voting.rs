@@ -1,14 +1,17 @@
 //! Batching and voting with honest validators.
 
-use quorumpay_driver::{DriverConfig, SpareVotes};
+use quorumpay_driver::{CoordinateHints, DriverConfig, SpareVotes};
 use quorumpay_protocol::{
-    Batch, HintedBatch, MISSING_HINT, SenderSignatures, Sequence, ValidatorIndex,
+    Batch, CoordinateHint, HintedBatch, MISSING_HINT, SenderSignatures, Sequence, ValidatorIndex,
     limits::{MAX_BATCH_OUTPUTS, MAX_OUTPUTS},
     message::Request,
     testing::TestNetwork,
 };
 
-use crate::simulation::{Simulation, to_duration};
+use crate::{
+    behavior::Behavior,
+    simulation::{Simulation, to_duration},
+};
 
 #[test]
 fn lone_payment_takes_one_round_trip_and_is_applied_everywhere() {
@@ -33,20 +36,27 @@ fn all_validators_vote_when_configured() {
     assert_eq!(simulation.count_requests(|request| matches!(request, Request::Vote(_))), 40);
 }
 
+/// Returns a batch of one payment from account 100, and the hints that its verification produces.
+fn compute_hints(simulation: &Simulation) -> (Batch, Vec<CoordinateHint>) {
+    let batch = Batch { transfers: vec![simulation.sign_transfer(100, 0, &[(1, 1)])] };
+    let id = batch.compute_ids(simulation.cluster.test.network.get_id())[0];
+    let signatures = SenderSignatures::from_iter([(&batch.transfers[0], &id)]);
+    let mut hints = vec![MISSING_HINT];
+    assert!(signatures.find_invalid(&mut hints).is_empty());
+    (batch, hints)
+}
+
 #[test]
 fn vote_requests_carry_the_hints_that_verification_produced_when_configured() {
-    let config = DriverConfig { coordinate_hints: true, ..DriverConfig::default() };
+    let config =
+        DriverConfig { coordinate_hints: CoordinateHints::Always, ..DriverConfig::default() };
     let mut simulation = Simulation::with_config(40, config);
     let signed = simulation.sign_transfer(100, 0, &[(1, 1)]);
     let tag = simulation.submit_transfer(&signed);
     simulation.run_until_idle();
     assert_eq!(simulation.get_certificate(tag).proof.votes.len(), 27);
 
-    let batch = Batch { transfers: vec![signed] };
-    let id = batch.compute_ids(simulation.cluster.test.network.get_id())[0];
-    let signatures = SenderSignatures::from_iter([(&batch.transfers[0], &id)]);
-    let mut hints = vec![MISSING_HINT];
-    assert!(signatures.find_invalid(&mut hints).is_empty());
+    let (batch, hints) = compute_hints(&simulation);
     // Only the IFMA kernel produces a hint for a single signature.
     let expected = if hints == [MISSING_HINT] {
         Request::Vote(batch.into())
@@ -54,6 +64,42 @@ fn vote_requests_carry_the_hints_that_verification_produced_when_configured() {
         Request::HintedVote(HintedBatch { batch: batch.into(), hints })
     };
     assert_eq!(simulation.count_requests(|request| *request == expected), 30);
+}
+
+#[test]
+fn only_a_validator_that_asks_for_hints_gets_them_and_only_until_its_next_answer() {
+    let config = DriverConfig {
+        coordinate_hints: CoordinateHints::OnDemand,
+        spare_votes: SpareVotes::All,
+        ..DriverConfig::default()
+    };
+    let (mut simulation, slow) = (Simulation::with_config(4, config), ValidatorIndex(2));
+    // Returns the validators that get hints with a new payment.
+    let send_payment = |simulation: &mut Simulation| {
+        simulation.requests.clear();
+        let transfer = simulation.sign_transfer(100 + simulation.batches.len(), 0, &[(1, 1)]);
+        let tag = simulation.submit_transfer(&transfer);
+        simulation.run_for(100);
+        simulation.get_certificate(tag);
+        let requests = simulation.requests.iter();
+        let hinted = requests.filter(|(_, request)| matches!(request, Request::HintedVote(_)));
+        Vec::from_iter(hinted.flat_map(|(validators, _)| validators.iter()))
+    };
+    // Only the IFMA kernel produces a hint for a single signature.
+    let expected = Vec::from_iter(
+        compute_hints(&simulation).1.iter().all(|hint| *hint != MISSING_HINT).then_some(slow),
+    );
+    let is_poll = |request: &Request| *request == Request::GetHintDemand;
+    simulation.set_behavior(2..3, Behavior::LacksCpuTime);
+    assert_eq!(send_payment(&mut simulation), []);
+    assert_eq!(simulation.count_requests(is_poll), 4);
+
+    simulation.set_behavior(2..3, Behavior::Honest);
+    assert_eq!(send_payment(&mut simulation), expected);
+    simulation.run_until_idle();
+    assert_eq!(simulation.count_requests(is_poll), 0);
+    assert_eq!(send_payment(&mut simulation), expected);
+    assert_eq!(send_payment(&mut simulation), []);
 }
 
 #[test]

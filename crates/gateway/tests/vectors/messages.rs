@@ -143,6 +143,7 @@ fn list_requests(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Requ
         Request::ReadPartial(ReadRequest { nonce: [3; 16], addresses: vec![slot.sender] }),
         Request::ReadAccounts(vec![slot.sender]),
         Request::CancelDeferred,
+        Request::GetHintDemand,
         Request::PrefixedVote(truncate_sender(signed.clone())),
         Request::Propose(build_proposal(signed)),
         Request::Preflight(preflights::build_batch(Predicate::MinSequence(Sequence(1))).into()),
@@ -316,6 +317,7 @@ fn list_responses(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Res
         Response::Acceptor(build_acceptor_report(signed)),
         Response::Preflight(preflights::build_example_reply().into()),
         Response::Padding(vec![0; 2]),
+        Response::HintDemand { needs_hints: true },
         Response::ReportEntries(wrap_statement(build_entry_page(signed)).into()),
     ];
     rejections.map(Response::Rejected).into_iter().chain(others).collect()

@@ -226,7 +226,7 @@ fn start_driver(environment: &mut Environment) -> (Driver<Tag>, Clock) {
             SpareVotes::All,
         ]),
         cached_outputs: random.draw_item(&[0, 4, 1000]),
-        coordinate_hints: true,
+        coordinate_hints: quorumpay_driver::CoordinateHints::Always,
         truncates_addresses: true,
         ..DriverConfig::default()
     };

@@ -575,6 +575,13 @@ impl Validator {
                 context.outbox.queue_reply_after_commit(permit, Response::CheckpointTask(task));
             }
             Request::Repair(replacement) => repair_damage(context, server, permit, replacement),
+            Request::GetHintDemand => {
+                let votes = &mut self.vote_pipelines[TrafficClass::Gateway as usize];
+                let needs_hints = votes.poll_hint_demand(context.now);
+                context
+                    .outbox
+                    .queue_reply_after_commit(permit, Response::HintDemand { needs_hints });
+            }
             Request::GetStatus => {
                 let status = self.get_status();
                 self.context.outbox.queue_reply_after_commit(permit, Response::Status(status));

@@ -116,3 +116,30 @@ fn delayed_list_has_no_record_from_after_its_request() {
     let Response::RecordIds(list) = response else { panic!("expected a list, got {response:?}") };
     assert_eq!((list.ids.len(), list.archive_end), (0, ArchivePosition::ZERO));
 }
+
+#[test]
+fn validator_asks_for_hints_only_while_its_verifications_are_slow() {
+    let mut cluster = Cluster::start(4, 1);
+    let body = build_vote_request(vec![cluster.sign_transfer(0, 1)]);
+    let node = cluster.get_node(1);
+    let request_demand = |node: &mut quorumpay_testkit::Node| {
+        node.advance_clock_to(node.get_time() + std::time::Duration::from_secs(1));
+        node.send_request(Role::Gateway, Request::GetHintDemand)
+    };
+    assert_eq!(request_demand(node), Response::HintDemand { needs_hints: false });
+
+    node.submit_request(RequestSource::new(1, Role::Gateway), Envelope { id: 0, body });
+    let now = node.get_time();
+    let validator = &mut node.get_components().validator;
+    let job = loop {
+        match validator.poll_effect(now) {
+            Some(Effect::Action(Action::Job(job))) => break job,
+            effect => assert!(effect.is_none() && validator.run_step(now), "expected only a job"),
+        }
+    };
+    assert_eq!(request_demand(node), Response::HintDemand { needs_hints: true });
+    let now = node.get_time();
+    node.get_components().validator.handle_event(now, Event::Completed(job.run()));
+    node.wait_for_replies();
+    assert_eq!(request_demand(node), Response::HintDemand { needs_hints: false });
+}

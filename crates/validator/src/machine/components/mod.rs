@@ -25,4 +25,5 @@ mod report;
 pub(super) mod report_server;
 pub(super) mod reported_sequences;
 mod sync_state;
+mod verification_load;
 pub(super) mod vote_pipeline;

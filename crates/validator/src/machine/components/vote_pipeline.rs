@@ -9,7 +9,10 @@ use quorumpay_protocol::{
     recovery::Phase,
 };
 
-use super::batch_cache::{BatchCache, CachedBatch};
+use super::{
+    batch_cache::{BatchCache, CachedBatch},
+    verification_load::VerificationLoad,
+};
 use crate::machine::{
     admission::AdmissionPermit,
     client::TrafficClass,
@@ -51,6 +54,7 @@ pub(crate) struct VotePipeline {
     next_serial: u64,
     running_jobs: BTreeSet<u64>,
     next_dispatch_time: Duration,
+    load: VerificationLoad,
     pub(super) cache: BatchCache,
 }
 
@@ -64,6 +68,7 @@ impl VotePipeline {
             next_serial: 0,
             running_jobs: BTreeSet::new(),
             next_dispatch_time: Duration::ZERO,
+            load: VerificationLoad::new(worker_count),
             cache: BatchCache::new(class),
         }
     }
@@ -71,6 +76,12 @@ impl VotePipeline {
     pub fn stage_batch(&mut self, permit: AdmissionPermit, request: VoteRequest) {
         self.staged_transfer_count += request.get_batch().transfers.len();
         self.staged.push(StagedBatch { permit, request });
+    }
+
+    /// Returns whether gateways should send coordinate hints.
+    pub fn poll_hint_demand(&mut self, now: Duration) -> bool {
+        self.load.advance_time(now, self.running_jobs.len());
+        self.load.is_high()
     }
 
     /// Returns whether requests of this class wait for the state machine or for a worker.
@@ -105,6 +116,7 @@ impl VotePipeline {
         }
         self.next_serial += 1;
         self.staged_transfer_count = 0;
+        self.load.advance_time(context.now, self.running_jobs.len());
         self.running_jobs.insert(serial);
         if self.class == TrafficClass::Public {
             self.next_dispatch_time = context.now + compute_public_interval(staged.len() as u32);
@@ -128,6 +140,7 @@ impl VotePipeline {
         let lock_batch = |batch| self.lock_batch(context, availability, batch);
         let votes = batches.into_iter().filter_map(lock_batch).collect();
         self.sign_votes(context, votes);
+        self.load.advance_time(context.now, self.running_jobs.len());
         self.running_jobs.remove(&serial);
     }
 
