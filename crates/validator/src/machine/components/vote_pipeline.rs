@@ -32,6 +32,9 @@ const TARGET_JOB_TRANSFERS: usize = 2048;
 /// This many go to an idle worker at once, so that a backlog is verified in parallel. A signature costs a
 /// fifth less among 768 than among 256.
 const MIN_PARALLEL_JOB_TRANSFERS: usize = 768;
+/// While the validator lacks CPU time, smaller jobs start at most this often. Batches then share a
+/// multi-scalar multiplication and a commit (journal/prepared-batches.md).
+const HIGH_LOAD_JOB_INTERVAL: Duration = Duration::from_millis(4);
 /// Unlisted clients send batches of one. Collecting them lets them share one multi-scalar
 /// multiplication, which makes a signature several times cheaper, and the wake-ups of their jobs. Each
 /// batch of a job delays the next job by this much, so the interval grows above 2,000 batches/s.
@@ -84,9 +87,10 @@ impl VotePipeline {
         self.load.is_high()
     }
 
-    /// Returns whether requests of this class wait for the state machine or for a worker.
+    /// Returns whether requests of this class wait for the state machine or for a worker, and so will soon
+    /// have votes.
     pub fn has_waiting_work(&self, scheduler: &Scheduler) -> bool {
-        scheduler.has_ready_task(self.class) || !self.staged.is_empty()
+        scheduler.has_ready_task(self.class) || (!self.staged.is_empty() && !self.load.is_high())
     }
 
     /// Returns when the staged batches go to a worker, if they wait for nothing else.
@@ -120,6 +124,8 @@ impl VotePipeline {
         self.running_jobs.insert(serial);
         if self.class == TrafficClass::Public {
             self.next_dispatch_time = context.now + compute_public_interval(staged.len() as u32);
+        } else if self.load.is_high() {
+            self.next_dispatch_time = context.now + HIGH_LOAD_JOB_INTERVAL;
         }
         let network = context.signer.network.clone();
         let accounts = context.ledger.get_accounts().get_shared_finder().clone();
