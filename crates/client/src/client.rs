@@ -14,8 +14,8 @@ use quorumpay_protocol::{
     AccountState, Address, Amount, Certificate, Network, PaymentCertificate, Sequence, Signed,
     SignedTransfer, Slot,
     access::SlotProof,
-    message::{ReadReply, ReadRequest, RecipientsReply},
-    preflight::{PreflightProof, SignedPreflight, VerifiedPreflight},
+    message::{ReadReply, ReadRequest},
+    preflight::{Predicate, Preflight, PreflightProof, SignedPreflight, VerifiedPreflight},
     proposal::{AcceptorReport, SignedProposal},
 };
 use tokio::{
@@ -100,8 +100,9 @@ impl Client {
         }
     }
 
-    /// Returns the median of each field over the signed replies of a quorum of validators whose next
-    /// sequence is at least `min_sequence`. Each lies between two honest validators' values.
+    /// Returns a state of the account with a next sequence of at least `min_sequence`, which f + 1 validators
+    /// have signed in a preflight. If they do not agree on one, as while credits keep arriving, it returns the
+    /// median of each field over a quorum's signed reads, which lies between two honest validators' values.
     pub async fn read_account(
         &self,
         address: Address,
@@ -110,6 +111,10 @@ impl Client {
         let min_sequence = min_sequence.into_sequence();
         let quorum = self.0.network.get_committee().get_quorum();
         let deadline = Instant::now() + self.0.config.timeout;
+        let preflight = Preflight::for_state(rand::random(), address, min_sequence);
+        if let Some(Predicate::State(state)) = self.check_preflight(preflight).await?.predicate {
+            return Ok(state);
+        }
         loop {
             let replies = self.read_signed_accounts(address, min_sequence, rand::random()).await?;
             let mut states: Vec<_> = replies.iter().map(|reply| reply.body.accounts[0]).collect();
@@ -137,19 +142,6 @@ impl Client {
         }
     }
 
-    /// Returns the verified replies to [`Operation::ReadPartial`].
-    pub async fn read_partial_accounts(
-        &self,
-        address: Address,
-        sequence: Sequence,
-        nonce: [u8; 16],
-    ) -> Result<Vec<Signed<ReadReply>>, Failure> {
-        match self.execute(Operation::ReadPartial { address, sequence, nonce }).await {
-            Reply::SignedAccounts(replies) => Ok(replies),
-            reply => Err(get_failure(&reply)),
-        }
-    }
-
     /// Returns the verified replies to [`Operation::ReadSignedBatch`].
     pub async fn read_signed_batch(
         &self,
@@ -157,17 +149,6 @@ impl Client {
     ) -> Result<Vec<Signed<ReadReply>>, Failure> {
         match self.execute(Operation::ReadSignedBatch(request)).await {
             Reply::SignedAccounts(replies) => Ok(replies),
-            reply => Err(get_failure(&reply)),
-        }
-    }
-
-    /// Returns the verified replies to [`Operation::ReadRecipients`].
-    pub async fn read_recipients(
-        &self,
-        request: ReadRequest,
-    ) -> Result<Vec<Signed<RecipientsReply>>, Failure> {
-        match self.execute(Operation::ReadRecipients(request)).await {
-            Reply::Recipients(replies) => Ok(replies),
             reply => Err(get_failure(&reply)),
         }
     }

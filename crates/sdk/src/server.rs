@@ -1,14 +1,12 @@
 //! The routes of one gateway or indexer. Each returns only what validators or the sender have signed.
 
-use quorumpay_driver::{
-    SlotReport, build_read_request, compute_medians, remove_forged_partial_reads,
-    remove_forged_reads, remove_forged_recipients,
-};
+use quorumpay_driver::{SlotReport, build_read_request, compute_medians, remove_forged_reads};
 use quorumpay_http::schema::{self, FieldError};
 use quorumpay_protocol::{
     AccountState, Address, Certificate, CertificateFile, Network, Sequence, Signed, SignedTransfer,
     Slot, ValidatorIndex,
-    message::{ReadReply, ReadRequest, RecipientsReply, SlotState},
+    message::{ReadReply, ReadRequest, SlotState},
+    preflight::{Predicate, Preflight, PreflightProof, SignedPreflight, VerifiedPreflight},
     proposal::{AcceptorReport, SignedProposal},
 };
 use quorumpay_wallet_core::{RequestError, verify_slot_report};
@@ -16,8 +14,6 @@ use serde::{Deserialize, de::IgnoredAny};
 
 use crate::transport::{Signer, Transport};
 
-/// The JSON form of whether an account exists.
-const MAX_FLAG_BYTES: usize = "false,".len();
 /// A signed acceptor state in base64.
 const MAX_ACCEPTOR_STATE_BYTES: usize = 448;
 
@@ -56,17 +52,18 @@ impl Server<'_> {
         self.verify_certificate(slot, self.0.get_private_json(&path, signer, sequence).await?)
     }
 
-    /// Returns a quorum's signed reads of a later sequence of the payer. The gateway's own 204 proves
+    /// Returns a quorum's proof of a later sequence of the payer. The gateway's own 204 proves
     /// nothing. Usually the payer's gateway has delivered the certificate, which saves the upload.
     pub async fn deliver_certificate(
         self,
         file: &CertificateFile,
         nonce: [u8; 16],
-    ) -> Result<SignedReads, RequestError> {
-        let Slot { sender, sequence } = *file.get_slot();
-        let replies = self.fetch_signed_reads(sender, sequence + 1, nonce, true).await?;
-        if let Ok(replies) = self.require_sequence(replies, sequence + 1) {
-            return Ok(replies);
+    ) -> Result<PreflightProof, RequestError> {
+        let preflight = Preflight::for_delivery(nonce, file.get_slot()).into();
+        if let (proof, VerifiedPreflight { predicate: Some(_), .. }) =
+            self.run_preflight(&preflight).await?
+        {
+            return Ok(proof);
         }
         let IgnoredAny = match file {
             CertificateFile::Transfer(certificate) => {
@@ -86,17 +83,23 @@ impl Server<'_> {
                     .await?
             }
         };
-        self.require_sequence(
-            self.fetch_signed_reads(sender, sequence + 1, nonce, true).await?,
-            sequence + 1,
-        )
+        let (proof, verified) = self.run_preflight(&preflight).await?;
+        verified.predicate.map(|_| proof).ok_or_else(|| {
+            let cause = format!("no quorum has applied sequence {}", file.get_slot().sequence);
+            RequestError::new("sequence_not_reached", cause)
+        })
     }
 
+    /// Validators sign singly only if f + 1 do not agree on a state, as while credits keep arriving.
     pub async fn read_account(
         self,
         address: Address,
         min_sequence: Sequence,
     ) -> Result<AccountState, RequestError> {
+        let preflight = Preflight::for_state(rand::random(), address, min_sequence).into();
+        if let Some(Predicate::State(state)) = self.run_preflight(&preflight).await?.1.predicate {
+            return Ok(state);
+        }
         let replies = self.read_signed_accounts(address, min_sequence, rand::random()).await?;
         let replies = self.require_sequence(replies, min_sequence)?;
         Ok(compute_medians(&mut Vec::from_iter(replies.iter().map(|reply| reply.body.accounts[0]))))
@@ -108,45 +111,27 @@ impl Server<'_> {
         sequence: Sequence,
         nonce: [u8; 16],
     ) -> Result<SignedReads, RequestError> {
-        self.fetch_signed_reads(address, sequence, nonce, false).await
-    }
-
-    async fn fetch_signed_reads(
-        self,
-        address: Address,
-        sequence: Sequence,
-        nonce: [u8; 16],
-        is_partial: bool,
-    ) -> Result<SignedReads, RequestError> {
         let (text, nonce_hex) = (self.0.network.format_address(&address), hex::encode(nonce));
-        let suffix = if is_partial { "&partial=true" } else { "" };
         let body = self
             .0
-            .get_json(&format!(
-                "accounts/{text}/signed?sequence={sequence}&nonce={nonce_hex}{suffix}"
-            ))
+            .get_json(&format!("accounts/{text}/signed?sequence={sequence}&nonce={nonce_hex}"))
             .await?;
-        let replies = parse_signed_accounts(
-            self.0.network,
-            &build_read_request(address, nonce),
-            is_partial,
-            body,
-        );
+        let replies =
+            parse_signed_accounts(self.0.network, &build_read_request(address, nonce), body);
         self.check_quorum(replies.len()).map(|()| replies)
     }
 
-    pub async fn read_recipients(
+    pub async fn run_preflight(
         self,
-        request: &ReadRequest,
-    ) -> Result<Vec<Signed<RecipientsReply>>, RequestError> {
-        let body = schema::SignedReadRequest::new(self.0.network, request);
-        let flag_count = request.addresses.len() * self.0.network.get_committee().get_size();
-        let max_extra_bytes = self.0.max_extra_bytes + flag_count * MAX_FLAG_BYTES;
-        let transport = Transport { max_extra_bytes, ..self.0 };
-        let body: schema::RecipientReads = transport.post_json("recipients", body).await?;
-        let mut replies = body.parse(self.0.network);
-        remove_forged_recipients(self.0.network, request, &mut replies);
-        self.check_quorum(replies.len()).map(|()| replies)
+        signed: &SignedPreflight,
+    ) -> Result<(PreflightProof, VerifiedPreflight), RequestError> {
+        let body: schema::PreflightResponse =
+            self.0.post_json("preflights", schema::PreflightRequest::new(signed)).await?;
+        let proof = body.parse().map_err(|error| self.0.report_invalid(error))?;
+        match proof.verify(self.0.network.get_committee(), &signed.preflight) {
+            Some(verified) => Ok((proof, verified)),
+            None => Err(self.0.report_invalid("the proof is not a quorum's valid answer")),
+        }
     }
 
     pub async fn query_slot(
@@ -226,7 +211,6 @@ impl Server<'_> {
 fn parse_signed_accounts(
     network: &Network,
     request: &ReadRequest,
-    is_partial: bool,
     body: schema::SignedAccounts,
 ) -> SignedReads {
     let replies = body.replies.into_iter().map(|reply| Signed {
@@ -235,10 +219,7 @@ fn parse_signed_accounts(
         signature: reply.signature.0,
     });
     let mut replies = replies.collect();
-    match is_partial {
-        true => remove_forged_partial_reads(network, request, &mut replies),
-        false => remove_forged_reads(network, request, &mut replies),
-    }
+    remove_forged_reads(network, request, &mut replies);
     replies
 }
 
@@ -304,7 +285,7 @@ mod tests {
     fn signed_read_counts_once_and_only_if_valid() {
         assert_counts("reads", "replies", |network, _, address, nonce, replies| {
             let body = from_value(json!({ "replies": replies })).unwrap();
-            parse_signed_accounts(network, &build_read_request(address, nonce), false, body).len()
+            parse_signed_accounts(network, &build_read_request(address, nonce), body).len()
         });
     }
 

@@ -33,6 +33,7 @@ pub enum Value {
     Accounts(Vec<Account>),
     SlotReport(SlotReport),
     Progress(Progress),
+    PaymentQuote(PaymentQuote),
     UnfinishedPayments(Vec<UnfinishedPayment>),
     FailedPayments(Vec<FailedPayment>),
 }
@@ -330,6 +331,19 @@ pub struct Progress {
     needs_restore: bool,
     obstacle: Option<RequestError>,
     missing_transfer_count: u32,
+}
+
+#[derive(Serialize)]
+#[cfg_attr(target_family = "wasm", serde(rename_all = "camelCase"))]
+pub struct PaymentQuote {
+    opening_fee: u64,
+    proven_balance: u64,
+}
+
+impl From<core::PaymentQuote> for PaymentQuote {
+    fn from(quote: core::PaymentQuote) -> Self {
+        Self { opening_fee: quote.opening_fee.0, proven_balance: quote.proven_balance.0 }
+    }
 }
 
 impl From<core::Progress> for Progress {

@@ -5,7 +5,9 @@
 
 use std::{collections::HashMap, time::Duration};
 
-use quorumpay_protocol::{Certificate, CertificateFile, Sequence, limits::MAX_OUTPUTS};
+use quorumpay_protocol::{
+    Address, Amount, Certificate, CertificateFile, Sequence, limits::MAX_OUTPUTS,
+};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::{
@@ -33,6 +35,7 @@ pub(crate) enum Command {
     AcceptMissingHistory,
     Receive(Box<CertificateFile>),
     QueryState,
+    Prepare(Address, oneshot::Sender<Amount>),
     Deliver,
     Restore(RestorePolicy),
 }
@@ -77,6 +80,9 @@ pub struct Dispatcher<S> {
     waiters: HashMap<IdempotencyKey, Vec<Responder<Receipt>>>,
     /// The cancellations that await the end of the check for a newer copy.
     cancellations: Vec<(Vec<IdempotencyKey>, Responder<Vec<PendingPayment>>)>,
+    /// The calls that await the opening fee of a recipient.
+    preparations: Vec<(Address, oneshot::Sender<Amount>)>,
+    has_started: bool,
 }
 
 impl<S: Store> Dispatcher<S> {
@@ -87,7 +93,15 @@ impl<S: Store> Dispatcher<S> {
         let handle =
             WalletHandle { calls: call_sender, progress: progress_receiver, validator_count };
         (
-            Self { machine, calls, progress, waiters: HashMap::new(), cancellations: Vec::new() },
+            Self {
+                machine,
+                calls,
+                progress,
+                waiters: HashMap::new(),
+                cancellations: Vec::new(),
+                preparations: Vec::new(),
+                has_started: false,
+            },
             handle,
         )
     }
@@ -144,6 +158,7 @@ impl<S: Store> Dispatcher<S> {
                 | Command::AcceptMissingHistory
                 | Command::Receive(_)
                 | Command::QueryState
+                | Command::Prepare(..)
                 | Command::Deliver
                 | Command::Restore(_) => {}
             }
@@ -163,6 +178,9 @@ impl<S: Store> Dispatcher<S> {
         mut input: StepInput,
     ) -> Step {
         self.machine.set_unix_time(now, unix_time);
+        if !std::mem::replace(&mut self.has_started, true) {
+            self.machine.defer_opening_check(now);
+        }
         // A key that this step finishes must not be queued again in it, so what finishes keys goes last.
         input.calls.sort_by_key(|(command, _)| {
             matches!(command, Command::Import(_) | Command::AcceptMissingHistory)
@@ -199,6 +217,10 @@ impl<S: Store> Dispatcher<S> {
             for waiter in self.waiters.remove(&key).into_iter().flatten() {
                 let _ = waiter.send(result.clone());
             }
+        }
+        for (recipient, fee) in self.machine.take_prepared_fees() {
+            let finished = self.preparations.extract_if(.., |(each, _)| *each == recipient);
+            finished.for_each(|(_, responder)| _ = responder.send(fee));
         }
         // Last, because `pay_with_deadline` takes an answer as proof that the step's results are sent.
         for (responder, answer) in answers {
@@ -237,6 +259,11 @@ impl<S: Store> Dispatcher<S> {
             Command::AcceptMissingHistory => self.machine.accept_missing_history(),
             Command::Receive(certificate) => self.machine.receive_certificate(*certificate)?,
             Command::QueryState => self.machine.request_state_query(),
+            Command::Prepare(recipient, responder) => {
+                self.machine.request_preparation(recipient)?;
+                self.preparations.retain(|(_, each)| !each.is_closed());
+                self.preparations.push((recipient, responder));
+            }
             Command::Deliver => self.machine.request_delivery(),
             Command::Restore(policy) => self.machine.request_restore(policy),
         }

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use quorumpay_protocol::{Certificate, CertificateFile, Sequence, Slot};
+use quorumpay_protocol::{Address, Certificate, CertificateFile, Sequence, Slot};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
-    FailedPayment, IdempotencyKey, Payment, PaymentRequest, Progress, Receipt, RestorePolicy,
-    RestoreState, StoredTransfer, UnfinishedPayment, WalletError,
+    FailedPayment, IdempotencyKey, Payment, PaymentQuote, PaymentRequest, Progress, Receipt,
+    RestorePolicy, RestoreState, StoredTransfer, UnfinishedPayment, WalletError,
     dispatcher::{Call, Command},
     pending_payment::{PendingPayment, ProgressReceiver, get_stop_reason},
 };
@@ -131,6 +131,19 @@ impl WalletHandle {
             true => Err(progress.get_restore_error()),
             false => Ok(progress),
         }
+    }
+
+    /// Runs the preflight of a payment to `recipient` in advance, as while the user enters its amount. It signs no
+    /// transfer, and binds the wallet to nothing.
+    pub async fn prepare_payment(&self, recipient: Address) -> Result<PaymentQuote, WalletError> {
+        let (responder, fee) = oneshot::channel();
+        self.send_command(Command::Prepare(recipient, responder)).await?;
+        let progress = self.wait_for_state_query().await?;
+        if progress.restore.is_stopped() {
+            return Err(progress.get_restore_error());
+        }
+        let opening_fee = fee.await.map_err(|_| get_stop_reason(&self.progress))?;
+        Ok(PaymentQuote { opening_fee, proven_balance: progress.proven_balance })
     }
 
     /// Durably records that the application has reported the results of the payments with `keys`.

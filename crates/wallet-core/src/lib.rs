@@ -25,15 +25,15 @@ pub use machine::benchmark;
 pub use machine::{
     Action, ActionResult, CREDIT_TIMEOUT, Conflict, CopyStatus, Effects, KeyOrigin, LockStatus,
     Progress, RestorePolicy, RestoreState, RetryReason, StateQuery, StateReply, StoreContents,
-    StoreUpgrade, StoredStatus, UnconfirmedPayment, VerifiedExistence, WalletMachine, import_store,
-    initialize_store, verify_existence, verify_slot_report,
+    StoreUpgrade, StoredStatus, UnconfirmedPayment, WalletMachine, import_store, initialize_store,
+    verify_slot_report,
 };
 pub use payment::{
-    Expiry, FailedPayment, IdempotencyKey, Payment, PaymentRequest, PaymentStatus, Receipt,
-    StoredTransfer, UnfinishedPayment,
+    Expiry, FailedPayment, IdempotencyKey, Payment, PaymentQuote, PaymentRequest, PaymentStatus,
+    Receipt, StoredTransfer, UnfinishedPayment,
 };
 pub use pending_payment::PendingPayment;
 #[doc(hidden)]
 pub use request_window::join_with_slow_start;
-pub use signing::{AccountKey, SIGNER_TIMEOUT, sign_account_query, sign_proposal};
+pub use signing::{AccountKey, SIGNER_TIMEOUT, sign_account_query, sign_preflight, sign_proposal};
 pub use store::{Fence, MemoryStore, Store, WriteBatch};

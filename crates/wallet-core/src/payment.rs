@@ -128,6 +128,15 @@ impl Payment {
     }
 }
 
+/// What a payment to one recipient would cost now, and what the account can spend.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PaymentQuote {
+    /// It is zero if the recipient has an account.
+    pub opening_fee: Amount,
+    /// The balance, before the unfinished payments.
+    pub proven_balance: Amount,
+}
+
 /// A payment that a wallet holds. It can be cancelled until it is signed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct UnfinishedPayment {

@@ -6,6 +6,7 @@ use quorumpay_crypto::{SignedDigest, verify_signature};
 use quorumpay_protocol::{
     Address, Hash, NetworkId, Signature, SigningKey,
     access::{AccountQuery, QueryScope},
+    preflight::{Preflight, SignedPreflight},
     proposal::{Proposal, SignedProposal},
 };
 
@@ -60,6 +61,21 @@ pub async fn sign_proposal<F: Future<Output = Result<Signature, String>>>(
     let digest = proposal.compute_digest(network_id);
     let signature = check_signature(&proposal.slot.sender, digest, sign_digest(digest).await)?;
     Ok(SignedProposal { proposal, signature })
+}
+
+/// Does what [`Preflight::sign`] does, with any signer of the preflight's account.
+pub async fn sign_preflight<F: Future<Output = Result<Signature, String>>>(
+    network_id: &NetworkId,
+    preflight: Preflight,
+    sign_digest: impl FnOnce(Hash) -> F,
+) -> Result<SignedPreflight, RequestError> {
+    let Some((slot, digest)) =
+        preflight.get_private_slot().zip(preflight.compute_digest(network_id))
+    else {
+        return Ok(preflight.into());
+    };
+    let signature = check_signature(&slot.sender, digest, sign_digest(digest).await)?;
+    Ok(SignedPreflight { preflight, signature: Some(signature) })
 }
 
 /// Returns a signer's signature of `digest`, or `signer_failed` unless it is valid for `address`.

@@ -4,9 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use quorumpay_client::Client;
 use quorumpay_protocol::{
-    Address, Sequence, SigningKey, Slot,
+    Address, Amount, Sequence, SigningKey, Slot,
     access::{AccountQuery, QueryScope, SlotProof},
     message::{ReadRequest, SlotState},
+    preflight::{Predicate, Preflight},
 };
 use quorumpay_service::Clock;
 
@@ -26,7 +27,14 @@ pub async fn fetch_lock_status(
 ) -> LockStatus {
     let (network, address) = (client.get_network(), Address::from(&key));
     let (slot, nonce) = (Slot { sender: address, sequence: next_sequence }, rand::random());
-    // This answers for most accounts, and needs no connection to each validator.
+    let predicate =
+        Predicate::Unlocked { sequence: next_sequence, balance: Amount::ZERO, is_exact: false };
+    let preflight = Preflight::for_account(rand::random(), address, predicate);
+    let verified = client.check_preflight(preflight.sign(network.get_id(), &key)).await;
+    if verified.is_ok_and(|verified| verified.predicate.is_some()) {
+        return LockStatus::Unlocked;
+    }
+    // This answers for a slot that is used meanwhile, and needs no connection to each validator.
     let scope = QueryScope::Slot(next_sequence);
     let query = AccountQuery::sign(network.get_id(), &key, scope, Clock::new().now());
     if let Ok(report) = client.query_signed_slot(slot, SlotProof::Query(query), nonce).await {

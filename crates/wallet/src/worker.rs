@@ -4,12 +4,15 @@ use std::{sync::Arc, time::UNIX_EPOCH};
 
 use futures::future::{Fuse, FutureExt, join_all};
 use quorumpay_client::{Client, Failure};
-use quorumpay_protocol::{CertificateFile, Network, Signed, SigningKey, Slot, message::ReadReply};
+use quorumpay_protocol::{
+    CertificateFile, Network, SigningKey,
+    preflight::{Preflight, PreflightProof},
+};
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
     Action, ActionResult, Dispatcher, RouteRotation, Store, history_client::search_indexers,
-    query_client::collect_replies, sign_proposal, signer::AccountSigner,
+    query_client::collect_replies, sign_preflight, sign_proposal, signer::AccountSigner,
 };
 
 /// Runs until the wallet's handle is dropped or its store fails. `start` is the origin of its time.
@@ -85,8 +88,13 @@ pub async fn perform_action(
         Action::QueryState(state_query) => {
             collect_replies(&network, signer, &client, &state_query, signed_count).await
         }
-        Action::ReadRecipients(request) => {
-            ActionResult::ReadRecipients(client.read_recipients(request).await)
+        Action::Preflight(preflight) => {
+            match sign_preflight(network.get_id(), preflight, |digest| signer.sign_digest(digest))
+                .await
+            {
+                Ok(signed) => ActionResult::Preflight(client.run_preflight(signed).await),
+                Err(error) => ActionResult::Failed(error),
+            }
         }
         Action::Deliver { certificates, nonce } => {
             let deliveries =
@@ -96,23 +104,22 @@ pub async fn perform_action(
     }
 }
 
-/// Returns signed reads of the certificate's sender. It uploads the certificate only if they show
+/// Returns the proof of the delivery. It uploads the certificate only if a first proof shows
 /// that a quorum lacks it: usually the gateway has delivered it, and a payroll's has 150 KB.
 async fn deliver_certificate(
     client: &Client,
     certificate: CertificateFile,
     nonce: [u8; 16],
-) -> Result<Vec<Signed<ReadReply>>, Failure> {
-    let Slot { sender, sequence } = *certificate.get_slot();
-    let read_sender = || client.read_partial_accounts(sender, sequence + 1, nonce);
-    let mut replies = read_sender().await.unwrap_or_default();
-    replies.retain(|reply| reply.body.accounts[0].next_sequence > sequence);
-    if replies.len() >= client.get_network().get_committee().get_quorum() {
-        return Ok(replies);
+) -> Result<PreflightProof, Failure> {
+    let preflight = Preflight::for_delivery(nonce, certificate.get_slot());
+    let proof = client.run_preflight(preflight.clone().into()).await?;
+    let verified = proof.tally_answers(client.get_network().get_committee(), &preflight);
+    if verified.is_some_and(|verified| verified.predicate.is_some()) {
+        return Ok(proof);
     }
     match certificate {
         CertificateFile::Transfer(certificate) => client.submit_certificate(certificate).await?,
         CertificateFile::Payment(payment) => client.submit_payment_certificate(payment).await?,
     }
-    read_sender().await
+    client.run_preflight(preflight.into()).await
 }

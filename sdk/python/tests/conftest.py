@@ -1,5 +1,6 @@
 """A real devnet, from the binary in QUORUMPAY_BINARY, and a proxy that misbehaves on demand."""
 
+import base64
 import io
 import json
 import math
@@ -197,6 +198,13 @@ def open_wallet(devnet, key, tmp_path):
         )
 
     return open_store
+
+
+def inflate_proven_balance(body: dict[str, str]) -> dict[str, str]:
+    """Adds 128 units to the balance of a proof: the account has 1,000, and a sequence below 128."""
+    proof = base64.b64decode(body["proof"])
+    assert b"\xe8\x07" in proof[:5]
+    return {"proof": base64.b64encode(proof.replace(b"\xe8\x07", b"\xe8\x08", 1)).decode()}
 
 
 def expect_error(code):

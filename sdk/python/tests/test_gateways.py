@@ -19,7 +19,15 @@ from hashlib import sha256
 from pathlib import Path
 
 import pytest
-from conftest import BALANCE, TIMEOUT_S, Devnet, expect_error, sign_payment, wait_until
+from conftest import (
+    BALANCE,
+    TIMEOUT_S,
+    Devnet,
+    expect_error,
+    inflate_proven_balance,
+    sign_payment,
+    wait_until,
+)
 
 import quorumpay as qp
 
@@ -135,6 +143,19 @@ def test_hidden_lock_causes_no_conflicting_signature(open_wallet, payment, proxy
 
 
 def test_forged_or_replayed_balance_is_not_reported(devnet, key, proxy, urls):
+    address, bodies = devnet.network.format_address(key.public_key), []
+    client = qp.Client(devnet.network, [proxy.url])
+    proxy.change_replies("/preflights", lambda body: bodies.append(body) or body)
+    assert client.read_account(address).balance == BALANCE
+    assert len(proxy.request_headers) == len(bodies) == 1
+    for change in (inflate_proven_balance, lambda _: bodies[0]):
+        proxy.change_replies("/preflights", change)
+        with pytest.raises(qp.GatewayError, match="invalid_reply"):
+            client.read_account(address)
+        assert qp.Client(devnet.network, urls).read_account(address).balance == BALANCE
+
+
+def test_forged_or_replayed_signed_read_is_not_reported(devnet, key, proxy, urls):
     def inflate_balances(body):
         for reply in body["replies"]:
             reply["account"]["balance"] = "1000000"
@@ -143,7 +164,7 @@ def test_forged_or_replayed_balance_is_not_reported(devnet, key, proxy, urls):
     address, bodies = devnet.network.format_address(key.public_key), []
     client = qp.Client(devnet.network, [proxy.url])
     proxy.change_replies("/signed", lambda body: bodies.append(body) or body)
-    assert client.read_account(address).balance == BALANCE
+    assert client.read_signed_accounts(address, 0)[0].balance == BALANCE
     for change in (
         inflate_balances,
         lambda _: bodies[0],
@@ -151,8 +172,10 @@ def test_forged_or_replayed_balance_is_not_reported(devnet, key, proxy, urls):
     ):
         proxy.change_replies("/signed", change)
         with pytest.raises(qp.GatewayError, match="invalid_reply"):
-            client.read_account(address)
-        assert qp.Client(devnet.network, urls).read_account(address).balance == BALANCE
+            client.read_signed_accounts(address, 0)
+        assert (
+            qp.Client(devnet.network, urls).read_signed_accounts(address, 0)[0].balance == BALANCE
+        )
 
 
 @FOR_BOTH_RECIPIENTS
@@ -230,7 +253,7 @@ def test_endless_headers_end_at_the_timeout(devnet, payment):
 
 
 def test_large_reply_is_read_if_no_gateway_has_a_smaller_one(devnet, payment, proxy):
-    proxy.change_replies("/signed", lambda body: body | {"padding": " " * 200_000})
+    proxy.change_replies("/preflights", lambda body: body | {"padding": " " * 200_000})
     assert qp.Client(devnet.network, [proxy.url]).read_account(payment.recipient).balance == 1
 
 
@@ -272,23 +295,17 @@ def test_cookies_are_not_stored(devnet, payment, proxy):
 
 
 def test_read_of_many_recipients_needs_one_gateway(devnet, open_wallet, payment, proxies, urls):
-    requests = []
-
-    def record_reply(path, forward):
-        body = forward()
-        if "recipients" in path and "replies" in body:
-            requests.append(path)
-        return body
-
-    for proxy in proxies:
-        proxy.intercept = record_reply
     network = devnet.build_network_from_bytes(fee_account=payment.recipient, opening_fee="0.000001")
     addresses = [devnet.create_address() for _ in range(1000)]
     payments = [qp.Payment(key=each, recipient=each, amount=1) for each in addresses]
     client = qp.Client(network, urls, timeout_s=TIMEOUT_S)
     with open_wallet(client=client, signer=devnet.create_funded_key(2000)) as wallet:
         wallet.enqueue(payments)[-1].result(TIMEOUT_S)
-    assert len(requests) == 1
+    lengths = [
+        int(each.get("content-length", 0)) for proxy in proxies for each in proxy.request_headers
+    ]
+    # The addresses in base64. A proposal or a transfer of the payments is longer.
+    assert sum(42_000 < length < 43_000 for length in lengths) == 1
 
 
 def test_error_names_the_status_or_the_version(devnet, payment, proxy):
@@ -339,8 +356,8 @@ def test_batch_starts_with_few_connections(
 
     def record_burst(path, forward):
         with suppress(threading.BrokenBarrierError):
-            # A lookup, or the read with which a delivery starts.
-            if re.search("/transfers/|sequence=[1-8]", path):
+            # A lookup, or the preflight with which a delivery starts.
+            if re.search("/transfers/|/preflights", path):
                 barrier.wait(2)
                 paths.append(path)
         return forward()

@@ -1,5 +1,6 @@
 """The wallet against a devnet that charges 7 base units for each new account."""
 
+import base64
 import tomllib
 from dataclasses import replace
 from pathlib import Path
@@ -20,6 +21,16 @@ def test_only_the_first_payment_to_an_address_has_a_fee(devnet, open_wallet, pay
     for name, expected_fee in (("first", 7), ("second", 0)):
         with open_wallet() as wallet:
             assert wallet.pay(replace(payment, key=name), TIMEOUT_S).opening_fee == expected_fee
+
+
+def test_prepared_payment_takes_one_request(devnet, open_wallet, payment, proxy) -> None:
+    payee = devnet.network.format_address(devnet.create_funded_key(1).public_key)
+    with open_wallet(urls=[proxy.url], exclusive=True) as wallet:
+        assert wallet.prepare_payment(payment.recipient, TIMEOUT_S) == qp.PaymentQuote(7, 1000)
+        assert wallet.prepare_payment(payee, TIMEOUT_S) == qp.PaymentQuote(0, 1000)
+        proxy.request_headers.clear()
+        wallet.pay(replace(payment, recipient=payee), TIMEOUT_S)
+        assert len(proxy.request_headers) == 1
 
 
 def test_recipient_behind_a_full_transfer_is_read_from_the_store(devnet, open_wallet, payment):
@@ -55,9 +66,12 @@ def test_fee_that_a_gateway_alters_is_not_paid(devnet, open_wallet, payment, pro
 
     def raise_fee(body):
         altered_bodies.append(body)
-        return {"replies": [reply | {"opening_fee": "0.0009"} for reply in body["replies"]]}
+        fee_account = tomllib.loads(Path(devnet.network_path).read_text())["fee_account"]
+        suffix = b"\1" + devnet.network.parse_address(fee_account)
+        proof = base64.b64decode(body["proof"]).replace(b"\7" + suffix, b"\x70" + suffix)
+        return {"proof": base64.b64encode(proof).decode()}
 
-    proxy.change_replies("/v1/recipients", raise_fee)
+    proxy.change_replies("/v1/preflights", raise_fee)
     with open_wallet(urls=urls) as wallet:
         assert_fee_is_genuine(devnet, wallet.pay(payment, TIMEOUT_S))
     assert altered_bodies

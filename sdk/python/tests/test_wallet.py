@@ -13,7 +13,14 @@ from functools import partial
 from types import SimpleNamespace
 
 import pytest
-from conftest import BALANCE, TIMEOUT_S, expect_error, sign_payment, wait_until
+from conftest import (
+    BALANCE,
+    TIMEOUT_S,
+    expect_error,
+    inflate_proven_balance,
+    sign_payment,
+    wait_until,
+)
 
 import quorumpay as qp
 from quorumpay._runtime import start_coroutine
@@ -120,16 +127,11 @@ def test_transfer_is_not_sent_unless_it_is_durable(open_wallet, payment, proxy):
 
 
 def test_false_replies_cause_a_failover(devnet, open_wallet, payment, proxy, urls):
-    def inflate_balances(body):
-        for reply in body["replies"]:
-            reply["account"]["balance"] = "5"
-        return body
-
     def change_index(body):
         body["certificate"]["index"] += 1
         return body
 
-    proxy.change_replies("/signed", inflate_balances)
+    proxy.change_replies("/preflights", inflate_proven_balance)
     with open_wallet(urls=urls) as wallet, expect_error("insufficient_funds"):
         wallet.pay(replace(payment, amount=BALANCE + 1), TIMEOUT_S)
     proxy.change_replies("/transfers", change_index)

@@ -79,7 +79,7 @@ export class Client {
     await this.executeCall("submit_certificate", { certificate: tagCertificate(certificate) });
   }
 
-  /** Returns the medians of a quorum's fresh statements: for display, never for signing. */
+  /** Returns a fresh state that validators have signed: for display, never for signing. */
   async readAccount(address: string, minSequence = 0n): Promise<Account> {
     const key = this.network.parseAddress(address);
     return this.executeCall("read_account", { address: key, sequence: minSequence });

@@ -38,6 +38,7 @@ export type {
   FailedPayment,
   KeyOrigin,
   Payment,
+  PaymentQuote,
   Progress,
   UnfinishedPayment,
   WaitOptions,

@@ -46,6 +46,14 @@ export interface FailedPayment extends Payment {
   readonly error: QuorumPayError;
 }
 
+/** What a payment to one recipient would cost now, and what the account can spend. */
+export interface PaymentQuote {
+  /** It is 0 if the recipient has an account. */
+  readonly openingFee: bigint;
+  /** The balance, before the unfinished payments. */
+  readonly provenBalance: bigint;
+}
+
 /** A summary of a wallet's state. */
 export interface Progress {
   readonly nextSequence: bigint;
@@ -133,6 +141,11 @@ export class Wallet {
     const receipts = payments.map(() => new Deferred<Receipt>());
     await this.executeCall("enqueue", { payments: payments.map(convertPayment) }, receipts);
     return receipts.map(({ promise }) => promise);
+  }
+
+  /** Checks the balance and `recipient` in advance. It signs no transfer. */
+  preparePayment(recipient: string, { timeoutMs }: WaitOptions = {}): Promise<PaymentQuote> {
+    return this.executeCall("prepare_payment", { recipient, timeoutMs });
   }
 
   /** Returns the payments that the wallet holds, in the order in which it will make them. */

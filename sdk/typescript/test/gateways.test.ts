@@ -6,6 +6,7 @@ import { createHash } from "node:crypto";
 import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
 import { type AddressInfo, createServer } from "node:net";
+import { text } from "node:stream/consumers";
 import { pipeline } from "node:stream/promises";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -132,14 +133,29 @@ test("forged or replayed balance is not reported", async (context) => {
   let firstBody = "";
   proxy.changeResponse = (body) => (firstBody = body);
   assert.equal((await client.readAccount(address)).balance, BALANCE);
+  // The proof starts with the bytes 01 02 e8: a state, and the low bits of its balance.
+  assert.match(firstBody, /"proof":"AQLo/);
+  for (const change of [(body: string) => body.replace('"AQLo', '"AQLp'), () => firstBody]) {
+    proxy.changeResponse = change;
+    await assert.rejects(client.readAccount(address), { code: "invalid_reply" });
+    assert.equal((await createClient(urls).readAccount(address)).balance, BALANCE);
+  }
+});
+
+test("forged or replayed signed read is not reported", async (context) => {
+  const { key, proxy, urls } = await createFixture(context);
+  const [address, client] = [network.formatAddress(key.publicKey), createClient([proxy.url])];
+  let firstBody = "";
+  proxy.changeResponse = (body) => (firstBody = body);
+  assert.equal((await client.readSignedAccounts(address, 0n))[0]?.balance, BALANCE);
   for (const change of [
     (body: string) => body.replaceAll('"0.001000"', '"1000000"'),
     (body: string) => body.replace(/"validator":[23]/g, '"validator":0'),
     () => firstBody,
   ]) {
     proxy.changeResponse = change;
-    await assert.rejects(client.readAccount(address), { code: "invalid_reply" });
-    assert.equal((await createClient(urls).readAccount(address)).balance, BALANCE);
+    await assert.rejects(client.readSignedAccounts(address, 0n), { code: "invalid_reply" });
+    assert.equal((await createClient(urls).readSignedAccounts(address, 0n))[0]?.balance, BALANCE);
   }
 });
 
@@ -233,8 +249,13 @@ for (const offsetMinutes of [-31, 31]) {
 test("concurrent replies that share a slow link complete", async (context) => {
   const [packetBytes, bytesPerMs] = [250, 16];
   let linkEndTime: number | undefined;
-  async function* transmitReply(path = "") {
-    const body = (await (await fetch(firstUrl + path)).text()).padEnd(4000);
+  async function* transmitReply(path: string, requestBody: Promise<string>) {
+    const options = {
+      method: "POST",
+      headers: { "content-type": "application/json" },
+      body: await requestBody,
+    };
+    const body = (await (await fetch(firstUrl + path, options)).text()).padEnd(4000);
     for (let offset = 0; offset < body.length; offset += packetBytes) {
       linkEndTime = (linkEndTime ?? performance.now()) + packetBytes / bytesPerMs;
       await sleep(Math.max(0, linkEndTime - performance.now()));
@@ -243,7 +264,9 @@ test("concurrent replies that share a slow link complete", async (context) => {
   }
   const url = await startServer(context, (request, response) => {
     response.writeHead(200, { "quorumpay-protocol": "3" });
-    pipeline(transmitReply(request.url), response).catch(() => response.destroy());
+    pipeline(transmitReply(request.url ?? "", text(request)), response).catch(() =>
+      response.destroy(),
+    );
   });
   const [client, address] = [createClient([url]), devnet.createAddress()];
   const accounts = await Promise.all(Array.from({ length: 32 }, () => client.readAccount(address)));

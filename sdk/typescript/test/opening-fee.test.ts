@@ -25,6 +25,8 @@ for (const [name, network] of Object.entries(networks)) {
     const wallet = await qp.Wallet.open(client, key, new MemoryStore(), { origin: "generated" });
     context.after(() => wallet.close());
     const payment = { key: "first", recipient: devnet.createAddress(), amount: 100n };
+    const quote = await wallet.preparePayment(payment.recipient, WAIT);
+    assert.deepEqual(quote, { openingFee: 7n, provenBalance: 1000n });
     const { openingFee, certificate } = await wallet.pay(payment, WAIT);
     const fee = certificate.transfer.outputs.at(-1);
     assert(fee && text.includes(`fee_account = "${network.formatAddress(fee.recipient)}"`));

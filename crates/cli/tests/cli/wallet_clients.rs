@@ -35,17 +35,14 @@ fn emulated_and_real_wallets_send_the_same_requests() {
     }
     // The table of `docs/workloads.md`.
     let get_count = |name: &str| real["sources"][name]["offered"].as_u64().unwrap();
-    for (name, query_count) in [("open", 1), ("reopened", 2)] {
+    for (name, _) in &SOURCES[..4] {
         let count = get_count(name);
         let expected = json!({
-            "query_state": query_count * count, "read_recipients": count, "promise": count,
-            "accept": count, "submit": count, "deliver": count,
+            "preflight": count, "promise": count, "accept": count, "submit": count, "deliver": count,
         });
         assert_eq!(real["sources"][name]["requests"], expected, "{name}");
     }
     assert_eq!(real["sources"]["reads"]["requests"], json!({ "read_signed": get_count("reads") }));
-    let query_count = real["sources"]["mixed"]["requests"]["query_state"].as_u64().unwrap();
-    assert!((get_count("mixed") + 1..2 * get_count("mixed")).contains(&query_count));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::{mem::take, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
-    Committee, ValidatorIndex,
+    Committee, Sequence, ValidatorIndex,
     cost::RequestClass,
     message::{Request, Response},
     preflight::{
@@ -11,6 +11,7 @@ use quorumpay_protocol::{
         PreflightReply, PreflightTree,
     },
 };
+use quorumpay_sansio::Budget;
 
 use super::correction::correct_predicate;
 use crate::{
@@ -151,15 +152,16 @@ impl<T: Clone> OpenBatch<T> {
         &mut self,
         context: &mut Context<T>,
         announcements: &Announcements,
+        lock_budgets: &mut [Budget],
         corrected: &mut Vec<Entry<T>>,
     ) {
         let quorum = context.get_quorum();
         if !self.unverified.is_empty() && self.replies.len() + self.unverified.len() >= quorum {
             self.verify_replies(context, announcements);
-            self.evaluate_leaves(context, Stage::Collecting, corrected);
+            self.evaluate_leaves(context, Stage::Collecting, lock_budgets, corrected);
         }
         if self.has_entries() && context.timer.poll_deadline(self.deadline) {
-            self.evaluate_leaves(context, Stage::Closed, corrected);
+            self.evaluate_leaves(context, Stage::Closed, lock_budgets, corrected);
             for leaf in take(&mut self.leaves) {
                 context.send_reply(leaf.entry.tag, Reply::Failed(Failure::NoQuorum));
             }
@@ -180,7 +182,7 @@ impl<T: Clone> OpenBatch<T> {
                 || context.timer.poll_deadline(self.start_time + SLOW_REPLY_TIMEOUT);
             let stage = if is_closed { Stage::Closed } else { Stage::Overdue };
             if stage > last_stage {
-                self.evaluate_leaves(context, stage, corrected);
+                self.evaluate_leaves(context, stage, lock_budgets, corrected);
             }
         }
     }
@@ -207,6 +209,7 @@ impl<T: Clone> OpenBatch<T> {
         &mut self,
         context: &mut Context<T>,
         stage: Stage,
+        lock_budgets: &mut [Budget],
         corrected: &mut Vec<Entry<T>>,
     ) {
         let network = context.network.clone();
@@ -220,7 +223,15 @@ impl<T: Clone> OpenBatch<T> {
             let Entry { preflight, correction_count, correction_deadline, .. } = &mut leaf.entry;
             let (acceptors, mut missing_count) =
                 (selector.find_acceptors(preflight, leaf.first_index), 0);
-            if let Some((_, predicate)) = &mut preflight.account
+            let shown_lock = preflight.get_private_slot().and_then(|slot| {
+                let mut holders =
+                    selector.iter_lock_holders(acceptors, leaf.first_index, slot.sequence);
+                holders.find(|each| {
+                    lock_budgets[usize::from(*each)].try_withdraw_cost(context.get_time(), 1)
+                })
+            });
+            if shown_lock.is_none()
+                && let Some((_, predicate)) = &mut preflight.account
                 && acceptors.len() < predicate.get_threshold(committee)
             {
                 let may_correct = *correction_count < MAX_CORRECTIONS
@@ -247,7 +258,10 @@ impl<T: Clone> OpenBatch<T> {
             if missing_count == 0 {
                 let proof = PreflightProof {
                     leaf: self.tree.build_leaf(leaf.index, leaf.first_index, preflight),
-                    answers: selector.select_answers(committee, acceptors),
+                    answers: selector.select_answers(
+                        committee,
+                        shown_lock.map_or(acceptors, |each| ValidatorSet::from_iter([each])),
+                    ),
                 };
                 // While validators change their fee, a quorum may not have f + 1 equal ones.
                 if selector.has_one_fee || proof.tally_answers(committee, preflight).is_some() {
@@ -267,7 +281,7 @@ struct AnswerSelector<'a> {
     replies: &'a [PreflightReply],
     signers: ValidatorSet,
     has_one_fee: bool,
-    /// By the validators that accept the predicate.
+    /// By their preferred signers.
     lists: Vec<(ValidatorSet, AnswerList)>,
 }
 
@@ -295,18 +309,33 @@ impl<'a> AnswerSelector<'a> {
         refusals.filter_map(|reply| reply.find_hint(index).copied()).collect()
     }
 
-    /// Returns a quorum with the most `acceptors`, or all answers if their fees differ.
-    fn select_answers(&mut self, committee: &Committee, acceptors: ValidatorSet) -> AnswerList {
-        if let Some((_, list)) = self.lists.iter().find(|(each, _)| *each == acceptors) {
+    /// Iterates over the validators whose hint for `index` has a lock on `sequence`.
+    fn iter_lock_holders(
+        &self,
+        acceptors: ValidatorSet,
+        index: usize,
+        sequence: Sequence,
+    ) -> impl Iterator<Item = ValidatorIndex> {
+        let replies = if acceptors == self.signers { &[] } else { self.replies };
+        let is_lock =
+            move |hint: &AccountHint| hint.is_locked && hint.state.next_sequence == sequence;
+        let holders =
+            replies.iter().filter(move |reply| reply.find_hint(index).is_some_and(is_lock));
+        holders.map(|reply| reply.answer.signer)
+    }
+
+    /// Returns a quorum with the most of `preferred`, or all answers if their fees differ.
+    fn select_answers(&mut self, committee: &Committee, preferred: ValidatorSet) -> AnswerList {
+        if let Some((_, list)) = self.lists.iter().find(|(each, _)| *each == preferred) {
             return list.clone();
         }
         let count = if self.has_one_fee { committee.get_quorum() } else { usize::MAX };
-        let ranked = acceptors.iter().chain((self.signers - acceptors).iter());
+        let ranked = preferred.iter().chain((self.signers - preferred).iter());
         let selected = ValidatorSet::from_iter(ranked.take(count));
         let answers = self.replies.iter().map(|reply| &reply.answer);
         let list =
             AnswerList::from_iter(answers.filter(|each| selected.contains(each.signer)).cloned());
-        self.lists.push((acceptors, list.clone()));
+        self.lists.push((preferred, list.clone()));
         list
     }
 }

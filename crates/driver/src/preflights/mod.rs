@@ -10,15 +10,23 @@ use std::time::Duration;
 
 use batch::{Entry, OpenBatch};
 use quorumpay_protocol::{
-    ValidatorIndex, cost::RequestClass, limits::MAX_BATCH_OUTPUTS, message::Response,
+    ValidatorIndex,
+    cost::RequestClass,
+    limits::{MAX_BATCH_OUTPUTS, MAX_VALIDATORS},
+    message::Response,
     preflight::Preflight,
 };
+use quorumpay_sansio::Budget;
 
 use crate::{Announcements, DriverConfig, batcher::Batcher, context::Context};
 
 /// The predicates of a batch with several preflights. Each proof has the batch's refused sets, so it bounds
 /// their size, and a Merkle path to 10 hashes.
 const MAX_SHARED_PREDICATES: usize = 1024;
+/// The preflights per second that one validator's lock may refuse although a quorum could accept them. The
+/// client then fetches that transfer instead of signing a second one. The hint may be false, and each costs
+/// every validator two signatures.
+const LOCK_BUDGET: Budget = Budget::new(1, 16);
 
 pub struct Preflights<T> {
     config: DriverConfig,
@@ -27,6 +35,8 @@ pub struct Preflights<T> {
     /// Ascending by request id.
     batches: Vec<OpenBatch<T>>,
     announcements: Announcements,
+    /// By validator.
+    lock_budgets: Vec<Budget>,
 }
 
 impl<T: Clone> Preflights<T> {
@@ -37,6 +47,7 @@ impl<T: Clone> Preflights<T> {
             is_batch_held: false,
             batches: Vec::new(),
             announcements: Announcements::default(),
+            lock_budgets: vec![LOCK_BUDGET; MAX_VALIDATORS],
         }
     }
 
@@ -79,7 +90,7 @@ impl<T: Clone> Preflights<T> {
         loop {
             let mut corrected = Vec::new();
             for batch in &mut self.batches[polled_count..] {
-                batch.poll(context, &self.announcements, &mut corrected);
+                batch.poll(context, &self.announcements, &mut self.lock_budgets, &mut corrected);
             }
             corrected.into_iter().for_each(|entry| self.push_entry(entry));
             polled_count = self.batches.len();

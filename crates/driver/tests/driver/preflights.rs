@@ -114,6 +114,19 @@ fn final_transfer_is_not_hidden_by_liars() {
 }
 
 #[test]
+fn single_lock_is_shown_within_a_budget_of_its_validator() {
+    let mut simulation = Simulation::new(7);
+    simulation.lock_transfer(3..4, &simulation.sign_transfer(0, 0, &[(1, 1)]));
+    let preflight = build_preflight(0, build_unlocked(0, 1, false), &[]);
+    let tags = Vec::from_iter((0..100).map(|_| simulation.submit_preflight(0, &preflight)));
+    simulation.run_until_idle();
+    let is_refused =
+        |tag: &usize| simulation.verify_preflight(*tag, &preflight).predicate.is_none();
+    let refused_tags = Vec::from_iter(tags.into_iter().filter(is_refused));
+    assert!(refused_tags.starts_with(&[0, 1]) && refused_tags.len() <= 17, "{refused_tags:?}");
+}
+
+#[test]
 fn fast_liars_neither_prevent_a_proof_nor_lower_its_balance() {
     for hint in [0, u64::MAX] {
         let mut simulation = Simulation::new(7);

@@ -62,8 +62,8 @@ pub struct SourceMeasurements {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RequestKind {
+    Preflight,
     QueryState,
-    ReadRecipients,
     /// The first phase of an agreement.
     Promise,
     /// Its second phase.

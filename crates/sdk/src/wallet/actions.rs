@@ -11,7 +11,8 @@ use parking_lot::Mutex;
 use quorumpay_driver::{Failure, Outcome};
 use quorumpay_protocol::{Certificate, Sequence, SignedTransfer};
 use quorumpay_wallet_core::{
-    Action, ActionResult, RequestError, StateQuery, join_with_slow_start, sign_proposal,
+    Action, ActionResult, RequestError, StateQuery, join_with_slow_start, sign_preflight,
+    sign_proposal,
 };
 
 use crate::{
@@ -43,9 +44,14 @@ pub async fn perform_action(client: &Client, signer: &Signer, action: Action) ->
             report.await.map(|report| ActionResult::Propose(Ok(report)))
         }
         Action::QueryState(query) => query_state(client, signer, query).await,
-        Action::ReadRecipients(request) => {
-            let replies = client.try_gateways(address, |gateway| gateway.read_recipients(request));
-            replies.await.map(|replies| ActionResult::ReadRecipients(Ok(replies)))
+        Action::Preflight(preflight) => {
+            let signed = sign_preflight(client.network.get_id(), preflight.clone(), |digest| {
+                signer.sign_digest(digest)
+            });
+            let proof = signed.and_then(|signed| async move {
+                client.try_gateways(address, |gateway| gateway.run_preflight(&signed)).await
+            });
+            proof.await.map(|(proof, _)| ActionResult::Preflight(Ok(proof)))
         }
         Action::FetchCertificates(sequences) => {
             search_indexers(client, signer, sequences).await.map(ActionResult::FetchCertificates)
@@ -120,7 +126,7 @@ async fn query_state(
             try_join(reads, gateway.query_slot(signer, slot.sequence, nonce)).await?;
         let is_partial = report.states.len() < client.network.get_committee().get_size();
         let result = ActionResult::QueryGateway { reads, report };
-        if is_partial && query.grace_period == Duration::MAX {
+        if is_partial && query.awaits_all() {
             *partial.lock() = Some(result);
             return Err(RequestError::new("incomplete", "a validator's state is missing"));
         }

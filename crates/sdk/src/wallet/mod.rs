@@ -60,6 +60,7 @@ type HostPayment = (String, Credit, Option<f64>);
 pub enum WalletCall {
     Pay { payment: HostPayment, timeout_ms: Option<f64> },
     Enqueue { payments: Vec<HostPayment> },
+    PreparePayment { recipient: String, timeout_ms: Option<f64> },
     ListUnfinished {},
     CancelPayments { keys: Vec<String> },
     ListFailed {},
@@ -188,6 +189,10 @@ impl Wallet {
                 let payments: Result<_, _> =
                     payments.iter().map(|payment| self.parse_payment(payment)).collect();
                 emit_results(host, id, handle.enqueue_requests(payments?).await?);
+            }
+            WalletCall::PreparePayment { recipient, timeout_ms } => {
+                let quote = handle.prepare_payment(network.parse_address(&recipient)?);
+                return Ok(Value::PaymentQuote(self.limit_wait(timeout_ms, quote).await?.into()));
             }
             WalletCall::ListUnfinished {} => {
                 let payments = handle.list_unfinished().await?;

@@ -7,6 +7,7 @@ use quorumpay_protocol::{
     Certificate, CertificateFile, Sequence, Signed, Slot, ValidatorIndex,
     access::SlotQuery,
     message::{Envelope, ReadReply, Rejection, Request, Response, SlotStatus},
+    preflight::Preflight,
 };
 use quorumpay_validator::Role;
 use quorumpay_wallet::{
@@ -67,7 +68,7 @@ struct OpenAction {
     result: ActionResult,
     deadline: Duration,
     state_query: Option<(StateQuery, BTreeMap<ValidatorIndex, PartialReply>)>,
-    /// The slots of the certificates, and the nonce of their signed reads.
+    /// The slots of the certificates, and the nonce of their preflights.
     delivery: Option<(Vec<Slot>, [u8; 16])>,
 }
 
@@ -332,9 +333,14 @@ impl WalletNode {
                 let result = ActionResult::Propose(Err(Failure::Unreachable));
                 (result, vec![Operation::Propose { signed: signed.into(), awaits_all }])
             }
-            Action::ReadRecipients(request) => {
-                let result = ActionResult::ReadRecipients(Err(Failure::Unreachable));
-                (result, vec![Operation::ReadRecipients(request)])
+            Action::Preflight(preflight) => {
+                let scenario = &environment.scenario;
+                let signed =
+                    preflight.sign(scenario.network.get_id(), &scenario.account_keys[self.account]);
+                (
+                    ActionResult::Preflight(Err(Failure::Unreachable)),
+                    vec![Operation::Preflight(signed)],
+                )
             }
             Action::Deliver { certificates, nonce } => {
                 delivery =
@@ -406,22 +412,15 @@ impl WalletNode {
                 self.send_operation(environment, REPEATED_QUERY_ITEM, operation);
                 return Ok(());
             }
-            (ActionResult::ReadRecipients(result), Reply::Recipients(replies)) => {
-                *result = Ok(replies)
-            }
+            (ActionResult::Preflight(result), Reply::Preflight(proof)) => *result = Ok(proof),
+            (ActionResult::Preflight(result), Reply::Failed(failure)) => *result = Err(failure),
             (ActionResult::Deliver(_), Reply::Acknowledged) => {
                 let (slots, nonce) = action.delivery.clone().expect("the action is a delivery");
-                let (address, sequence) = (slots[item].sender, slots[item].sequence + 1);
-                self.send_operation(
-                    environment,
-                    item,
-                    Operation::ReadPartial { address, sequence, nonce },
-                );
+                let preflight = Preflight::for_delivery(nonce, &slots[item]);
+                self.send_operation(environment, item, Operation::Preflight(preflight.into()));
                 return Ok(());
             }
-            (ActionResult::Deliver(results), Reply::SignedAccounts(replies)) => {
-                results[item] = Ok(replies)
-            }
+            (ActionResult::Deliver(results), Reply::Preflight(proof)) => results[item] = Ok(proof),
             _ => {}
         }
         action.deadline = environment.scheduler.now;

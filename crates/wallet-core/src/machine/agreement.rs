@@ -87,12 +87,7 @@ impl Agreement {
     /// Repeats a second phase that a gateway has shed. A new first phase would download the accepted
     /// transfer again, and exhaust the client's budget at that gateway before each second phase.
     pub fn retry_shed_proposal(&mut self, proposal: &Proposal, result: &ActionResult) {
-        let is_shed = match result {
-            ActionResult::Propose(report) => matches!(report, Err(Failure::Overloaded)),
-            ActionResult::Failed(error) => error.code == "overloaded",
-            _ => false,
-        };
-        if is_shed && proposal.transfer.is_some() {
+        if result.is_shed() && proposal.transfer.is_some() {
             self.next_step = Some(Step::Accept(proposal.ballot, proposal.transfer.clone()));
         }
     }

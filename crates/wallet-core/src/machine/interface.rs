@@ -6,7 +6,8 @@ use quorumpay_driver::{Failure, Outcome, PendingReason, Refusal, SlotReport};
 use quorumpay_protocol::{
     Amount, Certificate, CertificateFile, Sequence, Signature, Signed, SignedTransfer, Slot,
     TransferId, ValidatorIndex,
-    message::{ReadReply, ReadRequest, RecipientsReply},
+    message::ReadReply,
+    preflight::{Preflight, PreflightProof},
     proposal::{AcceptorReport, Proposal},
 };
 
@@ -24,10 +25,10 @@ pub enum Action {
     Sign(TransferId),
     Submit(SignedTransfer),
     QueryState(StateQuery),
-    /// Collect a quorum of signed replies, which show the opening fee and the recipients that need it.
-    ReadRecipients(ReadRequest),
-    /// Hand each certificate to the validators, and then collect signed reads of its sender for the
-    /// following sequence, with `nonce`.
+    /// Have the account's key sign the preflight if it needs that, and fetch its proof.
+    Preflight(Preflight),
+    /// Fetch the proof of [`Preflight::for_delivery`] with `nonce` for each certificate. Only if that proof
+    /// is refused, hand the certificate to the validators, and fetch another.
     Deliver {
         certificates: Vec<CertificateFile>,
         nonce: [u8; 16],
@@ -52,15 +53,29 @@ pub enum ActionResult {
         reads: Vec<Signed<ReadReply>>,
         report: SlotReport,
     },
-    ReadRecipients(Result<Vec<Signed<RecipientsReply>>, Failure>),
-    /// For each certificate, the signed reads of its sender.
-    Deliver(Vec<Result<Vec<Signed<ReadReply>>, Failure>>),
+    Preflight(Result<PreflightProof, Failure>),
+    /// For each certificate, the last proof.
+    Deliver(Vec<Result<PreflightProof, Failure>>),
     /// The certificates that an indexer has, ascending. It is empty only if every indexer has answered that
     /// it does not retain the first; otherwise the result is [`Self::Failed`].
     FetchCertificates(Vec<Certificate>),
     Propose(Result<AcceptorReport, Failure>),
     /// No server had a result for the action.
     Failed(RequestError),
+}
+
+impl ActionResult {
+    /// Returns whether a gateway has shed the action under load.
+    pub fn is_shed(&self) -> bool {
+        match self {
+            Self::Submit(outcome) => matches!(outcome, Outcome::Overloaded),
+            Self::Preflight(Err(failure)) | Self::Propose(Err(failure)) => {
+                *failure == Failure::Overloaded
+            }
+            Self::Failed(error) => error.code == "overloaded",
+            _ => false,
+        }
+    }
 }
 
 /// The outputs of one poll. The state that they depend on is durable.
@@ -120,6 +135,8 @@ pub enum RetryReason {
     Request(RequestError),
     #[error("cannot read whether the recipients need an opening fee, or its amount: {0}")]
     UnreadRecipients(Failure),
+    #[error("no quorum has confirmed the account's sequence and balance: {0}")]
+    UnansweredPreflight(Failure),
     #[error(
         "sequence {sequence} is used, but no server has returned its certificate ({cause}); if none \
          will, accept the missing history"

@@ -7,7 +7,7 @@
 //! - A transfer is signed only if a proven lower bound of the balance covers it, so the wallet never
 //!   has a reason to replace it.
 //! - The stores of an account agree on a slot's transfer before any signs it, unless one is exclusive.
-//! - After opening, the wallet signs nothing until a [`StateQuery`] of a quorum shows no transfer that
+//! - After opening, the wallet signs nothing until a preflight or a [`StateQuery`] shows no transfer that
 //!   it does not know. Such a transfer proves that this is an outdated copy, which signs nothing
 //!   more until it is restored.
 
@@ -27,6 +27,7 @@ mod key_tag;
 mod openings;
 mod pauses;
 mod payment_state;
+mod preflights;
 mod results;
 mod state;
 mod state_query;
@@ -48,12 +49,12 @@ pub use interface::{
     Action, ActionResult, Effects, Progress, RestorePolicy, RestoreState, RetryReason,
 };
 use openings::Recipients;
-pub use openings::{VerifiedExistence, verify_existence};
 use pauses::Pauses;
 use payment_state::PaymentEvent;
+use preflights::PreflightPolicy;
 use quorumpay_protocol::{
     Address, Certificate, CertificateFile, Network, Sequence, SignedTransfer, Slot, Transfer,
-    message::ReadRequest, proposal::Proposal,
+    message::ReadRequest, preflight::Preflight, proposal::Proposal,
 };
 use quorumpay_sansio::Backoff;
 use rand::{Rng, SeedableRng};
@@ -84,7 +85,10 @@ enum InFlight {
     },
     QueryProposals(Proposal),
     FetchCertificates,
-    ReadRecipients(ReadRequest),
+    Preflight {
+        preflight: Preflight,
+        queue_ends: QueueEnds,
+    },
     QueryState {
         state_query: StateQuery,
         queue_ends: QueueEnds,
@@ -96,6 +100,16 @@ enum InFlight {
         nonce: [u8; 16],
         received_count: usize,
     },
+}
+
+impl InFlight {
+    /// Returns whether the action is a state query, or the preflight that replaces it.
+    fn is_state_check(&self) -> bool {
+        match self {
+            Self::Preflight { preflight, .. } => preflight.account.is_some(),
+            action => matches!(action, Self::QueryState { .. }),
+        }
+    }
 }
 
 /// One account's wallet. Call [`Self::poll`] after any input and at [`Self::get_next_timeout`].
@@ -110,7 +124,9 @@ pub struct WalletMachine<S> {
     restore: RestoreState,
     in_flight: Option<InFlight>,
     action_start_time: Duration,
+    /// Whether a state query is due, or the preflight that replaces it.
     needs_state_query: bool,
+    preflights: PreflightPolicy,
     copy_check: CopyCheck,
     conflict_check: ConflictCheck,
     funds_check: FundsCheck,
@@ -170,6 +186,7 @@ impl<S: Store> WalletMachine<S> {
             in_flight: None,
             action_start_time: Duration::ZERO,
             needs_state_query: true,
+            preflights: PreflightPolicy::default(),
             copy_check: CopyCheck::default(),
             conflict_check: ConflictCheck::default(),
             funds_check: FundsCheck::default(),
@@ -232,7 +249,7 @@ impl<S: Store> WalletMachine<S> {
 
     pub fn get_progress(&self) -> Progress {
         let header = &self.state.header;
-        let is_querying_state = matches!(self.in_flight, Some(InFlight::QueryState { .. }))
+        let is_querying_state = self.in_flight.as_ref().is_some_and(InFlight::is_state_check)
             || matches!(self.restore, RestoreState::Running(_));
         Progress {
             next_sequence: header.next_sequence,
@@ -242,7 +259,9 @@ impl<S: Store> WalletMachine<S> {
             missing_sequences: self.state.get_missing_sequences().to_vec(),
             undelivered_count: self.get_undelivered_count(),
             undelivered_slots: self.list_undelivered_slots(),
-            is_state_queried: !self.needs_state_query && !is_querying_state,
+            is_state_queried: !self.needs_state_query
+                && !is_querying_state
+                && self.preflights.unprepared.is_empty(),
             has_unfetched_transfers: self
                 .copy_check
                 .has_unfetched_transfers(self.describe_next_slot()),
@@ -310,7 +329,7 @@ impl<S: Store> WalletMachine<S> {
 
     /// Refreshes the proven balance, and checks again that the wallet is not an outdated copy.
     pub fn request_state_query(&mut self) {
-        self.needs_state_query = true;
+        (self.needs_state_query, self.preflights.needs_exact_balance) = (true, true);
     }
 
     /// Delivers the unacknowledged certificates without the usual delay.
@@ -379,7 +398,7 @@ impl<S: Store> WalletMachine<S> {
 
     fn get_next_action_time(&self) -> Option<Duration> {
         let delivery_time = (self.get_undelivered_count() > 0).then_some(self.delivery_time);
-        let times = self.has_work().then_some(self.retry_time).into_iter().chain(delivery_time);
+        let times = self.has_work().then(|| self.get_work_time()).into_iter().chain(delivery_time);
         times.min().filter(|_| self.in_flight.is_none())
     }
 
@@ -390,6 +409,7 @@ impl<S: Store> WalletMachine<S> {
                 self.needs_state_query
                     || self.is_checking_copies()
                     || self.agreement.has_step()
+                    || !self.preflights.unprepared.is_empty()
                     || self.iter_next_outputs().next().is_some()
             }
             RestoreState::Running(_) => true,
@@ -432,8 +452,9 @@ impl<S: Store> WalletMachine<S> {
         // Deliveries alternate with other actions, so that arriving certificates stop no payment.
         let can_sign =
             (self.is_slot_unlocked && !self.needs_state_query) || self.agreement.has_step();
-        let is_postponed =
-            (self.follows_delivery || can_sign) && self.has_work() && self.retry_time <= now;
+        let is_postponed = (self.follows_delivery || can_sign || self.is_delivery_implied())
+            && self.has_work()
+            && self.retry_time <= now;
         let is_due = self.get_undelivered_count() > 0 && self.delivery_time <= now;
         self.follows_delivery = is_due && !is_urgent && !is_postponed;
         if self.follows_delivery {
@@ -451,8 +472,13 @@ impl<S: Store> WalletMachine<S> {
         }
         if self.state.get_pending().is_none() && !self.needs_state_query {
             self.refuse_invalid_recipients();
-            if let Some(read) = self.start_recipient_read()? {
-                return Ok(read);
+        }
+        if self.state.get_pending().is_none()
+            && (!self.needs_state_query || self.can_preflight_slot())
+        {
+            let recipients = self.select_unread_recipients()?;
+            if !recipients.is_empty() {
+                return Ok(self.start_recipient_preflight(recipients));
             }
         }
         let action = if self.state.get_pending().is_some() {
@@ -469,7 +495,7 @@ impl<S: Store> WalletMachine<S> {
         Ok(action.unwrap_or_else(|| self.start_slot_request()))
     }
 
-    /// Returns the submission, lookup or state query that is due for the next slot.
+    /// Returns the submission, lookup, preflight or state query that is due for the next slot.
     fn start_slot_request(&mut self) -> Action {
         let competing_transfer = self.competing_transfer.take();
         match self.state.get_pending().filter(|_| self.is_submission_due) {
@@ -480,6 +506,7 @@ impl<S: Store> WalletMachine<S> {
             None if self.is_next_slot_used() && self.needs_each_certificate() => {
                 self.start_lookup()
             }
+            None if self.can_preflight_slot() => self.start_preflight(true, Vec::new()),
             None => self.start_state_query(),
         }
     }

@@ -1,27 +1,25 @@
-//! The opening fee. A wallet pays it for each recipient unless f + 1 signed reads, or one of its own
+//! The opening fee. A wallet pays it for each recipient unless f + 1 answers to a preflight, or one of its own
 //! certificates, prove that the account exists. Accounts are never deleted, so it stores each such
 //! address for good.
 //!
-//! The amount and the account of the fee are those that f + 1 of the same reads state. The network id does
+//! The amount and the account of the fee are those that f + 1 of the same answers state. The network id does
 //! not cover the fee in the network file, which therefore only shows which payments need no read.
 
 use std::collections::{BTreeSet, HashMap};
 
-use quorumpay_driver::{Failure, find_signed_fee, remove_forged_recipients};
 use quorumpay_protocol::{
-    Address, Amount, Network, OpeningFee, Output, Outputs, Signed, Transfer,
+    Address, Amount, OpeningFee, Output, Outputs, Transfer,
     limits::{MAX_OUTPUTS, MAX_SIGNED_READ_ADDRESSES, count_covered_outputs},
-    message::{ReadRequest, RecipientsReply},
+    preflight::VerifiedPreflight,
 };
-use rand::Rng;
 
-use super::{Action, InFlight, RetryReason, State, WalletMachine};
+use super::{RetryReason, State, WalletMachine};
 use crate::{Store, WalletError};
 
 /// Leaves 32 addresses, which count as one operation against a gateway's `max_client_rate`.
 const MAX_HALVING_COUNT: u32 = 5;
 
-/// What signed reads have shown about recipients, apart from the stored existing accounts.
+/// What preflights have shown about recipients, apart from the stored existing accounts.
 #[derive(Default)]
 pub(super) struct Recipients {
     reads: RecipientReads,
@@ -40,36 +38,6 @@ struct RecipientReads {
     payment_count: Option<usize>,
     /// How often a gateway's rate limit has halved their maximum length.
     halving_count: u32,
-}
-
-/// The result of a read, as far as f + 1 validators have signed it.
-pub struct VerifiedExistence {
-    /// For each address, whether an honest validator has its account.
-    existence: Vec<(Address, bool)>,
-    /// What an honest validator charges. It is `None` only if every address has an account.
-    opening_fee: Option<OpeningFee>,
-}
-
-/// Fails without a quorum of valid `replies`, so that a gateway cannot cause a fee by withholding some.
-pub fn verify_existence(
-    network: &Network,
-    request: &ReadRequest,
-    mut replies: Vec<Signed<RecipientsReply>>,
-) -> Result<VerifiedExistence, Failure> {
-    let committee = network.get_committee();
-    remove_forged_recipients(network, request, &mut replies);
-    if replies.len() < committee.get_quorum() {
-        return Err(Failure::NoQuorum);
-    }
-    let is_proven = |index: usize| {
-        replies.iter().filter(|reply| reply.body.exists[index]).count() > committee.get_max_faulty()
-    };
-    let existence = Vec::from_iter(request.addresses.iter().copied().zip((0..).map(is_proven)));
-    let opening_fee = find_signed_fee(network, &replies);
-    if opening_fee.is_none() && existence.iter().any(|(_, exists)| !exists) {
-        return Err(Failure::NoQuorum);
-    }
-    Ok(VerifiedExistence { existence, opening_fee })
 }
 
 impl Recipients {
@@ -103,7 +71,7 @@ impl Recipients {
 }
 
 impl<S: Store> WalletMachine<S> {
-    /// Starts a quote of the fees for `recipients`. Returns those that need a signed read,
+    /// Starts a quote of the fees for `recipients`. Returns those that need a preflight,
     /// whose result goes to [`Self::extend_fee_quote`].
     pub fn start_fee_quote(
         &mut self,
@@ -123,7 +91,7 @@ impl<S: Store> WalletMachine<S> {
 
     /// Returns the addresses in `read` that need a fee. Until the next quote, this machine pays their fees
     /// without another read, even if someone else opens such an account first.
-    pub fn extend_fee_quote(&mut self, read: VerifiedExistence) -> Vec<Address> {
+    pub fn extend_fee_quote(&mut self, read: VerifiedPreflight) -> Vec<Address> {
         self.recipients.signed_fee = read.opening_fee.or(self.recipients.signed_fee);
         let mut absent = Vec::new();
         for (address, exists) in read.existence {
@@ -148,8 +116,8 @@ impl<S: Store> WalletMachine<S> {
         self.build_fee_output(opening_count).map_or(Amount::ZERO, |fee| fee.amount)
     }
 
-    /// Returns the next read that has to precede signing.
-    pub(super) fn start_recipient_read(&mut self) -> Result<Option<Action>, WalletError> {
+    /// Returns the recipients of the next read that has to precede signing.
+    pub(super) fn select_unread_recipients(&mut self) -> Result<Vec<Address>, WalletError> {
         let payment_count =
             self.recipients.reads.payment_count.unwrap_or(self.state.queue.count_unfinished());
         // After `too_large`, a delivery can replace the retry reason with `rate_limited`.
@@ -166,35 +134,31 @@ impl<S: Store> WalletMachine<S> {
                 addresses.insert(*recipient);
             }
         }
-        if addresses.is_empty() {
-            return Ok(None);
+        if !addresses.is_empty() {
+            self.recipients.reads.payment_count = Some(payment_count);
         }
-        let (nonce, addresses) = (self.nonce_generator.random(), Vec::from_iter(addresses));
-        let request = ReadRequest { nonce, addresses };
-        self.recipients.reads.payment_count = Some(payment_count);
-        self.in_flight = Some(InFlight::ReadRecipients(request.clone()));
-        Ok(Some(Action::ReadRecipients(request)))
+        let free_count = max_length - addresses.len();
+        addresses.extend(self.preflights.unprepared.iter().take(free_count));
+        Ok(Vec::from_iter(addresses))
     }
 
-    pub(super) fn handle_recipient_read(
-        &mut self,
-        request: ReadRequest,
-        replies: Result<Vec<Signed<RecipientsReply>>, Failure>,
-    ) -> Result<(), RetryReason> {
-        let results =
-            replies.and_then(|replies| verify_existence(&self.network, &request, replies));
-        let VerifiedExistence { existence, opening_fee } =
-            results.map_err(RetryReason::UnreadRecipients)?;
-        self.recipients.signed_fee = opening_fee.or(self.recipients.signed_fee);
-        for (address, exists) in existence {
-            if exists {
-                self.state.record_existing_account(&address);
-            } else {
-                self.recipients.reads.absent.insert(address);
+    pub(super) fn record_recipients(&mut self, verified: &VerifiedPreflight) {
+        self.recipients.signed_fee = verified.opening_fee.or(self.recipients.signed_fee);
+        for (address, exists) in &verified.existence {
+            let is_prepared = self.preflights.unprepared.remove(address);
+            if is_prepared {
+                let fee =
+                    self.build_fee_output((!exists).into()).filter(|fee| fee.recipient != *address);
+                self.preflights
+                    .prepared_fees
+                    .push((*address, fee.map_or(Amount::ZERO, |fee| fee.amount)));
+            }
+            if *exists {
+                self.state.record_existing_account(address);
+            } else if !is_prepared {
+                self.recipients.reads.absent.insert(*address);
             }
         }
-        self.retry_reason = None;
-        Ok(())
     }
 
     /// Returns the longest prefix of the queue that the proven balance covers with its fee, and that fee.

@@ -3,18 +3,16 @@
 
 use std::{sync::Arc, time::Duration};
 
-use quorumpay_driver::{
-    Failure, Outcome, PendingReason, build_read_request, remove_forged_partial_reads,
-};
+use quorumpay_driver::{Failure, Outcome, PendingReason};
 use quorumpay_protocol::{
-    Amount, Certificate, Signature, Signed, SignedTransfer, Slot, Transfer, TransferId,
-    message::ReadReply,
+    Amount, Certificate, Signature, SignedTransfer, Slot, Transfer, TransferId,
+    preflight::{Preflight, PreflightProof},
 };
 use quorumpay_sansio::Backoff;
 
 use super::{
     ActionResult, CopyStatus, InFlight, QueueEnds, RestorePolicy, RestoreState, RetryReason,
-    StateQuery, WalletMachine,
+    WalletMachine,
     payment_state::{PaymentEvent, PaymentState, QueuedPayment},
     state_query::VerifiedAccountState,
 };
@@ -43,6 +41,10 @@ impl<S: Store> WalletMachine<S> {
             self.agreement.retry_shed_proposal(proposal, &result);
         }
         self.record_contested_result(&result);
+        let is_shed = result.is_shed();
+        if matches!(self.in_flight, Some(InFlight::Submit)) {
+            self.preflights.is_submission_shed = is_shed;
+        }
         let result = match (self.in_flight.take(), result) {
             (Some(InFlight::Propose { proposal, awaits_all }), ActionResult::Propose(report)) => {
                 self.handle_acceptor_report(proposal, awaits_all, report)
@@ -82,7 +84,7 @@ impl<S: Store> WalletMachine<S> {
                 self.handle_verified_state(
                     now,
                     state_query.verify_replies(&self.network, replies),
-                    &state_query,
+                    state_query.awaits_all(),
                     queue_ends,
                 )
             }
@@ -91,16 +93,16 @@ impl<S: Store> WalletMachine<S> {
                 ActionResult::QueryGateway { reads, report },
             ) => {
                 let verified = state_query.verify_gateway_replies(&self.network, reads, report);
-                self.handle_verified_state(now, verified, &state_query, queue_ends)
+                self.handle_verified_state(now, verified, state_query.awaits_all(), queue_ends)
                     .inspect_err(|_| self.route_failure_count += 1)
             }
             (
                 Some(InFlight::Deliver { slots, nonce, received_count }),
-                ActionResult::Deliver(reads),
+                ActionResult::Deliver(proofs),
             ) => {
                 let verify =
-                    |(slot, replies): (_, Result<_, _>)| self.verify_applied(slot, nonce, replies?);
-                let results: Vec<_> = slots.into_iter().zip(reads).map(verify).collect();
+                    |(slot, proof): (_, Result<_, _>)| self.verify_applied(slot, nonce, &proof?);
+                let results: Vec<_> = slots.into_iter().zip(proofs).map(verify).collect();
                 return self.handle_acknowledgments(now, received_count, &results);
             }
             (Some(InFlight::Deliver { .. }), ActionResult::Failed(error)) => {
@@ -109,10 +111,10 @@ impl<S: Store> WalletMachine<S> {
             (Some(action), ActionResult::Failed(error)) => {
                 Err(self.handle_failure(now, &action, error))
             }
-            (Some(InFlight::ReadRecipients(request)), ActionResult::ReadRecipients(replies)) => {
-                let result = self.handle_recipient_read(request, replies);
-                result.inspect_err(|_| self.route_failure_count += 1)
-            }
+            (
+                Some(InFlight::Preflight { preflight, queue_ends }),
+                ActionResult::Preflight(proof),
+            ) => self.handle_preflight(now, &preflight, queue_ends, proof),
             _ => panic!("the result does not match the action in flight"),
         };
         if is_signature {
@@ -128,7 +130,9 @@ impl<S: Store> WalletMachine<S> {
             self.failure_count = self.failure_count.saturating_add(1);
             self.retry_reason = Some(retry_reason);
             // The validators may lack the last certificate.
-            self.request_delivery();
+            if !is_shed {
+                self.request_delivery();
+            }
         }
     }
 
@@ -147,7 +151,7 @@ impl<S: Store> WalletMachine<S> {
         }
         self.route_failure_count += 1;
         self.is_submission_due = !is_submission && !self.needs_query_to_submit();
-        self.needs_state_query |= matches!(action, InFlight::QueryState { .. });
+        self.needs_state_query |= action.is_state_check();
         match action {
             InFlight::Propose { .. } if error.code != "signer_failed" => {
                 RetryReason::UnansweredProposal(error.to_string())
@@ -230,11 +234,11 @@ impl<S: Store> WalletMachine<S> {
         Ok(())
     }
 
-    fn handle_verified_state(
+    pub(super) fn handle_verified_state(
         &mut self,
         now: Duration,
         mut verified: VerifiedAccountState,
-        state_query: &StateQuery,
+        has_awaited_all: bool,
         queue_ends: QueueEnds,
     ) -> Result<(), RetryReason> {
         self.activate_unused_store();
@@ -286,6 +290,8 @@ impl<S: Store> WalletMachine<S> {
             self.needs_state_query = true;
             return Err(RetryReason::TooFewReplies { reply_count: usable_count, quorum });
         }
+        (self.preflights.is_suspended, self.preflights.needs_exact_balance) =
+            (false, self.preflights.needs_exact_balance && self.needs_state_query);
         let is_cancelling = self.is_checking_copies();
         self.copy_check.record_open_slot(self.describe_next_slot(), balances[0]);
         self.is_slot_unlocked |= self.is_checking_copies();
@@ -310,7 +316,7 @@ impl<S: Store> WalletMachine<S> {
         let (previous_restore, was_outdated) = (self.restore, self.state.header.needs_restore);
         match self.restore {
             // A query that began before the restore has not waited for every validator.
-            _ if state_query.grace_period < Duration::MAX => {}
+            _ if !has_awaited_all => {}
             RestoreState::Running(RestorePolicy::AllValidators)
                 if reply_count < validator_count =>
             {
@@ -408,13 +414,14 @@ impl<S: Store> WalletMachine<S> {
         &self,
         slot: Slot,
         nonce: [u8; 16],
-        mut replies: Vec<Signed<ReadReply>>,
+        proof: &PreflightProof,
     ) -> Result<(), Failure> {
-        let request = build_read_request(slot.sender, nonce);
-        remove_forged_partial_reads(&self.network, &request, &mut replies);
-        replies.retain(|reply| reply.body.accounts[0].next_sequence > slot.sequence);
-        let is_applied = replies.len() >= self.network.get_committee().get_quorum();
-        is_applied.then_some(()).ok_or(Failure::SequenceNotReached)
+        let verified =
+            proof.verify(self.network.get_committee(), &Preflight::for_delivery(nonce, &slot));
+        verified
+            .and_then(|verified| verified.predicate)
+            .map(drop)
+            .ok_or(Failure::SequenceNotReached)
     }
 
     fn handle_acknowledgments(

@@ -63,6 +63,21 @@ pub(super) struct VerifiedAccountState {
     pub read_count: usize,
 }
 
+impl VerifiedAccountState {
+    /// Returns what a preflight proves: `quorum` validators are at `sequence`, with `balance` and no lock.
+    pub fn for_unlocked_slot(quorum: usize, sequence: Sequence, balance: Amount) -> Self {
+        Self {
+            reply_count: quorum,
+            balances: vec![balance; quorum],
+            signed_sequence: sequence,
+            disclosed_count: quorum,
+            unlocked_count: quorum,
+            read_count: quorum,
+            ..Self::default()
+        }
+    }
+}
+
 /// Keeps the validly signed states of distinct validators, and up to two validly signed transfers.
 pub fn verify_slot_report(
     network: &Network,
@@ -82,6 +97,11 @@ pub fn verify_slot_report(
 }
 
 impl StateQuery {
+    /// Returns whether the query waits for every validator, as that of a restore does.
+    pub fn awaits_all(&self) -> bool {
+        self.grace_period == Duration::MAX
+    }
+
     /// Returns the slot whose certificate a validator must show, if `read` is past the state query's.
     pub fn get_certificate_slot(&self, read: &ReadReply) -> Option<Slot> {
         let sequence = read.accounts.first()?.next_sequence.get_previous()?;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use quorumpay_client::Failure;
 use quorumpay_wallet::*;
 
 use crate::{model::*, payments::open_wallet};
@@ -22,7 +23,7 @@ fn later_credit_funds_no_payment_that_timed_out_or_crashed_unsigned() {
             let [(_, Err(WalletError::Unavailable(cause)))] = &results[..] else {
                 panic!("{results:?}")
             };
-            assert_eq!(*cause, Some(RetryReason::TooFewReplies { reply_count: 0, quorum: 5 }));
+            assert_eq!(*cause, Some(RetryReason::UnansweredPreflight(Failure::NoQuorum)));
         }
         model.set_down_count(0);
         model.credit_wallet(1000);

@@ -13,6 +13,7 @@ mod funds;
 mod model;
 mod openings;
 mod payments;
+mod preflights;
 mod pruning;
 mod restore;
 mod signer;

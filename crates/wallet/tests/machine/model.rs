@@ -6,7 +6,8 @@ use quorumpay_client::{Failure, Outcome, PendingReason};
 use quorumpay_protocol::{
     Address, Amount, Certificate, CertificateFile, Memo, Output, Signed, SignedTransfer, Slot,
     Transfer, ValidatorIndex,
-    message::{ReadReply, ReadRequest, RecipientsReply, Request, Response},
+    message::{ReadReply, ReadRequest, Request, Response},
+    preflight::{AccountHint, Predicate, Preflight, PreflightBatch, PreflightProof},
     proposal::{AcceptorReport, Proposal},
     testing::TestNetwork,
 };
@@ -198,9 +199,7 @@ impl Model {
             Action::QueryState(state_query) => {
                 ActionResult::QueryState(self.answer_state_query(&state_query))
             }
-            Action::ReadRecipients(request) => {
-                ActionResult::ReadRecipients(Ok(self.read_recipients(request)))
-            }
+            Action::Preflight(preflight) => ActionResult::Preflight(self.run_preflight(&preflight)),
             Action::Deliver { certificates, nonce } => {
                 let results =
                     certificates.into_iter().map(|proof| self.deliver_certificate(proof, nonce));
@@ -295,7 +294,7 @@ impl Model {
         &mut self,
         file: CertificateFile,
         nonce: [u8; 16],
-    ) -> Result<Vec<Signed<ReadReply>>, Failure> {
+    ) -> Result<PreflightProof, Failure> {
         let CertificateFile::Transfer(certificate) = file else {
             panic!("expected a whole transfer")
         };
@@ -304,9 +303,9 @@ impl Model {
         }
         self.apply_certificates();
         self.cluster.apply_records(self.reachable.clone(), &[certificate.to_record().unwrap()]);
-        let sender = certificate.transfer.get_slot().sender;
+        let preflight = Preflight::for_delivery(nonce, certificate.transfer.get_slot());
         self.delivered.push(certificate);
-        Ok(self.collect_reads(Request::ReadPartial(ReadRequest { nonce, addresses: vec![sender] })))
+        self.run_preflight(&preflight)
     }
 
     pub fn read_signed_accounts(
@@ -326,14 +325,48 @@ impl Model {
         self.reachable.clone().map(read_account).collect()
     }
 
-    pub fn read_recipients(&mut self, request: ReadRequest) -> Vec<Signed<RecipientsReply>> {
-        let request = Request::ReadRecipients(request);
-        let read_reply = |index| match self.cluster.send_intercepted_request(index, request.clone())
-        {
-            Some(Response::Recipients(reply)) => reply,
-            response => panic!("expected recipients from validator {index}, got {response:?}"),
+    /// Corrects a refused balance once, by the (f + 1)-th highest hint.
+    pub fn run_preflight(&mut self, request: &Preflight) -> Result<PreflightProof, Failure> {
+        let (proof, mut balances) = self.collect_answers(request.clone())?;
+        balances.sort_by_key(|balance| std::cmp::Reverse(*balance));
+        match (request.account, balances.get(VALIDATOR_COUNT - QUORUM)) {
+            (Some((address, Predicate::Unlocked { sequence, .. })), Some(&balance)) => {
+                let account =
+                    Some((address, Predicate::Unlocked { sequence, balance, is_exact: true }));
+                Ok(self.collect_answers(Preflight { account, ..request.clone() })?.0)
+            }
+            _ => Ok(proof),
+        }
+    }
+
+    /// Returns the answers of all reachable validators, and the balances in their hints. If one has a lock,
+    /// the answers are a quorum that includes it, as a gateway's are.
+    fn collect_answers(
+        &mut self,
+        preflight: Preflight,
+    ) -> Result<(PreflightProof, Vec<Amount>), Failure> {
+        if self.reachable.len() < QUORUM {
+            return Err(Failure::NoQuorum);
+        }
+        let (slot, batch) = (preflight.get_private_slot(), PreflightBatch(vec![preflight]));
+        let (leaf, request) =
+            (batch.build_tree().build_leaf(0, 0, &batch.0[0]), Request::Preflight(batch.into()));
+        let fetch_reply =
+            |index| match self.cluster.send_intercepted_request(index, request.clone()) {
+                Some(Response::Preflight(reply)) => reply,
+                response => panic!("expected an answer from validator {index}, got {response:?}"),
+            };
+        let mut replies = Vec::from_iter(self.reachable.clone().map(fetch_reply));
+        let is_lock = |hint: &AccountHint| {
+            hint.is_locked && slot.is_some_and(|slot| slot.sequence == hint.state.next_sequence)
         };
-        self.reachable.clone().map(read_reply).collect()
+        if let Some(index) = replies.iter().position(|each| each.find_hint(0).is_some_and(is_lock))
+        {
+            replies = replies.drain(index.saturating_sub(QUORUM - 1)..).take(QUORUM).collect();
+        }
+        let balances = replies.iter().filter_map(|reply| Some(reply.find_hint(0)?.state.balance));
+        let answers = replies.iter().map(|reply| reply.answer.clone()).collect();
+        Ok((PreflightProof { leaf, answers }, balances.collect()))
     }
 
     /// Brings every reachable validator up to date.

@@ -11,9 +11,11 @@ use std::{
 };
 
 use quorumpay_protocol::{
-    Amount, Network, NetworkFile, OpeningFee, message::ReadRequest, testing::TestNetwork,
+    Amount, Network, NetworkFile, OpeningFee,
+    preflight::{Preflight, PreflightProof},
+    testing::TestNetwork,
 };
-use quorumpay_testkit::{Cluster, byzantine::ReadMutation};
+use quorumpay_testkit::{Cluster, byzantine::PreflightMutation};
 use quorumpay_validator::OpeningAllowance;
 use quorumpay_wallet::*;
 
@@ -76,18 +78,23 @@ fn fee_needs_more_than_f_equal_signed_statements() {
     let network = model.cluster.test.network.clone();
     for validator in 0..VALIDATOR_COUNT {
         let fee = build_fee(50 + validator as u64 / 2, 1);
-        model.cluster.set_mutation(validator, ReadMutation::ReplaceRecipients(false, fee));
+        model.cluster.set_mutation(validator, PreflightMutation::ReplaceRecipients(false, fee));
     }
-    let request = ReadRequest { nonce: [1; 16], addresses: vec![TestNetwork::derive_address(10)] };
-    let pairs = model.read_recipients(request.clone());
-    let repeated = [&pairs[..], &pairs[..2]].concat();
-    let mut altered = pairs.clone();
-    altered[2].body.opening_fee = build_fee(50, 1);
+    let request = Preflight::for_recipients([1; 16], vec![TestNetwork::derive_address(10)]);
+    let pairs = model.run_preflight(&request).unwrap();
+    let replace_answers = |answers: Vec<_>| PreflightProof {
+        answers: answers.into_iter().collect(),
+        ..pairs.clone()
+    };
+    let repeated = replace_answers([&pairs.answers[..2], &pairs.answers[..]].concat());
+    let mut answers = pairs.answers.to_vec();
+    answers[2].body.opening_fee = build_fee(50, 1);
+    let altered = replace_answers(answers);
     (0..VALIDATOR_COUNT).for_each(|validator| model.cluster.nodes[validator].interceptor = None);
-    let replayed = model.read_recipients(ReadRequest { nonce: [2; 16], ..request.clone() });
-    let honest = model.read_recipients(request.clone());
+    let replayed = model.run_preflight(&Preflight { nonce: [2; 16], ..request.clone() }).unwrap();
+    let honest = model.run_preflight(&request).unwrap();
     let verdicts = [pairs, repeated, altered, replayed, honest]
-        .map(|replies| verify_existence(&network, &request, replies).is_ok());
+        .map(|proof| proof.verify(network.get_committee(), &request).is_some());
     assert_eq!(verdicts, [false, false, false, false, true]);
 }
 
@@ -97,7 +104,7 @@ fn wallet_follows_the_validators_through_a_change_of_the_fee() {
     for changed_count in 2..4 {
         for validator in 0..changed_count {
             let fee = build_fee(20, FEE_ACCOUNT);
-            model.cluster.set_mutation(validator, ReadMutation::ReplaceRecipients(false, fee));
+            model.cluster.set_mutation(validator, PreflightMutation::ReplaceRecipients(false, fee));
         }
         let payment = build_payment_to(10 + changed_count, &changed_count.to_string(), 1);
         machine.enqueue(&[payment]).unwrap();
@@ -122,7 +129,7 @@ fn each_new_recipient_costs_one_fee_and_one_read() {
 
     let mut machine = model.open_machine(store).unwrap();
     machine.enqueue(&build_payments("b")).unwrap();
-    // The state query, both phases and the submission.
+    // The preflight, both phases and the submission.
     model.run_actions(&mut machine, 4).unwrap();
     assert_eq!(list_transfers(&model), [(5, 20), (5, 0)]);
 }
@@ -199,15 +206,14 @@ fn liars_neither_cause_nor_prevent_a_fee() {
         for liar in 0..2 {
             model.cluster.set_mutation(
                 liar,
-                ReadMutation::ReplaceRecipients(false_existence, build_fee(50, 1)),
+                PreflightMutation::ReplaceRecipients(false_existence, build_fee(50, 1)),
             );
         }
         machine.enqueue(&[build_payment_to(recipient, "a", 1)]).unwrap();
-        model.run_actions(&mut machine, 1).unwrap();
         // The gateway first withholds an honest reply.
         let mut result = model.perform_action(machine.poll(model.now).unwrap().action.unwrap());
-        let ActionResult::ReadRecipients(Ok(replies)) = &mut result else { panic!("{result:?}") };
-        replies.pop();
+        let ActionResult::Preflight(Ok(proof)) = &mut result else { panic!("{result:?}") };
+        proof.answers = proof.answers[..QUORUM - 1].iter().cloned().collect();
         machine.handle_result(model.now, result);
         assert_eq!(machine.get_route_failure_count(), 1);
         model.run_machine(&mut machine);
@@ -242,11 +248,13 @@ fn quote_openings(
     accounts: Range<usize>,
 ) -> usize {
     let recipients = accounts.map(TestNetwork::derive_address).collect();
-    let request =
-        ReadRequest { nonce: [1; 16], addresses: machine.start_fee_quote(recipients).unwrap() };
-    let replies = model.read_recipients(request.clone());
+    let request = Preflight::for_recipients([1; 16], machine.start_fee_quote(recipients).unwrap());
+    if request.recipients.is_empty() {
+        return 0;
+    }
+    let proof = model.run_preflight(&request).unwrap();
     machine
-        .extend_fee_quote(verify_existence(machine.get_network(), &request, replies).unwrap())
+        .extend_fee_quote(proof.verify(machine.get_network().get_committee(), &request).unwrap())
         .len()
 }
 
@@ -263,7 +271,7 @@ fn quoted_recipient_costs_one_lookup_and_no_second_read() {
         assert_eq!(quote_openings(&mut model, &mut machine, accounts.clone()), expected_openings);
         let build_row = |to| build_payment_to(to, &format!("{expected_openings}-{to}"), 1);
         machine.enqueue(&Vec::from_iter(accounts.clone().map(build_row))).unwrap();
-        // The state query, both phases and the submission.
+        // The preflight, both phases and the submission.
         model.run_actions(&mut machine, 4).unwrap();
         let expected = (accounts.len(), 10 * expected_openings as u64);
         assert_eq!(list_transfers(&model).last(), Some(&expected));
@@ -295,8 +303,8 @@ fn recipient_read_is_halved_while_the_gateway_answers_too_large() {
     for _ in 0..200 {
         model.now += Duration::from_millis(200);
         let result = match machine.poll(model.now).unwrap().action {
-            Some(Action::ReadRecipients(request)) if request.addresses.len() >= 64 => {
-                refused_lengths.push(request.addresses.len());
+            Some(Action::Preflight(request)) if request.recipients.len() >= 64 => {
+                refused_lengths.push(request.recipients.len());
                 ActionResult::Failed(RequestError::new("too_large", "max_client_rate is 1"))
             }
             Some(action) => model.perform_action(action),

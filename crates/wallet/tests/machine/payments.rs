@@ -1,11 +1,11 @@
 //! Queueing, idempotency, the proof of funds and the delivery of certificates.
 
-use quorumpay_client::{Outcome, PendingReason};
+use quorumpay_client::{Failure, Outcome, PendingReason};
 use quorumpay_protocol::{
     Address, Amount, Sequence, ValidatorIndex,
     limits::MAX_OUTPUTS,
-    message::{ReadRequest, Request},
     message::{RefusalReason, SlotStatus},
+    preflight::Preflight,
     testing::TestNetwork,
 };
 use quorumpay_testkit::byzantine::{ReadMutation, VoteMutation};
@@ -121,6 +121,9 @@ fn liars_cannot_stop_a_funded_payment() {
 fn repeated_or_stale_replies_prove_nothing() {
     let (mut model, _, mut machine) = open_wallet(100);
     machine.enqueue(&[build_payment("a", 1)]).unwrap();
+    // Without a gateway, the wallet sends state queries.
+    assert!(matches!(machine.poll(model.now).unwrap().action, Some(Action::Preflight(_))));
+    machine.handle_result(model.now, ActionResult::Preflight(Err(Failure::Unreachable)));
     let mut poll_state_query = |machine: &mut WalletMachine<_>| {
         model.now += std::time::Duration::from_secs(10);
         let Some(Action::QueryState(state_query)) = machine.poll(model.now).unwrap().action else {
@@ -234,7 +237,7 @@ fn only_a_fresh_quorum_beyond_its_slot_releases_a_certificate() {
     model.run_machine(&mut machine);
     let test = &model.cluster.test;
     let incoming = test.certify_transfer(&test.sign_transfer(FUNDER, 0, &[(0, 5)]));
-    let (payer, records) = (TestNetwork::derive_address(FUNDER), [incoming.to_record().unwrap()]);
+    let (slot, records) = (*incoming.transfer.get_slot(), [incoming.to_record().unwrap()]);
     machine.receive_certificate(incoming).unwrap();
     for (applied_count, is_fresh, expected) in
         [(0, true, 1), (4, true, 1), (5, false, 1), (5, true, 0)]
@@ -245,10 +248,8 @@ fn only_a_fresh_quorum_beyond_its_slot_releases_a_certificate() {
             panic!()
         };
         let nonce = if is_fresh { nonce } else { [0; 16] };
-        let replies = model
-            .collect_reads(Request::ReadPartial(ReadRequest { nonce, addresses: vec![payer] }));
-        let repeated = [replies.clone(), replies].concat();
-        machine.handle_result(now, ActionResult::Deliver(vec![Ok(repeated)]));
+        let proof = model.run_preflight(&Preflight::for_delivery(nonce, &slot));
+        machine.handle_result(now, ActionResult::Deliver(vec![proof]));
         assert_eq!(machine.get_progress().undelivered_count, expected, "{applied_count}");
     }
 }

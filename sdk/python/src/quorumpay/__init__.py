@@ -1,6 +1,6 @@
 """A QuorumPay wallet that pays exactly once, and offline verification of payments."""
 
-from ._session import FailedPayment, Payment, Progress, UnfinishedPayment
+from ._session import FailedPayment, Payment, PaymentQuote, Progress, UnfinishedPayment
 from .access import build_transfer_proof, sign_query
 from .amount import format_amount, parse_amount
 from .async_wallet import AsyncWallet
@@ -33,6 +33,7 @@ __all__ = [
     "Output",
     "Payment",
     "PaymentCertificate",
+    "PaymentQuote",
     "Progress",
     "QuorumPayError",
     "Receipt",

@@ -59,6 +59,16 @@ class FailedPayment(Payment):
 
 
 @dataclass(frozen=True)
+class PaymentQuote:
+    """What a payment to one recipient would cost now, and what the account can spend."""
+
+    # It is 0 if the recipient has an account.
+    opening_fee: int
+    # The balance, before the unfinished payments.
+    proven_balance: int
+
+
+@dataclass(frozen=True)
 class Progress:
     """A summary of a wallet's state."""
 
@@ -131,6 +141,10 @@ class Session:
         values = list(map(_convert_payment, payments))
         await self.execute_call("enqueue", None, futures, payments=values)
         return list(futures)
+
+    async def prepare_payment(self, recipient: str, timeout_s: float | None) -> PaymentQuote:
+        value = await self.execute_call("prepare_payment", timeout_s, recipient=recipient)
+        return PaymentQuote(**value)
 
     async def list_unfinished(self) -> list[UnfinishedPayment]:
         values = await self.execute_call("list_unfinished")

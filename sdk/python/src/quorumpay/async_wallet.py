@@ -5,7 +5,15 @@ from collections.abc import Coroutine, Sequence
 from typing import Any, Self, TypeVar
 
 from ._runtime import start_coroutine
-from ._session import FailedPayment, KeyOrigin, Payment, Progress, Session, UnfinishedPayment
+from ._session import (
+    FailedPayment,
+    KeyOrigin,
+    Payment,
+    PaymentQuote,
+    Progress,
+    Session,
+    UnfinishedPayment,
+)
 from .certificate import AnyCertificate, Receipt, tag_certificate
 from .client import Client
 from .crypto import AsyncSigner, Signer
@@ -53,6 +61,9 @@ class AsyncWallet:
     async def enqueue(self, payments: Sequence[Payment]) -> list[asyncio.Future[Receipt]]:
         futures = await _start_call(self._session.enqueue(list(payments)))
         return list(map(asyncio.wrap_future, futures))
+
+    async def prepare_payment(self, recipient: str, timeout_s: float | None = None) -> PaymentQuote:
+        return await _start_call(self._session.prepare_payment(recipient, timeout_s))
 
     async def list_unfinished(self) -> list[UnfinishedPayment]:
         return await _start_call(self._session.list_unfinished())

@@ -107,7 +107,7 @@ class Client:
         self._execute_call("submit_certificate", certificate=tag_certificate(certificate))
 
     def read_account(self, address: str, min_sequence: int = 0) -> Account:
-        """Returns the medians of a quorum's fresh statements: for display, never for signing."""
+        """Returns a fresh state that validators have signed: for display, never for signing."""
         key = self.network.parse_address(address)
         return Account(**self._execute_call("read_account", address=key, sequence=min_sequence))
 

@@ -6,7 +6,15 @@ from typing import Self
 
 from ._receipts import PendingCallbacks
 from ._runtime import run_cleanup, start_coroutine
-from ._session import FailedPayment, KeyOrigin, Payment, Progress, Session, UnfinishedPayment
+from ._session import (
+    FailedPayment,
+    KeyOrigin,
+    Payment,
+    PaymentQuote,
+    Progress,
+    Session,
+    UnfinishedPayment,
+)
 from .certificate import AnyCertificate, Receipt, tag_certificate
 from .client import Client
 from .crypto import Signer
@@ -68,6 +76,10 @@ class Wallet:
         futures = start_coroutine(self._session.enqueue(list(payments))).result()
         self._callbacks.track_futures(futures)
         return futures
+
+    def prepare_payment(self, recipient: str, timeout_s: float | None = None) -> PaymentQuote:
+        """Checks the balance and `recipient` in advance. It signs no transfer."""
+        return start_coroutine(self._session.prepare_payment(recipient, timeout_s)).result()
 
     def list_unfinished(self) -> list[UnfinishedPayment]:
         """Returns the payments that the wallet holds, in the order in which it will make them."""

@@ -9,29 +9,39 @@ use quorumpay_client::CertifiedTransfer;
 use quorumpay_protocol::{
     Address, Memo, Output, Outputs, Seed, Slot, Transfer,
     codec::get_encoded_length,
-    message::ReadRequest,
+    preflight::{Predicate, Preflight, PreflightProof, VerifiedPreflight},
     proposal::{Ballot, Proposal, ProposalTerms, ProposedTransfer},
 };
 use quorumpay_wallet::{
     Action, ActionResult,
     benchmark::{DELIVERY_DELAY, build_state_query, verify_open_slot},
-    verify_existence,
 };
 use tokio::time::sleep;
 
 use super::session::Session;
 
 /// Sends what precedes the signature of `transfer`, which has one payment.
-pub async fn prepare_transfer(session: &mut Session, transfer: &Transfer, is_reopened: bool) {
-    let slot = *transfer.get_slot();
-    while is_reopened && !query_state(session, slot).await {
-        session.handle_failure().await;
-    }
-    while !read_recipient(session, &slot, transfer.split_opening_fee().0[0].recipient).await {
-        session.handle_failure().await;
-    }
-    let mut round = 0;
-    while !(query_state(session, slot).await && run_ballot(session, transfer, &mut round).await) {
+pub async fn prepare_transfer(session: &mut Session, transfer: &Transfer) {
+    let (slot, fee) = (*transfer.get_slot(), *session.get_plan().network.get_opening_fee());
+    let mut recipients = vec![transfer.split_opening_fee().0[0].recipient];
+    recipients.retain(|recipient| !fee.is_exempt(&slot.sender) && fee.account != Some(*recipient));
+    let (mut round, mut is_preflight_suspended) = (0, false);
+    loop {
+        let mut is_open = false;
+        if !is_preflight_suspended
+            && let Some(verified) = run_preflight(session, transfer, &recipients).await
+        {
+            recipients.clear();
+            is_open = verified.predicate.is_some();
+            is_preflight_suspended = !is_open;
+        }
+        if is_preflight_suspended {
+            is_open = query_state(session, slot).await;
+            is_preflight_suspended = !is_open;
+        }
+        if is_open && run_ballot(session, transfer, &mut round).await {
+            return;
+        }
         session.handle_failure().await;
     }
 }
@@ -46,15 +56,11 @@ pub async fn deliver_certificate(mut session: Session, certified: CertifiedTrans
         }
         let certificates = vec![certified.to_certificate().into()];
         let nonce = rand::random();
-        // The client has verified the signatures.
         if let ActionResult::Deliver(results) =
             Box::pin(session.perform_action(Action::Deliver { certificates, nonce })).await
-            && let [Ok(replies)] = &results[..]
-            && replies
-                .iter()
-                .filter(|reply| reply.body.accounts[0].next_sequence > slot.sequence)
-                .count()
-                >= session.get_plan().network.get_committee().get_quorum()
+            && let [Ok(proof)] = &results[..]
+            && tally_answers(&session, proof, &Preflight::for_delivery(nonce, &slot))
+                .is_some_and(|verified| verified.predicate.is_some())
         {
             return;
         }
@@ -67,15 +73,31 @@ async fn query_state(session: &mut Session, slot: Slot) -> bool {
     verify_open_slot(&session.get_plan().network, &query, result)
 }
 
-async fn read_recipient(session: &mut Session, slot: &Slot, recipient: Address) -> bool {
-    let fee = session.get_plan().network.get_opening_fee();
-    if fee.is_exempt(&slot.sender) || fee.account == Some(recipient) {
-        return true;
+async fn run_preflight(
+    session: &mut Session,
+    transfer: &Transfer,
+    recipients: &[Address],
+) -> Option<VerifiedPreflight> {
+    let Slot { sender, sequence } = *transfer.get_slot();
+    let predicate =
+        Predicate::Unlocked { sequence, balance: transfer.get_total(), is_exact: false };
+    let preflight = Preflight {
+        recipients: recipients.to_vec(),
+        ..Preflight::for_account(rand::random(), sender, predicate)
+    };
+    match session.perform_action(Action::Preflight(preflight.clone())).await {
+        ActionResult::Preflight(Ok(proof)) => tally_answers(session, &proof, &preflight),
+        _ => None,
     }
-    let request = ReadRequest { nonce: rand::random(), addresses: vec![recipient] };
-    let result = session.perform_action(Action::ReadRecipients(request.clone())).await;
-    let ActionResult::ReadRecipients(Ok(replies)) = result else { return false };
-    verify_existence(&session.get_plan().network, &request, replies).is_ok()
+}
+
+/// The client has verified the signatures.
+fn tally_answers(
+    session: &Session,
+    proof: &PreflightProof,
+    preflight: &Preflight,
+) -> Option<VerifiedPreflight> {
+    proof.tally_answers(session.get_plan().network.get_committee(), preflight)
 }
 
 /// Runs both phases in the round after `round`, which it raises to the highest that it sees. The generator

@@ -37,34 +37,35 @@ use super::{
 };
 use crate::{
     report::{Measurements, RequestCounts, RequestKind},
-    workload::{ClientKind, Interface, Traffic, TrafficKind},
+    workload::{ClientKind, Interface},
 };
 
 /// The share of the open file limit for state queries. Wallets on the direct route take as much again.
 const DESCRIPTOR_SHARE: f64 = 0.4;
 /// Each takes one of the 28,000 ephemeral ports for a validator, and a closed one keeps it for a while.
-const MAX_PAYING_WALLETS: usize = 4096;
-/// The reads of one source and shard: 260,000 per second at a latency of 250 ms.
-const MAX_READING_WALLETS: usize = 1 << 16;
+const MAX_CONNECTED_WALLETS: usize = 4096;
+/// The wallets of one source and shard: 260,000 per second at a latency of 250 ms.
+const MAX_WALLETS: usize = 1 << 16;
 
-/// For each source, the permits of its concurrent wallets in all threads. Further arrivals wait.
-pub struct WalletLimits(Vec<Arc<Semaphore>>);
+/// The permits of concurrent wallets in all threads. Further ones wait.
+pub struct WalletLimits {
+    /// By the index of the source.
+    permits: Vec<Arc<Semaphore>>,
+    /// For the wallets that open connections of their own.
+    connection_permits: Arc<Semaphore>,
+}
 
 impl WalletLimits {
     pub fn new(plan: &Plan) -> Result<Self> {
-        let traffic = &plan.workload.traffic;
-        let is_paying =
-            |each: &Traffic| each.kind == TrafficKind::Payment && each.client != ClientKind::Raw;
         let descriptor_count =
             quorumpay_service::raise_open_file_limit()? as f64 * DESCRIPTOR_SHARE;
-        let paying_count = (descriptor_count as usize / plan.network.get_committee().get_size())
-            .min(MAX_PAYING_WALLETS);
-        let source_count = traffic.iter().filter(|each| is_paying(each)).count();
-        let limits = traffic.iter().map(|each| match is_paying(each) {
-            true => (paying_count / source_count).max(1),
-            false => MAX_READING_WALLETS,
-        });
-        Ok(Self(limits.map(|limit| Arc::new(Semaphore::new(limit))).collect()))
+        let connected_count = (descriptor_count as usize / plan.network.get_committee().get_size())
+            .clamp(1, MAX_CONNECTED_WALLETS);
+        let permits = plan.workload.traffic.iter().map(|_| Arc::new(Semaphore::new(MAX_WALLETS)));
+        Ok(Self {
+            permits: permits.collect(),
+            connection_permits: Semaphore::new(connected_count).into(),
+        })
     }
 }
 
@@ -73,6 +74,7 @@ struct WalletSource {
     plan: Arc<Plan>,
     clients: Vec<Client>,
     permits: Arc<Semaphore>,
+    connection_permits: Arc<Semaphore>,
     statistics: Mutex<Statistics>,
 }
 
@@ -129,8 +131,15 @@ impl Wallets {
                 ClientKind::Raw => Vec::new(),
                 _ => list_home_gateways(index).into_iter().map(connect).collect(),
             };
-            let (plan, permits) = (plan.clone(), limits.0[index].clone());
-            Arc::new(WalletSource { plan, clients, permits, statistics: Mutex::default() })
+            let (plan, permits) = (plan.clone(), limits.permits[index].clone());
+            let connection_permits = limits.connection_permits.clone();
+            Arc::new(WalletSource {
+                plan,
+                clients,
+                permits,
+                connection_permits,
+                statistics: Mutex::default(),
+            })
         });
         let deadline = Instant::from(plan.start + plan.get_drain_end());
         Self { sources: sources.collect(), tasks: JoinSet::new(), deadline }
@@ -164,13 +173,12 @@ impl Wallets {
         self.tasks.spawn(async move {
             let signed = &mut payment.signed;
             let pay = async {
-                session.enable_fallback_routes().await;
+                let _permit = session.acquire_permit().await;
+                session.enable_fallback_routes();
                 if client == ClientKind::Sdk {
                     return sdk::make_payment(&mut session, signed, is_reopened).boxed().await;
                 }
-                emulation::prepare_transfer(&mut session, &signed.transfer, is_reopened)
-                    .boxed()
-                    .await;
+                emulation::prepare_transfer(&mut session, &signed.transfer).boxed().await;
                 WalletResult::Proposed
             };
             let result = match run_until(deadline, pay).await {

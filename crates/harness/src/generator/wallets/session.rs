@@ -2,12 +2,15 @@
 
 use std::sync::Arc;
 
-use quorumpay_client::{Client, Failure, Outcome};
+use quorumpay_client::{Client, Failure};
 use quorumpay_protocol::{AccountState, Address, Sequence, SigningKey, Slot};
 use quorumpay_wallet::{
     Action, ActionResult, RouteRotation, benchmark::RETRY_BACKOFF, perform_action_with_key,
 };
-use tokio::{sync::OwnedSemaphorePermit, time::sleep};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::sleep,
+};
 
 use super::WalletSource;
 use crate::{
@@ -20,8 +23,10 @@ pub struct Session {
     pub arrival: Arrival,
     /// Derived at the first use. Boxed like `routes`, because a million sessions can wait for a permit.
     key: Option<Arc<SigningKey>>,
-    /// A fallback route opens connections, which the permit covers.
+    /// A state query and a fallback route open connections, which the permit covers.
     routes: Option<Box<(RouteRotation, OwnedSemaphorePermit)>>,
+    /// The changes of the route that precede the next action. It is `None` without fallback routes.
+    due_route_changes: Option<u32>,
     failure_count: u32,
     /// Whether a validator may have a proposal or a signature of the payment's transfer.
     pub has_sent_transfer: bool,
@@ -36,6 +41,7 @@ impl Session {
             arrival,
             key: None,
             routes: None,
+            due_route_changes: None,
             failure_count: 0,
             has_sent_transfer: false,
             is_shed: false,
@@ -66,25 +72,38 @@ impl Session {
     }
 
     pub async fn acquire_permit(&self) -> OwnedSemaphorePermit {
-        let permits = self.source.permits.clone();
+        self.acquire_from(self.source.permits.clone()).await
+    }
+
+    async fn acquire_from(&self, permits: Arc<Semaphore>) -> OwnedSemaphorePermit {
         if permits.available_permits() == 0 {
             self.source.statistics.lock().has_waited_for_permit = true;
         }
         permits.acquire_owned().await.expect("the semaphore is never closed")
     }
 
-    /// Waits for a permit, and keeps it until the session is dropped.
-    pub async fn enable_fallback_routes(&mut self) {
-        let permit = self.acquire_permit().await;
-        let address = self.get_plan().accounts.get_address(self.arrival.sender);
-        let routes = RouteRotation::new(self.get_primary_client().clone(), &address);
-        self.routes = Some(Box::new((routes, permit)));
+    pub fn enable_fallback_routes(&mut self) {
+        self.due_route_changes = Some(0);
     }
 
     pub fn advance_route(&mut self) {
-        if let Some((routes, _)) = self.routes.as_deref_mut() {
-            routes.advance_route();
+        self.due_route_changes.iter_mut().for_each(|count| *count += 1);
+    }
+
+    /// Before the session's first own connection it waits for a permit, and keeps that until it is dropped.
+    async fn select_client(&mut self, action: &Action) -> Client {
+        let change_count = self.due_route_changes.as_mut().map_or(0, std::mem::take);
+        if self.routes.is_none() && (change_count > 0 || matches!(action, Action::QueryState(_))) {
+            let permit = self.acquire_from(self.source.connection_permits.clone()).await;
+            let address = self.get_plan().accounts.get_address(self.arrival.sender);
+            let routes = RouteRotation::new(self.get_primary_client().clone(), &address);
+            self.routes = Some(Box::new((routes, permit)));
         }
+        let Some((routes, _)) = self.routes.as_deref_mut() else {
+            return self.get_primary_client().clone();
+        };
+        (0..change_count).for_each(|_| routes.advance_route());
+        routes.select_client()
     }
 
     /// Does what a wallet does after a failed request: it changes the route, and waits.
@@ -95,25 +114,16 @@ impl Session {
     }
 
     pub async fn perform_action(&mut self, action: Action) -> ActionResult {
-        let kind = get_request_kind(&action);
+        let (kind, client) = (get_request_kind(&action), self.select_client(&action).await);
         self.has_sent_transfer |= matches!(kind, Some(RequestKind::Accept | RequestKind::Submit));
         kind.into_iter().for_each(|kind| self.source.count_request(&self.arrival, kind));
-        let client = match self.routes.as_deref_mut() {
-            Some((routes, _)) => routes.select_client(),
-            None => self.get_primary_client().clone(),
-        };
         let (key, signed_count) = (self.get_key().clone(), self.has_sent_transfer.into());
         let result = perform_action_with_key(client, key, action, signed_count).await;
-        self.is_shed = matches!(
-            result,
-            ActionResult::Submit(Outcome::Overloaded)
-                | ActionResult::ReadRecipients(Err(Failure::Overloaded))
-                | ActionResult::Propose(Err(Failure::Overloaded))
-        );
+        self.is_shed = result.is_shed();
         result
     }
 
-    /// Repeats the signed read of `quorumpay wallet balance` until it succeeds.
+    /// Repeats the read of `quorumpay wallet balance` until it succeeds.
     pub async fn read_account(&mut self, address: Address, min_sequence: Sequence) -> AccountState {
         loop {
             self.source.count_request(&self.arrival, RequestKind::ReadSigned);
@@ -136,7 +146,7 @@ fn get_request_kind(action: &Action) -> Option<RequestKind> {
     Some(match action {
         Action::Sign(_) => return None,
         Action::QueryState(_) => RequestKind::QueryState,
-        Action::ReadRecipients(_) => RequestKind::ReadRecipients,
+        Action::Preflight(_) => RequestKind::Preflight,
         Action::Propose { proposal, .. } if proposal.transfer.is_none() => RequestKind::Promise,
         Action::Propose { .. } => RequestKind::Accept,
         Action::Submit(_) => RequestKind::Submit,

@@ -8,13 +8,13 @@ use std::{
 use futures::future::try_join_all;
 use quorumpay_client::Failure;
 use quorumpay_protocol::{
-    Address, Amount, limits::MAX_SIGNED_READ_ADDRESSES, message::ReadRequest,
+    Address, Amount, limits::MAX_SIGNED_READ_ADDRESSES, preflight::Preflight,
 };
-use quorumpay_wallet::{FileStore, WalletMachine, verify_existence};
+use quorumpay_wallet::{FileStore, WalletMachine};
 
 use crate::{commands::wallet::session::Session, error::CommandResult};
 
-/// An eighth of a gateway's read window of 65,000 addresses.
+/// A sixteenth of a gateway's window for preflights.
 const MAX_CONCURRENT_READS: usize = 8;
 
 /// The recipients without an account. Each costs one opening fee, however many payments it gets.
@@ -45,9 +45,7 @@ pub(super) fn quote_opening_fees(
     while !reader.unread.is_empty() {
         let results = session.retry_on_routes(async |client| {
             let read_batch = async |addresses| {
-                let request = ReadRequest { nonce: rand::random(), addresses };
-                let replies = client.read_recipients(request.clone()).await?;
-                verify_existence(&session.network, &request, replies)
+                client.check_preflight(Preflight::for_recipients(rand::random(), addresses)).await
             };
             reader.run_round(read_batch).await
         })?;
