@@ -12,6 +12,7 @@ use rayon::prelude::*;
 
 use crate::{
     SUBJECT,
+    preflights::check_preflight_reply,
     replay::Outcome,
     traffic::{Event, Kind, LeafKind, PAYMENT_AMOUNT, PreparedBatch, RELAY_LOCK_AGE, Traffic},
 };
@@ -97,6 +98,11 @@ impl Checker<'_> {
                     let is_valid = matches!(status, SlotStatus::Open { lock, .. } if lock.as_deref().is_none_or(|lock| lock == expected));
                     ensure!(is_valid, "an equivocated slot has {status:?}");
                 }
+            }
+            (Kind::Preflights { delivered_index, .. }, Response::Preflight(reply)) => {
+                let is_delivered =
+                    delivered_index.is_some_and(|index| self.was_settled(index, outcome));
+                check_preflight_reply(self.network, &event.request, reply, is_delivered)?
             }
             (Kind::Proofs, Response::Done) | (_, Response::Rejected(Rejection::Overloaded)) => {}
             (_, other) => bail!("unexpected response {other:?}"),

@@ -2,6 +2,7 @@
 
 mod check;
 mod contention;
+mod preflights;
 mod replay;
 mod report;
 mod traffic;
@@ -51,6 +52,9 @@ struct Options {
     /// The gateways' `coordinate_hints`. By default, they send hints while the validator asks for them
     #[arg(long)]
     hints: Option<bool>,
+    /// Send a preflight before and after each payment, as a default wallet does
+    #[arg(long)]
+    preflights: bool,
     /// The parent of the validator's temporary directory
     #[arg(long, default_value_os_t = std::env::temp_dir())]
     directory: PathBuf,

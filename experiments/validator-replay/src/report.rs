@@ -48,6 +48,7 @@ pub fn build_report(
         "steal_percent": options.steal_percent,
         "hints": options.hints,
         "hinted_batch_percent": 100 * hinted_count / traffic.batches.len(),
+        "preflights": options.preflights,
         "duration_s": options.duration_s,
         "offered_per_s": options.rate,
         "settled_per_s": settled_count / options.duration_s as usize,
@@ -65,6 +66,7 @@ fn get_kind_name(kind: &Kind) -> &'static str {
         Kind::Lookup { .. } => "lookup",
         Kind::DirectVote { .. } => "direct_vote",
         Kind::SlotQuery { .. } => "slot_query",
+        Kind::Preflights { .. } => "preflight",
         Kind::Proofs => "proofs",
     }
 }

@@ -19,7 +19,7 @@ use quorumpay_protocol::{
 use rand::seq::SliceRandom;
 use rayon::prelude::*;
 
-use crate::{GATEWAY_COUNT, Options, PEER_COUNT, SEED};
+use crate::{GATEWAY_COUNT, Options, PEER_COUNT, SEED, preflights::build_preflight_event};
 
 /// All payments have this amount, so an account's counters determine its balance.
 pub const PAYMENT_AMOUNT: u64 = 123_456;
@@ -33,7 +33,7 @@ const PROOF_DELAY: Duration = Duration::from_millis(30);
 const PAYMENT_START_S: usize = 4;
 const WARMUP_S: usize = 2;
 /// Each gateway sends a batch every 10 ms.
-const BATCHES_PER_S: usize = 100 * GATEWAY_COUNT;
+pub const BATCHES_PER_S: usize = 100 * GATEWAY_COUNT;
 /// Each equivocator sends its pending requests every 5 ms.
 const DIRECT_VOTE_BURSTS_PER_S: usize = 200 * EQUIVOCATOR_CONNECTION_COUNT;
 
@@ -69,6 +69,10 @@ pub enum Kind {
         locks: Vec<SignedTransfer>,
     },
     Proofs,
+    /// Precedes a batch, and checks the deliveries of the one at `delivered_index`.
+    Preflights {
+        delivered_index: Option<usize>,
+    },
 }
 
 pub struct Event {
@@ -137,6 +141,11 @@ impl Traffic {
             .par_iter()
             .flat_map_iter(|batch| generator.build_gateway_events(batch))
             .collect();
+        if options.preflights {
+            events.par_extend(
+                batches.par_iter().map(|batch| build_preflight_event(&batches, batch.index)),
+            );
+        }
         let bursts = (0..end_s * DIRECT_VOTE_BURSTS_PER_S).into_par_iter();
         events.par_extend(bursts.flat_map_iter(|index| generator.build_direct_votes(index)));
         let rounds = (0..(end_s - RELAY_LOCK_AGE.as_secs() as usize) * PEER_COUNT).into_par_iter();
@@ -256,13 +265,7 @@ impl Generator<'_> {
     fn build_gateway_events(&self, prepared: &Arc<PreparedBatch>) -> Vec<Event> {
         let (index, batch) = (prepared.index, prepared.batch.clone());
         let count_items = |ratio| self.get_part(ratio, BATCHES_PER_S, index).len();
-        let build_event = |request, kind| {
-            let tick = (index / GATEWAY_COUNT) as f64 + rand::random::<f64>();
-            let time_s =
-                PAYMENT_START_S as f64 + tick * GATEWAY_COUNT as f64 / BATCHES_PER_S as f64;
-            let client = Client::Gateway(index % GATEWAY_COUNT);
-            Event { time: Duration::from_secs_f64(time_s), client, request, kind }
-        };
+        let build_event = |request, kind| build_gateway_event(index, request, kind);
 
         let ids = batch.compute_ids(self.network.get_id());
         let mut hints = vec![MISSING_HINT; ids.len()];
@@ -339,6 +342,14 @@ impl Generator<'_> {
             Event { time: time + PROOF_DELAY, client, request, kind: Kind::Proofs },
         ]
     }
+}
+
+/// Returns an event of the gateway of the batch at `index`, at a random time within that batch's 10 ms.
+pub fn build_gateway_event(index: usize, request: Request, kind: Kind) -> Event {
+    let tick = (index / GATEWAY_COUNT) as f64 + rand::random::<f64>();
+    let time_s = PAYMENT_START_S as f64 + tick * GATEWAY_COUNT as f64 / BATCHES_PER_S as f64;
+    let client = Client::Gateway(index % GATEWAY_COUNT);
+    Event { time: Duration::from_secs_f64(time_s), client, request, kind }
 }
 
 fn build_slot_query(transfer: &Transfer) -> SlotQuery {
