@@ -5,12 +5,11 @@ use quorumpay_harness::cluster::ClusterOptions;
 use quorumpay_indexer_client::IndexerClient;
 use quorumpay_protocol::{
     Amount, Memo, Output, SignedTransfer,
-    access::SlotProof,
     message::{Request, Response},
     testing::TestNetwork,
 };
 use quorumpay_service::Clock;
-use quorumpay_wallet::{Action, ActionResult, KeyOrigin, Payment, StateQuery, WalletDirectory};
+use quorumpay_wallet::{Action, ActionResult, KeyOrigin, Payment, WalletDirectory};
 
 use crate::{
     network::{TIMEOUT, TestCluster, settle_transfer, wait_until},
@@ -37,12 +36,9 @@ async fn sign_order(test: &TestCluster, shell: &Shell, account: usize) -> Signed
     loop {
         let result = match machine.poll(now).unwrap().action.unwrap() {
             Action::Submit(signed) => return signed,
-            Action::QueryState(StateQuery { read, slot, .. }) => {
-                let proof = SlotProof::sign(network.get_id(), &key, slot.sequence, now);
-                let reads = client.read_signed_accounts(slot.sender, slot.sequence, read.nonce);
-                let report = client.query_signed_slot(slot, proof, read.nonce).await.unwrap();
-                ActionResult::QueryGateway { reads: reads.await.unwrap(), report }
-            }
+            Action::Preflight(preflight) => ActionResult::Preflight(
+                client.run_preflight(preflight.sign(network.get_id(), &key)).await,
+            ),
             action => panic!("unexpected action {action:?}"),
         };
         machine.handle_result(now, result);

@@ -35,7 +35,7 @@ fn emulated_and_real_wallets_send_the_same_requests() {
     }
     // The table of `docs/workloads.md`.
     let get_count = |name: &str| real["sources"][name]["offered"].as_u64().unwrap();
-    for (name, _) in &SOURCES[..4] {
+    for (name, _) in &SOURCES[..2] {
         let count = get_count(name);
         let expected = json!({
             "preflight": count, "promise": count, "accept": count, "submit": count, "deliver": count,

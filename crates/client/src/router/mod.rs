@@ -19,7 +19,7 @@ mod operation;
 mod replies;
 mod timers;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -35,7 +35,9 @@ use self::{
     operation::{OpenOperation, State},
     timers::TimerQueue,
 };
-use crate::{ClientConfig, Completion, Reply, Verifier, stream::TaggedOperation};
+use crate::{
+    ClientConfig, Completion, Failure, Operation, Reply, Verifier, stream::TaggedOperation,
+};
 pub use quorumpay_protocol::GatewayRanking;
 
 /// An input from the gateway at an index of the network file.
@@ -70,6 +72,8 @@ pub struct RouterOutput {
 pub struct GatewayRouter {
     config: ClientConfig,
     set: GatewaySet,
+    /// Those whose last connection or attempt has failed. A slow handshake is no failure.
+    failed_gateways: BTreeSet<usize>,
     verifier: Verifier,
     /// By the tag on the wire.
     operations: HashMap<u64, Box<OpenOperation>>,
@@ -80,12 +84,18 @@ pub struct GatewayRouter {
     completions: Vec<Completion>,
 }
 
+/// A wallet can ask the validators about its slot directly, so that preflight waits for no gateway to return.
+fn has_direct_fallback(operation: &Operation) -> bool {
+    matches!(operation, Operation::Preflight(signed) if signed.preflight.get_private_slot().is_some())
+}
+
 impl GatewayRouter {
     /// `seed` determines the jitter, and should differ between clients.
     pub fn new(network: Arc<Network>, config: &ClientConfig, seed: u64) -> Self {
         Self {
             config: config.clone(),
             set: GatewaySet::new(&network, config.home_gateway),
+            failed_gateways: BTreeSet::new(),
             verifier: Verifier::new(network),
             operations: HashMap::default(),
             next_tag: 0,
@@ -100,7 +110,9 @@ impl GatewayRouter {
         for (caller_tag, operation) in operations {
             let mut open =
                 OpenOperation::new(self.next_tag, caller_tag, operation, now + self.config.timeout);
-            if self.set.gateways.is_empty() {
+            if self.set.gateways.is_empty()
+                || (has_direct_fallback(&open.operation) && self.have_all_failed())
+            {
                 let reply = open.take_timeout_reply();
                 self.completions.push(Completion { tag: caller_tag, reply });
                 continue;
@@ -119,8 +131,14 @@ impl GatewayRouter {
                 let mut connection = Box::<Connection>::default();
                 connection.start_waiting(now);
                 self.replace_link(index, Link::Connected(connection));
+                self.failed_gateways.remove(&index);
             }
-            RouterEvent::Disconnected(index) => self.replace_link(index, Link::Reconnecting),
+            RouterEvent::Disconnected(index) => {
+                self.replace_link(index, Link::Reconnecting);
+                if self.failed_gateways.insert(index) && self.have_all_failed() {
+                    self.end_operations_with_fallback();
+                }
+            }
             RouterEvent::Frame(index, frame) => self.handle_frame(now, index, &frame),
             RouterEvent::Progress(index) => {
                 if let Some(connection) = self.set.gateways[index].get_connection() {
@@ -163,6 +181,19 @@ impl GatewayRouter {
     /// Returns whether any gateway is connected.
     pub fn is_connected(&self) -> bool {
         self.set.gateways.iter().any(Gateway::is_connected)
+    }
+
+    fn have_all_failed(&self) -> bool {
+        self.failed_gateways.len() == self.set.gateways.len()
+            && self.set.gateways.iter().all(|gateway| matches!(gateway.link, Link::Reconnecting))
+    }
+
+    fn end_operations_with_fallback(&mut self) {
+        let operations =
+            self.operations.values().filter(|open| has_direct_fallback(&open.operation));
+        for tag in BTreeSet::from_iter(operations.map(|open| open.tag)) {
+            self.complete_operation(tag, Reply::Failed(Failure::Unreachable));
+        }
     }
 
     fn replace_link(&mut self, index: usize, link: Link) {

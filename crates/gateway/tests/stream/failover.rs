@@ -158,7 +158,9 @@ async fn busy_client_spreads_the_load_of_a_failed_gateway() {
     let (addresses, mocks): (Vec<_>, Vec<_>) =
         (0..3).map(|_| start_mock_gateway(answer.clone())).unzip();
     let client = cluster.connect_client(&[&[failed_address], &addresses[..]].concat());
-    let reads = (0..600).map(|index| client.read_account(TestNetwork::derive_address(index), 0));
+    let reads = (0..600).map(|index| {
+        client.read_signed_accounts(TestNetwork::derive_address(index), Default::default(), [0; 16])
+    });
     futures::future::try_join_all(reads).await.unwrap();
     drop(client);
     for mock in mocks {
