@@ -56,3 +56,19 @@ impl<K: PartialEq, T> RoundRobin<K, T> {
         &mut self.queues[index].1
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_take_turns_and_an_unready_item_blocks_only_its_own_key() {
+        let mut queues = RoundRobin::default();
+        for item in [10, 11, 12, 20, 21, 30, 31] {
+            queues.push_back(item / 10, item);
+        }
+        let items = Vec::from_iter(std::iter::from_fn(|| queues.pop_ready(|item| *item != 20)));
+        assert_eq!(items, [10, 30, 11, 31, 12]);
+        assert_eq!(Vec::from_iter(queues.take_all()), [20, 21]);
+    }
+}

@@ -23,6 +23,7 @@ use super::{
 /// Hashing, verification or an archive read, which any thread may run in any order.
 pub struct Job {
     class: TrafficClass,
+    gateway: Option<ClientId>,
     work: Box<dyn FnOnce() -> JobResult + Send>,
 }
 
@@ -31,7 +32,16 @@ impl Job {
         class: TrafficClass,
         work: impl FnOnce() -> JobResult + Send + 'static,
     ) -> Self {
-        Self { class, work: Box::new(work) }
+        Self { class, gateway: None, work: Box::new(work) }
+    }
+
+    /// Marks the job as the work of one listed gateway alone.
+    pub(super) fn assign_gateway(self, gateway: Option<ClientId>) -> Self {
+        Self { gateway, ..self }
+    }
+
+    pub fn get_gateway(&self) -> Option<ClientId> {
+        self.gateway
     }
 
     pub fn get_class(&self) -> TrafficClass {

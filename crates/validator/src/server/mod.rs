@@ -15,6 +15,7 @@ mod connections;
 mod delegate_pools;
 mod disk_health;
 mod input;
+mod job_queue;
 mod monitoring;
 mod router;
 mod scrubbing;

@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use flume::Sender;
-
-use super::connections::Connections;
+use super::{connections::Connections, job_queue::JobSender};
 use crate::{Action, Job};
 
 /// Delivers actions. The admission budgets bound the job queues.
@@ -12,7 +10,7 @@ use crate::{Action, Job};
 pub struct Router {
     pub connections: Arc<Connections>,
     /// By class.
-    pub pools: Vec<Sender<Job>>,
+    pub pools: Vec<JobSender>,
 }
 
 impl Router {
@@ -31,7 +29,7 @@ impl Router {
 
     pub fn start_jobs(&self, jobs: Vec<Job>) {
         for job in jobs {
-            self.pools[job.get_class() as usize].send(job).ok();
+            self.pools[job.get_class() as usize].send_job(job);
         }
     }
 }

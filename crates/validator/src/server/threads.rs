@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::Result;
-use flume::{Receiver, RecvTimeoutError, Sender, bounded, unbounded};
+use flume::{Receiver, RecvTimeoutError, Sender, bounded};
 use quorumpay_service::{Clock, Readiness, lower_thread_priority, read_thread_cpu_time};
 
 use super::{
@@ -16,6 +16,7 @@ use super::{
     connections::Connections,
     disk_health::{DiskHealth, FILE_CHECK_INTERVAL},
     input::{EventInbox, Inboxes, Input, create_queues},
+    job_queue::{JobReceiver, create_job_queue},
     monitoring::StatusReporter,
     router::Router,
     scrubbing::run_scrub,
@@ -23,7 +24,7 @@ use super::{
     state::StateTask,
 };
 use crate::{
-    Event, Job, Maintenance, Settings, SnapshotRequest, Stopped, TrafficClass, ValidatorComponents,
+    Event, Maintenance, Settings, SnapshotRequest, Stopped, TrafficClass, ValidatorComponents,
 };
 
 /// For loading the state and for the connections of unlisted clients and relays. Both can keep a core
@@ -66,7 +67,7 @@ impl Threads {
             Ok(())
         })?;
         let (pools, job_queues): (_, Vec<_>) =
-            TrafficClass::ALL.iter().map(|_| unbounded()).unzip();
+            TrafficClass::ALL.iter().map(|_| create_job_queue()).unzip();
         let router = Router { connections, pools };
         let ((commits, commit_receiver), (snapshot_sender, snapshots)) = (bounded(1), bounded(1));
         let (chunks, chunk_receiver) = bounded(1);
@@ -74,7 +75,7 @@ impl Threads {
             let name = format!("{class:?}-worker").to_lowercase();
             for _ in 0..settings.get_worker_count(class).max(1) {
                 let (jobs, budget) = (jobs.clone(), router.connections.side_budget.clone());
-                threads.spawn(&name, move |inbox| run_worker(class, &jobs, &budget, inbox))?;
+                threads.spawn(&name, move |inbox| run_worker(class, jobs, &budget, inbox))?;
             }
         }
         let committer =
@@ -131,7 +132,7 @@ impl Threads {
 
 fn run_worker(
     class: TrafficClass,
-    jobs: &Receiver<Job>,
+    jobs: JobReceiver,
     budget: &SideBudget,
     inbox: &EventInbox,
 ) -> Result<()> {

@@ -8,8 +8,8 @@ use quorumpay_protocol::{
 };
 use quorumpay_testkit::Node;
 use quorumpay_validator::{
-    Action, Effect, Event, MAX_RECENT_LOCK_AGE, RequestSource, Role, RoutedResponse, Validator,
-    ValidatorComponents,
+    Action, ClientId, Effect, Event, MAX_RECENT_LOCK_AGE, RequestSource, Role, RoutedResponse,
+    Validator, ValidatorComponents,
 };
 
 use crate::support::{Cluster, build_vote_request, capture_metrics};
@@ -146,6 +146,7 @@ fn records_of_a_gateway_are_verified_after_their_admission_and_delay_only_its_ow
     else {
         panic!("expected a job that verifies the record")
     };
+    assert_eq!(verification.get_gateway(), Some(ClientId::Gateway(1)));
     for (id, body) in [(1, own_vote), (2, other_vote)] {
         node.submit_request(RequestSource::new(id, Role::Gateway), Envelope { id, body });
     }

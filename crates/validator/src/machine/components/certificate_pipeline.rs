@@ -279,15 +279,17 @@ pub(crate) fn queue_records(
     permit: AdmissionPermit,
     records: Vec<EncodedRecord>,
 ) {
-    let (class, network) = (permit.class, context.signer.network.clone());
+    let (class, gateway, network) =
+        (permit.class, permit.get_gateway(), context.signer.network.clone());
     let serial = scheduler.push_records(permit, None);
     let accounts = context.ledger.get_accounts().get_shared_finder().clone();
-    context.outbox.start_job(Job::new(class, move || {
+    let work = move || {
         let mut records = verify_records(records, &network);
         let finder = accounts.get_latest();
         records.iter_mut().flatten().for_each(|record| record.prepare_transfers(&finder));
         JobResult::Records(serial, records, PendingImport::default())
-    }));
+    };
+    context.outbox.start_job(Job::new(class, work).assign_gateway(gateway));
 }
 
 pub(crate) fn queue_compact_records(
