@@ -1,6 +1,6 @@
 //! The cost of a request, and how much of it a listed gateway may leave unanswered at a validator.
 //!
-//! Both ends compute the same cost, so a gateway that keeps to its windows is never rejected for load.
+//! Both ends compute the same cost, so a gateway that keeps to its windows never has a payment rejected for load.
 
 #![deny(clippy::wildcard_enum_match_arm)]
 

@@ -238,7 +238,7 @@ impl Node {
 
     fn queue_request(&mut self, client: RequestSource, request: Envelope<Request>) {
         let (now, frame_bytes) = (self.now, get_encoded_length(&request));
-        let request = IncomingRequest::new(&self.network, client, request, frame_bytes);
+        let request = IncomingRequest::new(client, request, frame_bytes);
         let validator = &mut self.get_components().validator;
         validator.handle_event(now, Event::Request(request));
     }

@@ -155,8 +155,7 @@ impl Host {
     fn send_request(&mut self, role: Role, body: Request) -> Result<Response> {
         let (client, frame_bytes) =
             (RequestSource::new(role as u64, role), get_encoded_length(&body));
-        let request =
-            IncomingRequest::new(&self.test.network, client, Envelope { id: 0, body }, frame_bytes);
+        let request = IncomingRequest::new(client, Envelope { id: 0, body }, frame_bytes);
         self.node.get_components().validator.handle_event(self.now, Event::Request(request));
         self.run_effects(false)?.context("the request has no response")
     }

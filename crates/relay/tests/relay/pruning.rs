@@ -450,8 +450,7 @@ fn requests_are_rejected_while_an_installation_waits_for_space() {
 
     let envelope = Envelope { id: u64::MAX, body: Request::Sync(SyncInput::Chunk(chunk)) };
     let source = RequestSource::new(0, Role::Relay);
-    let request = IncomingRequest::new(&cluster.test.network, source, envelope, 0);
-    let network = cluster.test.network.clone();
+    let request = IncomingRequest::new(source, envelope, 0);
     let (data, now) = (cluster.nodes[3].data.clone(), cluster.nodes[3].get_time() + INTERVAL / 4);
     let components = cluster.nodes[3].get_components();
     let ValidatorComponents { validator, store, maintenance, .. } = components;
@@ -470,7 +469,7 @@ fn requests_are_rejected_while_an_installation_waits_for_space() {
     validator.handle_event(now, Event::Committed);
     let request_status = |components: &mut ValidatorComponents, now| {
         let envelope = Envelope { id: 0, body: Request::GetStatus };
-        let request = IncomingRequest::new(&network, source, envelope, 0);
+        let request = IncomingRequest::new(source, envelope, 0);
         run_until_idle(components, now).unwrap();
         components.validator.handle_event(now, Event::Request(request));
         let mut replies = run_until_idle(components, now + INTERVAL).unwrap().into_iter();

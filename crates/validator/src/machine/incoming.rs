@@ -29,13 +29,12 @@ pub(crate) enum IncomingBody {
 impl IncomingRequest {
     /// Does the work that needs no state. `frame_bytes` is the length of the request's encoding.
     pub fn new(
-        _network: &Network,
         mut client: RequestSource,
         Envelope { id, body }: Envelope<Request>,
         frame_bytes: usize,
     ) -> Self {
         let cost = RequestCost::new(&body, frame_bytes);
-        // A gateway sends one record at a time. A list could occupy a thread that it shares for seconds.
+        // A gateway sends one record at a time. A list would occupy a worker of all gateways for longer.
         if client.role == Role::Gateway
             && matches!(&body, Request::Apply(records) if records.len() > 1)
         {

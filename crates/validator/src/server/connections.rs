@@ -208,7 +208,7 @@ impl Connections {
             let timer = monitoring::find_receipt_histogram(request.body.get_class())
                 .filter(|_| role == Role::Gateway)
                 .map(|histogram| ReceiptTimer { received_at, histogram });
-            let request = IncomingRequest::new(&self.network, source, request, frame.len());
+            let request = IncomingRequest::new(source, request, frame.len());
             let has_verified = verifies_certificates && request.verify_certificate(&self.network);
             inbox
                 .send(Input::Request(request, timer, permit))
@@ -237,7 +237,7 @@ impl Connections {
         let Some(slot_requests) = slot_requests else { return std::future::pending().await };
         loop {
             let (request, frame_bytes) = slot_requests.take_deferred_request().await;
-            let request = IncomingRequest::new(&self.network, source, request, frame_bytes);
+            let request = IncomingRequest::new(source, request, frame_bytes);
             let input = Input::Request(request, None, FramePermit::default());
             inbox.send(input).await.ok().context("the validator has stopped")?;
         }

@@ -172,7 +172,7 @@ fn commit_waits_for_space_while_archives_are_served_and_other_requests_are_rejec
     // Returns the request's reply or its commit.
     let run_request = |validator: &mut Validator, body| {
         let (client, envelope) = (RequestSource::new(0, Role::Gateway), Envelope { id: 0, body });
-        let request = IncomingRequest::new(&test.network, client, envelope, 0);
+        let request = IncomingRequest::new(client, envelope, 0);
         validator.handle_event(now, Event::Request(request));
         loop {
             match validator.poll_effect(now) {

@@ -124,7 +124,7 @@ impl Cluster {
     fn send_to_standby(&self, standby: &mut Standby, role: Role, input: RecoveryInput) -> Response {
         let (client, request) =
             (RequestSource::new(0, role), Envelope { id: 0, body: Request::Recover(input) });
-        let request = IncomingRequest::new(&self.test.network, client, request, 0);
+        let request = IncomingRequest::new(client, request, 0);
         standby.handle_request(self.now, request).response.body
     }
 

@@ -325,8 +325,7 @@ impl Host {
                 .check_certified(&certificate.checkpoint, &mut scheduler.coverage)?;
         }
         let frame_bytes = codec::get_encoded_length(&request);
-        let network = process.parts.validator.get_ledger().get_network();
-        let request = validator::IncomingRequest::new(network, client, request, frame_bytes);
+        let request = validator::IncomingRequest::new(client, request, frame_bytes);
         self.deliver_event(environment, validator::Event::Request(request))
     }
 

@@ -51,12 +51,10 @@ impl Host {
         request: Envelope<Request>,
     ) -> Checked {
         let Some(standby) = &mut self.standby else { return Ok(()) };
-        let Environment { scheduler, scenario, links, .. } = environment;
+        let Environment { scheduler, links, .. } = environment;
         let frame_bytes = codec::get_encoded_length(&request);
-        let reply = standby.handle_request(
-            scheduler.now,
-            IncomingRequest::new(&scenario.network, client, request, frame_bytes),
-        );
+        let reply = standby
+            .handle_request(scheduler.now, IncomingRequest::new(client, request, frame_bytes));
         links.send_response(scheduler, reply.connection, &reply.response);
         // The mount point of an unmounted disk is read-only, so the validator waits for the mount.
         if !standby.has_quorum() || !self.disks.is_mounted() {
