@@ -1,0 +1,45 @@
+# A CPU-time budget for side traffic
+
+## Problem
+
+On separate machines, a validator whose votes queued for seconds still spent about half a core on equivocations, lookups, reads and its relay. The
+scheduler's weights count bytes, and cover only the state thread. Niceness gives each of five pools a third or a tenth of a share, however late the votes are.
+
+## Design
+
+Every thread charges the time that it spends on a class, and the connection decides whether a request enters. The limit applies only while a listed gateway's batch has
+waited 30 ms for its locks. That excludes the commit, since shedding does not help a slow disk.
+
+| option | outcome |
+| --- | --- |
+| Measured time as the weights of the state machine's scheduler | Not built. It covers one thread, and that is idle while the workers are the limit. The byte weights remain, and order what has entered |
+| Pausing the side workers | Not built. The admission budgets would fill, so an honest client would wait behind 1,400 votes of a flooder, and every refusal would cost a decoding |
+| Refusing at once whenever the class is in debt | Kept for listed gateways, whose sockets also carry votes, and whose drivers ask another validator. For the public it would be a lottery that a flooder wins |
+| **Not reading a connection until its turn,** by client and then by connection | Kept for all others. Waiting costs nothing, and each connection is served once per round. A backlog older than 200 ms is refused undecoded |
+
+A listed gateway's request is decoded before its refusal, because its class depends on the content. Its window bounds that work. Reads run in the payments' queue,
+where they see earlier certificates, so they are charged by size. The relay of a validator that is catching up is exempt: at a fifth of a core it would
+apply fewer transfers than the network settles.
+
+The limit is outside the state machine, which only reports its backlog. The simulator therefore does not run it; its tests use a paused clock.
+
+## Floods of certificates
+
+A listed gateway's records were verified on its socket thread, before admission. They are now jobs after admission. Each gateway has its own queue at the state thread and
+at the workers, so a record delays only its own gateway's batches.
+
+The votes of a `Certify` are still verified on the socket thread, which then serves its other connections first. That work is bounded by the committee's size.
+As a job, it would make the gateway's next batch wait for a worker twice. This was not measured, and neither was a flood on real processes.
+
+## Result
+
+The replay: one validator of 40 on 4 cores, 16 million accounts, 200,000 payments/s with the mixed traffic, 6 s. Taking half of each core overloads it.
+Both builds have [one state thread](state-thread.md).
+
+| three alternating runs | vote p50, ms | vote p99.9 | lookup p99 | direct vote p99 | refused direct votes; lookups; reads, thousands |
+| --- | --- | --- | --- | --- | --- |
+| Before | 108, 272, 129 | 262, 417, 308 | 230, 420, 330 | 726, 910, 760 | 9, 17, 13; 0; 0 |
+| With the budget and pipelined commits | 67, 91, 81 | 143, 217, 157 | 92, 149, 98 | 635, 1,346, 912 | 8, 14, 13; 3.2, 3.8, 4.0; 1.9, 2.4, 2.5 |
+
+The vote's tail halves, at the price of over half of the lookups and reads. Direct votes are no faster. With a quarter of each core taken, one of 10 runs refused anything:
+234 direct votes, in the run with the slowest votes (p99.9 of 90 ms).
