@@ -7,7 +7,7 @@ The design of [release-model.md](release-model.md) does not give that: a delayed
 validators 2–2, and the release that then closes the slot holds the amount, with an unknown outcome. A signed deadline, after which validators
 promise never to accept, splits them in the same way.
 
-The product does not implement what follows. `crates/model` checks it first, because it changes voting and recovery.
+`crates/model` checks the design, because it changes voting and recovery. [expiry-servers.md](expiry-servers.md) describes its implementation.
 
 ## Design
 

@@ -3,6 +3,7 @@
 None of these is built. This entry shows that each fits the formats of 0.3.0 as an addition, so that no transfer id, signature,
 certificate or stored byte has to change again. Sizes are calculated. The designs were checked by reading the decoders, and not modeled.
 
+Kind 2 is now the cancellation, without a reserve: see [expiry-servers.md](expiry-servers.md).
 [The entry on slot operations](slot-operation.md) lists the code that a further kind of leaf changes.
 
 Each addition uses a value that today's decoders reject, and `kinds.rs` has a test that they do.

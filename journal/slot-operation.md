@@ -2,6 +2,8 @@
 
 **Found by** a model that reviewed the design of 0.4.0.
 
+[expiry-servers.md](expiry-servers.md) adds the cancellation, keeps the revocation out of `Transfer`, and gives `Transfer` a `get_outputs` after all.
+
 ## Problem
 
 `Transfer` meant a payment. About 79 calls of `get_outputs` and `get_total` in 13 crates relied on that, and `compute_transfer_ids` indexed

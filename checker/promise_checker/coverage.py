@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from .protocol import OPENING_FEE_MEMO
+from .protocol import CONFIRMATION_FLAG, OPENING_FEE_MEMO
 from .record import ApplyResult, Intent, Record
 
 WALLET_NAMES = ("gateway", "direct", "payroll", "python", "typescript")
@@ -34,6 +34,7 @@ def count_coverage(record: Record) -> dict[str, int]:
     attempts = Counter(
         (entry.interface, entry.is_authorized, entry.is_served) for entry in record.access_attempts
     )
+    decisions = list(filter(None, (expiry.certificate for expiry in record.expiries)))
     return {
         "fault rounds": len(record.rounds),
         "final transfers": len(final),
@@ -41,6 +42,8 @@ def count_coverage(record: Record) -> dict[str, int]:
         "votes on conflicts": voted[Intent.CONFLICT],
         "votes on overdrafts": voted[Intent.OVERDRAFT],
         "votes on abandoned transfers": voted[Intent.ABANDONED],
+        "cancellations": sum(not transfer.outputs for transfer, _ in decisions),
+        "confirmations": sum(proof.leaf_count >= CONFIRMATION_FLAG for _, proof in decisions),
         "votes on prefixed batches": resolutions[True],
         "unresolved prefixes": resolutions[False],
         "applied payment certificates": apply_results[ApplyResult.APPLIED],
@@ -62,7 +65,7 @@ def count_coverage(record: Record) -> dict[str, int]:
         "outdated wallet copies": outcomes["needs_restore"],
         "restores without a repeat": record.complete_first_restore_count,
         "opening fees": sum(
-            transfer.outputs[-1].memo == OPENING_FEE_MEMO
+            any(output.memo == OPENING_FEE_MEMO for output in transfer.outputs[-1:])
             for transfer, _ in filter(None, record.indexed_certificates.values())
         ),
         "wallet kills": outcomes["killed"],

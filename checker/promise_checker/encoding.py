@@ -33,6 +33,8 @@ class Domain(IntEnum):
     ROW_NODE = 27
     CHECKPOINT = 28
     PARTIAL_READ_REQUEST = 34
+    REVOCATION = 40
+    CONFIRMATION = 41
 
 
 def compute_hash(domain: Domain, *parts: bytes) -> bytes:

@@ -48,6 +48,7 @@ class Evidence:
         sources: dict[str, Sequence[Certificate | None]] = {
             "gateway": [submission.certificate for submission in record.submissions],
             "indexer": list(record.indexed_certificates.values()),
+            "expiry": [expiry.certificate for expiry in record.expiries],
             "direct votes": assemble_direct_certificates(record),
         }
         for source, certificates in sources.items():

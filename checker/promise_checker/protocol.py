@@ -34,6 +34,8 @@ BECH32M_CONSTANT = 0x2BC830A3
 NONCE_SIZE, SEED_SIZE, SALT_SIZE = 4, 16, 16
 FIRST_SET_REFERENCE = 4096
 SHAPES_PER_KIND = 8192
+CANCELLATION_KIND = 2
+CONFIRMATION_FLAG = 1 << 15
 KEY_PREFIX_SIZE = 6
 OPENING_FEE = 10_000
 OPENING_FEE_MEMO = b"quorumpay:opening-fee"
@@ -98,11 +100,15 @@ class Transfer(NamedTuple):
     outputs: tuple[Output, ...]
     nonce: bytes = b""
     seed: bytes = b""
-    """Kind 1 has a nonce with one output, and a seed with several. Kind 0 has neither."""
+    """Kind 1 has a nonce with one output, and a seed with several. Kind 0 has neither.
+
+    A transfer without outputs is a cancellation, of kind 2.
+    """
 
     @property
     def header(self) -> Header:
-        return Header(1 if self.nonce or self.seed else 0, self.slot, len(self.outputs), self.nonce)
+        kind = int(bool(self.nonce or self.seed)) if self.outputs else CANCELLATION_KIND
+        return Header(kind, self.slot, len(self.outputs), self.nonce)
 
     def encode(self) -> bytes:
         return b"".join([self.header.encode(), self.seed, *map(Output.encode, self.outputs)])
@@ -117,7 +123,7 @@ class Transfer(NamedTuple):
         return list(map(Output.compute_leaf, self.outputs, salts))
 
     def compute_output_root(self) -> bytes:
-        return compute_root(Domain.OUTPUT_NODE, self.compute_leaves())
+        return compute_root(Domain.OUTPUT_NODE, self.compute_leaves() or [bytes(32)])
 
 
 class SignedTransfer(NamedTuple):
@@ -143,6 +149,11 @@ class Proof(NamedTuple):
     leaf_index: int
     path: tuple[bytes, ...]
     votes: tuple[Vote, ...]
+
+    @property
+    def width(self) -> int:
+        """The number of the batch's leaves."""
+        return self.leaf_count & ~CONFIRMATION_FLAG
 
 
 class Certificate(NamedTuple):
@@ -234,7 +245,7 @@ def compute_transfer_id(network: Network, transfer: Transfer) -> bytes:
 
 def compute_batch_id(transfer_id: bytes, proof: Proof) -> bytes:
     leaf_count, leaf_index, path, _ = proof
-    root = follow_path(Domain.BATCH_NODE, transfer_id, leaf_index, leaf_count, path)
+    root = follow_path(Domain.BATCH_NODE, transfer_id, leaf_index, proof.width, path)
     return compute_hash(Domain.BATCH, encode_integer(leaf_count, 2), root)
 
 
@@ -326,8 +337,8 @@ def find_proof_error(network: Network, transfer_id: bytes, proof: Proof) -> str 
     if votes_error := find_votes_error(network, Domain.VOTE, batch_id, proof.votes):
         return votes_error
     for vote in proof.votes:
-        if max(vote.refused, default=0) >= proof.leaf_count:
-            return f"validator {vote.signer} refuses an index beyond {proof.leaf_count} leaves"
+        if max(vote.refused, default=0) >= proof.width:
+            return f"validator {vote.signer} refuses an index beyond {proof.width} leaves"
     accepting_count = sum(proof.leaf_index not in vote.refused for vote in proof.votes)
     if accepting_count < network.quorum:
         return f"{accepting_count} votes accept the transfer, and a quorum is {network.quorum}"
@@ -352,18 +363,24 @@ def list_compatible_sets(
         yield from list_compatible_sets(remaining, size, (*chosen, vote))
 
 
-def assemble_certificate(
-    network: Network, transfer: Transfer, votes: Iterable[Vote]
-) -> Certificate | None:
-    """Searches votes on the batch that holds only `transfer` for a compatible quorum."""
-    transfer_id = compute_transfer_id(network, transfer)
+def assemble_proof(
+    network: Network, leaf: bytes, votes: Iterable[Vote], leaf_count: int = 1
+) -> Proof | None:
+    """Searches votes on the batch that holds only `leaf` for a compatible quorum."""
     candidates = {(vote.signer, vote.view): vote for vote in votes if not vote.refused}
     ordered = [candidates[key] for key in sorted(candidates)]
     for subset in list_compatible_sets(ordered, network.quorum):
-        proof = Proof(1, 0, (), subset)
-        if find_proof_error(network, transfer_id, proof) is None:
-            return Certificate(transfer, proof)
+        proof = Proof(leaf_count, 0, (), subset)
+        if find_proof_error(network, leaf, proof) is None:
+            return proof
     return None
+
+
+def assemble_certificate(
+    network: Network, transfer: Transfer, votes: Iterable[Vote]
+) -> Certificate | None:
+    proof = assemble_proof(network, compute_transfer_id(network, transfer), votes)
+    return Certificate(transfer, proof) if proof else None
 
 
 def read_refused_set(decoder: Decoder, earlier_sets: list[bytes]) -> bytes:

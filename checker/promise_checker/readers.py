@@ -70,17 +70,17 @@ class IndexerReader:
         entries = await self.list_entries(address, "history", "entries")
         return [(entry["direction"], self.client.parse_payment(entry)) for entry in entries]
 
+    async def request_certificate(self, slot: Slot) -> bool:
+        """Records the certificate of `slot` or None, and returns whether the indexer has one."""
+        suffix = f"/transfers/{slot.sequence}"
+        status, body = await self.client.get_account_resource(self.url, slot.sender, suffix)
+        found = self.client.parse_certificate(body["certificate"]) if status == 200 else None
+        self.record.indexed_certificates[slot] = found
+        return found is not None
+
     async def fetch_certificate(self, slot: Slot) -> bool:
         """Records the certificate of `slot`, or None if the indexer lacks it at the timeout."""
-
-        async def request_certificate() -> bool:
-            suffix = f"/transfers/{slot.sequence}"
-            status, body = await self.client.get_account_resource(self.url, slot.sender, suffix)
-            found = self.client.parse_certificate(body["certificate"]) if status == 200 else None
-            self.record.indexed_certificates[slot] = found
-            return found is not None
-
-        return await wait_until(request_certificate)
+        return await wait_until(lambda: self.request_certificate(slot))
 
     async def read_counts(self, address: bytes) -> bool:
         """Records the counts of `address`, and returns whether they equal the validators'."""

@@ -27,6 +27,8 @@ class Intent(StrEnum):
     """Honest, and spends a credit that has only just become final."""
     ABANDONED = "abandoned"
     """Honest, but the client collects the votes and gives the certificate to nobody."""
+    EXPIRED = "expired"
+    """Honest, but the client revokes it, and then cancels or confirms it."""
     CONFLICT = "conflict"
     OVERDRAFT = "overdraft"
     FORGERY = "forgery"
@@ -64,6 +66,15 @@ class DirectVote(NamedTuple):
     transfer: Transfer
     end: float
     vote: Vote
+
+
+class Expiry(NamedTuple):
+    """How the owner of the expired `transfer` has closed its slot."""
+
+    transfer: Transfer
+    is_cancelled: bool
+    """Whether it has signed the cancellation, and not the confirmation."""
+    certificate: Certificate | None
 
 
 class PrefixLookup(NamedTuple):
@@ -215,6 +226,7 @@ class Record:
     submissions: list[Submission] = field(default_factory=list)
     handovers: list[Handover] = field(default_factory=list)
     direct_votes: list[DirectVote] = field(default_factory=list)
+    expiries: list[Expiry] = field(default_factory=list)
     prefix_lookups: list[PrefixLookup] = field(default_factory=list)
     direct_payments: list[DirectPayment] = field(default_factory=list)
     direct_reads: list[SignedRead] = field(default_factory=list)

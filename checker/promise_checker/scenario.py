@@ -15,6 +15,7 @@ from nacl.signing import SigningKey
 from .client import Client
 from .cluster import Cluster, wait_until
 from .evidence import assemble_direct_certificates
+from .expiry import ExpiringOwner
 from .faults import FaultInjector
 from .protocol import Network, Output, Slot, parse_address
 from .readers import IndexerReader, poll_validator
@@ -75,6 +76,7 @@ class Scenario:
             senders.abandon_transfers(abandoning_keys, ABANDONMENT_INTERVAL_S),
             senders.send_conflicts(conflict_keys, CONFLICT_INTERVAL_S),
             senders.reuse_old_slots(*create_keys(1)),
+            *(ExpiringOwner(senders, key).expire_transfers() for key in create_keys(2)),
             senders.send_overdrafts(*create_keys(1)),
             senders.send_forgeries(*create_keys(1)),
             senders.send_replays(),
@@ -110,6 +112,7 @@ class Scenario:
             if self.record.signings[certificate.transfer].intent == Intent.CONFLICT:
                 await wait_until(functools.partial(self.senders.deliver_conflict, certificate))
         certificates += filter(None, (entry.certificate for entry in self.record.submissions))
+        certificates += filter(None, (entry.certificate for entry in self.record.expiries))
         slots = [certificate.transfer.slot for certificate in certificates]
         return slots + [found.slot for call in self.record.wallet_calls for found in call.receipts]
 

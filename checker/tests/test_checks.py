@@ -42,6 +42,7 @@ from promise_checker.record import (
     BitFlip,
     DirectPayment,
     DirectVote,
+    Expiry,
     Fault,
     FeedPage,
     Handover,
@@ -61,6 +62,7 @@ OVERDRAFT = Transfer(Slot(ALICE, 1), (Output(MERCHANT, 71),))
 SECOND_FUNDING = FUNDING._replace(slot=Slot(TREASURY, 1))
 FEE = Output(TREASURY, OPENING_FEE, OPENING_FEE_MEMO)
 NEEDLESS_FEE = SECOND_FUNDING._replace(outputs=(*FUNDING.outputs, FEE))
+CANCELLATION = Transfer(PURCHASE.slot, ())
 REFUSAL_OF_INDEX_0, REFUSAL_OF_INDEX_1 = b"\1\0\1", b"\1\1\1"
 
 Changes = dict[str, Any]
@@ -129,7 +131,16 @@ FALSIFICATIONS: dict[str, list[Changes]] = {
         change_last_vote(sign_vote(2, PURCHASE, refused=REFUSAL_OF_INDEX_0)),
         change_last_vote(sign_vote(2, PURCHASE, refused=REFUSAL_OF_INDEX_1)),
     ],
-    "one_certificate_per_slot": [add_certificate(CONFLICT), add_votes(CONFLICT, 0, 1)],
+    "one_certificate_per_slot": [
+        add_certificate(CONFLICT),
+        add_votes(CONFLICT, 0, 1),
+        {"expiries": [Expiry(PURCHASE, True, certify_transfer(CANCELLATION))]},
+    ],
+    "expiries_end_as_decided": [
+        {"expiries": [Expiry(PURCHASE, False, None)]},
+        {"expiries": [Expiry(PURCHASE, True, certify_transfer(PURCHASE))]},
+        add_certificate(Transfer(Slot(ALICE, 1), ())),
+    ],
     "one_vote_per_slot": [add_votes(CONFLICT, 0)],
     "incarnation_follows_disk_loss": [
         add_votes(CONFLICT, 0, view=((0, 1),)),

@@ -5,12 +5,25 @@ import json
 from pathlib import Path
 from random import Random
 
+from nacl.signing import SigningKey
+
+from promise_checker.expiry import (
+    compute_revocation_id,
+    encode_cancellation,
+    encode_confirmation,
+    encode_revocation,
+)
 from promise_checker.protocol import (
     Account,
     Network,
+    Proof,
+    SignedTransfer,
+    Transfer,
     Vote,
     are_compatible,
+    compute_transfer_id,
     decode_receipts,
+    decode_votes,
     find_proof_error,
     list_compatible_sets,
 )
@@ -39,10 +52,36 @@ def test_pruned_search_equals_exhaustive_search() -> None:
     assert min(set_counts) == 0 < max(set_counts)
 
 
-def test_certificate_vectors_of_both_kinds_verify(tmp_path: Path) -> None:
-    network_path = tmp_path / "network.toml"
+def load_network(directory: Path) -> Network:
+    network_path = directory / "network.toml"
     network_path.write_text(json.loads((VECTORS / "network.json").read_text())["network_file"])
-    network = Network.load(network_path)
+    return Network.load(network_path)
+
+
+def test_expiry_vectors_are_reproduced(tmp_path: Path) -> None:
+    network, vectors = load_network(tmp_path), json.loads((VECTORS / "expiry.json").read_text())
+    key = SigningKey(bytes.fromhex(vectors["sender_seed"]))
+    (receipt,) = decode_receipts(network, bytes.fromhex(vectors["confirmation"]["file"]))
+    assert find_proof_error(network, receipt.transfer_id, receipt.proof) is None
+    assert find_proof_error(network, receipt.transfer_id, receipt.proof._replace(leaf_count=1))
+    nonce = bytes.fromhex(vectors["transfer"]["transfer"]["nonce"])
+    transfer = Transfer(receipt.slot, (receipt.output,), nonce)
+    signed = SignedTransfer(transfer, bytes.fromhex(vectors["transfer"]["signature"]))
+    assert encode_confirmation(network, key, signed).hex() == vectors["confirmation"]["batch"]
+    assert encode_revocation(network, key, receipt.slot).hex() == vectors["revocation"]["batch"]
+
+    # The votes follow the leaf count, the index and the empty path.
+    proof = Proof(1, 0, (), decode_votes(bytes.fromhex(vectors["revocation"]["proof"])[8:]))
+    assert find_proof_error(network, compute_revocation_id(network, receipt.slot), proof) is None
+    cancellation = encode_cancellation(network, key, receipt.slot, proof)
+    assert cancellation.hex() == vectors["cancellation"]["batch"]
+    cancellation_id = compute_transfer_id(network, Transfer(receipt.slot, ()))
+    assert cancellation_id.hex() == vectors["cancellation"]["leaf"]
+    assert find_proof_error(network, cancellation_id, proof)
+
+
+def test_certificate_vectors_of_both_kinds_verify(tmp_path: Path) -> None:
+    network = load_network(tmp_path)
     for case in json.loads((VECTORS / "certificates.json").read_text())["valid"]:
         for file in [case["file"], *case["payment_files"]]:
             receipt, *_ = decode_receipts(network, bytes.fromhex(file))

@@ -100,7 +100,9 @@ def check_quorum_reads_are_bounded(evidence: Evidence) -> Iterator[str]:
     debit_times: dict[bytes, list[float]] = defaultdict(list)
     for slot, transfer in evidence.final_transfers.items():
         signing = record.signings.get(transfer)
-        time = signing.time if signing else call_times.get(transfer.outputs[0], 0.0)
+        time = signing.time if signing else 0.0
+        if not signing and transfer.outputs:
+            time = call_times.get(transfer.outputs[0], 0.0)
         bisect.insort(debit_times[slot.sender], time)
         for recipient, amount, _ in transfer.outputs:
             credits[recipient].append((time, amount))

@@ -11,6 +11,7 @@ from ..protocol import (
     Output,
     Proof,
     Slot,
+    Transfer,
     compute_batch_id,
     find_proof_error,
     is_signed,
@@ -42,6 +43,9 @@ def check_one_vote_per_slot(evidence: Evidence) -> Iterator[str]:
         proofs.append((transfer.slot, evidence.get_id(transfer), Proof(1, 0, (), (vote,))))
     accepted: dict[tuple[int, int, Slot], set[str]] = defaultdict(set)
     for slot, transfer_id, proof in proofs:
+        # A validator with a lock accepts the cancellation.
+        if transfer_id == evidence.get_id(Transfer(slot, ())):
+            continue
         for vote in proof.votes:
             if vote.signer not in evidence.record.liars and proof.leaf_index not in vote.refused:
                 accepted[vote.signer, vote.incarnation, slot].add(transfer_id.hex())
@@ -104,6 +108,18 @@ def check_only_authorized_transfers_settle(evidence: Evidence) -> Iterator[str]:
                 yield f"a forgery is final in {slot}"
         elif any((slot.sender, output) not in requested for output in payments):
             yield f"nobody requested the transfer that is final in {slot}"
+
+
+def check_expiries_end_as_decided(evidence: Evidence) -> Iterator[str]:
+    """An expired transfer's slot closes as its owner decided, and no other slot is cancelled."""
+    cancelled = {entry.transfer.slot for entry in evidence.record.expiries if entry.is_cancelled}
+    for transfer, is_cancelled, certificate in evidence.record.expiries:
+        expected = Transfer(transfer.slot, ()) if is_cancelled else transfer
+        if certificate is None or certificate.transfer != expected:
+            yield f"{transfer.slot} has {certificate and certificate.transfer}, expected {expected}"
+    for slot, transfer in evidence.final_transfers.items():
+        if not transfer.outputs and slot not in cancelled:
+            yield f"{slot} is cancelled without its owner"
 
 
 def check_forged_certificates_are_refused(evidence: Evidence) -> Iterator[str]:

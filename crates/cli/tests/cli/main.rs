@@ -9,6 +9,7 @@ mod checkpoint;
 mod devices;
 mod devnet;
 mod exhaustion;
+mod expiry_servers;
 mod export;
 mod genesis;
 mod guides;

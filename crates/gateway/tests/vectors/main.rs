@@ -6,6 +6,7 @@
 mod authorization;
 mod certificates;
 mod checkpoints;
+mod expiry;
 mod messages;
 mod preflights;
 mod signatures;

@@ -1,6 +1,6 @@
 //! One example of each message of the validator protocol and of the gateway stream protocol.
 
-use std::fmt::Debug;
+use std::{fmt::Debug, sync::Arc};
 
 use borsh::BorshSerialize;
 use quorumpay_client::{
@@ -15,6 +15,7 @@ use quorumpay_protocol::{
     access::{AccessError, AccountQuery, DelegationBody, SlotProof, SlotQuery},
     compact::CompactRecord,
     evidence::{Acceptance, DoubleSigningRequest, Evidence, Heartbeat, InstanceId},
+    expiry::{ConfirmedId, ExpiryRequest, Revocation, SlotDetails, SlotExpiry},
     message::{
         ApplyResult, AuditPage, Envelope, ReadReply, ReadRequest, RecordIds, RefusalReason,
         Rejection, Request, Response, SlotState, SlotStatus, Status, VoteReply,
@@ -149,7 +150,23 @@ fn list_requests(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Requ
         Request::Preflight(preflights::build_batch(Predicate::MinSequence(Sequence(1))).into()),
         Request::GetPadding { size_kib: 8 },
         Request::ReportEntries { challenge: CHALLENGE, announcements: vec![], query: ENTRY_QUERY },
+        Request::ExpiryVote(Arc::new(
+            ExpiryRequest::Revocation(Revocation { slot, signature: [9; 64] }).into(),
+        )),
+        Request::QuerySlotDetails(vec![slot.into()]),
+        Request::QuerySignedSlotDetails { query: slot.into(), nonce: [3; 16] },
+        Request::ListDecisions { start: 1 },
     ]
+}
+
+fn build_details(certificate: &Certificate) -> SlotDetails {
+    let expiry = SlotExpiry {
+        revocation: Some([7; 64]),
+        cancellation: Some([8; 64]),
+        confirmation: Some(ConfirmedId { transfer_id: TransferId([5; 32]), signature: [9; 64] }),
+        revocation_proof: Some(certificate.proof.clone()),
+    };
+    SlotDetails { status: SlotStatus::Open { lock: None, proof: None }, expiry }
 }
 
 fn build_entry_page(signed: &SignedTransfer) -> EntryPage {
@@ -319,6 +336,12 @@ fn list_responses(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Res
         Response::Padding(vec![0; 2]),
         Response::HintDemand { needs_hints: true },
         Response::ReportEntries(wrap_statement(build_entry_page(signed)).into()),
+        Response::SlotDetails(vec![build_details(certificate)]),
+        Response::SignedSlotDetails {
+            state: wrap_statement(SlotState::Locked),
+            details: build_details(certificate).into(),
+        },
+        Response::Decisions { slots: vec![*signed.transfer.get_slot()], next: Some(1) },
     ];
     rejections.map(Response::Rejected).into_iter().chain(others).collect()
 }
