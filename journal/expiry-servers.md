@@ -19,8 +19,8 @@ ordinary payment nothing, clear 10,000 expiries within 10 s, and keep serving th
 | A 0.4.0 validator that recovers | The report names a next page that does not exist. A newer subject replaces the number. | Remembering who has read the entry pages. A reconnection would block an upgraded subject too. |
 | Cancellations in a history | A second list in the page, counted toward `limit` | Skipping them: a page's cost is unbounded, and a reader cannot prove that no sequence is missing. |
 
-[The entry on slot operations](slot-operation.md) rejected a `Transfer::get_outputs` that may be empty, because `outputs[0]` compiles. With the second variant, 36 patterns
-needed the same empty arm, so it exists now. We read each use; three indexed an output.
+[The entry on slot operations](slot-operation.md) rejected a `Transfer::get_outputs` that may be empty, because `outputs[0]` compiles. With the second variant, about 30 patterns
+needed the same empty arm, so it exists now. Three of them indexed an output, and handle a cancellation themselves.
 
 ## What failed
 
@@ -46,4 +46,6 @@ An ordinary vote tests one more bit of a row that it has loaded. We did not time
 
 ## Removed rules
 
-MUTATIONS
+We broke 14 rules in the code, one at a time: each refusal of the vote rule, the lock of a confirmation, the proof's verification, the log entry, each kind of
+request in a report, and the withholding. Each change failed 1 to 7 of the 22 tests in `crates/validator/tests/validator/expiry.rs`. We gave five of them to the
+simulator too, which reported each by seed 8.

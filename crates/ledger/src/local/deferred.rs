@@ -37,7 +37,8 @@ pub struct DeferredSet {
 }
 
 fn compute_cost(record: &Record) -> usize {
-    RECORD_COST + record.transfers.iter().map(|transfer| transfer.count_outputs()).sum::<usize>()
+    let costs = record.transfers.iter().map(|transfer| transfer.count_outputs().max(1));
+    RECORD_COST + costs.sum::<usize>()
 }
 
 impl DeferredSet {

@@ -8,7 +8,7 @@ use quorumpay_ledger::{
 use quorumpay_protocol::{
     AccountState, Amount, CheckpointRank, LockPosition, Sequence, Slot, Vote, VoteBody,
     checkpoint::Row,
-    expiry::{ExpiryBatch, ExpiryRequest, SlotExpiry},
+    expiry::{Cancellation, Certified, ExpiryBatch, ExpiryRequest, SlotExpiry},
     message::RefusalReason,
     testing::TestNetwork,
 };
@@ -139,4 +139,20 @@ fn cancellation_is_stored_without_its_proof_beyond_the_memory_bound() {
     assert!(stored.iter().all(|expiry| expiry.cancellation.is_some()));
     let proof_count = stored.iter().filter(|expiry| expiry.revocation_proof.is_some()).count();
     assert_eq!(proof_count, (64 << 20) / (12 + 256 * 78));
+}
+
+#[test]
+fn deferred_cancellations_count_toward_the_bound_of_the_deferred_set() {
+    let network = TestNetwork::new(4, &[10]);
+    let mut ledger = create_ledger(&network);
+    let ExpiryRequest::Cancellation(request) = network.sign_cancellation(0, 1) else { panic!() };
+    let requests = (1..=80 * 512).map(|sequence| {
+        let slot = Slot { sequence: Sequence(sequence), ..request.slot };
+        ExpiryRequest::Cancellation(Cancellation { slot, ..request.clone() })
+    });
+    for batch in ExpiryBatch::split(requests) {
+        let Certified::Record(record) = network.certify_expiries(&batch) else { panic!() };
+        ledger.apply_record(&record.verify(&network.network).unwrap(), RecordSource::CatchUp);
+    }
+    assert!((30_000..33_000).contains(&ledger.get_counts().deferred_transfers));
 }
