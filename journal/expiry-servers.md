@@ -16,7 +16,7 @@ ordinary payment nothing, clear 10,000 expiries within 10 s, and keep serving th
 | Storage | Memory, the log and snapshots. The slot gets an empty archived slot, whose flag payments already test. | The lock archive, which needs a second kind of entry with its own compaction and repair. `SlotEntry`, which belongs to a transfer of a locked slot. |
 | Revocation proofs | At most 64 MiB; beyond it a cancellation is stored without one | No bound: 2.4 KB for each account whose owner signs both decisions. |
 | Refusal reasons, slot queries | "Conflict", and new requests for the details | New variants in old replies. Any account could make a 0.4.0 gateway or relay close its connection. |
-| A 0.4.0 validator that recovers | The report names a next page that does not exist. A newer subject replaces the number. | Remembering who has read the entry pages. A reconnection would block an upgraded subject too. |
+| A 0.4.0 validator that recovers | The report names a next page that is rejected while the reporter stores a request. A newer subject replaces the number. | Remembering who has read the entry pages. A reconnection would block an upgraded subject too. |
 | Cancellations in a history | A second list in the page, counted toward `limit` | Skipping them: a page's cost is unbounded, and a reader cannot prove that no sequence is missing. |
 
 [The entry on slot operations](slot-operation.md) rejected a `Transfer::get_outputs` that may be empty, because `outputs[0]` compiles. With the second variant, about 30 patterns
@@ -29,6 +29,7 @@ needed the same empty arm, so it exists now. Three of them indexed an output, an
 - A revoked slot refuses a transfer as a conflict, and a conflict stores an equivocation proof. With no lock to pair it with, each refusal would have
   appended the transfer to the lock archive. A proof now needs two transfers.
 - The vote's `log_position` counted only locks, so a rollback to before a cancellation would have gone unnoticed. It counts these requests too.
+- That page was at first rejected for good. A real 0.4.0 validator then stayed in its recovery even after the revoked slot was applied.
 - A slot that only a lost disk had cancelled returns without a lock, so its account is withheld like a locked one.
 
 ## Measurements

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Sequence
 from functools import partial
+from time import monotonic
 
 from nacl.signing import SigningKey
 
@@ -23,7 +24,7 @@ from .protocol import (
     decode_vote,
     encode_record,
 )
-from .record import Expiry, Intent
+from .record import Expiry, Intent, Signing
 from .senders import Senders
 
 EXPIRY_VOTE_REQUEST = 43
@@ -121,11 +122,9 @@ class ExpiringOwner:
         slot = signed.transfer.slot
         await self.client.request_votes(holders, signed)
         if proof := await self.revoke_transfer(slot):
-            decision = (
-                encode_cancellation(self.network, self.key, slot, proof),
-                Transfer(slot, ()),
-                1,
-            )
+            cancellation = Transfer(slot, ())
+            senders.record.signings[cancellation] = Signing(Intent.EXPIRED, monotonic())
+            decision = encode_cancellation(self.network, self.key, slot, proof), cancellation, 1
         else:
             confirmation = encode_confirmation(self.network, self.key, signed)
             decision = confirmation, signed.transfer, 1 | CONFIRMATION_FLAG

@@ -105,7 +105,8 @@ impl ReportPage {
     /// which lists no lock. A subject that does not decode entry pages requests only that page.
     pub const AFTER_ENTRIES_START: u32 = u32::MAX - 1;
     /// Like [`Self::AFTER_ENTRIES_START`], which is still the `start` of the last page, but safety depends on
-    /// the entries. A request with this `start` is rejected, so a subject that skips them never ends the report.
+    /// the entries. A request with this `start` is rejected while the reporter stores an expiry request, so a
+    /// subject that skips the entries cannot end the report before those slots are applied.
     pub const REQUIRED_ENTRIES_START: u32 = u32::MAX - 2;
 }
 

@@ -368,6 +368,11 @@ fn report_with_requests_has_no_last_page_for_a_subject_that_skips_its_entries() 
     let checkpoint = CheckpointRank::ZERO;
     let request = Request::Report { challenge, announcements, start: next, checkpoint };
     assert_eq!(cluster.send_request(1, request), Response::Rejected(Rejection::Unreadable));
+
+    let record = cluster.test.certify_decision(requests.cancellation);
+    cluster.apply_record(1, &record);
+    let last = cluster.fetch_page(0, 1, next).body;
+    assert_eq!((last.next, last.archive.position.0), (None, 1));
 }
 
 #[test]

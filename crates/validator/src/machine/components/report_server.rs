@@ -81,7 +81,9 @@ impl ReportServer {
         start: u32,
         checkpoint: CheckpointRank,
     ) {
-        if start == ReportPage::REQUIRED_ENTRIES_START {
+        if start == ReportPage::REQUIRED_ENTRIES_START
+            && context.ledger.get_locks().get_expiry_count() > 0
+        {
             // Release 0.4.0 requests this page instead of the entries, and decodes no `Unsupported`.
             let reject = |_: &mut _| Ok(Response::Rejected(Rejection::Unreadable));
             return server.queue_query_after_commit(context, permit, reject);
@@ -91,7 +93,7 @@ impl ReportServer {
         let (accounts, next) =
             ledger.get_locks().list_locks(AccountIndex(start), self.page_length, cutoff);
         let next = next.map(|account| account.0).or_else(|| match ledger.get_locks() {
-            _ if start >= ReportPage::AFTER_ENTRIES_START => None,
+            _ if start >= ReportPage::REQUIRED_ENTRIES_START => None,
             locks if locks.get_expiry_count() > 0 => Some(ReportPage::REQUIRED_ENTRIES_START),
             locks => locks.may_report_entries().then_some(ReportPage::AFTER_ENTRIES_START),
         });
