@@ -48,9 +48,11 @@ fn use_ledger(ledger: &mut Ledger, transfers: Vec<SignedTransfer>) {
 pub fn check_ledger(input: &[u8]) {
     let genesis = create_ledger();
     let converter = RecordConverter::new(genesis.get_accounts());
-    limit_memory(input, || (decode_lock_entry(input).ok(), converter.expand_record(input).ok()));
+    let finder = genesis.get_accounts().create_finder();
+    limit_memory(input, || {
+        (decode_lock_entry(&finder, input).ok(), converter.expand_record(input).ok())
+    });
     if let Ok(exported) = converter.export_record(input) {
-        let finder = genesis.get_accounts().create_finder();
         let imported =
             RecordImporter::default().import_record(&finder, &exported).map(|(record, _)| record);
         assert_eq!(

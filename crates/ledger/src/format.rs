@@ -97,20 +97,3 @@ pub fn split_record_entry(payload: &[u8]) -> Result<(RecordHeader, &[u8]), LoadE
     let mut bytes = strip_version(payload)?;
     Ok((RecordHeader::deserialize(&mut bytes)?, bytes))
 }
-
-/// Encodes the payload of an entry of the lock archive.
-pub fn encode_lock_entry(transfer: &SignedTransfer) -> Vec<u8> {
-    codec::encode(&(FORMAT_VERSION, transfer))
-}
-
-/// Decodes the payload of an entry of the lock archive.
-pub fn decode_lock_entry(payload: &[u8]) -> Result<SignedTransfer, LoadError> {
-    Ok(codec::decode(strip_version(payload)?)?)
-}
-
-/// Returns the length of the entry of the lock archive with which `bytes` start.
-pub fn measure_lock_entry(bytes: &[u8]) -> Result<usize, LoadError> {
-    let mut rest = strip_version(bytes)?;
-    SignedTransfer::deserialize(&mut rest)?;
-    Ok(bytes.len() - rest.len())
-}

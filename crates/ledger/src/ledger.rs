@@ -265,7 +265,7 @@ impl Ledger {
     }
 
     pub fn take_changes(&mut self) -> Changes {
-        self.local.log.take_changes()
+        self.local.log.take_changes(&self.accounts)
     }
 
     /// Starts a snapshot of the present state. The caller has just taken the changes.

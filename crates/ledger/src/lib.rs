@@ -11,6 +11,7 @@
 //! | `rules` | the vote rule and the apply rule, as pure functions |
 //! | `error`, `batch` | load errors, and a batch with its transfer ids |
 //! | `format`, `table` | the log's encoding; the memory layout and hash index of the accounts |
+//! | `lock_entry` | the encoding of the lock archive |
 //! | `replicated` | state that is equal at validators that have applied the same certificates |
 //! | `prepared`, `precheck` | the work on a list of transfers that any thread can do |
 //! | `local` | state that depends on what this validator received, and in which order |
@@ -31,6 +32,7 @@ mod installation;
 mod ledger;
 mod loader;
 mod local;
+mod lock_entry;
 mod precheck;
 mod prepared;
 mod proposing;
@@ -49,7 +51,6 @@ pub use crate::{
     cut::{CutError, CutState, RowSorter},
     error::{Inconsistency, LoadError},
     expiring::VerifiedExpiries,
-    format::{decode_lock_entry, encode_lock_entry, measure_lock_entry},
     importer::{ImportError, RecordImporter},
     installation::InstallationPlan,
     ledger::{Counts, Ledger},
@@ -65,6 +66,7 @@ pub use crate::{
         },
         openings::OpeningAllowance,
     },
+    lock_entry::{LockEntryFormat, decode_lock_entry, read_lock_entry},
     precheck::{PrecheckResult, mark_invalid_recipients},
     prepared::PreparedTransfers,
     replicated::{AccountStore, ResolvedAccounts},

@@ -181,6 +181,7 @@ impl LedgerStore {
         let archives = Archives {
             records: records.get_reader(),
             locks: locks.get_reader(),
+            accounts: ledger.get_accounts().get_shared_finder().clone(),
             checkpoints: CheckpointStore::open(disks.archive.clone(), network.get_committee())?
                 .into(),
             covered_ends: Arc::default(),

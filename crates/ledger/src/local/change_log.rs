@@ -6,7 +6,11 @@ use quorumpay_protocol::{
     recovery::ArchiveCursor,
 };
 
-use crate::format::{FORMAT_VERSION, LogEntry, encode_lock_entry, strip_version};
+use crate::{
+    format::{FORMAT_VERSION, LogEntry, strip_version},
+    lock_entry::LockEntryFormat,
+    replicated::AccountStore,
+};
 
 /// An entry of the record archive or of the lock archive.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -63,6 +67,8 @@ pub struct EndPositions {
 #[derive(Default)]
 pub struct ChangeLog {
     changes: Changes,
+    /// The transfers of `changes.locks`, whose payloads are empty until they are taken.
+    archived_transfers: Vec<SignedTransfer>,
     ends: EndPositions,
 }
 
@@ -88,14 +94,24 @@ impl ChangeLog {
     }
 
     pub(crate) fn from_end_positions(ends: EndPositions) -> Self {
-        Self { changes: Changes::default(), ends }
+        Self { ends, ..Self::default() }
     }
 
     pub(crate) fn get_end_positions(&self) -> EndPositions {
         self.ends
     }
 
-    pub(crate) fn take_changes(&mut self) -> Changes {
+    pub(crate) fn take_changes(&mut self, accounts: &AccountStore) -> Changes {
+        if !self.archived_transfers.is_empty() {
+            let transfers = std::mem::take(&mut self.archived_transfers);
+            let payloads =
+                LockEntryFormat::Compact.encode_payloads(&accounts.create_finder(), &transfers);
+            self.changes
+                .locks
+                .iter_mut()
+                .zip(payloads)
+                .for_each(|(entry, payload)| entry.payload = payload);
+        }
         std::mem::take(&mut self.changes)
     }
 
@@ -127,10 +143,11 @@ impl ChangeLog {
         transfer: &SignedTransfer,
     ) -> LockPosition {
         let LockArchiveCursor { position, chain } = self.ends.lock_archive;
-        let chain = chain.extend(&RecordId(id.0));
-        self.ends.lock_archive = LockArchiveCursor { position: position + 1, chain };
-        let payload = encode_lock_entry(transfer);
-        self.changes.locks.push(ArchiveEntry { id: id.0, chain: chain.0, payload });
+        let (id, chain) = LockEntryFormat::Compact.link_entry(chain, id);
+        self.ends.lock_archive =
+            LockArchiveCursor { position: position + 1, chain: ChainHash(chain) };
+        self.changes.locks.push(ArchiveEntry { id, chain, payload: Vec::new() });
+        self.archived_transfers.push(transfer.clone());
         position
     }
 }

@@ -3,12 +3,12 @@
 //! A **segment** is one index file and one data file, and is the unit of pruning. Only the segment
 //! from entry 0 may have several data files, because releases before 0.3 wrote a single index.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::index::{ArchiveNames, MAGIC, RECORD_SIZE, get_record_offset};
+use super::index::{ArchiveNames, HEADER_SIZE, IndexFormat, MAGIC};
 use crate::disk::{list_numbered_files, open_required, replace_or_overwrite_file};
 use crate::format::{Magic, decode_envelope, decode_header, encode_envelope};
 use crate::{Disk, OpenMode, Result, StorageError};
@@ -29,7 +29,7 @@ pub struct ArchiveStart {
 impl ArchiveStart {
     pub(super) fn read(disk: &dyn Disk, names: &ArchiveNames) -> Result<Self> {
         let file = open_required(disk, &names.head, OpenMode::Read)?;
-        let mut header = vec![0; file.get_length()?.min(RECORD_SIZE as u64) as usize];
+        let mut header = vec![0; file.get_length()?.min(HEADER_SIZE as u64) as usize];
         file.read_exact_at(&mut header, 0).map_err(StorageError::from_read_error)?;
         decode_header(&header, |header| match header.starts_with(&START_MAGIC) {
             true => decode_envelope(START_MAGIC, &names.head, header),
@@ -58,12 +58,13 @@ pub struct Segment {
     /// The size of its files.
     pub byte_count: u64,
     pub(super) data_files: Range<u32>,
+    pub(super) format: IndexFormat,
 }
 
 impl Segment {
     pub(super) fn iter_file_names(&self, names: &ArchiveNames) -> impl Iterator<Item = String> {
         let data_names = self.data_files.clone().map(|number| names.get_data_name(number));
-        data_names.chain([names.get_index_name(self.entries.start)])
+        data_names.chain([names.get_index_name(self.entries.start, self.format)])
     }
 }
 
@@ -87,11 +88,14 @@ impl Layout {
                 pruned_count: start.number,
             });
         }
-        let numbers = list_numbered_files(disk, &names.index_prefix)?;
+        let formats = names.map_indexes(disk)?;
         let (mut segments, mut first_entry) = (VecDeque::new(), start.number);
-        for &end in numbers.range(start.number + 1..entry_count).chain([&entry_count]) {
-            let index = open_required(disk, &names.get_index_name(first_entry), OpenMode::Read)?;
-            let record_count = (index.get_length()? / RECORD_SIZE as u64).saturating_sub(1);
+        let bounds = formats.range(start.number + 1..entry_count).map(|(number, _)| *number);
+        for end in bounds.chain([entry_count]) {
+            let format = formats.get(&first_entry).copied().unwrap_or(IndexFormat::Full);
+            let index =
+                open_required(disk, &names.get_index_name(first_entry, format), OpenMode::Read)?;
+            let record_count = format.count_records(index.get_length()?);
             if first_entry + record_count < end {
                 return Err(StorageError::ArchiveTooShort {
                     name: name.into(),
@@ -99,8 +103,13 @@ impl Layout {
                     actual_count: first_entry + record_count,
                 });
             }
-            let byte_count = get_record_offset(end - first_entry);
-            segments.push_back(Segment { entries: first_entry..end, byte_count, data_files: 0..0 });
+            let byte_count = format.get_record_offset(end - first_entry);
+            segments.push_back(Segment {
+                entries: first_entry..end,
+                byte_count,
+                data_files: 0..0,
+                format,
+            });
             first_entry = end;
         }
         Ok(Self { start, segments })
@@ -138,16 +147,18 @@ impl Layout {
         names: &ArchiveNames,
         indexed_entries: Range<u64>,
     ) -> Result<()> {
-        let mut indexes = list_numbered_files(disk, &names.index_prefix)?;
+        let mut indexes = BTreeSet::from_iter(names.list_indexes(disk)?);
         let mut data_files = list_numbered_files(disk, &names.data_prefix)?;
         for segment in &self.segments {
-            indexes.remove(&segment.entries.start);
+            indexes.remove(&(segment.entries.start, segment.format));
             for file_number in segment.data_files.clone() {
                 data_files.remove(&file_number.into());
             }
         }
-        for &first_entry in indexes.range(1..).filter(|number| !indexed_entries.contains(number)) {
-            disk.remove_file(&names.get_index_name(first_entry))?;
+        for (first_entry, format) in
+            indexes.into_iter().filter(|(number, _)| !indexed_entries.contains(number))
+        {
+            disk.remove_file(&names.get_index_name(first_entry, format))?;
         }
         for &file_number in data_files.range(..=u64::from(u32::MAX)) {
             disk.remove_file(&names.get_data_name(file_number as u32))?;

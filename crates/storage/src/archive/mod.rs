@@ -17,17 +17,14 @@ use std::sync::atomic::Ordering::SeqCst;
 
 pub(crate) use copy::PinnedArchive;
 pub(crate) use index::ArchiveNames;
-use index::{DataLocation, IndexRecord, MAGIC, RECORD_SIZE, get_record_offset};
+use index::{DataLocation, IndexFormat, IndexRecord, MAGIC};
 use layout::Layout;
 pub use layout::{ArchiveStart, Segment};
 pub use reader::{ArchiveEntry, ArchiveReader};
 use reader::{ArchiveState, MAX_OPEN_SEGMENTS, SegmentFiles, create_index};
 pub use repair::EntryState;
 
-use crate::disk::{
-    copy_prefix, ignore_absence, list_numbered_files, open_if_present, open_required,
-    visit_contents,
-};
+use crate::disk::{copy_prefix, ignore_absence, open_if_present, open_required, visit_contents};
 use crate::format::{check_payload_size, compute_checksum, encode_envelope};
 use crate::retained::discard_unretained_files;
 use crate::{Disk, OpenMode, Result};
@@ -36,6 +33,8 @@ use crate::{Disk, OpenMode, Result};
 const DEFAULT_DATA_FILE_SIZE: u64 = 4 << 30;
 /// Each keeps two descriptors. With segments of 1 MiB or more, write-back syncs them long before.
 const MAX_UNSYNCED_SEGMENTS: usize = 32;
+/// The entries after which the first segment ends if a short index can follow it. Its own index is the head.
+const MAX_HEAD_ENTRY_COUNT: u64 = 1024;
 /// The file that [`Archive::detach`] is writing.
 const COPY_NAME: &str = "archive-copy.tmp";
 
@@ -48,6 +47,8 @@ pub struct Archive {
     files: Option<Arc<SegmentFiles>>,
     /// Where the next payload goes, unless it starts a new segment.
     end: DataLocation,
+    /// That of the segment of the last entry.
+    format: IndexFormat,
     length: u64,
     unflushed: VecDeque<UnflushedRun>,
 }
@@ -56,6 +57,7 @@ pub struct Archive {
 struct UnflushedRun {
     first_entry: u64,
     start: DataLocation,
+    format: IndexFormat,
     records: Vec<u8>,
     payloads: Vec<u8>,
 }
@@ -88,21 +90,32 @@ impl Archive {
         let ArchiveState { disk, names, layout, written_files, .. } = &*reader.0;
         reader.0.indexed_count.store(indexed_count, SeqCst);
         let mut files = None;
-        if let Some(Segment { entries, byte_count, .. }) = layout.lock().segments.back_mut() {
-            let last =
-                SegmentFiles::open(&reader.0, entries.start, end.file_number, OpenMode::Write)?;
+        if let Some(Segment { entries, byte_count, format, .. }) = layout.lock().segments.back_mut()
+        {
+            let last = SegmentFiles::open(
+                &reader.0,
+                entries.start,
+                end.file_number,
+                *format,
+                OpenMode::Write,
+            )?;
             *byte_count -= last.data.get_length()? - end.offset;
             last.data.set_length(end.offset)?;
             if !keeps_indexes {
-                last.index.set_length(get_record_offset(entries.end - entries.start))?;
+                last.index.set_length(format.get_record_offset(entries.end - entries.start))?;
             }
             written_files.lock().push(files.insert(Arc::new(last)).clone());
         }
         layout.lock().remove_other_files(&**disk, names, durable_count..indexed_count)?;
         for segment in reader.list_segments().iter().rev().take(MAX_OPEN_SEGMENTS).rev() {
             if let Some(number) = segment.data_files.clone().next_back() {
-                let files =
-                    SegmentFiles::open(&reader.0, segment.entries.start, number, OpenMode::Read)?;
+                let files = SegmentFiles::open(
+                    &reader.0,
+                    segment.entries.start,
+                    number,
+                    segment.format,
+                    OpenMode::Read,
+                )?;
                 reader.0.keep_segment_open(files.into());
             }
         }
@@ -110,6 +123,7 @@ impl Archive {
             reader,
             data_file_size: DEFAULT_DATA_FILE_SIZE,
             segment_bounds: BTreeSet::new(),
+            format: files.as_ref().map_or(IndexFormat::Full, |files| files.format),
             files,
             end,
             length: durable_count,
@@ -156,9 +170,12 @@ impl Archive {
         }
         let (reader, last) = open_verified(disk.clone(), name, durable_count)?;
         let (segments, end) = (reader.list_segments(), last.get_end());
-        let entries = &segments.last().expect("`durable_count` is positive").entries;
+        let Segment { entries, format, .. } = segments.last().expect("`durable_count` is positive");
         let copies = [
-            (names.get_index_name(entries.start), get_record_offset(entries.end - entries.start)),
+            (
+                names.get_index_name(entries.start, *format),
+                format.get_record_offset(entries.end - entries.start),
+            ),
             (names.get_data_name(end.file_number), end.offset),
         ];
         for name in segments.iter().flat_map(|segment| segment.iter_file_names(&names)) {
@@ -197,12 +214,13 @@ impl Archive {
     /// Returns the entry numbers at which the stored segments of the archive `name` end.
     pub fn read_segment_bounds(disk: &dyn Disk, name: &str) -> Result<BTreeSet<u64>> {
         let names = ArchiveNames::new(name);
-        let mut bounds = list_numbered_files(disk, &names.index_prefix)?;
-        let first_entry = bounds.last().copied().unwrap_or(0);
+        let mut formats = names.map_indexes(disk)?;
+        let mut bounds = BTreeSet::from_iter(formats.keys().copied());
+        let (first_entry, format) = formats.pop_last().unwrap_or((0, IndexFormat::Full));
         if let Some(index) =
-            open_if_present(disk, &names.get_index_name(first_entry), OpenMode::Read)?
+            open_if_present(disk, &names.get_index_name(first_entry, format), OpenMode::Read)?
         {
-            let entry_count = (index.get_length()? / RECORD_SIZE as u64).saturating_sub(1);
+            let entry_count = format.count_records(index.get_length()?);
             bounds.insert(first_entry.saturating_add(entry_count));
         }
         Ok(bounds)
@@ -224,32 +242,40 @@ impl Archive {
         self.length
     }
 
-    /// Buffers an entry, without I/O, and returns its number.
+    /// Buffers an entry, without I/O, and returns its number. Its index record takes a third of the bytes if
+    /// `id` and `chain` are zero after their fourth byte. Such entries must not alternate with others.
     pub fn append(&mut self, id: [u8; 32], chain: [u8; 32], payload: &[u8]) -> Result<u64> {
         let payload_length = check_payload_size(payload)?;
-        let mut start = self.end;
-        let is_segment_complete = match self.segment_bounds.range(self.length + 1..).next() {
-            Some(_) => self.segment_bounds.contains(&self.length),
-            None => start.offset >= self.data_file_size,
+        let (number, payload_checksum) = (self.length, compute_checksum(0, payload));
+        let mut record =
+            IndexRecord { id, chain, start: self.end, payload_length, payload_checksum };
+        let is_segment_complete = match self.segment_bounds.range(number + 1..).next() {
+            Some(_) => self.segment_bounds.contains(&number),
+            None => self.end.offset >= self.data_file_size,
         };
         let is_requested = self.reader.0.is_segment_requested.swap(false, SeqCst);
-        if (is_segment_complete || is_requested) && start.offset > 0 {
-            start = DataLocation { file_number: start.file_number + 1, offset: 0 };
+        let changes_format = match self.format {
+            IndexFormat::Full => number >= MAX_HEAD_ENTRY_COUNT && record.fits(IndexFormat::Short),
+            IndexFormat::Short => !record.fits(IndexFormat::Short),
+        };
+        if changes_format || ((is_segment_complete || is_requested) && self.end.offset > 0) {
+            record.start = DataLocation { file_number: self.end.file_number + 1, offset: 0 };
+            let is_short = record.fits(IndexFormat::Short);
+            self.format = if is_short { IndexFormat::Short } else { IndexFormat::Full };
         }
-        let number = self.length;
+        let (start, format) = (record.start, self.format);
         if self.unflushed.back().is_none_or(|run| run.start.file_number != start.file_number) {
             let (records, payloads) = (Vec::new(), Vec::new());
             self.unflushed.push_back(UnflushedRun {
                 first_entry: number,
                 start,
+                format,
                 records,
                 payloads,
             });
         }
         let run = self.unflushed.back_mut().expect("a run was found or added");
-        let payload_checksum = compute_checksum(0, payload);
-        let record = IndexRecord { id, chain, start, payload_length, payload_checksum };
-        record.encode(number, &mut run.records);
+        record.encode(number, format, &mut run.records);
         run.payloads.extend_from_slice(payload);
         self.end = record.get_end();
         self.length += 1;
@@ -260,7 +286,7 @@ impl Archive {
     /// an error, such as a full disk, they stay buffered and the call may be repeated.
     pub fn flush(&mut self) -> Result<()> {
         let shared = &*self.reader.0;
-        while let Some(UnflushedRun { first_entry, start, records, payloads }) =
+        while let Some(UnflushedRun { first_entry, start, format, records, payloads }) =
             self.unflushed.front()
         {
             let files = match &mut self.files {
@@ -269,18 +295,18 @@ impl Archive {
                     if shared.written_files.lock().len() >= MAX_UNSYNCED_SEGMENTS {
                         self.reader.sync()?;
                     }
-                    files.insert(shared.create_segment(*first_entry, start.file_number)?)
+                    files.insert(shared.create_segment(*first_entry, start.file_number, *format)?)
                 }
             };
             files.data.write_all_at(payloads, start.offset)?;
             files
                 .index
-                .write_all_at(records, get_record_offset(first_entry - files.first_entry))?;
+                .write_all_at(records, format.get_record_offset(first_entry - files.first_entry))?;
             let byte_count = (records.len() + payloads.len()) as u64;
             shared.unsynced_bytes.fetch_add(byte_count, SeqCst);
             let mut layout = shared.layout.lock();
             let segment = layout.segments.back_mut().expect("the last segment is never pruned");
-            segment.entries.end += (records.len() / RECORD_SIZE) as u64;
+            segment.entries.end += (records.len() / format.get_record_size()) as u64;
             segment.byte_count += byte_count;
             self.unflushed.pop_front();
         }

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use parking_lot::Mutex;
 
-use super::index::{ArchiveNames, IndexRecord, MAGIC, RECORD_SIZE, get_record_offset};
+use super::index::{ArchiveNames, HEADER_SIZE, IndexFormat, IndexRecord, MAGIC};
 use super::layout::{ArchiveStart, Layout, Segment};
 use crate::disk::{SYNC_STEP_SIZE, UnlinkedFile, ignore_absence, open_required, try_read_at};
 use crate::error::ignore_data_loss;
@@ -31,6 +31,7 @@ pub struct ArchiveEntry {
 pub(super) struct SegmentFiles {
     pub(super) first_entry: u64,
     pub(super) file_number: u32,
+    pub(super) format: IndexFormat,
     pub(super) index: Arc<dyn File>,
     pub(super) data: Arc<dyn File>,
 }
@@ -40,17 +41,18 @@ impl SegmentFiles {
         ArchiveState { disk, names, indexed_count, .. }: &ArchiveState,
         first_entry: u64,
         file_number: u32,
+        format: IndexFormat,
         mode: OpenMode,
     ) -> Result<Self> {
         let data = disk.open_file(&names.get_data_name(file_number), mode)?.into();
-        let index_name = names.get_index_name(first_entry);
+        let index_name = names.get_index_name(first_entry, format);
         let index = match mode {
             OpenMode::Create => {
                 create_index(&**disk, &index_name, first_entry < indexed_count.load(SeqCst))?
             }
             _ => disk.open_file(&index_name, mode)?,
         };
-        Ok(Self { first_entry, file_number, index: index.into(), data })
+        Ok(Self { first_entry, file_number, format, index: index.into(), data })
     }
 }
 
@@ -154,24 +156,27 @@ impl ArchiveState {
         &self,
         first_entry: u64,
         file_number: u32,
+        format: IndexFormat,
     ) -> Result<Arc<SegmentFiles>> {
-        let files =
-            Arc::new(match SegmentFiles::open(self, first_entry, file_number, OpenMode::Create) {
+        let files = Arc::new(
+            match SegmentFiles::open(self, first_entry, file_number, format, OpenMode::Create) {
                 Err(error)
                     if error.is_not_found()
                         && !self.disk.is_reachable()
                         && !self.has_unlinked_segment.swap(true, SeqCst) =>
                 {
                     let [index, data]: [Arc<UnlinkedFile>; 2] = Default::default();
-                    SegmentFiles { first_entry, file_number, index, data }
+                    SegmentFiles { first_entry, file_number, format, index, data }
                 }
                 result => result?,
-            });
+            },
+        );
         self.keep_segment_open(files.clone());
         self.written_files.lock().push(files.clone());
         self.layout.lock().segments.push_back(Segment {
             entries: first_entry..first_entry,
-            byte_count: get_record_offset(0),
+            byte_count: HEADER_SIZE as u64,
+            format,
             data_files: file_number..file_number + 1,
         });
         Ok(files)
@@ -246,7 +251,7 @@ impl ArchiveReader {
         let segments = replaced_segment.take().into_iter().chain(segments);
         for segment in segments.filter(|segment| segment.first_entry >= start) {
             for (file, name) in [
-                (&segment.index, names.get_index_name(segment.first_entry)),
+                (&segment.index, names.get_index_name(segment.first_entry, segment.format)),
                 (&segment.data, names.get_data_name(segment.file_number)),
             ] {
                 if let Ok(named_file) = disk.open_file(&name, OpenMode::Read)
@@ -426,25 +431,26 @@ impl ArchiveReader {
         output: &mut Vec<IndexRecord>,
     ) -> Result<()> {
         let ArchiveState { disk, names, layout, index_cache, .. } = &*self.0;
-        let entries = layout.lock().find_segment(start)?.entries.clone();
-        let get_name = || names.get_index_name(entries.start);
+        let Segment { entries, format, .. } = layout.lock().find_segment(start)?.clone();
+        let get_name = || names.get_index_name(entries.start, format);
         let new_corrupt = |number| {
-            StorageError::new_corrupt(&get_name(), get_record_offset(number - entries.start))
+            StorageError::new_corrupt(&get_name(), format.get_record_offset(number - entries.start))
         };
         let index = index_cache.open_file(&**disk, entries.start, get_name, || {
             Some(
                 self.0.find_open_segment(|files| files.first_entry == entries.start)?.index.clone(),
             )
         })?;
-        let mut records = vec![[0; RECORD_SIZE]; (end.min(entries.end) - start) as usize];
-        let offset = get_record_offset(start - entries.start);
-        if !try_read_at(&*index, records.as_flattened_mut(), offset)
-            .map_err(StorageError::from_read_error)?
-        {
+        let mut records =
+            vec![0; (end.min(entries.end) - start) as usize * format.get_record_size()];
+        let offset = format.get_record_offset(start - entries.start);
+        if !try_read_at(&*index, &mut records, offset).map_err(StorageError::from_read_error)? {
             return Err(new_corrupt(start));
         }
-        for (bytes, number) in records.iter().zip(start..) {
-            output.push(IndexRecord::decode(number, bytes).ok_or_else(|| new_corrupt(number))?);
+        for (bytes, number) in records.chunks(format.get_record_size()).zip(start..) {
+            output.push(
+                IndexRecord::decode(number, format, bytes).ok_or_else(|| new_corrupt(number))?,
+            );
         }
         Ok(())
     }

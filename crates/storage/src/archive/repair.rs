@@ -4,8 +4,8 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::index::{ArchiveNames, DataLocation, IndexRecord, RECORD_SIZE, get_record_offset};
-use super::layout::Layout;
+use super::index::{ArchiveNames, DataLocation, IndexFormat, IndexRecord};
+use super::layout::{Layout, Segment};
 use super::{Archive, ArchiveEntry, ArchiveReader, repeat_while_pruning};
 use crate::disk::{
     open_if_present, open_required, overwrite_damaged_bytes, read_with_zeroed_blocks, try_read_at,
@@ -94,22 +94,19 @@ impl ArchiveReader {
     /// Verifies the flushed entry `number`, and corrects one flipped bit in its index record or payload.
     pub fn scrub_entry(&self, number: u64) -> Result<EntryState> {
         let records = ignore_data_loss(self.read_records(number, 1))?;
+        let (name, offset, format) = self.locate_index_record(number)?;
         let is_corrected = match records.map(|mut records| records.remove(0)) {
             None => {
-                let (name, offset) = self.locate_index_record(number)?;
-                let is_intact = |bytes: &[u8]| {
-                    bytes
-                        .first_chunk()
-                        .and_then(|bytes| IndexRecord::decode(number, bytes))
-                        .is_some()
-                };
-                self.correct_flipped_bit(&name, offset, RECORD_SIZE, is_intact)?
+                let is_intact = |bytes: &[u8]| IndexRecord::decode(number, format, bytes).is_some();
+                self.correct_flipped_bit(&name, offset, format.get_record_size(), is_intact)?
                     && self.scrub_entry(number)? != EntryState::Damaged
             }
             Some(IndexRecord { start, payload_length, payload_checksum, .. }) => {
                 let length = payload_length as usize;
                 if ignore_data_loss(self.read_entry(number))?.is_some() {
-                    return Ok(EntryState::Intact { byte_count: RECORD_SIZE + length });
+                    return Ok(EntryState::Intact {
+                        byte_count: format.get_record_size() + length,
+                    });
                 }
                 let name = self.0.names.get_data_name(start.file_number);
                 let is_intact = |bytes: &[u8]| compute_checksum(0, bytes) == payload_checksum;
@@ -242,10 +239,12 @@ impl ArchiveReader {
         let ArchiveEntry { id, chain, ref payload } = *entry;
         let (payload_length, payload_checksum) =
             (payload.len() as u32, compute_checksum(0, payload));
-        let mut record = Vec::new();
-        IndexRecord { id, chain, start, payload_length, payload_checksum }
-            .encode(number, &mut record);
-        let (name, offset) = self.locate_index_record(number)?;
+        let ((name, offset, format), mut record) = (self.locate_index_record(number)?, Vec::new());
+        IndexRecord { id, chain, start, payload_length, payload_checksum }.encode(
+            number,
+            format,
+            &mut record,
+        );
         self.write_durably(&name, offset, &record)
     }
 
@@ -253,9 +252,10 @@ impl ArchiveReader {
         Ok(overwrite_damaged_bytes(&*self.0.disk.open_file(name, OpenMode::Write)?, bytes, offset)?)
     }
 
-    fn locate_index_record(&self, number: u64) -> Result<(String, u64)> {
-        let first_entry = self.0.layout.lock().find_segment(number)?.entries.start;
-        Ok((self.0.names.get_index_name(first_entry), get_record_offset(number - first_entry)))
+    fn locate_index_record(&self, number: u64) -> Result<(String, u64, IndexFormat)> {
+        let Segment { entries, format, .. } = self.0.layout.lock().find_segment(number)?.clone();
+        let name = self.0.names.get_index_name(entries.start, format);
+        Ok((name, format.get_record_offset(number - entries.start), format))
     }
 
     /// Durably flips the one bit after which the `length` bytes at `offset` are intact, if there is one.

@@ -297,3 +297,77 @@ fn detach_without_room_for_its_copies_names_their_size_and_changes_nothing() {
     assert!(error.is_disk_full() && error.to_string().contains("free bytes"), "{error}");
     assert!(fixture.data.save_image() == expected);
 }
+
+fn build_short_entry(number: u64) -> ArchiveEntry {
+    let widen = |value: u64| {
+        std::array::from_fn(|index| value.checked_shr(8 * index as u32).unwrap_or(0) as u8)
+    };
+    let (id, chain) = (widen(u64::from(u32::MAX) - number), widen(number + 1));
+    ArchiveEntry { id, chain, payload: number.to_le_bytes().into() }
+}
+
+/// Returns an archive with a full head, a short segment from entry 1,024, and then a full one for a long id.
+fn create_mixed_archive(fixture: &Fixture) -> (Archive, Vec<ArchiveEntry>) {
+    let mut entries = Vec::from_iter((0..1100).map(build_short_entry));
+    entries[1099].id[31] = 1;
+    let mut archive = Archive::open(fixture.disks.data.clone(), "a", 0).unwrap();
+    for entry in &entries {
+        archive.append(entry.id, entry.chain, &entry.payload).unwrap();
+    }
+    archive.flush().unwrap();
+    archive.get_reader().sync().unwrap();
+    (archive, entries)
+}
+
+fn read_entries(reader: &ArchiveReader) -> Vec<ArchiveEntry> {
+    let numbers = reader.get_start().number..reader.get_length();
+    numbers.map(|number| reader.read_entry(number).unwrap().unwrap()).collect()
+}
+
+const SHORT_INDEX: &str = "archive.a.short-index.000000001024";
+
+#[test]
+fn short_index_keeps_its_entries_through_truncation_and_pruning() {
+    let fixture = Fixture::new(1);
+    let (archive, expected) = create_mixed_archive(&fixture);
+    assert_eq!(fixture.data.save_image()[SHORT_INDEX].len(), 96 + 75 * 32);
+    assert_eq!(read_entries(&archive.get_reader()), expected);
+    for durable_count in [1100, 1099, 1050, 1025, 1024, 1000] {
+        Archive::detach(fixture.disks.data.clone(), "a", durable_count).unwrap();
+        let mut archive = Archive::open(fixture.disks.data.clone(), "a", durable_count).unwrap();
+        assert_eq!(fixture.data.save_image().contains_key(SHORT_INDEX), durable_count > 1024);
+        for entry in &expected[durable_count as usize..] {
+            archive.append(entry.id, entry.chain, &entry.payload).unwrap();
+        }
+        archive.flush().unwrap();
+        assert_eq!(read_entries(&archive.get_reader()), expected);
+    }
+    for start in [1024, 1099] {
+        let reader = Archive::open(fixture.disks.data.clone(), "a", 1100).unwrap().get_reader();
+        assert!(reader.prune(1099, 0).unwrap());
+        assert_eq!(read_entries(&reader), expected[start..]);
+        assert_eq!(reader.get_start().chain, expected[start - 1].chain);
+    }
+    assert!(!fixture.data.save_image().contains_key(SHORT_INDEX));
+}
+
+#[test]
+fn damage_of_any_byte_of_a_short_record_is_detected_and_repaired() {
+    let fixture = Fixture::new(1);
+    let (_, expected) = create_mixed_archive(&fixture);
+    let image = fixture.data.save_image();
+    for (index, mask) in (0..32).flat_map(|index| [(index, 0x10), (index, 0xff)]) {
+        let mut damaged = image.clone();
+        damaged.get_mut(SHORT_INDEX).unwrap()[96 + 6 * 32 + index] ^= mask;
+        fixture.data.load_image(&damaged);
+        let reader = Archive::open(fixture.disks.data.clone(), "a", 1100).unwrap().get_reader();
+        assert!(reader.read_entry(1030).unwrap_err().is_data_loss());
+        let state = reader.scrub_entry(1030).unwrap();
+        assert_eq!(state, if mask == 0xff { EntryState::Damaged } else { EntryState::Corrected });
+        if state == EntryState::Damaged {
+            let parse_entry = |_, _| Ok::<_, StorageError>(expected[1030].clone());
+            reader.rebuild_index_record(1030, 8, parse_entry).unwrap();
+        }
+        assert_eq!(fixture.data.save_image(), image);
+    }
+}

@@ -6,16 +6,16 @@
 
 use std::time::Duration;
 
-use anyhow::Context as _;
-use quorumpay_ledger::{AccountIndex, ArchivedTransfer, Ledger, SlotEntries, decode_lock_entry};
-use quorumpay_protocol::{LockPosition, SignedTransfer, TransferId, codec::get_encoded_length};
-use quorumpay_storage::ArchiveReader;
+use quorumpay_ledger::{AccountIndex, ArchivedTransfer, Ledger, SlotEntries};
+use quorumpay_protocol::{
+    LockPosition, NetworkId, SignedTransfer, TransferId, codec::get_encoded_length,
+};
 
 use crate::machine::{
     client::TrafficClass,
     context::Context,
     job::{Job, JobResult},
-    work::archives::skip_data_loss,
+    work::archives::{Archives, skip_data_loss},
 };
 
 /// A step copies about 256 payments, like the archiving of old locks.
@@ -44,7 +44,7 @@ struct Pass {
 }
 
 pub(crate) struct LockCompactor {
-    archive: ArchiveReader,
+    archives: Archives,
     pass: Option<Pass>,
     /// `None` while a job reads.
     step_time: Option<Duration>,
@@ -57,9 +57,9 @@ pub(crate) struct LockCompactor {
 }
 
 impl LockCompactor {
-    pub fn new(archive: ArchiveReader) -> Self {
+    pub fn new(archives: Archives) -> Self {
         Self {
-            archive,
+            archives,
             pass: None,
             step_time: Some(Duration::ZERO),
             ended_segment: None,
@@ -96,12 +96,13 @@ impl LockCompactor {
         };
         self.pass = Some(Pass { boundary, next_account });
         if !slots.is_empty() {
-            let (archive, locks) = (self.archive.clone(), context.ledger.get_locks());
+            let (archives, locks) = (self.archives.clone(), context.ledger.get_locks());
+            let network_id = *context.signer.network.get_id();
             let slots = Vec::from_iter(
                 (slots.into_iter())
                     .map(|(account, positions)| (account, positions, locks.get_entries(account))),
             );
-            let work = move || JobResult::ArchivedSlots(read_slots(&archive, slots));
+            let work = move || JobResult::ArchivedSlots(read_slots(&archives, &network_id, slots));
             context.outbox.queue_job_after_commit(Job::new(TrafficClass::Relay, work));
             self.step_time = None;
         }
@@ -134,16 +135,16 @@ impl LockCompactor {
     /// Returns a pass if it would copy less than half of the entries or bytes that it releases, or release
     /// `release_target`. The bytes are an estimate from the last pass.
     fn start_pass(&mut self, ledger: &mut Ledger, release_target: Option<u64>) -> Option<Pass> {
-        let mut segments = self.archive.list_segments();
+        let mut segments = self.archives.locks.list_segments();
         let boundary = segments.pop()?.entries.start;
         let start =
-            ledger.get_locks().get_unreferenced_end().0.max(self.archive.get_start().number);
+            ledger.get_locks().get_unreferenced_end().0.max(self.archives.locks.get_start().number);
         let counts = ledger.get_counts();
         let max_copied_count =
             counts.locks + 2 * counts.proofs + ledger.get_locks().get_entry_transfer_count();
         if release_target >= Some(boundary) {
             if self.ended_segment.replace(boundary) != Some(boundary) {
-                self.archive.request_segment();
+                self.archives.locks.request_segment();
                 ledger.append_lock_padding();
             }
             return None;
@@ -164,17 +165,16 @@ impl LockCompactor {
 
 /// Reads a prefix of `slots`.
 fn read_slots(
-    archive: &ArchiveReader,
+    archives: &Archives,
+    network_id: &NetworkId,
     slots: Vec<(AccountIndex, Vec<LockPosition>, SlotEntries)>,
 ) -> anyhow::Result<SlotTransfers> {
     let (mut result, mut byte_count) = (Vec::new(), 0);
     for (account, positions, entries) in slots {
         let mut read_transfer = |position: LockPosition| {
-            let entry = archive.read_entry(position.0)?;
-            let entry = entry.with_context(|| format!("lock {} is not written", position.0))?;
-            byte_count += entry.payload.len();
-            let signed = decode_lock_entry(&entry.payload)?;
-            Ok((position, TransferId(entry.id), signed))
+            let signed = archives.read_lock_entry(position)?;
+            byte_count += get_encoded_length(&signed);
+            Ok((position, signed.transfer.compute_id(network_id), signed))
         };
         let transfers = positions.into_iter().map(&mut read_transfer);
         let transfers = transfers.collect::<anyhow::Result<_>>()?;

@@ -119,7 +119,7 @@ impl Validator {
             account_reads: AccountReads::default(),
             report_server: ReportServer::new(settings.report_page_length),
             checkpoint_receiver: CheckpointReceiver::new(archives.clone()),
-            lock_compactor: LockCompactor::new(archives.locks.clone()),
+            lock_compactor: LockCompactor::new(archives.clone()),
             damaged_slot_search: DamagedSlotSearch::default(),
             checkpoints: CheckpointSigner::new(archives.clone(), &settings),
             archive_server: ArchiveServer::new(archives),

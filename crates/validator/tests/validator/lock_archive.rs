@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use quorumpay_ledger::LockedId;
 use quorumpay_protocol::{
-    LockPosition, SignedTransfer,
+    EquivocationProof, LockPosition, SignedTransfer,
     message::{Request, Response, SlotStatus},
 };
 use quorumpay_storage::MemoryDisk;
@@ -13,7 +13,7 @@ use quorumpay_validator::{Directory, MAX_RECENT_LOCK_AGE, OpenError};
 use crate::{
     format::load_fixture,
     standby::open_store,
-    support::{BALANCE, Cluster},
+    support::{BALANCE, Cluster, build_vote_request},
     verification::ChangingDisk,
 };
 
@@ -115,6 +115,31 @@ fn few_large_settled_locks_are_deleted_beside_many_small_open_ones() {
     let byte_count = measure_lock_archive(&cluster);
     assert!(byte_count < 60_000, "the lock archive has {byte_count} bytes");
     assert_eq!(cluster.get_status(0).lock_count, OPEN_COUNT as u64);
+}
+
+#[test]
+fn equivocated_slot_takes_less_than_half_of_the_474_bytes_of_release_0_4() {
+    const GROUP_LENGTH: usize = 600;
+    let mut cluster = Cluster::start(4, 2 * GROUP_LENGTH);
+    let mut byte_counts = Vec::new();
+    for accounts in [0..GROUP_LENGTH, GROUP_LENGTH..2 * GROUP_LENGTH] {
+        for amount in [1, 2] {
+            let transfers = accounts.clone().map(|account| cluster.sign_transfer(account, amount));
+            let request = build_vote_request(transfers.collect());
+            cluster.send_request(0, request);
+        }
+        byte_counts.push(measure_lock_archive(&cluster));
+    }
+    assert!(byte_counts[1] - byte_counts[0] < 237 * GROUP_LENGTH, "{byte_counts:?}");
+
+    cluster.restart_node(0);
+    cluster.pass_start_up_check(0);
+    for account in [0, 2 * GROUP_LENGTH - 1] {
+        let pair = [1, 2].map(|amount| cluster.sign_transfer(account, amount));
+        let (slot, lock) = (*pair[0].transfer.get_slot(), Some(pair[0].clone().into()));
+        let expected = SlotStatus::Open { lock, proof: Some(EquivocationProof(pair).into()) };
+        assert_eq!(cluster.get_slot_status(0, &slot), expected);
+    }
 }
 
 #[test]

@@ -234,7 +234,10 @@ fn faulty_reporter_cannot_fill_the_disk_by_replacing_its_lock_vote() {
     cluster.wipe_and_start_second_round(0, &honest);
     let archive = cluster.nodes[0].archive.clone();
     let initial_bytes = archive.get_used_bytes();
-    let transfer_bytes = get_encoded_length(&sign_largest_transfer(&cluster, 0, 1)) as u64;
+    // The lock archive has an index of one byte in place of each address.
+    let omitted_bytes = 31 * (MAX_OUTPUTS + 1);
+    let transfer_bytes =
+        (get_encoded_length(&sign_largest_transfer(&cluster, 0, 1)) - omitted_bytes) as u64;
     for round in 1..20 {
         // A wrong chain hash restarts the report.
         if cluster.find_step(0, 6)

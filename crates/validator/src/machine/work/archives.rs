@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use parking_lot::Mutex;
 use quorumpay_checkpoint::CheckpointStore;
 use quorumpay_ledger::{
-    CheckpointTable, CoveredPrefix, LockIdentity, SlotLocation, TransferLocation, decode_lock_entry,
+    CheckpointTable, CoveredPrefix, LockIdentity, SharedAccountFinder, SlotLocation,
+    TransferLocation, decode_lock_entry,
 };
 use quorumpay_protocol::{
     ArchivePosition, ChainHash, CheckpointRank, EquivocationProof, LockPosition, NetworkId,
@@ -32,6 +33,8 @@ const MAX_COVERED_END_COUNT: usize = 48;
 pub(crate) struct Archives {
     pub records: ArchiveReader,
     pub locks: ArchiveReader,
+    /// For the account indexes in `locks`.
+    pub accounts: SharedAccountFinder,
     pub checkpoints: Arc<CheckpointStore>,
     /// The prefixes of more checkpoints than the ledger stores, for a peer whose download was slow.
     pub covered_ends: Arc<Mutex<BTreeMap<CheckpointRank, ArchivePosition>>>,
@@ -42,6 +45,15 @@ pub(crate) struct Archives {
 impl Archives {
     pub fn get_lock_archive_end(&self) -> LockPosition {
         LockPosition(self.locks.get_length())
+    }
+
+    pub fn read_lock_entry(
+        &self,
+        LockPosition(number): LockPosition,
+    ) -> anyhow::Result<SignedTransfer> {
+        let entry = self.locks.read_entry(number)?;
+        let entry = entry.ok_or_else(|| anyhow::anyhow!("lock {number} is not written"))?;
+        Ok(decode_lock_entry(&self.accounts.get_latest(), &entry.payload)?)
     }
 
     /// Fails while no snapshot can complete, which would end the process during an installation.
@@ -114,11 +126,7 @@ impl MeteredArchives {
     pub fn read_transfer(&mut self, location: TransferLocation) -> anyhow::Result<SignedTransfer> {
         let transfer = match location {
             TransferLocation::Memory(lock) => lock.get_transfer().clone(),
-            TransferLocation::Archive(LockPosition(number)) => {
-                let entry = self.archives.locks.read_entry(number)?;
-                let entry = entry.ok_or_else(|| anyhow::anyhow!("lock {number} is not written"))?;
-                decode_lock_entry(&entry.payload)?
-            }
+            TransferLocation::Archive(position) => self.archives.read_lock_entry(position)?,
         };
         self.read_bytes += get_encoded_length(&transfer);
         Ok(transfer)
@@ -146,14 +154,17 @@ impl MeteredArchives {
     /// Returns the slots of one page of the lock archive, from entry `start`. An unreadable entry is
     /// `None`, so that it hides no other.
     pub fn read_locked_slots(&mut self, start: LockPosition) -> Vec<Option<Slot>> {
-        let mut slots = Vec::new();
+        let (finder, mut slots) = (self.archives.accounts.get_latest(), Vec::new());
         let result = self.archives.locks.visit_payloads(
             start.0,
             MAX_LISTED_ENTRIES,
             TARGET_LIST_BYTES,
             |payload| {
-                self.read_bytes += payload.len();
-                slots.push(Some(*decode_lock_entry(payload)?.transfer.get_slot()));
+                if self.read_bytes < TARGET_LIST_BYTES {
+                    let signed = decode_lock_entry(&finder, payload)?;
+                    self.read_bytes += get_encoded_length(&signed);
+                    slots.push(Some(*signed.transfer.get_slot()));
+                }
                 anyhow::Ok(())
             },
         );

@@ -8,11 +8,11 @@ use std::{
 use anyhow::Context;
 use parking_lot::Mutex;
 use quorumpay_ledger::{
-    AccountFinder, ArchivedTransfer, RecordConverter, decode_lock_entry, encode_archived_record,
-    measure_lock_entry,
+    AccountFinder, ArchivedTransfer, LockEntryFormat, RecordConverter, encode_archived_record,
+    read_lock_entry,
 };
 use quorumpay_protocol::{
-    ArchivePosition, ChainHash, EncodedRecord, LockPosition, Network, RecordId, Slot,
+    ArchivePosition, ChainHash, EncodedRecord, Hash, LockPosition, Network, RecordId, Slot,
     limits::{MAX_FRAME_BYTES, MAX_LIST_LENGTH},
     repair::{Damage, Replacement},
 };
@@ -131,9 +131,10 @@ impl Archives {
             Damage::Record { position, id: None } => Some(position.0),
             _ => None,
         });
-        let identify_record = |payload: &mut Vec<u8>| {
+        let identify_record = |chain: ChainHash, payload: &mut Vec<u8>| {
             payload.truncate(converter.measure_record(payload)?);
-            Ok(converter.expand_record(payload)?.verify(network)?.compute_id())
+            let id = converter.expand_record(payload)?.verify(network)?.compute_id();
+            Ok((id.0, chain.extend(&id).0))
         };
         for number in rebuild_records(&self.records, records, identify_record) {
             self.damage
@@ -142,10 +143,13 @@ impl Archives {
         let mut locks = self.damage.locks.lock().clone();
         // Beside an intact index record, a validly signed payload is a stale one.
         locks.retain(|number| self.locks.read_index(*number, 1).is_err());
-        let identify_lock = |payload: &mut Vec<u8>| {
-            payload.truncate(measure_lock_entry(payload)?);
-            let id = decode_lock_entry(payload)?.verify(network.get_id());
-            Ok(RecordId(id.context("the sender's signature is invalid")?.0))
+        let identify_lock = |chain, payload: &mut Vec<u8>| {
+            let mut rest = &payload[..];
+            let signed = read_lock_entry(&self.accounts.get_latest(), &mut rest)?;
+            payload.truncate(payload.len() - rest.len());
+            let id =
+                signed.verify(network.get_id()).context("the sender's signature is invalid")?;
+            Ok(LockEntryFormat::from_payload(payload).link_entry(chain, id))
         };
         for number in rebuild_records(&self.locks, locks.into_iter(), identify_lock) {
             self.damage.locks.lock().remove(&number);
@@ -221,15 +225,16 @@ impl Archives {
 }
 
 /// Returns those of `numbers` whose index record it has rebuilt. `identify_payload` verifies the
-/// payload with which its argument starts, and truncates the argument to that.
+/// payload with which its argument starts, truncates the argument to that, and returns the id and the chain hash
+/// that follow the given one.
 fn rebuild_records(
     archive: &ArchiveReader,
     numbers: impl Iterator<Item = u64>,
-    identify_payload: impl Fn(&mut Vec<u8>) -> anyhow::Result<RecordId>,
+    identify_payload: impl Fn(ChainHash, &mut Vec<u8>) -> anyhow::Result<(Hash, Hash)>,
 ) -> Vec<u64> {
     let parse_entry = |chain, mut payload| {
-        let id = identify_payload(&mut payload)?;
-        anyhow::Ok(ArchiveEntry { id: id.0, chain: ChainHash(chain).extend(&id).0, payload })
+        let (id, chain) = identify_payload(ChainHash(chain), &mut payload)?;
+        anyhow::Ok(ArchiveEntry { id, chain, payload })
     };
     let rebuild_record =
         |number: &u64| archive.rebuild_index_record(*number, MAX_FRAME_BYTES, parse_entry).is_ok();

@@ -3,11 +3,10 @@
 use std::collections::BTreeMap;
 
 use quorumpay_ledger::{
-    ArchivedTransfer, Ledger, LockIdentity, SlotLocation, TransferLocation, encode_lock_entry,
+    ArchivedTransfer, Ledger, LockEntryFormat, LockIdentity, SlotLocation, TransferLocation,
 };
 use quorumpay_protocol::{
-    ChainHash, LockPosition, NetworkId, RecordId, SignedTransfer, Slot, TransferId,
-    message::SlotStatus,
+    ChainHash, LockPosition, NetworkId, SignedTransfer, Slot, TransferId, message::SlotStatus,
 };
 use quorumpay_storage::ArchiveEntry;
 
@@ -166,13 +165,24 @@ fn write_entry(
     id: TransferId,
     copy: &SignedTransfer,
 ) -> anyhow::Result<bool> {
-    let (locks, payload) = (&archives.locks, encode_lock_entry(copy));
+    let (locks, finder) = (&archives.locks, archives.accounts.get_latest());
+    let encode_payload = |format: LockEntryFormat| {
+        format.encode_payloads(&finder, std::slice::from_ref(copy)).remove(0)
+    };
     if has_id(archives, position, id.0) {
+        let payload = encode_payload(LockEntryFormat::from_hash(&locks.read_chain(number + 1)?));
         return Ok(locks.read_entry(number).is_err() && locks.replace_payload(number, &payload)?);
     }
     let result = locks.read_chain(number).and_then(|previous| {
-        let chain = ChainHash(previous).extend(&RecordId(id.0)).0;
-        locks.replace_entries(number, &[ArchiveEntry { id: id.0, chain, payload }])
+        // The format changes once. A full payload does not fit in the first compact entry, which is relocated.
+        let neighbor = match number {
+            0 => locks.read_chain(locks.get_length().min(2))?,
+            _ => previous,
+        };
+        let format = LockEntryFormat::from_hash(&neighbor);
+        let (id, chain) = format.link_entry(ChainHash(previous), id);
+        locks
+            .replace_entries(number, &[ArchiveEntry { id, chain, payload: encode_payload(format) }])
     });
     match result {
         Err(error) if error.is_data_loss() => Ok(false),
@@ -181,5 +191,5 @@ fn write_entry(
 }
 
 fn has_id(archives: &Archives, position: LockPosition, expected_id: [u8; 32]) -> bool {
-    matches!(archives.locks.read_index(position.0, 1).as_deref(), Ok([(id, _)]) if *id == expected_id)
+    matches!(archives.locks.read_index(position.0, 1).as_deref(), Ok([(id, chain)]) if *id == LockEntryFormat::from_hash(chain).truncate_hash(expected_id))
 }
