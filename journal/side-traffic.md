@@ -44,3 +44,5 @@ The third run of payments was starved of CPU. In the slow host's profile, the sl
 - **A cheaper snapshot scan.** It takes 0.03 cores for 2.6 GB in 17 s, which is about one core's memory bandwidth. Only snapshots of the changed accounts would help.
 - **Building covers lazily.** They take 0.01 cores.
 - **Fewer signatures for direct votes.** Each vote signs its own batch id, so sharing one needs another certificate format. They take about 0.03 cores.
+
+[reads-on-workers.md](reads-on-workers.md), [certificate-lookups.md](certificate-lookups.md) and [direct-vote-signatures.md](direct-vote-signatures.md) revise this list.

@@ -48,7 +48,7 @@ the others settle 20,000 transfers/s without this validator.
 
 **A lookup hashes 64 transfers.** Whole trees take 80 bytes per transfer, so 64 MiB would hold 4 s at 230,000/s. The cover of each block
 of 64 leaves takes about 2 bytes, and is copied from the tree that the validator has when it applies the record. What remains is reading
-and decoding the record, which still grows with its length.
+and decoding the record, which still grows with its length. [certificate-lookups.md](certificate-lookups.md) replaces these covers.
 
 **`Authorize` has a rate limit per connection.** Closing the connection would turn the flood into one of TLS handshakes, which cost more.
 Pausing its reads would keep an evicted connection's memory.

@@ -1,0 +1,45 @@
+# The bytes and the recovery time of equivocated slots
+
+## Problem
+
+An equivocated slot may stay open for good. In a soak test of release 0.4.0 with four validators, three million took 1.4 GB of the lock archive at each, and made
+a recovery last 78 s.
+
+## Recovery
+
+The rules are unchanged. A profile with 300,000 slots showed four costs, which were changed together.
+
+| cost | change |
+| --- | --- |
+| The state machine verified each lock, 5 of its 12 µs per slot, so that no page repeated another's work | Jobs verify. A page omits the locks that an earlier page in the queue has claimed, and the state machine verifies those only if that page was ignored |
+| Each page waited for a fetch, a job, the adoption and a commit in turn | The relay keeps up to four pages of a report at its validator. It starts only after one page has led to the next, so a report that stalls wastes at most three |
+| The entry pages read every lock again, to learn that it needs no lock vote | One bit of the archived slot says so. Slots that an earlier release archived lack it, and are read as before |
+| A conflict was stored as a proof, and then as an abstention: three entries | Only the abstention is stored |
+
+Verifying all pages in jobs without the claims would verify each lock up to 27 times with 40 validators.
+
+## Bytes
+
+A slot has two entries. Each had an index record of 96 bytes and a payload of about 140, of which the signature's 64 cannot shrink.
+
+| option | bytes per slot, by calculation | verdict |
+| --- | --: | --- |
+| Account indexes in the payload | 356 | Not enough alone |
+| Index records of 32 bytes | 344 | Not enough alone |
+| **Both** | 228 | Chosen |
+| No stored proof | 237 | Wallets and relays need it |
+| Several transfers in one entry | about 180 | Positions, repairs and compaction all assume one |
+
+A short record keeps four bytes of the id and of the chain hash. They only detect misplaced files, because the fingerprint in memory identifies a lock.
+The file's name states its format, so earlier segments stay as they are, and a damaged header cannot change how records are read.
+
+An attacker can still choose four outputs with long memos, which more than double these bytes.
+
+## Figures
+
+Four validators with their relays and two gateways on 10 idle cores of one machine. Times include the start of the process.
+
+| build | slots | recovery, s | lock archive of a reporter, MB |
+| --- | --: | --- | --: |
+| before | 300,000 | 6.5 | 142 |
+| recovery changes alone | 300,000 | 2.4, 2.4 | 142 |
