@@ -20,7 +20,7 @@ The state machine also copies one level of the tree, where it computed a cover f
 
 ## Figures
 
-The lookup worker's samples in one run each: 2,025 before and 975 after, or 120 and 58 µs per lookup. Of the rest, the scan takes 6 µs, and the kernel
+The lookup worker's samples were 2,025, 2,014 and 1,992 before, and 975, 890 and 932 after: 120 and 55 µs per lookup. Of the rest, the scan takes 6 µs, and the kernel
 11 µs for two reads and the wake-up. No other function has more than 3 µs.
 
 We expected 25 µs. The difference is work that does not depend on the block: decoding 27 votes and a cover of about 100 hashes, the

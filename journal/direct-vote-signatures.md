@@ -3,7 +3,7 @@
 ## Problem
 
 An equivocator sends batches of one, and each needs a signature of its own. In the [replay](../experiments/validator-replay/README.md) (one validator of 40,
-4 cores, 16 million accounts, 5,000 equivocations/s), the public worker spent 23 µs on each vote, of which AWS-LC's signature took 13.
+4 cores, 16 million accounts, 5,000 equivocations/s), the public worker spent 21 µs on each vote, of which AWS-LC's signature took 13.
 We had expected verification to dominate, but a job already verifies its batches together, and proofs too. Replays and overdrafts fail the precheck, and are never verified.
 
 ## Options
@@ -30,4 +30,4 @@ This is the cost of the choice. The signatures are those of RFC 8032, and a test
 | --- | --: | --: | --: | --: |
 | µs per group, on one idle core | 22 | 38 | 132 | 496 |
 
-So AWS-LC signs groups of one and two. In the replay, the public worker's samples fell from 2,715 to 1,329 in one run each, or from 23 to 11 µs per vote.
+So AWS-LC signs groups of one and two. In the replay, the public worker's samples fell from 2,715, 2,495 and 2,379 to 1,329, 1,197 and 1,252: from 21 to 10 µs per vote.

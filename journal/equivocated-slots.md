@@ -43,3 +43,12 @@ Four validators with their relays and two gateways on 10 idle cores of one machi
 | --- | --: | --- | --: |
 | before | 300,000 | 6.5 | 142 |
 | recovery changes alone | 300,000 | 2.4, 2.4 | 142 |
+| both changes | 1,000,000 | 7.6, 8.0 | 227 |
+
+A slot now takes 227 bytes. Three million slots were not run: in proportion they would take 21 to 23 s, against a target of 20. The recovering validator's
+state machine is the limit. Its largest costs are account lookups, which it repeats for each page's selection and adoption, and copies of transfers.
+
+## The attack's effect on payments
+
+With `workloads/equivocation.toml` reduced to four validators on the same 10 cores, the median per-second p99 of retail payments was 14.2 ms before the attack
+and 23.7 ms during it, in one run before batches were prepared on workers. The target is a ratio of 1.1. The cause of the rest is not traced.

@@ -51,4 +51,4 @@ Three more changes were not measured alone. The first is in the slab's build, an
 
 ## Open
 
-The lock archive is never pruned or compacted, so it keeps the entries of slots that were applied later.
+The lock archive is never pruned or compacted, so it keeps the entries of slots that were applied later. [equivocated-slots.md](equivocated-slots.md) halves its entries.

@@ -26,3 +26,8 @@ An absent or withheld account needs no help from the state machine: the job's fi
 - **A finder taken at dispatch mixed old absences with new balances.** The simulator's seed 324 showed that. The job takes it now.
 
 The accounts of one reply are still read at different instants, so it may show a debit without the credit to another account.
+
+## Figures
+
+This change was not timed alone. It moves work, and saves none. In the [replay](../experiments/validator-replay/README.md) (one validator of 40, 4 cores, 16 million
+accounts), a build with it, the owner thread, and cheaper lookups and direct votes used 16.6 and 17.2 s of CPU time, against 17.2 and 16.8 before all of them.
