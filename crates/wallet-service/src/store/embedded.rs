@@ -1,4 +1,4 @@
-//! The store of a single instance, in a fjall database.
+//! The store of a single instance. A fjall database has one writer, so the partitions are divided among several.
 
 use std::{
     collections::HashSet, fs::DirBuilder, ops::Bound, os::unix::fs::DirBuilderExt, path::Path,
@@ -18,16 +18,25 @@ use super::{
     PaymentRecord, compute_partition,
 };
 
-const DATABASE_NAME: &str = "wallets";
+/// Part of the format.
+const SHARD_COUNT: usize = 8;
 const IDENTITY_KEY: &str = "identity";
-const CACHE_BYTES: u64 = 256 << 20;
-const MEMTABLE_BYTES: u64 = 32 << 20;
-/// Half of the descriptors that [`quorumpay_service::count_client_descriptors`] leaves for links.
-const MAX_CACHED_FILES: usize = 128;
+const SHARD_CACHE_BYTES: u64 = 32 << 20;
+const MEMTABLE_BYTES: u64 = 8 << 20;
+/// Together, the descriptors that [`quorumpay_service::count_client_descriptors`] leaves for links.
+const MAX_SHARD_FILES: usize = 32;
 /// The database creates files that the umask alone restricts.
 const DIRECTORY_MODE: u32 = 0o700;
 
-pub(crate) struct EmbeddedDatabase(Arc<Tables>);
+pub(crate) struct EmbeddedDatabase(Arc<Shards>);
+
+struct Shards {
+    shards: Vec<Tables>,
+    /// Held from the check that a name is unused until its account is durable. Commits need no lock, because
+    /// those of one account never overlap.
+    creation_lock: Mutex<()>,
+    _lock: FileLock,
+}
 
 /// A key that has two parts starts with the account's name and a zero byte, which no name has.
 struct Tables {
@@ -41,9 +50,6 @@ struct Tables {
     /// The keys of the unfinished payments.
     unfinished: Keyspace,
     database: fjall::Database,
-    /// Held from the reads that decide a write until that write is durable.
-    writer: Mutex<()>,
-    _lock: FileLock,
 }
 
 fn join_key(account: &str, key: impl AsRef<[u8]>) -> Vec<u8> {
@@ -56,20 +62,94 @@ fn read_record<T: BorshDeserialize>(table: &Keyspace, key: impl AsRef<[u8]>) -> 
 
 impl EmbeddedDatabase {
     pub fn open(directory: &Path, may_create: bool) -> Result<Self> {
-        let path = directory.join(DATABASE_NAME);
-        ensure!(
-            may_create || path.try_exists()?,
-            "it has no store; run `quorumpay wallet-service init` once, before the first start"
-        );
+        let paths = (0..SHARD_COUNT).map(|index| directory.join(format!("shard-{index}")));
+        for path in paths.clone() {
+            ensure!(
+                may_create || path.try_exists()?,
+                "{} is missing; run `quorumpay wallet-service init` once, before the first start",
+                path.display()
+            );
+        }
         DirBuilder::new().recursive(true).mode(DIRECTORY_MODE).create(directory)?;
-        let (disk, lock) = (OsDisk::open(directory)?, FileLock::acquire(directory)?);
-        let builder = fjall::Database::builder(path).cache_size(CACHE_BYTES);
-        let database = builder.max_cached_files(Some(MAX_CACHED_FILES)).open()?;
+        let (disk, _lock) = (OsDisk::open(directory)?, FileLock::acquire(directory)?);
+        let shards = paths.map(|path| Tables::open(&path)).collect::<Result<_>>()?;
         disk.sync_directory()?;
+        Ok(Self(Arc::new(Shards { shards, creation_lock: Mutex::default(), _lock })))
+    }
+
+    async fn run_blocking<T: Send + 'static>(
+        &self,
+        task: impl FnOnce(&Shards) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let shards = self.0.clone();
+        tokio::task::spawn_blocking(move || task(&shards)).await?
+    }
+
+    async fn read_each<Key: Send + 'static, T: Send + 'static>(
+        &self,
+        keys: Vec<Key>,
+        read: fn(&Shards, Key) -> Result<T>,
+    ) -> Result<Vec<T>> {
+        self.run_blocking(move |shards| keys.into_iter().map(|key| read(shards, key)).collect())
+            .await
+    }
+}
+
+fn get_shard_index(partition: u8) -> usize {
+    usize::from(partition) % SHARD_COUNT
+}
+
+impl Shards {
+    fn get_tables(&self, account: &str) -> &Tables {
+        &self.shards[get_shard_index(compute_partition(account))]
+    }
+
+    /// Votes are in the shard that has needed them first.
+    fn find_votes(&self, id: Hash) -> Result<Option<fjall::Slice>> {
+        Ok(self.shards.iter().find_map(|tables| tables.votes.get(id).transpose()).transpose()?)
+    }
+
+    fn read_votes(&self, id: Hash) -> Result<fjall::Slice> {
+        self.find_votes(id)?.with_context(|| format!("the votes {} are missing", hex::encode(id)))
+    }
+
+    fn read_entry(&self, (account, key): (String, Vec<u8>)) -> Result<Option<Vec<u8>>> {
+        let entry: Option<(Vec<u8>, Option<Hash>)> =
+            read_record(&self.get_tables(&account).entries, join_key(&account, key))?;
+        let Some((mut value, votes_id)) = entry else { return Ok(None) };
+        if let Some(id) = votes_id {
+            value.extend_from_slice(&self.read_votes(id)?);
+        }
+        Ok(Some(value))
+    }
+
+    /// Passes `stage` each item with the batch of its account's shard, and then commits those batches.
+    fn write_items<Item, T>(
+        &self,
+        items: Vec<Item>,
+        get_account: fn(&Item) -> &str,
+        mut stage: impl FnMut(usize, &mut OwnedWriteBatch, Item) -> Result<T>,
+    ) -> Result<Vec<T>> {
+        let mut batches = Vec::from_iter(self.shards.iter().map(Tables::start_batch));
+        let stage_item = |item| {
+            let index = get_shard_index(compute_partition(get_account(&item)));
+            stage(index, &mut batches[index], item)
+        };
+        let outputs = items.into_iter().map(stage_item).collect::<Result<_>>()?;
+        batches.into_iter().try_for_each(OwnedWriteBatch::commit)?;
+        Ok(outputs)
+    }
+}
+
+impl Tables {
+    fn open(path: &Path) -> Result<Self> {
+        let builder =
+            fjall::Database::builder(path).cache_size(SHARD_CACHE_BYTES).worker_threads(2);
+        let database = builder.max_cached_files(Some(MAX_SHARD_FILES)).open()?;
         // A killed process may have written its last commit without syncing it.
         database.persist(PersistMode::SyncAll)?;
         let options = || KeyspaceCreateOptions::default().max_memtable_size(MEMTABLE_BYTES);
-        Ok(Self(Arc::new(Tables {
+        Ok(Self {
             metadata: database.keyspace("metadata", options)?,
             accounts: database.keyspace("accounts", options)?,
             entries: database.keyspace("entries", options)?,
@@ -78,63 +158,27 @@ impl EmbeddedDatabase {
             active: database.keyspace("active", options)?,
             unfinished: database.keyspace("unfinished", options)?,
             database,
-            writer: Mutex::default(),
-            _lock: lock,
-        })))
-    }
-
-    async fn run_blocking<T: Send + 'static>(
-        &self,
-        task: impl FnOnce(&Tables) -> Result<T> + Send + 'static,
-    ) -> Result<T> {
-        let tables = self.0.clone();
-        tokio::task::spawn_blocking(move || task(&tables)).await?
-    }
-
-    async fn read_each<Key: Send + 'static, T: Send + 'static>(
-        &self,
-        keys: Vec<Key>,
-        read: fn(&Tables, Key) -> Result<T>,
-    ) -> Result<Vec<T>> {
-        self.run_blocking(move |tables| keys.into_iter().map(|key| read(tables, key)).collect())
-            .await
-    }
-
-    async fn write_batch<T: Send + 'static>(
-        &self,
-        stage: impl FnOnce(&Tables, &mut OwnedWriteBatch) -> Result<T> + Send + 'static,
-    ) -> Result<T> {
-        self.run_blocking(|tables| {
-            let _writer = tables.writer.lock();
-            let mut batch = tables.database.batch().durability(Some(PersistMode::SyncData));
-            let output = stage(tables, &mut batch)?;
-            batch.commit()?;
-            Ok(output)
         })
-        .await
-    }
-}
-
-impl Tables {
-    fn read_votes(&self, id: Hash) -> Result<fjall::Slice> {
-        self.votes.get(id)?.with_context(|| format!("the votes {} are missing", hex::encode(id)))
     }
 
-    fn read_entry(&self, (account, key): (String, Vec<u8>)) -> Result<Option<Vec<u8>>> {
-        let entry: Option<(Vec<u8>, Option<Hash>)> =
-            read_record(&self.entries, join_key(&account, key))?;
-        let Some((mut value, votes_id)) = entry else { return Ok(None) };
-        if let Some(id) = votes_id {
-            value.extend_from_slice(&self.read_votes(id)?);
-        }
-        Ok(Some(value))
+    fn start_batch(&self) -> OwnedWriteBatch {
+        self.database.batch().durability(Some(PersistMode::SyncData))
+    }
+
+    fn list_unfinished(&self, after: &[u8], limit: usize) -> Result<Vec<PaymentRecord>> {
+        let snapshot = self.database.snapshot();
+        let range = (Bound::Excluded(after.to_vec()), Bound::Unbounded);
+        let read_payment = |entry: fjall::Guard| {
+            let bytes = snapshot.get(&self.payments, entry.key()?)?;
+            Ok(codec::decode(&bytes.context("an unfinished payment is missing")?)?)
+        };
+        snapshot.range(&self.unfinished, range).take(limit).map(read_payment).collect()
     }
 
     fn stage_commit(
         &self,
         batch: &mut OwnedWriteBatch,
-        staged_votes: &mut HashSet<Hash>,
-        AccountCommit { account, entries, payments, votes }: AccountCommit,
+        AccountCommit { account, entries, payments, .. }: AccountCommit,
     ) -> Result<bool> {
         let name = &account.name;
         let stored: Option<AccountRecord> = read_record(&self.accounts, name)?;
@@ -160,11 +204,6 @@ impl Tables {
             batch.insert(&self.payments, &key[..], codec::encode(&payment));
             update_index(batch, &self.unfinished, key, payment.status.is_unfinished());
         }
-        for (id, bytes) in votes {
-            if staged_votes.insert(id) && !self.votes.contains_key(id)? {
-                batch.insert(&self.votes, id, bytes);
-            }
-        }
         Ok(true)
     }
 }
@@ -176,67 +215,90 @@ fn update_index(batch: &mut OwnedWriteBatch, index: &Keyspace, key: Vec<u8>, is_
 #[async_trait]
 impl Database for EmbeddedDatabase {
     fn get_writer_count(&self) -> usize {
-        1
+        SHARD_COUNT
     }
 
     async fn read_identity(&self) -> Result<Option<Identity>> {
-        self.run_blocking(|tables| read_record(&tables.metadata, IDENTITY_KEY)).await
+        self.run_blocking(|store| {
+            let read_identity = |tables: &Tables| read_record(&tables.metadata, IDENTITY_KEY);
+            let mut identities =
+                store.shards.iter().map(read_identity).collect::<Result<Vec<_>>>()?;
+            identities.dedup();
+            ensure!(identities.len() == 1, "a shard of the store is empty, or belongs to another");
+            Ok(identities.remove(0))
+        })
+        .await
     }
 
     async fn initialize_store(&self, identity: Identity) -> Result<()> {
-        self.write_batch(move |tables, batch| {
-            batch.insert(&tables.metadata, IDENTITY_KEY, codec::encode(&identity));
-            Ok(())
+        self.run_blocking(move |store| {
+            store.shards.iter().try_for_each(|tables| {
+                let mut batch = tables.start_batch();
+                batch.insert(&tables.metadata, IDENTITY_KEY, codec::encode(&identity));
+                Ok(batch.commit()?)
+            })
         })
         .await
     }
 
     async fn read_accounts(&self, names: Vec<String>) -> Result<Vec<Option<AccountRecord>>> {
-        self.read_each(names, |tables, name| read_record(&tables.accounts, name)).await
+        self.read_each(names, |store, name| read_record(&store.get_tables(&name).accounts, name))
+            .await
     }
 
     async fn read_entries(&self, keys: Vec<(String, Vec<u8>)>) -> Result<Vec<Option<Vec<u8>>>> {
-        self.read_each(keys, Tables::read_entry).await
+        self.read_each(keys, Shards::read_entry).await
     }
 
     async fn read_payments(
         &self,
         keys: Vec<(String, String)>,
     ) -> Result<Vec<Option<PaymentRecord>>> {
-        let read_payment = |tables: &Tables, (account, key): (String, String)| {
-            read_record(&tables.payments, join_key(&account, key))
+        let read_payment = |store: &Shards, (account, key): (String, String)| {
+            read_record(&store.get_tables(&account).payments, join_key(&account, key))
         };
         self.read_each(keys, read_payment).await
     }
 
     async fn read_votes(&self, id: Hash) -> Result<Vec<u8>> {
-        self.run_blocking(move |tables| Ok(tables.read_votes(id)?.to_vec())).await
+        self.run_blocking(move |store| Ok(store.read_votes(id)?.to_vec())).await
     }
 
     async fn create_accounts(&self, accounts: Vec<AccountRecord>) -> Result<()> {
-        self.write_batch(|tables, batch| {
-            for account in accounts {
-                if !tables.accounts.contains_key(&account.name)? {
-                    batch.insert(&tables.accounts, account.name.as_str(), codec::encode(&account));
+        self.run_blocking(|store| {
+            let _creation = store.creation_lock.lock();
+            let stage = |index: usize, batch: &mut OwnedWriteBatch, account: AccountRecord| {
+                let table = &store.shards[index].accounts;
+                if !table.contains_key(&account.name)? {
+                    batch.insert(table, account.name.as_str(), codec::encode(&account));
                 }
-            }
-            Ok(())
+                Ok(())
+            };
+            store.write_items(accounts, |account| &account.name, stage).map(drop)
         })
         .await
     }
 
     async fn commit_accounts(&self, commits: Vec<AccountCommit>) -> Result<Vec<bool>> {
-        self.write_batch(|tables, batch| {
+        self.run_blocking(|store| {
             let mut staged_votes = HashSet::new();
-            let stage = |commit| tables.stage_commit(batch, &mut staged_votes, commit);
-            commits.into_iter().map(stage).collect()
+            let stage = |index: usize, batch: &mut OwnedWriteBatch, commit: AccountCommit| {
+                let tables = &store.shards[index];
+                for (id, bytes) in &commit.votes {
+                    if staged_votes.insert((index, *id)) && store.find_votes(*id)?.is_none() {
+                        batch.insert(&tables.votes, *id, &bytes[..]);
+                    }
+                }
+                tables.stage_commit(batch, commit)
+            };
+            store.write_items(commits, |commit| &commit.account.name, stage)
         })
         .await
     }
 
     async fn list_active_accounts(&self, partition: u8) -> Result<Vec<String>> {
-        self.run_blocking(move |tables| {
-            let entries = tables.active.prefix([partition]);
+        self.run_blocking(move |store| {
+            let entries = store.shards[get_shard_index(partition)].active.prefix([partition]);
             entries.map(|entry| Ok(str::from_utf8(&entry.key()?[1..])?.into())).collect()
         })
         .await
@@ -247,21 +309,24 @@ impl Database for EmbeddedDatabase {
         (account, key): (String, String),
         limit: usize,
     ) -> Result<Vec<PaymentRecord>> {
-        self.run_blocking(move |tables| {
-            let snapshot = tables.database.snapshot();
-            let range = (Bound::Excluded(join_key(&account, key)), Bound::Unbounded);
-            let read_payment = |entry: fjall::Guard| {
-                let bytes = snapshot.get(&tables.payments, entry.key()?)?;
-                Ok(codec::decode(&bytes.context("an unfinished payment is missing")?)?)
-            };
-            snapshot.range(&tables.unfinished, range).take(limit).map(read_payment).collect()
+        self.run_blocking(move |store| {
+            let (after, mut records) = (join_key(&account, key), Vec::new());
+            for tables in &store.shards {
+                records.extend(tables.list_unfinished(&after, limit)?);
+            }
+            records.sort_by(|left, right| {
+                (&left.account, &left.key).cmp(&(&right.account, &right.key))
+            });
+            records.truncate(limit);
+            Ok(records)
         })
         .await
     }
 
     /// The directory's lock excludes other instances. This fails after a failed write.
     async fn renew_leases(&self) -> Result<Leases> {
-        self.run_blocking(|tables| Ok(tables.database.persist(PersistMode::Buffer)?)).await?;
+        let check_shard = |tables: &Tables| Ok(tables.database.persist(PersistMode::Buffer)?);
+        self.run_blocking(move |store| store.shards.iter().try_for_each(check_shard)).await?;
         Ok(Leases { owners: vec![Owner::Local; PARTITION_COUNT], has_acquired: false })
     }
 }
