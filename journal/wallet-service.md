@@ -16,3 +16,34 @@ After a crash, nothing knew which of millions of stores had an unfinished paymen
 | The fence | The lease and the account's version. | The lease alone misses a commit that takes effect after its timeout. The version alone lets the old owner accept a payment after the new one's scan. |
 | A request at another instance | HTTP to the owner. | A queue in the database needs polling for every answer. |
 | A commit in PostgreSQL | One statement over arrays. | With `BEGIN` and `COMMIT`, a paused instance would hold the locks that its successor needs. |
+
+## Results
+
+`quorumpay bench wallet-service` with 4 validators and 2 gateways, built without LTO. The service, the network, PostgreSQL 15 and the load share 10 cores,
+beside compilers that load the machine's memory and disk. Each row is one run of 5 to 10 s, so small differences mean nothing. Costs are the service's, for one payment.
+"Exclusive" rows come from a local patch that calls `set_exclusive`. They show what remains without the agreement, and no option gives them.
+
+| wallet | store | accounts | open payments | payments/s | CPU µs | actions | commits | peak MB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Signed queries, 10 accounts | embedded, one writer | 10 | 16,000 | 43,161 | 80 | 0.01 | 0.01 | 469 |
+| The same | PostgreSQL | 10 | 16,000 | 25,574 | 57 | 0.01 | 0.01 | 271 |
+| Signed queries | embedded, one writer | 1,000,000 | 3,200 | 630 | 2,102 | 5.8 | 5.9 | 310 |
+| Signed queries, exclusive | embedded, one writer | 200,000 | 3,200 | 1,050 | 1,367 | 3.8 | 4.9 | 283 |
+| **Preflights** | embedded, one writer | 200,000 | 3,200 | **2,133** | 1,101 | 4.4 | 5.2 | 367 |
+| **Preflights** | PostgreSQL | 200,000 | 3,200 | **1,616** | 1,047 | 4.5 | 5.6 | 208 |
+| Preflights, exclusive | embedded, one writer | 1,000,000 | 6,400 | 6,414 | 596 | 2.8 | 3.7 | 748 |
+| The same | embedded, 8 shards | 1,000,000 | 6,400 | 9,548 | 611 | 2.8 | 3.8 | 1,000 |
+| The same | embedded, 8 shards | 200,000 | 20,000 | 12,520 | 493 | 2.5 | 3.3 | 1,021 |
+| The same | PostgreSQL | 200,000 | 6,400 | 7,429 | 389 | 2.6 | 3.4 | 322 |
+| The same | PostgreSQL, 4 instances | 200,000 | 6,400 | 6,584 | 523 | 2.8 | 3.8 | 134 |
+
+The embedded store writes 4 to 10 KB for a payment of an idle account, with its compactions. PostgreSQL takes about 430 µs and 5 KB of log for one, and keeps 1.8 KB.
+
+**The targets of 25,000 and 10,000 payments/s are missed.**
+
+- With default options the agreement limits the rate: the network spends 1,800 to 2,000 µs on a payment, against 200 without it.
+- Without the agreement, the service is the limit. 25,000 payments/s on 8 cores allow 320 µs, and it takes 490 to 610. The profile is flat: copying and allocation take 19%,
+  the memtables 15%, and Ed25519 about 12%. The next steps are fewer rows for each payment, which now has two copies of its contents and of its Merkle path, and no commit for a delivery.
+- Four instances gain nothing on the same 10 cores, at the same number of open payments. That says nothing about separate machines, which are not measured.
+
+**Wrong guess.** One fjall database was expected to suffice. Its single writer took about 50 ms for each group of 1,200 commits, and eight shards raised the rate by half.
