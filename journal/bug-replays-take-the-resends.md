@@ -26,10 +26,12 @@ The p99 of 30,000 payments in the model, and how many took over 5 s, with 500 ms
 With the second fix, one of the 24 seeds of the `Mixed` overload scenario fell to 74%, below its floor of 78%. That is probably chance: over 96 seeds the mean was 88.7% before and
 88.9% after, and two seeds were below 78% in both. We replaced the test by one of 96 seeds with a quantile, but a reviewer found that less strict. So the test stays, and the fixes do not.
 
+A third fix also required a result after the shed. It gave a p99 of 2.1 and 3.4 s beside 20% of replays, but its slowest payment took 5.7 s, so it was undone too.
+
 ## Open
 
 Each has an expected failure.
 
 - `overloaded` does not say why, so a shed payment waits behind the replays.
 - A gateway that sheds nothing keeps its accounts with 800 ms of added delay, though not with 1.5 s. Payments finish, so this is a matter of speed, and
-  we tried no fix. Moving them for delay is what turned delay into work in the old failover.
+  we tried no fix. Moving them for delay is what turned delay into work in the old failover. [New payments now leave it](slow-gateways.md).

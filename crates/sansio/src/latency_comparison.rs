@@ -35,6 +35,8 @@ struct Server {
     /// The latest, oldest first.
     samples: VecDeque<Sample>,
     is_slow: bool,
+    /// Whether the samples are of a timeout, after which the caller tries another server anyway.
+    has_timed_out: bool,
 }
 
 impl Server {
@@ -90,6 +92,7 @@ impl LatencyComparison {
         let lacks_comparison = || {
             let latency = server.get_lasting_latency();
             latency.is_some_and(|latency| is_much_slower(latency, MIN_EXPECTED_LATENCY))
+                && !server.has_timed_out
                 && self.find_reference_latency(preferred_index).is_none()
         };
         let needs_trial = is_slow || lacks_comparison();
@@ -109,6 +112,7 @@ impl LatencyComparison {
         }
         let latency = now.saturating_sub(send_time);
         server.samples.push_back(Sample { end_time: now, latency });
+        server.has_timed_out = false;
         let has_changed = match (server.is_slow, server.get_lasting_latency()) {
             (true, _) => (self.find_reference_latency(index))
                 .is_some_and(|reference| !is_much_slower(latency, reference)),
@@ -119,6 +123,15 @@ impl LatencyComparison {
             self.backoff_steps = 0;
         }
         (0..self.servers.len()).for_each(|index| self.assess_server(index));
+    }
+
+    /// Records that the server has left all requests unanswered for `duration`. Their results would come too
+    /// late to be samples, because the caller moves those requests.
+    pub fn record_timeout(&mut self, now: Duration, index: usize, duration: Duration) {
+        let sample = Sample { end_time: now, latency: duration.min(now) };
+        let server = &mut self.servers[index];
+        (server.samples, server.has_timed_out) = (VecDeque::from([sample; SAMPLE_COUNT]), true);
+        self.assess_server(index);
     }
 
     /// Returns whether `latency` has risen far enough for another server to be worth a trial at once.
@@ -161,7 +174,7 @@ impl LatencyComparison {
     /// Returns the best latency of another server since the oldest sample of the one at `index` was sent. In
     /// doubt it favors the current state of that one.
     fn find_reference_latency(&self, index: usize) -> Option<Duration> {
-        let Server { samples, is_slow } = &self.servers[index];
+        let Server { samples, is_slow, .. } = &self.servers[index];
         let start_time = samples.front().map(|oldest| oldest.end_time - oldest.latency)?;
         let others = self.servers.iter().enumerate();
         let others = others.filter(|(other_index, other)| *other_index != index && !other.is_slow);

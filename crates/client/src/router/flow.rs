@@ -9,6 +9,7 @@ use crate::Operation;
 
 /// Transfers, display reads, and the operations that are not batched.
 pub const CLASS_COUNT: usize = 3;
+pub const TRANSFER_CLASS: usize = 0;
 
 /// A full window admits one resend per interval, so that it can reopen without a result.
 const MIN_RATE_INTERVAL: Duration = Duration::from_millis(20);
@@ -30,7 +31,7 @@ const SUSPENSION_BACKOFF: Backoff = Backoff::new(Duration::from_secs(2), Duratio
 
 pub fn get_class(operation: &Operation) -> usize {
     match operation {
-        Operation::Submit { .. } => 0,
+        Operation::Submit { .. } => TRANSFER_CLASS,
         Operation::Read { .. } | Operation::Preflight(_) => 1,
         _ => 2,
     }

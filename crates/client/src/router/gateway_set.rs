@@ -8,13 +8,15 @@ use quorumpay_sansio::{LatencyComparison, Timer};
 use super::{
     GatewayRanking, RouterAction,
     connection::Connection,
-    flow::{CLASS_COUNT, Flow, ServiceClock, get_class},
+    flow::{CLASS_COUNT, Flow, ServiceClock, TRANSFER_CLASS, get_class},
 };
 use crate::Operation;
 
 /// After this time another gateway is tried too, which leaves half of a second for the operation.
 /// A slower handshake continues, and serves the operation if the other is no faster.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
+/// No gateway counts as silent, stalled or unreachable sooner than this.
+const MIN_FAILURE_DURATION: Duration = Duration::from_millis(250);
 /// A link to a gateway other than the home gateway is closed when it has been unused for this long,
 /// so that each failover does not hold a descriptor there forever.
 const MAX_IDLE_DURATION: Duration = Duration::from_secs(10);
@@ -201,6 +203,9 @@ impl GatewaySet {
         for (index, gateway) in self.gateways.iter_mut().enumerate() {
             if gateway.poll_health(timer, &self.service_clocks) {
                 tracing::debug!(gateway = index, "the gateway is silent or completes nothing");
+                if gateway.get_health(TRANSFER_CLASS) != Health::Usable {
+                    self.latencies.record_timeout(timer.now, index, MIN_FAILURE_DURATION);
+                }
                 self.has_health_changed = true;
             }
         }

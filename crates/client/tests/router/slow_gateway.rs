@@ -45,6 +45,21 @@ fn recovered_gateway_gets_its_accounts_back_and_no_payment_is_sent_twice() {
 }
 
 #[test]
+fn gateway_that_was_silent_gets_only_trials_until_it_is_prompt() {
+    let mut model = start_model(None);
+    model.run_load(2, 1000);
+    model.gateways[0].fault = Some(Fault::Paused);
+    model.run_load(2, 1000);
+    model.repair_gateway(0);
+    model.run_load(2, 1);
+    model.gateways[0].delay_millis = 200;
+    assert!(measure_first_share(&mut model, 2, 1000) < 0.01);
+    model.gateways[0].delay_millis = 0;
+    model.run_load(2, 4000);
+    assert!(measure_first_share(&mut model, 2, 1000) > 0.8 / GATEWAY_COUNT as f64);
+}
+
+#[test]
 fn delay_of_the_validators_moves_no_account() {
     let mut model = start_model(Some(0));
     model.run_load(1, 1000);
