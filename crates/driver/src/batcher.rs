@@ -25,6 +25,8 @@ const MAX_INTERVAL: Duration = Duration::from_millis(40);
 const FULL_BATCH_DELAY: Duration = Duration::from_millis(5);
 /// Twice this many transfers are divided, so that sending, verifying and applying them overlap.
 const MIN_DIVIDED_BATCH_TRANSFERS: usize = 512;
+/// The same while batches queue. They overlap then anyway, and each further one would take capacity.
+const MIN_DIVIDED_QUEUED_BATCH_TRANSFERS: usize = 2048;
 
 pub struct Batcher<I> {
     class: RequestClass,
@@ -84,12 +86,17 @@ impl<I> Batcher<I> {
         self.next_batch_time = compute_batch_time(now, self.delay, interval);
         self.next_full_batch_time =
             compute_batch_time(now, FULL_BATCH_DELAY, interval).min(self.next_batch_time);
-        std::iter::from_fn(|| (!self.items.is_empty()).then(|| self.take_batch())).collect()
+        let min_divided_count = match interval > FULL_BATCH_DELAY {
+            true => MIN_DIVIDED_QUEUED_BATCH_TRANSFERS,
+            false => MIN_DIVIDED_BATCH_TRANSFERS,
+        };
+        std::iter::from_fn(|| (!self.items.is_empty()).then(|| self.take_batch(min_divided_count)))
+            .collect()
     }
 
-    fn take_batch(&mut self) -> Vec<I> {
+    fn take_batch(&mut self, min_divided_count: usize) -> Vec<I> {
         let batch_count = match self.class {
-            RequestClass::Vote => (self.items.len() / MIN_DIVIDED_BATCH_TRANSFERS).max(1),
+            RequestClass::Vote => (self.items.len() / min_divided_count).max(1),
             // A batch of reads gets one more address.
             _ => self.items.len().div_ceil(MAX_LIST_LENGTH - 1),
         };

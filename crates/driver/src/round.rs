@@ -9,7 +9,7 @@ use std::time::Duration;
 use quorumpay_protocol::{ValidatorIndex, cost::RequestClass};
 use quorumpay_sansio::{Backoff, Timer};
 
-use crate::{ValidatorSet, context::Context};
+use crate::{ValidatorSet, context::Context, peers::MAX_HEDGE_DELAY};
 
 /// The delay before a validator is asked again: from the time that a certificate in transit needs to
 /// arrive, to that which a relay needs to supply a missed one.
@@ -58,7 +58,17 @@ pub struct Round {
     /// The outstanding validators on which the round relies until `hedge_time`.
     expected: ValidatorSet,
     hedge_time: Duration,
+    /// Set if the latest selection has left validators out.
+    postponement: Option<Postponement>,
     resend_timer: RetryTimer,
+}
+
+/// While more than f expected replies are missing, the delay is the caller's own or common to the validators,
+/// and the others are no quorum either. The hedge delay then doubles.
+#[derive(Clone, Copy)]
+struct Postponement {
+    selection_time: Duration,
+    max_faulty: usize,
 }
 
 impl Round {
@@ -71,6 +81,7 @@ impl Round {
             outstanding: ValidatorSet::default(),
             expected: ValidatorSet::default(),
             hedge_time: Duration::ZERO,
+            postponement: None,
             resend_timer: RetryTimer::new(RETRY_BACKOFF),
         }
     }
@@ -100,6 +111,13 @@ impl Round {
 
     /// Returns whether any reply is expected and not overdue.
     pub fn poll_expected(&mut self, timer: &mut Timer) -> bool {
+        if let Some(Postponement { selection_time, max_faulty }) = self.postponement
+            && timer.now >= self.hedge_time
+            && self.expected.len() > max_faulty
+        {
+            let delay = 2 * timer.now.saturating_sub(selection_time);
+            self.hedge_time = selection_time + delay.min(MAX_HEDGE_DELAY);
+        }
         if !self.expected.is_empty() && timer.poll_deadline(self.hedge_time) {
             self.expected = ValidatorSet::default();
         }
@@ -133,6 +151,9 @@ impl Round {
         if !selection.expected.is_empty() {
             self.expected = self.expected | selection.expected;
             self.hedge_time = now + selection.hedge_delay;
+            let max_faulty = context.get_max_faulty();
+            self.postponement = (selection.recipients != candidates)
+                .then_some(Postponement { selection_time: now, max_faulty });
             context.timer.arm_timeout(self.hedge_time);
         }
         self.record_request(selection.recipients);

@@ -27,7 +27,7 @@ const HEALTH_MARGIN: Duration = Duration::from_millis(100);
 /// The hedge delay is twice the q-th lowest score plus this, which covers a timer and a sync.
 const HEDGE_MARGIN: Duration = Duration::from_millis(4);
 /// Half of a gateway's timeout, so that the hedged request can still complete.
-const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
+pub const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// A forger's votes are verified one by one until its refusal ratio is below this: after 24 valid votes.
 const FORGERY_EXPIRY_RATIO: f32 = 0.001;
 /// A request's signature and wake-ups cost a validator as much as this many transfers.

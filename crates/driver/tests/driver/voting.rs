@@ -135,6 +135,31 @@ fn batches_grow_when_validators_queue_but_not_with_distance() {
 }
 
 #[test]
+fn burst_is_divided_unless_batches_queue() {
+    for (queueing_delay_ms, expected_sizes) in [(0, 500..1024), (80, 3000..4096)] {
+        let config = DriverConfig { monitors_activity: true, ..DriverConfig::default() };
+        let mut simulation = Simulation::with_config(4, config);
+        simulation.run_load(10);
+        simulation.set_queueing_delay(0..4, queueing_delay_ms);
+        simulation.run_load(200);
+        (0..3000).for_each(|_| _ = simulation.submit_payment());
+        simulation.run_for(1000);
+        let max_size = simulation.batches.iter().map(|batch| batch.transfer_count).max().unwrap();
+        assert!(expected_sizes.contains(&max_size), "{queueing_delay_ms} ms: {max_size}");
+    }
+}
+
+#[test]
+fn pause_of_all_validators_causes_no_hedge() {
+    let mut simulation = Simulation::new(40);
+    simulation.run_load(100);
+    simulation.set_queueing_delay(0..40, 30);
+    simulation.run_load(100);
+    simulation.run_until_idle();
+    assert_eq!(simulation.batches.iter().filter(|batch| batch.is_hedged).count(), 0);
+}
+
+#[test]
 fn batch_closes_at_the_output_limit() {
     let mut simulation = Simulation::new(4);
     let template = simulation.sign_transfer(0, 0, &[(1, 1)]).transfer;
