@@ -14,6 +14,7 @@ use quorumpay_protocol::{
     AccountState, Address, Amount, Certificate, Network, PaymentCertificate, Sequence, Signed,
     SignedTransfer, Slot,
     access::SlotProof,
+    expiry::ExpiryRequest,
     message::{ReadReply, ReadRequest},
     preflight::{Predicate, Preflight, PreflightProof, SignedPreflight, VerifiedPreflight},
     proposal::{AcceptorReport, SignedProposal},
@@ -25,8 +26,8 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    ClientConfig, Failure, Operation, Outcome, PendingReason, Pipeline, Reply, SlotReport,
-    driver::compute_medians,
+    ClientConfig, ExpiryOutcome, Failure, Operation, Outcome, PendingReason, Pipeline, Reply,
+    SlotReport, driver::compute_medians,
 };
 
 /// The pause between signed reads while validators have yet to apply the previous transfer.
@@ -93,11 +94,15 @@ impl Client {
 
     /// Submits `transfer`. Submitting the same transfer again is always safe.
     pub async fn submit(&self, transfer: SignedTransfer) -> Outcome {
-        let reply = self.execute(Operation::Submit { transfer, notify_spendable: false }).await;
-        match reply.build_certificate() {
-            Reply::Outcome(outcome) => outcome,
-            _ => Outcome::Pending(PendingReason::Unreachable),
-        }
+        get_outcome(self.execute(Operation::Submit { transfer, notify_spendable: false }).await)
+    }
+
+    /// Like [`Self::submit`], but the client stops sending `transfer` if the future is dropped before it ends.
+    pub async fn submit_abortable(&self, transfer: SignedTransfer) -> Outcome {
+        let (tag, reply) =
+            self.start_operation(Operation::Submit { transfer, notify_spendable: false });
+        let _guard = AbortGuard { client: &self.0, tag };
+        get_outcome(reply.await)
     }
 
     /// Returns a state of the account with a next sequence of at least `min_sequence`, which f + 1 validators
@@ -213,8 +218,15 @@ impl Client {
         proof: SlotProof,
         nonce: [u8; 16],
     ) -> Result<SlotReport, Failure> {
-        match self.execute(Operation::QuerySlot { slot, proof, nonce }).await {
-            Reply::Slot(report) => Ok(report),
+        let reply = self.execute(Operation::QuerySlot { slot, proof, nonce }).await;
+        let failure = get_failure(&reply);
+        reply.into_slot_report().ok_or(failure)
+    }
+
+    /// Submits a revocation, a cancellation or a confirmation. Submitting it again is always safe.
+    pub async fn submit_expiry(&self, request: ExpiryRequest) -> Result<ExpiryOutcome, Failure> {
+        match self.execute(Operation::SubmitExpiry(request.into())).await.build_certificate() {
+            Reply::Expiry(outcome) => Ok(outcome),
             reply => Err(get_failure(&reply)),
         }
     }
@@ -253,16 +265,42 @@ impl Client {
     }
 
     async fn execute(&self, operation: Operation) -> Reply {
+        self.start_operation(operation).1.await
+    }
+
+    /// Returns the operation's tag, and its reply.
+    fn start_operation(&self, operation: Operation) -> (u64, impl Future<Output = Reply>) {
         let tag = self.0.next_tag.fetch_add(1, Ordering::Relaxed);
         let (sender, reply) = oneshot::channel();
         self.0.callers.lock().insert(tag, sender);
         self.0.pipeline.send(vec![(tag, operation)]);
-        reply.await.unwrap_or(Reply::Failed(Failure::Unreachable))
+        (tag, async { reply.await.unwrap_or(Reply::Failed(Failure::Unreachable)) })
+    }
+}
+
+/// Aborts the operation with `tag` when it is dropped, unless that has its reply.
+struct AbortGuard<'a> {
+    client: &'a ClientState,
+    tag: u64,
+}
+
+impl Drop for AbortGuard<'_> {
+    fn drop(&mut self) {
+        if self.client.callers.lock().remove(&self.tag).is_some() {
+            self.client.pipeline.abort_operation(self.tag);
+        }
+    }
+}
+
+fn get_outcome(reply: Reply) -> Outcome {
+    match reply.build_certificate() {
+        Reply::Outcome(outcome) => outcome,
+        _ => Outcome::Pending(PendingReason::Unreachable),
     }
 }
 
 /// The pipeline answers an operation only with its own kind of reply or with a failure.
-fn get_failure(reply: &Reply) -> Failure {
+fn get_failure<C>(reply: &Reply<C>) -> Failure {
     match reply {
         Reply::Failed(failure) => *failure,
         _ => Failure::Unreachable,

@@ -1,8 +1,12 @@
 //! The bulk interface: tagged operations in, verified completions out, many per message.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
+use std::{
+    collections::HashSet,
+    iter,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use quorumpay_protocol::Network;
@@ -24,6 +28,7 @@ const MAX_OPEN_OPERATIONS: usize = 1 << 18;
 #[derive(Clone)]
 pub struct Pipeline {
     operations: mpsc::Sender<Vec<TaggedOperation>>,
+    aborted_tags: mpsc::UnboundedSender<u64>,
     completions: mpsc::UnboundedSender<Vec<Completion>>,
     is_connected: Arc<AtomicBool>,
 }
@@ -36,18 +41,19 @@ impl Pipeline {
         config: ClientConfig,
     ) -> (Self, mpsc::UnboundedReceiver<Vec<Completion>>) {
         let (operations, input) = mpsc::channel(MAX_QUEUED_SENDS);
+        let (aborted_tags, aborts) = mpsc::unbounded_channel();
         let (completions, receiver) = mpsc::unbounded_channel();
         let is_connected = Arc::new(AtomicBool::new(false));
         let (output, flag) = (completions.clone(), is_connected.clone());
         match config.route {
             Route::Gateways => {
-                tokio::spawn(run(GatewayBackend::new(network, config), input, output, flag))
+                tokio::spawn(run(GatewayBackend::new(network, config), input, aborts, output, flag))
             }
             Route::Direct => {
-                tokio::spawn(run(DirectBackend::new(network, &config), input, output, flag))
+                tokio::spawn(run(DirectBackend::new(network, &config), input, aborts, output, flag))
             }
         };
-        (Self { operations, completions, is_connected }, receiver)
+        (Self { operations, aborted_tags, completions, is_connected }, receiver)
     }
 
     /// Returns whether a gateway, or on the direct route a quorum of validators, is connected.
@@ -62,6 +68,11 @@ impl Pipeline {
             self.completions.send(shed_operations(error.into_inner())).ok();
         }
     }
+
+    /// Stops sending the operation with `tag`, as far as the route can. It may then get no reply.
+    pub(crate) fn abort_operation(&self, tag: u64) {
+        self.aborted_tags.send(tag).ok();
+    }
 }
 
 fn shed_operations(operations: Vec<TaggedOperation>) -> Vec<Completion> {
@@ -72,18 +83,27 @@ fn shed_operations(operations: Vec<TaggedOperation>) -> Vec<Completion> {
 async fn run(
     mut backend: impl Backend,
     mut input: mpsc::Receiver<Vec<TaggedOperation>>,
+    mut aborts: mpsc::UnboundedReceiver<u64>,
     output: mpsc::UnboundedSender<Vec<Completion>>,
     is_connected: Arc<AtomicBool>,
 ) {
-    let mut sends = Vec::new();
+    let (mut sends, mut aborted_tags) = (Vec::new(), HashSet::new());
     let mut is_input_open = true;
     while is_input_open || backend.get_open_count() > 0 {
         tokio::select! {
             count = input.recv_many(&mut sends, MAX_QUEUED_SENDS), if is_input_open => {
                 is_input_open = count > 0;
             }
+            Some(tag) = aborts.recv() => aborted_tags.extend([tag]),
             () = backend.wait_for_input() => {}
             () = output.closed() => return,
+        }
+        aborted_tags.extend(iter::from_fn(|| aborts.try_recv().ok()));
+        if !aborted_tags.is_empty() {
+            // An aborted operation may still be queued.
+            sends.extend(iter::from_fn(|| input.try_recv().ok()));
+            sends.iter_mut().for_each(|each| each.retain(|(tag, _)| !aborted_tags.remove(tag)));
+            backend.abort_operations(&std::mem::take(&mut aborted_tags));
         }
         let mut shed = Vec::new();
         for mut operations in sends.drain(..) {

@@ -1,10 +1,13 @@
 //! The routes of one gateway or indexer. Each returns only what validators or the sender have signed.
 
-use quorumpay_driver::{SlotReport, build_read_request, compute_medians, remove_forged_reads};
+use quorumpay_driver::{
+    ExpiryOutcome, SlotReport, build_read_request, compute_medians, remove_forged_reads,
+};
 use quorumpay_http::schema::{self, FieldError};
 use quorumpay_protocol::{
     AccountState, Address, Certificate, CertificateFile, Network, Sequence, Signed, SignedTransfer,
     Slot, ValidatorIndex,
+    expiry::ExpiryRequest,
     message::{ReadReply, ReadRequest, SlotState},
     preflight::{Predicate, Preflight, PreflightProof, SignedPreflight, VerifiedPreflight},
     proposal::{AcceptorReport, SignedProposal},
@@ -168,6 +171,16 @@ impl Server<'_> {
         }
     }
 
+    /// The wallet verifies the outcome, and leaves this gateway after any other than a valid proof.
+    pub async fn submit_expiry(
+        self,
+        request: &ExpiryRequest,
+    ) -> Result<ExpiryOutcome, RequestError> {
+        let body: schema::ExpiryResult =
+            self.0.post_json("expiries", schema::ExpiryRequest::new(request)).await?;
+        body.parse(self.0.network).map_err(|error| self.0.report_invalid(error))
+    }
+
     fn verify_certificate(
         self,
         slot: Slot,
@@ -242,7 +255,8 @@ fn parse_slot_report(
     });
     let transfers = body.transfers.iter().map(|signed| signed.parse(network));
     let report = SlotReport::new(states.collect(), transfers.collect::<Result<_, _>>()?);
-    let report = SlotReport { max_lock_count: body.max_lock_count, ..report };
+    let revocation = body.revocation.map(|signature| signature.0);
+    let report = SlotReport { max_lock_count: body.max_lock_count, revocation, ..report };
     Ok(verify_slot_report(network, slot, nonce, report))
 }
 

@@ -107,6 +107,12 @@ impl From<&protocol::Transfer> for Transfer {
 
 impl Transfer {
     pub fn parse(&self) -> Result<protocol::Transfer, SdkError> {
+        let transfer = self.parse_certified()?;
+        Ok(transfer.check_payment().map(|()| transfer)?)
+    }
+
+    /// Also accepts a cancellation, which has no outputs.
+    fn parse_certified(&self) -> Result<protocol::Transfer, SdkError> {
         let randomness = match (self.nonce, self.seed) {
             (None, None) => Randomness::None,
             (Some(nonce), None) => Randomness::Nonce(*nonce),
@@ -118,7 +124,7 @@ impl Transfer {
         let outputs: protocol::Outputs =
             self.outputs.iter().map(Output::parse).collect::<Result<_, _>>()?;
         let slot = Slot { sender: Address(*self.sender), sequence: Sequence(self.sequence) };
-        Ok(protocol::Transfer::from_parts(slot, outputs, randomness)?)
+        Ok(protocol::Transfer::from_certified_parts(slot, outputs, randomness)?)
     }
 }
 
@@ -182,7 +188,10 @@ impl From<&protocol::Certificate> for Certificate {
 
 impl Certificate {
     pub fn parse(&self) -> Result<protocol::Certificate, SdkError> {
-        Ok(protocol::Certificate { transfer: self.transfer.parse()?, proof: self.proof.parse()? })
+        Ok(protocol::Certificate {
+            transfer: self.transfer.parse_certified()?,
+            proof: self.proof.parse()?,
+        })
     }
 }
 

@@ -90,6 +90,13 @@ pub enum Counter {
     DevicePayments,
     AdoptedProposals,
     WalletRefusals,
+    ExpiredPayments,
+    /// Those of `ExpiredPayments` that were signed.
+    ExpiryProofs,
+    CancelledPayments,
+    WalletConfirmations,
+    /// Revocations by a device that has no payment to cancel.
+    AdoptedRevocations,
 }
 
 /// The count of each [`Counter`].

@@ -331,6 +331,7 @@ impl Simulation {
             .filter(|wallet| wallet.device.is_none() || !checker.have_devices_disagreed)
             .find_map(WalletNode::find_unfinished_payment);
         require!(payment.is_none(), Liveness, "a wallet has not finished {payment:?}");
+        self.wallets.iter().try_for_each(|wallet| wallet.check_dropped_payments(checker))?;
         let slot = self.senders.iter().find_map(Sender::get_unfinished_slot);
         require!(slot.is_none(), Liveness, "a sender has no certificate for {slot:?}");
 

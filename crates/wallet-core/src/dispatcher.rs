@@ -78,7 +78,7 @@ pub struct Dispatcher<S> {
     calls: mpsc::Receiver<Call>,
     progress: watch::Sender<Result<Progress, WalletError>>,
     waiters: HashMap<IdempotencyKey, Vec<Responder<Receipt>>>,
-    /// The cancellations that await the end of the check for a newer copy.
+    /// The cancellations that await a closed slot, or the end of the check for a newer copy.
     cancellations: Vec<(Vec<IdempotencyKey>, Responder<Vec<PendingPayment>>)>,
     /// The calls that await the opening fee of a recipient.
     preparations: Vec<(Address, oneshot::Sender<Amount>)>,
@@ -198,10 +198,11 @@ impl<S: Store> Dispatcher<S> {
         if let Some(result) = input.result {
             self.machine.handle_result(now, result);
         }
-        if !self.machine.is_checking_copies() {
-            for (keys, responder) in std::mem::take(&mut self.cancellations) {
-                answers.push((responder, self.execute_command(Command::Cancel(keys))));
-            }
+        let ended = self
+            .cancellations
+            .extract_if(.., |(keys, _)| !self.machine.is_cancellation_running(keys));
+        for (keys, responder) in Vec::from_iter(ended) {
+            answers.push((responder, self.execute_command(Command::Cancel(keys))));
         }
         Step { answers, effects: self.machine.poll(now) }
     }

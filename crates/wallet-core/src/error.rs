@@ -50,14 +50,14 @@ pub enum WalletError {
     /// A repeat of the call returns this again, so a new attempt needs a new idempotency key.
     #[error("payment {:?} has expired, and is never made", .0.key)]
     Expired(Expiry),
-    /// The payments stay in the store and are never signed. They end when a quorum has answered.
+    /// The payments stay in the store, which neither signs nor sends them. They end when a quorum has answered.
     #[error(
-        "this store will not make the payments, but cannot check whether another copy of the wallet \
-         has made them: {}. The cancellation ends once a quorum answers; repeat it for its result",
+        "this store will not send the payments, but cannot check whether they are made already, by an \
+         earlier attempt or another copy of the wallet: {}. The cancellation ends once a quorum answers; repeat it for its result",
         describe_delay(.0)
     )]
     CancellationUnconfirmed(Option<RetryReason>),
-    #[error("payment {0:?} is signed or finished, so nothing was cancelled")]
+    #[error("payment {0:?} is final or may be, so it cannot be cancelled")]
     AlreadySigned(IdempotencyKey),
     /// The wallet has forgotten the payment, so its idempotency key can be used again.
     #[error("the signer failed, and the payment will not be made: {0}")]

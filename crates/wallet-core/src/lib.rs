@@ -23,10 +23,10 @@ pub use limits::{MAX_FETCHED_CERTIFICATES, MAX_QUEUED_PAYMENTS};
 #[cfg(feature = "benchmark")]
 pub use machine::benchmark;
 pub use machine::{
-    Action, ActionResult, CREDIT_TIMEOUT, Conflict, CopyStatus, Effects, KeyOrigin, LockStatus,
-    Progress, RestorePolicy, RestoreState, RetryReason, StateQuery, StateReply, StoreContents,
-    StoreUpgrade, StoredStatus, UnconfirmedPayment, WalletMachine, import_store, initialize_store,
-    verify_slot_report,
+    Action, ActionResult, CREDIT_TIMEOUT, Conflict, CopyStatus, Effects, ExpiryStep, KeyOrigin,
+    LockStatus, Progress, RestorePolicy, RestoreState, RetryReason, StateQuery, StateReply,
+    StoreContents, StoreUpgrade, StoredStatus, UnconfirmedPayment, WalletMachine, import_store,
+    initialize_store, verify_slot_report,
 };
 pub use payment::{
     Expiry, FailedPayment, IdempotencyKey, Payment, PaymentQuote, PaymentRequest, PaymentStatus,
@@ -35,5 +35,7 @@ pub use payment::{
 pub use pending_payment::PendingPayment;
 #[doc(hidden)]
 pub use request_window::join_with_slow_start;
-pub use signing::{AccountKey, SIGNER_TIMEOUT, sign_account_query, sign_preflight, sign_proposal};
+pub use signing::{
+    AccountKey, SIGNER_TIMEOUT, sign_account_query, sign_expiry_step, sign_preflight, sign_proposal,
+};
 pub use store::{Fence, MemoryStore, Store, WriteBatch};

@@ -137,7 +137,7 @@ pub struct PaymentQuote {
     pub proven_balance: Amount,
 }
 
-/// A payment that a wallet holds. It can be cancelled until it is signed.
+/// A payment that a wallet holds.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct UnfinishedPayment {
     pub payment: Payment,

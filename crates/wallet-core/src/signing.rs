@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use quorumpay_crypto::{SignedDigest, verify_signature};
 use quorumpay_protocol::{
-    Address, Hash, NetworkId, Signature, SigningKey,
+    Address, Hash, NetworkId, Signature, SignedTransfer, SigningKey, Transfer,
     access::{AccountQuery, QueryScope},
+    expiry::{Cancellation, Confirmation, ExpiryRequest, Revocation},
     preflight::{Preflight, SignedPreflight},
     proposal::{Proposal, SignedProposal},
 };
 
-use crate::RequestError;
+use crate::{ExpiryStep, RequestError};
 
 /// A KMS answers in tens of milliseconds, and its client library retries within seconds.
 pub const SIGNER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -76,6 +77,34 @@ pub async fn sign_preflight<F: Future<Output = Result<Signature, String>>>(
     };
     let signature = check_signature(&slot.sender, digest, sign_digest(digest).await)?;
     Ok(SignedPreflight { preflight, signature: Some(signature) })
+}
+
+/// Signs `step` with any signer of the slot's sender. A confirmation takes two signatures.
+pub async fn sign_expiry_step<F: Future<Output = Result<Signature, String>>>(
+    network_id: &NetworkId,
+    step: &ExpiryStep,
+    sign_digest: impl Fn(Hash) -> F,
+) -> Result<ExpiryRequest, RequestError> {
+    let slot = *step.get_slot();
+    let sign = |digest| {
+        let signature = sign_digest(digest);
+        async move { check_signature(&slot.sender, digest, signature.await) }
+    };
+    let ExpiryStep::Decide(decision) = step else {
+        let signature = sign(Revocation::compute_id(network_id, &slot).0).await?;
+        return Ok(ExpiryRequest::Revocation(Revocation { slot, signature }));
+    };
+    let id = decision.compute_id(network_id);
+    let signature = sign(id.0).await?;
+    Ok(match decision.get_revocation_proof().cloned() {
+        Some(revocation_proof) => {
+            ExpiryRequest::Cancellation(Cancellation { slot, signature, revocation_proof })
+        }
+        None => ExpiryRequest::Confirmation(Confirmation {
+            transfer: SignedTransfer { transfer: Transfer::clone(decision), signature },
+            signature: sign(Confirmation::compute_digest(&slot, &id)).await?,
+        }),
+    })
 }
 
 /// Returns a signer's signature of `digest`, or `signer_failed` unless it is valid for `address`.

@@ -1,22 +1,30 @@
-//! Looks for the transfers of a newer copy without running the wallet, which would make its payments.
+//! Completes cancellations, and looks for the transfers of a newer copy, without running the wallet, which would
+//! make its payments.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use quorumpay_client::Client;
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
-    AccountKey, RouteRotation, Store, WalletError, WalletMachine, signer::AccountSigner,
+    AccountKey, Action, RouteRotation, Store, WalletError, WalletMachine, signer::AccountSigner,
     worker::perform_action,
 };
 
-/// Completes the check that [`WalletMachine::prepare_cancellation`] has started, and finishes no payment of a
-/// current wallet. It needs a local key.
+/// Completes the check that [`WalletMachine::prepare_cancellation`] has started. Before that it closes the slot
+/// of a cancelled payment that is signed, which can make its transfer final. It finishes no other payment of a
+/// current wallet, and needs a local key.
 pub async fn run_copy_check<S: Store>(
     mut machine: WalletMachine<S>,
     client: Client,
 ) -> Result<WalletMachine<S>, WalletError> {
-    machine.commit_changes()?;
+    run_actions(
+        &mut machine,
+        client.clone(),
+        WalletMachine::poll_revocation,
+        WalletMachine::is_revoking,
+    )
+    .await?;
     complete_copy_check(&mut machine, client).await?;
     machine.discard_uncommitted_changes()
 }
@@ -26,13 +34,24 @@ pub async fn complete_copy_check<S: Store>(
     machine: &mut WalletMachine<S>,
     client: Client,
 ) -> Result<(), WalletError> {
+    run_actions(machine, client, WalletMachine::poll_copy_check, WalletMachine::is_checking_copies)
+        .await
+}
+
+/// Performs the actions of `poll_machine` until it has none, with the machine's delays while it `is_running`.
+async fn run_actions<S: Store>(
+    machine: &mut WalletMachine<S>,
+    client: Client,
+    poll_machine: fn(&mut WalletMachine<S>, Duration) -> Result<Option<Action>, WalletError>,
+    is_running: fn(&WalletMachine<S>) -> bool,
+) -> Result<(), WalletError> {
     let (network, address) = (machine.get_network().clone(), machine.get_address());
     let AccountKey::Local(key) = machine.get_key().clone() else {
         return Err(WalletError::WrongKey);
     };
     let signer = AccountSigner { network_id: *network.get_id(), address, signer: Arc::new(key) };
     let (mut routes, start) = (RouteRotation::new(client, &address), Instant::now());
-    while let Some(action) = machine.poll_copy_check(start.elapsed())? {
+    while let Some(action) = poll_machine(machine, start.elapsed())? {
         let failure_count = machine.get_route_failure_count();
         let (client, signed_count) = (routes.select_client(), machine.count_signed_payments());
         let result = perform_action(network.clone(), &signer, client, action, signed_count).await;
@@ -40,7 +59,7 @@ pub async fn complete_copy_check<S: Store>(
         if machine.get_route_failure_count() > failure_count {
             routes.advance_route();
         }
-        let retry_time = machine.get_next_timeout().filter(|_| machine.is_checking_copies());
+        let retry_time = machine.get_next_timeout().filter(|_| is_running(machine));
         sleep_until(start + retry_time.unwrap_or_default()).await;
     }
     Ok(())

@@ -12,6 +12,7 @@ use quorumpay_client::{
 use quorumpay_protocol::{
     Certificate, Network, Sequence, Signed, Slot, ValidatorIndex,
     access::{QueryScope, SlotProof, SlotQuery},
+    expiry::SlotDetails,
     message::{ReadReply, ReadRequest, Rejection, Request, Response, SlotStatus},
 };
 use quorumpay_service::Clock;
@@ -194,9 +195,9 @@ async fn query_validator(
     };
     let responses = tokio::join!(
         connection.send_request(Request::Read(state_query.read.clone())),
-        query_slot(state_query.slot.sequence, |query| Request::QuerySlots(vec![query])),
+        query_slot(state_query.slot.sequence, |query| Request::QuerySlotDetails(vec![query])),
     );
-    let (Ok(Response::Read(read)), Some(Response::Slots(mut statuses))) = responses else {
+    let (Ok(Response::Read(read)), Some(Response::SlotDetails(mut details))) = responses else {
         return None;
     };
     let mut certificate = None;
@@ -207,5 +208,6 @@ async fn query_validator(
         let Response::Certificate(last) = response else { return None };
         certificate = last;
     }
-    Some(StateReply { read, status: statuses.pop()?, certificate })
+    let SlotDetails { status, expiry } = details.pop()?;
+    Some(StateReply { read, status, revocation: expiry.revocation, certificate })
 }

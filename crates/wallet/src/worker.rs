@@ -12,7 +12,8 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::{
     Action, ActionResult, Dispatcher, RouteRotation, Store, history_client::search_indexers,
-    query_client::collect_replies, sign_preflight, sign_proposal, signer::AccountSigner,
+    query_client::collect_replies, sign_expiry_step, sign_preflight, sign_proposal,
+    signer::AccountSigner,
 };
 
 /// Runs until the wallet's handle is dropped or its store fails. `start` is the origin of its time.
@@ -74,7 +75,7 @@ pub async fn perform_action(
             let result = search_indexers(&network, signer, &Vec::from_iter(sequences)).await;
             result.map_or_else(ActionResult::Failed, ActionResult::FetchCertificates)
         }
-        Action::Submit(transfer) => ActionResult::Submit(client.submit(transfer).await),
+        Action::Submit(transfer) => ActionResult::Submit(client.submit_abortable(transfer).await),
         Action::Propose { proposal, awaits_all } => {
             match sign_proposal(network.get_id(), proposal, |digest| signer.sign_digest(digest))
                 .await
@@ -82,6 +83,14 @@ pub async fn perform_action(
                 Ok(signed) => {
                     ActionResult::Propose(client.submit_proposal(signed, awaits_all).await)
                 }
+                Err(error) => ActionResult::Failed(error),
+            }
+        }
+        Action::SubmitExpiry(step) => {
+            match sign_expiry_step(network.get_id(), &step, |digest| signer.sign_digest(digest))
+                .await
+            {
+                Ok(request) => ActionResult::SubmitExpiry(client.submit_expiry(request).await),
                 Err(error) => ActionResult::Failed(error),
             }
         }

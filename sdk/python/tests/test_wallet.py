@@ -354,15 +354,13 @@ def test_restore_imports_the_transfers_after_an_indexers_gap(devnet, open_wallet
         wait_until(lambda: wallet.restore(timeout_s=TIMEOUT_S).missing_transfer_count == gap_length)
 
 
-def test_only_unsigned_payment_is_cancelled(open_wallet, payment, proxy):
+def test_unsigned_payment_is_cancelled_behind_a_signed_one(open_wallet, payment, proxy):
     unsigned = replace(payment, key="unsigned", amount=500)
     proxy.drop_submissions(is_forwarded=False)
     with open_wallet(urls=[proxy.url]) as wallet:
         wallet.enqueue([payment])
         wait_until(lambda: proxy.submissions)
         [future] = wallet.enqueue([unsigned])
-        with expect_error("already_signed"):
-            wallet.cancel_payments([unsigned.key, payment.key])
         assert wallet.list_unfinished() == [
             qp.UnfinishedPayment(**vars(each), is_signed=each is payment)
             for each in (payment, unsigned)

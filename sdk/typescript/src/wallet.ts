@@ -34,7 +34,7 @@ export interface Payment extends Credit {
   readonly expiresAt?: Date;
 }
 
-/** A payment that the wallet holds. It can be cancelled until it is signed. */
+/** A payment that the wallet holds. */
 export interface UnfinishedPayment extends Payment {
   readonly memo: Uint8Array;
   readonly isSigned: boolean;
@@ -158,10 +158,10 @@ export class Wallet {
   }
 
   /**
-   * Drops these payments and frees their keys, or throws `already_signed` and drops none. After
-   * dropping one that an unknown transfer may have made, it throws `indeterminate`. So it does for
-   * an unused key that another copy of the wallet may have paid. Without a quorum it throws
-   * `unavailable`, and completes the cancellation later.
+   * Drops these payments and frees their keys, or throws `already_signed` if one is final, or is
+   * signed and becomes final after all. After dropping one that an unknown transfer may have made,
+   * it throws `indeterminate`. So it does for an unused key that another copy of the wallet may have
+   * paid. Without a quorum it throws `unavailable`, and completes the cancellation later.
    */
   cancelPayments(keys: readonly string[]): Promise<void> {
     return this.sendKeys("cancel_payments", keys);

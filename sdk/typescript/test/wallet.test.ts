@@ -378,7 +378,7 @@ for (const hasIndexer of [true, false]) {
   });
 }
 
-test("only an unsigned payment is cancelled", async (context) => {
+test("an unsigned payment is cancelled behind a signed one", async (context) => {
   const { payment, proxy, openWallet } = await createFixture(context);
   const unsigned = { ...payment, key: "unsigned", amount: 500n };
   proxy.droppedPath = "/transfers";
@@ -386,9 +386,6 @@ test("only an unsigned payment is cancelled", async (context) => {
   assert.equal((await wallet.enqueue([payment])).length, 1);
   await waitUntil(() => proxy.submissions.length > 0);
   const receipts = await wallet.enqueue([unsigned]);
-  await assert.rejects(wallet.cancelPayments([unsigned.key, payment.key]), {
-    code: "already_signed",
-  });
   assert.deepEqual(
     await wallet.listUnfinished(),
     [payment, unsigned].map((each) => ({

@@ -33,6 +33,7 @@ mod validator;
 mod versions;
 mod wallet;
 mod wallet_clients;
+mod wallet_expiry;
 mod wallet_sdks;
 mod wallet_service;
 mod withheld_outputs;

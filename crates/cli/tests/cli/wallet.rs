@@ -285,7 +285,7 @@ fn closed_standard_output_is_not_an_error() {
 }
 
 #[test]
-fn pending_lists_payments_and_only_unsigned_ones_are_cancelled() {
+fn pending_lists_payments_and_cancel_all_keeps_the_signed_one() {
     let shell = Shell::start_devnet();
     shell.create_funded_wallet("alice", 100);
     let bob = shell.create_wallet("bob");
@@ -297,7 +297,6 @@ fn pending_lists_payments_and_only_unsigned_ones_are_cancelled() {
     );
     enqueue_payments(&shell, "alice", &bob, &["a", "b"]);
 
-    assert!(shell.expect_error(3, "wallet cancel --wallet alice a signed").contains("is signed"));
     assert!(shell.expect_error(3, "wallet cancel --wallet alice a typo").contains("typo"));
     let list_payments = |command: &str, member: &str| {
         let document = shell.run_command(&format!("wallet {command} --wallet alice"));

@@ -1,9 +1,14 @@
 //! What a pipeline needs from a route.
 
+use std::collections::HashSet;
+
 use crate::{Completion, stream::TaggedOperation};
 
 pub trait Backend: Send + 'static {
     fn submit_operations(&mut self, operations: Vec<TaggedOperation>);
+
+    /// Stops sending the open operations with `tags`, and closes the connections that may still hold one.
+    fn abort_operations(&mut self, tags: &HashSet<u64>);
 
     /// Returns when a poll is due. Cancel-safe.
     fn wait_for_input(&mut self) -> impl Future<Output = ()> + Send;

@@ -1,6 +1,6 @@
 //! The direct route: the client runs its own quorum driver.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use quorumpay_driver::{Driver, DriverConfig};
 use quorumpay_protocol::Network;
@@ -32,10 +32,13 @@ struct Tag {
 
 pub struct DirectBackend {
     network: Arc<Network>,
+    config: ClientConfig,
     driver: Driver<Tag>,
     links: ValidatorLinks,
     unverified: Vec<(Tag, Operation)>,
     open_count: usize,
+    /// The caller's tag of the last operation, until it has a reply.
+    last_tag: Option<u64>,
 }
 
 impl DirectBackend {
@@ -47,17 +50,33 @@ impl DirectBackend {
         };
         let driver = Driver::new(network.clone(), driver_config, rand::random());
         let links = ValidatorLinks::start_on_slow_link(&network, config.identity.as_ref());
-        Self { network, driver, links, unverified: Vec::new(), open_count: 0 }
+        Self {
+            network,
+            config: config.clone(),
+            driver,
+            links,
+            unverified: Vec::new(),
+            open_count: 0,
+            last_tag: None,
+        }
     }
 }
 
 impl Backend for DirectBackend {
     fn submit_operations(&mut self, operations: Vec<TaggedOperation>) {
         self.open_count += operations.len();
+        self.last_tag = operations.last().map(|(tag, _)| *tag).or(self.last_tag);
         self.unverified.extend(operations.into_iter().map(|(caller_tag, operation)| {
             let notify_spendable = operation.is_spendable_requested();
             (Tag { caller_tag, notify_spendable }, operation)
         }));
+    }
+
+    /// A batch is shared, so this works only for a client's single operation.
+    fn abort_operations(&mut self, tags: &HashSet<u64>) {
+        if self.open_count == 1 && self.last_tag.is_some_and(|tag| tags.contains(&tag)) {
+            *self = Self::new(self.network.clone(), &self.config);
+        }
     }
 
     async fn wait_for_input(&mut self) {
@@ -83,6 +102,7 @@ impl Backend for DirectBackend {
         let completions = completions.into_iter().map(|Completion { tag, reply }| {
             if !(tag.notify_spendable && matches!(reply, Reply::Outcome(Outcome::Final(_)))) {
                 self.open_count -= 1;
+                self.last_tag.take_if(|last| *last == tag.caller_tag);
             }
             Completion { tag: tag.caller_tag, reply }
         });

@@ -1,6 +1,6 @@
 //! The route through gateways: the connections and the clock of a [`GatewayRouter`].
 
-use std::{future::poll_fn, pin::pin, sync::Arc, task::Poll, time::Duration};
+use std::{collections::HashSet, future::poll_fn, pin::pin, sync::Arc, task::Poll, time::Duration};
 
 use quorumpay_protocol::{Network, SigningKey};
 use quorumpay_service::Clock;
@@ -79,6 +79,15 @@ fn convert_event(gateway: usize, event: LinkEvent) -> RouterEvent {
 impl Backend for GatewayBackend {
     fn submit_operations(&mut self, operations: Vec<TaggedOperation>) {
         self.router.submit_operations(self.clock.now(), operations);
+    }
+
+    fn abort_operations(&mut self, tags: &HashSet<u64>) {
+        for index in self.router.abort_operations(|tag| tags.contains(&tag)) {
+            self.links[index]
+                .iter()
+                .filter_map(|link| link.links.get_sender(0))
+                .for_each(|sender| sender.abort());
+        }
     }
 
     async fn wait_for_input(&mut self) {

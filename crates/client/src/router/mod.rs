@@ -124,6 +124,17 @@ impl GatewayRouter {
         }
     }
 
+    /// Drops the operations whose caller's tag `is_aborted` accepts. Returns the gateways that have yet to
+    /// acknowledge one, whose connections would deliver it after an outage unless the caller resets them.
+    pub fn abort_operations(&mut self, is_aborted: impl Fn(u64) -> bool) -> BTreeSet<usize> {
+        let mut gateways = BTreeSet::new();
+        for (_, mut open) in self.operations.extract_if(|_, open| is_aborted(open.caller_tag)) {
+            gateways.extend(open.is_uploading(&mut self.set).then_some(open.gateway));
+            open.detach_from_flow(&mut self.set);
+        }
+        gateways
+    }
+
     /// Panics if the event's index is not that of a gateway.
     pub fn handle_event(&mut self, now: Duration, event: RouterEvent) {
         match event {

@@ -124,6 +124,13 @@ impl OpenOperation {
         self.gateway == gateway && matches!(self.state, State::Sent(_))
     }
 
+    /// Returns whether its latest attempt may not have reached the gateway.
+    pub fn is_uploading(&self, set: &mut GatewaySet) -> bool {
+        let State::Sent(attempt) = self.state else { return false };
+        let connection = set.gateways[self.gateway].get_connection();
+        connection.is_some_and(|connection| !connection.is_acknowledged(attempt.position))
+    }
+
     pub fn get_flow<'a>(&self, set: &'a mut GatewaySet) -> &'a mut Flow {
         &mut set.gateways[self.gateway].flows[get_class(&self.operation)]
     }

@@ -31,8 +31,12 @@ pub struct Progress {
 pub enum ArrivalResult {
     Completed,
     /// A dishonest request that the network did not serve, or a payment that its sender cannot
-    /// fund. It is the only result without a latency.
+    /// fund. Like `Expired`, it has no latency.
     Refused,
+    /// Its wallet has proven that it is never made.
+    Expired {
+        is_cancelled: bool,
+    },
     Unfinished,
     /// Unfinished, and the last reply was `overloaded`.
     Shed,
@@ -124,13 +128,17 @@ impl<'a> Recorder<'a> {
                 }
             }
             ArrivalResult::Refused => second.refused += 1,
+            ArrivalResult::Expired { is_cancelled } => {
+                second.expired += 1;
+                second.cancelled += u64::from(is_cancelled);
+            }
             ArrivalResult::Unfinished => second.unfinished += 1,
             ArrivalResult::Shed => {
                 second.unfinished += 1;
                 second.shed += 1;
             }
         }
-        if result != ArrivalResult::Refused {
+        if !matches!(result, ArrivalResult::Refused | ArrivalResult::Expired { .. }) {
             second.record_latency(latency);
             source.latency.record(latency);
         }

@@ -117,6 +117,16 @@ impl SenderStates {
         is_funded
     }
 
+    /// Reverses [`Self::try_debit`] for a payment that has expired. A cancellation still uses its slot.
+    pub fn refund_debit(&self, sender: u32, total: Amount, is_cancelled: bool) {
+        let activity = self.get_activity(sender);
+        activity.signed_debit.fetch_sub(total.0, Relaxed);
+        match is_cancelled {
+            true => self.record_certificate(sender),
+            false => _ = activity.signed_count.fetch_sub(1, Relaxed),
+        }
+    }
+
     pub fn record_certificate(&self, sender: u32) {
         self.get_activity(sender).certified_count.fetch_add(1, Relaxed);
     }

@@ -128,15 +128,18 @@ impl Checker<'_> {
     }
 
     fn check_signatures_and_completion(&mut self) {
-        for id in self.certified.keys() {
+        for (id, _) in self.certified.iter().filter(|(_, transfer)| !transfer.is_cancellation()) {
             let describe = || format!("transfer {id} is certified without its sender's signature");
             self.verdict.record_check(Check::OwnerSignatures, self.sent.contains_key(id), describe);
         }
-        for (id, _) in self.sent.iter().filter(|(_, sent)| sent.is_honest) {
+        for (id, sent) in self.sent.iter().filter(|(_, sent)| sent.is_honest) {
+            let get_cancellation_id =
+                || Transfer::new_cancellation(sent.slot).compute_id(self.network.get_id());
             let describe = || format!("honest transfer {id} has no certificate");
             self.verdict.record_check(
                 Check::HonestCompletion,
-                self.certified.contains_key(id),
+                self.certified.contains_key(id)
+                    || self.certified.contains_key(&get_cancellation_id()),
                 describe,
             );
         }

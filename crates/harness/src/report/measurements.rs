@@ -69,6 +69,8 @@ pub enum RequestKind {
     /// Its second phase.
     Accept,
     Submit,
+    /// A revocation, a cancellation or a confirmation.
+    SubmitExpiry,
     Deliver,
     FetchCertificates,
     ReadSigned,
@@ -91,6 +93,9 @@ impl RequestCounts {
 pub struct SecondMeasurements {
     pub completed: u64,
     pub refused: u64,
+    pub expired: u64,
+    /// Those of `expired` that were signed, and have the certificate of a cancellation.
+    pub cancelled: u64,
     pub unfinished: u64,
     /// Those of `unfinished` whose last reply was `overloaded`.
     pub shed: u64,
@@ -225,6 +230,8 @@ impl SecondMeasurements {
     pub fn merge(&mut self, other: &Self) {
         self.completed += other.completed;
         self.refused += other.refused;
+        self.expired += other.expired;
+        self.cancelled += other.cancelled;
         self.unfinished += other.unfinished;
         self.shed += other.shed;
         self.goodput += other.goodput;
@@ -238,6 +245,6 @@ impl SecondMeasurements {
     }
 
     pub fn get_offered_count(&self) -> u64 {
-        self.completed + self.refused + self.unfinished
+        self.completed + self.refused + self.expired + self.unfinished
     }
 }

@@ -91,6 +91,11 @@ pub struct SourceReport {
     pub offered: u64,
     pub completed: u64,
     pub refused: u64,
+    #[serde(default)]
+    pub expired: u64,
+    /// Those of `expired` that were signed, and have the certificate of a cancellation.
+    #[serde(default)]
+    pub cancelled: u64,
     pub unfinished: u64,
     /// Those of `unfinished` whose last reply was `overloaded`.
     #[serde(default)]
@@ -243,6 +248,8 @@ impl From<&SourceMeasurements> for SourceReport {
             offered: total.get_offered_count(),
             completed: total.completed,
             refused: total.refused,
+            expired: total.expired,
+            cancelled: total.cancelled,
             unfinished: total.unfinished,
             shed: total.shed,
             latency_ms: source.latency.get_quantiles(),

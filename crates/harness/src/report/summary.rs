@@ -6,11 +6,12 @@ use comfy_table::{CellAlignment, Table, presets::NOTHING};
 
 use super::{ConnectionCounts, EquivocationCounts, Quantiles, Report};
 
-const SOURCE_COLUMNS: [&str; 12] = [
+const SOURCE_COLUMNS: [&str; 13] = [
     "source",
     "offered",
     "completed",
     "refused",
+    "expired",
     "unfinished",
     "of which shed",
     "p50 ms",
@@ -55,8 +56,14 @@ impl Report {
     /// Returns the header and one row for each source.
     pub(super) fn list_source_rows(&self) -> impl Iterator<Item = Vec<String>> {
         let rows = self.sources.iter().map(|(name, source)| {
-            let counts =
-                [source.offered, source.completed, source.refused, source.unfinished, source.shed];
+            let counts = [
+                source.offered,
+                source.completed,
+                source.refused,
+                source.expired,
+                source.unfinished,
+                source.shed,
+            ];
             let get_latency = |select: fn(Quantiles) -> f64| source.latency_ms.map(select);
             let figures = [
                 get_latency(|latency| latency.p50),

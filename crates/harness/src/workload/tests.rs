@@ -72,6 +72,11 @@ fn errors_name_the_key() {
         (traffic("kind = 'replay'\nclient = 'raw'"), "`traffic[0].client` does not apply"),
         (payment("client = 'sdk'\ninterface = 'http'"), "`traffic[0].interface` is \"http\""),
         (payment("client = 'wallet'\nreopen_ratio = 2"), "`traffic[0].reopen_ratio` is 2"),
+        (
+            payment("client = 'wallet'\nexpires_in_s = 1"),
+            "`traffic[0].expires_in_s` needs a payment",
+        ),
+        (payment("client = 'sdk'\nexpires_in_s = 0"), "`traffic[0].expires_in_s` is 0"),
         (payment("reopen_ratio = 0"), "`traffic[0].reopen_ratio` needs `client`"),
         (
             traffic("kind = 'balance_read'\nclient = 'sdk'\nreopen_ratio = 0"),

@@ -1,6 +1,9 @@
 //! The `[[traffic]]` tables.
 
-use std::ops::{Range, RangeInclusive};
+use std::{
+    ops::{Range, RangeInclusive},
+    time::Duration,
+};
 
 use quorumpay_protocol::limits::{MAX_MEMO_BYTES, MAX_OUTPUTS};
 use serde::Deserialize;
@@ -32,6 +35,8 @@ pub struct Traffic {
     pub client: ClientKind,
     /// The share of the payments whose wallet has just been opened.
     pub reopen_ratio: f64,
+    /// The time from an `"sdk"` payment's arrival to its expiry.
+    pub expires_in: Option<Duration>,
 }
 
 /// What one arrival is.
@@ -144,6 +149,7 @@ pub(super) struct TrafficTable {
     connections: Option<usize>,
     client: Option<ClientKind>,
     reopen_ratio: Option<f64>,
+    expires_in_s: Option<f64>,
     outputs: Option<u32>,
     hops: Option<u32>,
     deliver_to: Option<usize>,
@@ -197,6 +203,7 @@ impl TrafficTable {
         }
         let kind = self.take_kind(key_path, workload.validator_count)?;
         let (client, reopen_ratio) = self.validate_client(key_path, &kind)?;
+        let expires_in = self.validate_expiry(key_path, client, kind == TrafficKind::Payment)?;
         let Recipients::Genesis(senders) = self.senders.validate(key_path, "senders", workload)?
         else {
             return Err(
@@ -220,7 +227,28 @@ impl TrafficTable {
             connections: self.connections.map(check_connections).transpose()?,
             client,
             reopen_ratio,
+            expires_in,
         })
+    }
+
+    fn validate_expiry(
+        &self,
+        key_path: &KeyPath,
+        client: ClientKind,
+        is_payment: bool,
+    ) -> Result<Option<Duration>, WorkloadError> {
+        let Some(seconds) = self.expires_in_s else { return Ok(None) };
+        if client != ClientKind::Sdk || !is_payment {
+            return Err(
+                key_path.build_error("expires_in_s", "needs a payment with `client` \"sdk\"")
+            );
+        }
+        Ok(Some(Duration::from_secs_f64(key_path.check_range(
+            "expires_in_s",
+            seconds,
+            0.001,
+            86_400.0,
+        )?)))
     }
 
     /// Returns `client` and `reopen_ratio`.

@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use quorumpay_driver::{Failure, Outcome};
 use quorumpay_protocol::{Certificate, Sequence, SignedTransfer};
 use quorumpay_wallet_core::{
-    Action, ActionResult, RequestError, StateQuery, join_with_slow_start, sign_preflight,
-    sign_proposal,
+    Action, ActionResult, RequestError, StateQuery, join_with_slow_start, sign_expiry_step,
+    sign_preflight, sign_proposal,
 };
 
 use crate::{
@@ -42,6 +42,15 @@ pub async fn perform_action(client: &Client, signer: &Signer, action: Action) ->
                     .await
             });
             report.await.map(|report| ActionResult::Propose(Ok(report)))
+        }
+        Action::SubmitExpiry(step) => {
+            let request = sign_expiry_step(client.network.get_id(), step, |digest| {
+                signer.sign_digest(digest)
+            });
+            let outcome = request.and_then(|request| async move {
+                client.try_gateways(address, |gateway| gateway.submit_expiry(&request)).await
+            });
+            outcome.await.map(|outcome| ActionResult::SubmitExpiry(Ok(outcome)))
         }
         Action::QueryState(query) => query_state(client, signer, query).await,
         Action::Preflight(preflight) => {

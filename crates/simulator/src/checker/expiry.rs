@@ -18,6 +18,8 @@ pub struct SentExpiries {
     has_revocation: bool,
     has_cancellation: bool,
     has_confirmation: bool,
+    /// The leaves of the cancellation and the confirmations that wallets have signed.
+    decision_ids: Vec<TransferId>,
 }
 
 impl SlotState {
@@ -36,7 +38,7 @@ impl SlotState {
     /// Returns whether the slot is still open in `ledger` although relays can close it. It has at most one
     /// signed transfer.
     pub(super) fn is_unsettled(&self, slot: &Slot, ledger: &Ledger) -> bool {
-        let SentExpiries { has_revocation, has_cancellation, has_confirmation } = self.expiries;
+        let SentExpiries { has_revocation, has_cancellation, has_confirmation, .. } = self.expiries;
         let stored = ledger.get_locks().get_expiry(slot).unwrap_or_default();
         match &ledger.get_locks().locate_slots(&[*slot])[0] {
             SlotLocation::Applied => false,
@@ -64,6 +66,16 @@ impl Checker {
                 } = true;
             }
         }
+    }
+
+    /// Registers a request that a wallet has signed, and returns how many decisions its slot now has.
+    pub fn record_expiry_request(&mut self, request: &ExpiryRequest) -> usize {
+        let id = request.compute_id(self.network.get_id());
+        let ids = &mut self.slots.entry(*request.get_slot()).or_default().expiries.decision_ids;
+        if !matches!(request, ExpiryRequest::Revocation(_)) && !ids.contains(&id) {
+            ids.push(id);
+        }
+        ids.len()
     }
 
     /// Checks a vote on `batch` as it leaves an honest validator.

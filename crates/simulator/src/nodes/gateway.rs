@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use quorumpay_driver::{
-    Completion, Driver, DriverConfig, Failure, Operation, Outcome, PendingReason, Refusal, Reply,
-    SpareVotes, verify_operations,
+    Completion, Driver, DriverConfig, ExpiryOutcome, Failure, Operation, Outcome, PendingReason,
+    Refusal, Reply, SpareVotes, verify_operations,
 };
 use quorumpay_protocol::{Address, Certificate, Sequence, SignedTransfer, Slot, access::SlotProof};
 use quorumpay_validator::Role;
@@ -240,7 +240,11 @@ fn start_driver(environment: &mut Environment) -> (Driver<Tag>, Clock) {
 fn check_reply(environment: &mut Environment, tag: &Tag, reply: &Reply<Certificate>) -> Checked {
     let checker = &mut environment.checker;
     match (tag, reply) {
-        (_, Reply::Outcome(Outcome::Final(certificate) | Outcome::Superseded(certificate))) => {
+        (
+            _,
+            Reply::Outcome(Outcome::Final(certificate) | Outcome::Superseded(certificate))
+            | Reply::Expiry(ExpiryOutcome::Closed(certificate)),
+        ) => {
             let result = certificate.verify(&environment.scenario.network);
             require!(
                 result.is_ok(),

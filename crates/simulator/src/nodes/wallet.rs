@@ -1,25 +1,32 @@
 //! A wallet, and an application that repeats its payments after every crash.
 
-use std::{collections::BTreeMap, io, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    time::Duration,
+};
 
+use futures::FutureExt;
 use quorumpay_driver::{Failure, Operation, Outcome, PendingReason, Reply, SlotReport};
 use quorumpay_protocol::{
     Certificate, CertificateFile, Sequence, Signed, Slot, ValidatorIndex,
     access::SlotQuery,
-    message::{Envelope, ReadReply, Rejection, Request, Response, SlotStatus},
+    expiry::{ExpiryRequest, SlotDetails},
+    message::{Envelope, ReadReply, Rejection, Request, Response},
     preflight::Preflight,
 };
 use quorumpay_validator::Role;
 use quorumpay_wallet::{
-    AccountKey, Action, ActionResult, KeyOrigin, MemoryStore, Payment, PaymentStatus, Receipt,
-    StateQuery, StateReply, Store, WalletError, WalletMachine, WriteBatch, initialize_store,
+    AccountKey, Action, ActionResult, Expiry, ExpiryStep, KeyOrigin, MemoryStore, Payment,
+    PaymentRequest, PaymentStatus, Receipt, StateQuery, StateReply, Store, WalletError,
+    WalletMachine, WriteBatch, initialize_store, sign_expiry_step,
 };
 use rand::Rng;
 
 use super::{Tag, gateway::REPEATED_QUERY_ITEM};
 use crate::{
     Counter,
-    checker::{Checked, require},
+    checker::{Checked, Checker, require},
     environment::{Clock, Draw, Environment, Event, Timer, trace},
     network::{ClientId, ClientInput},
     scenario::{ACCOUNT_COUNT, OVERDRAFT_AMOUNT, to_validator_index},
@@ -58,7 +65,7 @@ struct PartialReply {
     /// The validator's clock, if it has rejected a query for its expiry time.
     validator_time: Option<Duration>,
     read: Option<Signed<ReadReply>>,
-    status: Option<SlotStatus>,
+    details: Option<SlotDetails>,
     /// The answer to `GetCertificate`, which is `None` if the certificate is pruned.
     certificate: Option<Option<Box<Certificate>>>,
 }
@@ -77,7 +84,13 @@ struct Order {
     payment: Payment,
     /// After `NotSent`, the application repeats the payment without one.
     timeout: Option<Duration>,
+    /// The true time at which the payment expires.
+    expires_at: Option<Duration>,
+    /// That at which the application cancels it.
+    cancel_time: Option<Duration>,
     is_finished: bool,
+    /// Whether the wallet has reported that it is never made.
+    is_dropped: bool,
 }
 
 pub struct WalletNode {
@@ -93,6 +106,10 @@ pub struct WalletNode {
     orders: Vec<Order>,
     /// The orders that the current process has enqueued.
     enqueued_count: usize,
+    /// The orders that it has cancelled.
+    cancelled_positions: BTreeSet<usize>,
+    /// The slots for which any process has sent a revocation.
+    revoked_slots: BTreeSet<Slot>,
     action: Option<OpenAction>,
     action_count: u64,
     /// The gateway, the slot and the nonce of the last slot query.
@@ -127,7 +144,23 @@ impl WalletNode {
                 // Both devices then often pay at the same time.
                 time = Duration::from_secs(time.as_secs());
             }
-            orders.push(Order { time, payment, timeout, is_finished: false });
+            // A payment takes tens of milliseconds without a fault, and seconds with one.
+            let max_delay_ms = random.draw_item(&[30, 150, 1500]);
+            let end_time = timeout.is_none().then(|| time + random.draw_ms(0..max_delay_ms));
+            let (expires_at, cancel_time) = match random.random_range(0..4) {
+                0 => (None, None),
+                1 => (None, end_time),
+                _ => (end_time, None),
+            };
+            orders.push(Order {
+                time,
+                payment,
+                timeout,
+                expires_at,
+                cancel_time,
+                is_finished: false,
+                is_dropped: false,
+            });
         }
         orders.sort_by_key(|order| order.time);
         let mut contents = MemoryStore::default();
@@ -144,6 +177,8 @@ impl WalletNode {
             gateways,
             orders,
             enqueued_count: 0,
+            cancelled_positions: BTreeSet::new(),
+            revoked_slots: BTreeSet::new(),
             action: None,
             action_count: 0,
             slot_query: None,
@@ -154,12 +189,37 @@ impl WalletNode {
         self.orders.iter().find(|order| !order.is_finished).map(|order| &order.payment)
     }
 
+    /// Checks that no payment is certified after the wallet has reported it as expired or cancelled.
+    pub fn check_dropped_payments(&self, checker: &Checker) -> Checked {
+        for Order { payment, .. } in self.orders.iter().filter(|order| order.is_dropped) {
+            let certified = checker.find_payment(&payment.output.memo);
+            require!(
+                certified.is_none(),
+                ExactlyOnce,
+                "the dropped {:?} is paid by {certified:?}",
+                payment.key
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns the position and the time of the next cancellation of an enqueued order.
+    fn find_next_cancellation(&self) -> Option<(usize, Duration)> {
+        let orders = self.orders[..self.enqueued_count].iter().enumerate();
+        let open = orders.filter(|(position, order)| {
+            !order.is_finished && !self.cancelled_positions.contains(position)
+        });
+        open.filter_map(|(position, order)| Some((position, order.cancel_time?)))
+            .min_by_key(|(_, time)| *time)
+    }
+
     pub fn restart_process(&mut self, environment: &mut Environment) {
         trace!(environment.scheduler, "wallet {} restarts", self.index);
         environment.scheduler.coverage.increment(Counter::WalletCrashes);
         (self.machine, self.clock) =
             open_machine(environment, self.index, self.account, self.device, &self.contents);
         (self.action, self.enqueued_count) = (None, 0);
+        self.cancelled_positions.clear();
     }
 
     pub fn poll_machine(&mut self, environment: &mut Environment) -> Checked {
@@ -168,12 +228,16 @@ impl WalletNode {
         while let Some(order) =
             self.orders.get(self.enqueued_count).filter(|order| order.time <= now)
         {
+            let request =
+                PaymentRequest { payment: order.payment.clone(), expires_at: order.expires_at };
             let statuses = match order.timeout {
+                // The key of a cancelled payment is free.
+                _ if order.is_dropped && order.cancel_time.is_some() => Ok(Vec::new()),
                 Some(timeout) => self
                     .machine
                     .enqueue_with_deadline(&order.payment, local_time + timeout)
                     .map(|status| vec![status]),
-                None => self.machine.enqueue(std::slice::from_ref(&order.payment)),
+                None => self.machine.enqueue_requests(&[request]),
             };
             require!(
                 statuses.is_ok(),
@@ -181,11 +245,31 @@ impl WalletNode {
                 "{:?} was not enqueued: {statuses:?}",
                 order.payment.key
             );
-            if let Ok([PaymentStatus::Final(receipt)]) = statuses.as_deref() {
-                self.finish_order(environment, self.enqueued_count, Ok(receipt.clone()))?;
+            let result = match statuses.as_deref() {
+                Ok([PaymentStatus::Final(receipt)]) => Some(Ok(receipt.clone())),
+                Ok([PaymentStatus::Expired(expiry)]) => {
+                    Some(Err(WalletError::Expired(expiry.clone())))
+                }
+                _ => None,
+            };
+            if let Some(result) = result {
+                self.finish_order(environment, self.enqueued_count, result)?;
             }
             self.enqueued_count += 1;
         }
+        while let Some((position, _)) =
+            self.find_next_cancellation().filter(|(_, time)| *time <= now)
+        {
+            let key = self.orders[position].payment.key.clone();
+            let result = self.machine.prepare_cancellation(std::slice::from_ref(&key));
+            require!(
+                result.is_ok(),
+                Liveness,
+                "the unfinished {key:?} cannot be cancelled: {result:?}"
+            );
+            self.cancelled_positions.insert(position);
+        }
+        self.machine.set_unix_time(local_time, now);
         if let Some(action) = self.action.take_if(|action| action.deadline <= now) {
             self.machine.handle_result(local_time, action.result);
             if let Some((slots, _)) = action.delivery
@@ -209,6 +293,7 @@ impl WalletNode {
             self.machine.get_next_timeout().map(|time| self.clock.to_true_time(time)),
             self.action.as_ref().map(|action| action.deadline),
             self.orders.get(self.enqueued_count).map(|order| order.time),
+            self.find_next_cancellation().map(|(_, time)| time),
         ];
         if let Some(time) = timeouts.into_iter().flatten().min() {
             environment.scheduler.set_timer(Timer::Client(ClientId::Wallet(self.index)), time);
@@ -222,7 +307,8 @@ impl WalletNode {
         position: usize,
         result: Result<Receipt, WalletError>,
     ) -> Checked {
-        let Order { payment, is_finished, .. } = &mut self.orders[position];
+        let Order { payment, is_finished, is_dropped, cancel_time, .. } =
+            &mut self.orders[position];
         let counter = match &result {
             Ok(receipt) => {
                 let certified = environment.checker.find_payment(&payment.output.memo);
@@ -249,6 +335,33 @@ impl WalletNode {
                 let is_unused = matches!(statuses.as_deref(), Ok([PaymentStatus::Absent]));
                 require!(is_unused, ExactlyOnce, "the unsent {:?} has {statuses:?}", payment.key);
                 return Ok(());
+            }
+            Err(WalletError::Expired(Expiry { certificate, .. })) => {
+                let Environment { scenario, scheduler, .. } = environment;
+                let is_proof = |proof: &Certificate| {
+                    proof.verify(&scenario.network).is_ok()
+                        && !proof.transfer.get_outputs().contains(&payment.output)
+                };
+                require!(
+                    certificate.as_deref().is_none_or(is_proof),
+                    ExactlyOnce,
+                    "{:?} has a false proof",
+                    payment.key
+                );
+                scheduler.coverage.add(Counter::ExpiryProofs, certificate.is_some().into());
+                *is_dropped = true;
+                Counter::ExpiredPayments
+            }
+            Err(WalletError::Cancelled(_)) => {
+                *is_dropped = true;
+                Counter::CancelledPayments
+            }
+            // The check for a newer copy of a cancellation gives up while another device is ahead.
+            Err(WalletError::Indeterminate(_))
+                if cancel_time.is_some() && self.device.is_some() =>
+            {
+                *is_dropped = true;
+                Counter::WalletRefusals
             }
             Err(error) => {
                 let is_overdraft = payment.output.amount.0 == OVERDRAFT_AMOUNT;
@@ -305,6 +418,12 @@ impl WalletNode {
             }
             Action::Submit(transfer) => {
                 let slot = transfer.transfer.get_slot();
+                require!(
+                    !self.revoked_slots.contains(slot) || environment.checker.is_certified(slot),
+                    ExactlyOnce,
+                    "wallet {} sent a transfer after the revocation of {slot:?}",
+                    self.index
+                );
                 let signed_count = environment.checker.record_signature(&transfer);
                 let Environment { checker, scenario, .. } = environment;
                 let is_beyond_fault_bound = self.device.is_some()
@@ -319,13 +438,22 @@ impl WalletNode {
                 let result = ActionResult::Submit(Outcome::Pending(PendingReason::Unreachable));
                 (result, vec![Operation::Submit { transfer, notify_spendable: false }])
             }
+            Action::SubmitExpiry(step) => {
+                let request = self.sign_expiry(environment, &step)?;
+                (
+                    ActionResult::SubmitExpiry(Err(Failure::Unreachable)),
+                    vec![Operation::SubmitExpiry(request.into())],
+                )
+            }
             Action::Propose { proposal, awaits_all } => {
                 environment.checker.record_proposal(proposal.slot);
                 let Environment { scenario, scheduler, .. } = environment;
                 let is_adopted = proposal.transfer.as_ref().is_some_and(|transfer| {
-                    self.orders.iter().all(|order| {
-                        order.payment.output != transfer.expect_payment().get_outputs()[0]
-                    })
+                    !proposal.terms.is_decision
+                        && self
+                            .orders
+                            .iter()
+                            .all(|order| order.payment.output != transfer.get_outputs()[0])
                 });
                 scheduler.coverage.add(Counter::AdoptedProposals, is_adopted.into());
                 let signed =
@@ -366,6 +494,46 @@ impl WalletNode {
         Ok(())
     }
 
+    /// Also checks that the account's stores send one decision for a slot.
+    fn sign_expiry(
+        &mut self,
+        environment: &mut Environment,
+        step: &ExpiryStep,
+    ) -> Checked<ExpiryRequest> {
+        let (Environment { scenario, scheduler, checker, .. }, slot) =
+            (environment, *step.get_slot());
+        let key = &scenario.account_keys[self.account];
+        let request = sign_expiry_step(scenario.network.get_id(), step, |digest| {
+            std::future::ready(Ok(key.sign(&digest)))
+        });
+        let request = request.now_or_never().and_then(Result::ok).expect("the key is the sender's");
+        let is_adopted = self
+            .machine
+            .list_unfinished()
+            .iter()
+            .all(|each| !self.machine.is_cancelling(&each.payment.key));
+        scheduler.coverage.add(
+            Counter::AdoptedRevocations,
+            (self.revoked_slots.insert(slot) && is_adopted).into(),
+        );
+        scheduler.coverage.add(
+            Counter::WalletConfirmations,
+            matches!(request, ExpiryRequest::Confirmation(_)).into(),
+        );
+        if checker.record_expiry_request(&request) > 1 {
+            let is_excused = self.device.is_some()
+                && checker.count_faulty_acceptors(scenario, &slot) > scenario.get_max_faulty();
+            require!(
+                is_excused,
+                ExactlyOnce,
+                "wallet {} signed a second decision for {slot:?}",
+                self.index
+            );
+            checker.have_devices_disagreed = true;
+        }
+        Ok(request)
+    }
+
     fn send_operation(&mut self, environment: &mut Environment, item: usize, operation: Operation) {
         let scheduler = &mut environment.scheduler;
         let tag = Tag::Wallet { wallet: self.index, action: self.action_count, item };
@@ -390,6 +558,7 @@ impl WalletNode {
         };
         match (&mut action.result, reply) {
             (ActionResult::Submit(result), Reply::Outcome(outcome)) => *result = outcome,
+            (ActionResult::SubmitExpiry(result), Reply::Expiry(outcome)) => *result = Ok(outcome),
             (ActionResult::Propose(result), Reply::Acceptors(report)) => *result = Ok(report),
             (ActionResult::QueryGateway { reads, report }, Reply::SignedAccounts(replies)) => {
                 *reads = replies;
@@ -397,8 +566,11 @@ impl WalletNode {
                     return Ok(());
                 }
             }
-            (ActionResult::QueryGateway { reads, report }, Reply::Slot(reply)) => {
-                *report = reply;
+            (
+                ActionResult::QueryGateway { reads, report },
+                reply @ (Reply::Slot(_) | Reply::RevokedSlot(_)),
+            ) => {
+                *report = reply.into_slot_report().unwrap_or_default();
                 if reads.is_empty() {
                     return Ok(());
                 }
@@ -431,7 +603,7 @@ impl WalletNode {
         let query = self.sign_query(environment, state_query.slot.sequence, None);
         for validator in environment.scenario.list_validators() {
             self.send_request(environment, validator, Request::Read(state_query.read.clone()));
-            self.send_request(environment, validator, Request::QuerySlots(vec![query]));
+            self.send_request(environment, validator, Request::QuerySlotDetails(vec![query]));
         }
         self.action = Some(OpenAction {
             result: ActionResult::QueryState(BTreeMap::new()),
@@ -487,7 +659,7 @@ impl WalletNode {
         let was_clock_wrong = partial.validator_time.is_some();
         match body {
             Response::Read(read) => partial.read = Some(read),
-            Response::Slots(mut statuses) => partial.status = statuses.pop(),
+            Response::SlotDetails(mut details) => partial.details = details.pop(),
             Response::Certificate(certificate) => partial.certificate = Some(certificate),
             Response::Rejected(Rejection::InvalidProof(error)) => {
                 partial.validator_time = error.get_verifier_time()
@@ -496,12 +668,13 @@ impl WalletNode {
         }
         let last_slot =
             partial.read.as_ref().and_then(|read| state_query.get_certificate_slot(&read.body));
-        if let PartialReply { read: Some(read), status: Some(status), certificate, .. } = partial
+        if let PartialReply { read: Some(read), details: Some(details), certificate, .. } = partial
             && last_slot.is_some() == certificate.is_some()
         {
             let reply = StateReply {
                 read: read.clone(),
-                status: status.clone(),
+                status: details.status.clone(),
+                revocation: details.expiry.revocation,
                 certificate: certificate.clone().flatten(),
             };
             replies.insert(to_validator_index(validator), reply);
@@ -517,7 +690,7 @@ impl WalletNode {
             let needs_new_queries = time.is_some() && !was_clock_wrong;
             if needs_new_queries {
                 let query = self.sign_query(environment, sequence, time);
-                self.send_request(environment, validator, Request::QuerySlots(vec![query]));
+                self.send_request(environment, validator, Request::QuerySlotDetails(vec![query]));
             }
             if let Some(slot) = last_slot.filter(|_| is_read || needs_new_queries) {
                 let query = self.sign_query(environment, slot.sequence, time);

@@ -36,7 +36,8 @@ pub(super) struct Agreement {
     /// The highest round that this device has used or seen.
     round: u64,
     next_step: Option<Step>,
-    ballot_start_time: Duration,
+    /// That of the last ballot in either instance.
+    pub ballot_start_time: Duration,
     failure_count: u32,
     /// How many validators have shown the running restore that they have accepted no transfer.
     pub empty_reply_count: Option<usize>,
@@ -190,6 +191,7 @@ impl<S: Store> WalletMachine<S> {
     pub(super) fn convert_unproposed_transfer(&mut self, verified: &VerifiedAccountState) {
         if self.is_following_devices()
             && !self.is_exclusive
+            && !self.state.is_revoked()
             && self.state.get_proposal().is_none()
             && verified.transfers.is_empty()
             && verified.disclosed_count >= self.network.get_committee().get_quorum()
@@ -348,6 +350,21 @@ impl<S: Store> WalletMachine<S> {
         Ok(self.state.get_proposal().cloned().map(ProposedTransfer::new_payment))
     }
 
+    /// Returns `report` if it is a quorum's valid answer to `proposal`, and otherwise counts a failure of the route.
+    pub(super) fn verify_report(
+        &mut self,
+        proposal: &Proposal,
+        report: Result<AcceptorReport, Failure>,
+    ) -> Result<AcceptorReport, RetryReason> {
+        let quorum = self.network.get_committee().get_quorum();
+        let report = report.map_err(|failure| RetryReason::UnansweredProposal(failure.to_string()));
+        let report = report.and_then(|report| {
+            let is_valid = report.verify(&self.network, proposal, quorum);
+            is_valid.then_some(report).ok_or(RetryReason::InvalidReply)
+        });
+        report.inspect_err(|_| self.route_failure_count += 1)
+    }
+
     pub(super) fn handle_acceptor_report(
         &mut self,
         proposal: Proposal,
@@ -357,13 +374,7 @@ impl<S: Store> WalletMachine<S> {
         if self.agreement.unanswered_phase == Some(Phase::RequestPause) {
             return Ok(());
         }
-        let quorum = self.network.get_committee().get_quorum();
-        let report = report.map_err(|failure| RetryReason::UnansweredProposal(failure.to_string()));
-        let report = report.and_then(|report| {
-            let is_valid = report.verify(&self.network, &proposal, quorum);
-            is_valid.then_some(report).ok_or(RetryReason::InvalidReply)
-        });
-        let report = report.inspect_err(|_| self.route_failure_count += 1)?;
+        let report = self.verify_report(&proposal, report)?;
         self.agreement.unanswered_phase = None;
         if let Some(ballot) = report.find_highest_ballot().filter(|each| *each > proposal.ballot) {
             self.agreement.round = ballot.round;

@@ -1,5 +1,5 @@
-//! Lists the unfinished and the failed payments, and cancels unsigned ones after the actions of a
-//! [`CopyCheck`](super::CopyCheck).
+//! Lists the unfinished and the failed payments, and cancels unfinished ones after the actions of a
+//! [`CopyCheck`](super::CopyCheck). A signed one first needs the [revocation](super::revocation) of its slot.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -10,7 +10,7 @@ use rand::Rng;
 use super::{
     Action, CopyStatus, InFlight, RetryReason, WalletMachine,
     copy_check::NextSlot,
-    payment_state::{PaymentEvent, QueuedPayment},
+    payment_state::{PaymentEvent, PaymentState, QueuedPayment},
 };
 use crate::{
     FailedPayment, IdempotencyKey, Store, UnfinishedPayment, WalletError, payment::FailureCause,
@@ -33,10 +33,24 @@ impl<S: Store> WalletMachine<S> {
         self.state.iter_failures().cloned().collect()
     }
 
-    /// Returns whether the payment with `key` is never signed, and awaits the end of its cancellation.
+    /// Returns whether the payment with `key` is never signed or sent, and awaits the end of its cancellation.
     pub fn is_cancelling(&self, key: &IdempotencyKey) -> bool {
         let queue = &self.state.queue;
         queue.get_cancelling_keys().contains(key) || queue.get_revoking_keys().contains(key)
+    }
+
+    /// Returns whether the wallet is still trying to get a result for the prepared cancellation of `keys`.
+    pub fn is_cancellation_running(&self, keys: &[IdempotencyKey]) -> bool {
+        let is_signed = keys.iter().any(|key| self.state.queue.get_revoking_keys().contains(key));
+        // A revocation precedes the check.
+        match is_signed || self.is_revoking() {
+            true => {
+                (is_signed || self.is_checking_copies())
+                    && self.revoker.has_attempts()
+                    && !self.restore.is_stopped()
+            }
+            false => self.is_checking_copies(),
+        }
     }
 
     /// Removes the payments with `keys` from [`Self::list_failed`].
@@ -45,12 +59,13 @@ impl<S: Store> WalletMachine<S> {
     }
 
     /// Starts the check for a newer copy, if cancelling `keys` needs one. Call [`Self::cancel_payments`] once
-    /// [`Self::is_checking_copies`] is false, and before the next poll. It fails if a payment is signed.
-    /// From the next commit on, the stored payments are never signed, even after a restart.
+    /// [`Self::is_cancellation_running`] is false, and before the next poll. It fails if a payment is final.
+    /// From the next commit on, the stored payments are never signed or sent, even after a restart.
     pub fn prepare_cancellation(&mut self, keys: &[IdempotencyKey]) -> Result<(), WalletError> {
-        let stored_keys = self.select_unsigned_keys(&BTreeSet::from_iter(keys))?;
+        let stored_keys = self.select_unfinished_keys(&BTreeSet::from_iter(keys))?;
         let is_selected = |each: &QueuedPayment| stored_keys.contains(&each.payment.key);
         self.state.apply_to_selected(usize::MAX, is_selected, &PaymentEvent::RequestCancellation);
+        self.revoker.start_attempts();
         // The check may outlast a deadline, and the retry of an expired payment would be made.
         if self.get_copy_status() == CopyStatus::Unchecked {
             for key in keys {
@@ -67,9 +82,25 @@ impl<S: Store> WalletMachine<S> {
         Ok(())
     }
 
+    /// Revokes the next slot if its transfer has a payment that is expired or cancelled.
+    pub(super) fn revoke_cancelled_payments(&mut self) {
+        if !self.state.queue.get_revoking_keys().is_empty()
+            && self.state.get_open_transfer().is_some()
+        {
+            self.revoke_next_slot();
+        }
+    }
+
     /// Completes the prepared cancellations whose check has ended, and that no caller has completed. It
     /// repeats a check that got no answer.
     pub(super) fn finish_cancellations(&mut self) -> Result<(), WalletError> {
+        // No call bounds the wait of an expired payment, so it outlasts any failure that leaves its result open.
+        if !self.is_checking_copies()
+            && (self.is_next_slot_used() || self.is_revoking())
+            && self.state.queue.has_overdue_payments()
+        {
+            self.start_copy_check();
+        }
         if self.is_checking_copies() || self.state.queue.get_cancelling_keys().is_empty() {
             return Ok(());
         }
@@ -81,20 +112,23 @@ impl<S: Store> WalletMachine<S> {
     }
 
     /// Ends the unsigned payments with `keys` as [`WalletError::Cancelled`], and frees their keys. It
-    /// ignores an unused key, and cancels nothing if one is signed or final. A payment that another copy may
+    /// ignores an unused key, and cancels nothing if one is final. A payment that another copy may
     /// have made, by [`Self::get_copy_status`], ends as [`WalletError::Indeterminate`], which is then the
     /// result too. So it is for any key of a copy that is outdated, or may be by that status. Otherwise an
     /// unused key that a transfer of another copy may have paid gives [`WalletError::UnknownKey`].
     ///
-    /// With [`CopyStatus::Unchecked`], it only prepares the cancellation, and fails with
+    /// With [`CopyStatus::Unchecked`] or a signed payment, it only prepares the cancellation, and fails with
     /// [`WalletError::CancellationUnconfirmed`].
     pub fn cancel_payments(&mut self, keys: &[IdempotencyKey]) -> Result<(), WalletError> {
-        if self.get_copy_status() == CopyStatus::Unchecked && !keys.is_empty() {
-            self.prepare_cancellation(keys)?;
+        let (key_list, keys) = (keys, BTreeSet::from_iter(keys));
+        let (durable, status) = (self.select_unfinished_keys(&keys)?, self.get_copy_status());
+        let mut signed = self.iter_unfinished().take(self.count_signed_payments());
+        let is_signed = signed.any(|payment| keys.contains(&payment.key));
+        drop(signed);
+        if is_signed || (status == CopyStatus::Unchecked && !keys.is_empty()) {
+            self.prepare_cancellation(key_list)?;
             return Err(WalletError::CancellationUnconfirmed(self.get_retry_reason()));
         }
-        let keys = BTreeSet::from_iter(keys);
-        let (durable, status) = (self.select_unsigned_keys(&keys)?, self.get_copy_status());
         let may_be_outdated = status == CopyStatus::UnknownTransfer
             && !self.copy_check.is_newest_copy(self.state.header.next_sequence);
         let unknown_key = self.find_foreign_key(keys.difference(&durable).copied())?;
@@ -120,13 +154,19 @@ impl<S: Store> WalletMachine<S> {
         error.or(unknown_key.cloned().map(WalletError::UnknownKey)).map_or(Ok(()), Err)
     }
 
-    /// Returns those of `keys` that belong to unsigned stored payments, or an error if one is signed or final.
-    fn select_unsigned_keys<'a>(
+    /// Returns those of `keys` that belong to stored payments, or an error if one is final or its slot is used.
+    fn select_unfinished_keys<'a>(
         &self,
         keys: &BTreeSet<&'a IdempotencyKey>,
     ) -> Result<BTreeSet<&'a IdempotencyKey>, WalletError> {
-        let unsigned = self.iter_unfinished().skip(self.count_signed_payments());
-        let selected = unsigned.filter_map(|payment| keys.get(&payment.key).copied()).collect();
+        // A repeat that release 0.3.0 has signed belongs to a final payment.
+        let is_repeat = |each: &QueuedPayment| {
+            each.state.is_signed() && self.state.get_unconfirmed_keys().contains(&each.payment.key)
+        };
+        let entries = self.state.queue.get_stored().iter();
+        let entries =
+            entries.filter(|each| each.state != PaymentState::Unresolved && !is_repeat(each));
+        let selected = entries.filter_map(|each| keys.get(&each.payment.key).copied()).collect();
         for &key in keys.difference(&selected) {
             if !self.has_indeterminate_failure(key) && self.state.read_number(key)?.is_some() {
                 return Err(WalletError::AlreadySigned(key.clone()));
@@ -251,6 +291,12 @@ impl<S: Store> WalletMachine<S> {
             .filter(|header| Some(header.ballot) >= chosen_ballot)
             .filter_map(|header| header.transfer_id);
         let is_verified = ids.all(|id| [own_id, other_device_id].contains(&Some(id)));
+        // The report has only the last of several accepted transfers. A certificate excludes the others.
+        let is_last_known = report.transfer.is_some_and(|last| !self.is_from_other_copy(&last));
+        if !is_verified && is_last_known && self.state.queue.has_overdue_payments() {
+            self.revoke_next_slot();
+            return Err(RetryReason::CompetingDevice);
+        }
         self.copy_check.set_status(if is_verified {
             CopyStatus::Verified
         } else {

@@ -35,11 +35,24 @@ pub(super) struct CopyCheck {
     attempts: Option<Attempts>,
 }
 
+/// Bounds the failures for which a caller waits.
 #[derive(Default)]
-struct Attempts {
+pub(super) struct Attempts {
     failure_count: u32,
-    /// Set by the check's first action. The failure of an earlier action does not count.
+    /// Set by the first action. The failure of an earlier action does not count.
     deadline: Option<Duration>,
+}
+
+impl Attempts {
+    pub fn record_action(&mut self, now: Duration) {
+        self.deadline.get_or_insert(now + RETRY_TIMEOUT);
+    }
+
+    /// Returns whether that was the last attempt.
+    pub fn record_failure(&mut self, now: Duration) -> bool {
+        self.failure_count += u32::from(self.deadline.is_some());
+        self.failure_count >= MAX_ATTEMPTS || self.deadline.is_some_and(|time| now >= time)
+    }
 }
 
 /// What the wallet knows about the account's next slot, from which the check takes its evidence.
@@ -117,19 +130,13 @@ impl CopyCheck {
     }
 
     pub fn record_action(&mut self, now: Duration) {
-        if let Some(attempts) = &mut self.attempts {
-            attempts.deadline.get_or_insert(now + RETRY_TIMEOUT);
-        }
+        self.attempts.iter_mut().for_each(|attempts| attempts.record_action(now));
     }
 
     /// Ends the check if it has an answer or no attempt left.
     pub fn record_result(&mut self, now: Duration, slot: NextSlot, has_failed: bool) {
         let is_final = self.is_status_final(slot);
-        self.attempts.take_if(|attempts| {
-            let Some(deadline) = attempts.deadline.filter(|_| has_failed) else { return is_final };
-            attempts.failure_count += 1;
-            is_final || attempts.failure_count >= MAX_ATTEMPTS || now >= deadline
-        });
+        self.attempts.take_if(|attempts| is_final || (has_failed && attempts.record_failure(now)));
     }
 
     fn is_status_final(&self, slot: NextSlot) -> bool {

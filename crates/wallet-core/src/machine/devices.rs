@@ -183,7 +183,8 @@ impl<S: Store> WalletMachine<S> {
             && !self.is_from_other_device(transfer)
     }
 
-    /// Returns whether `transfer` has the number of another device than this wallet.
+    /// Returns whether `transfer` has the number of another device than this wallet, or is a cancellation,
+    /// which has no author.
     pub fn is_from_other_device(&self, transfer: &Transfer) -> bool {
         self.state.is_from_other_device(transfer)
     }
@@ -200,6 +201,9 @@ impl<S: Store> WalletMachine<S> {
     /// payments, and ends the unsigned, unconfirmed ones that may repeat one. Without a key tag, any key may
     /// have paid an output.
     pub(super) fn record_followed_transfer(&mut self, transfer: &Transfer) {
+        if transfer.is_cancellation() {
+            return;
+        }
         let tag = find_key_tag(transfer);
         match tag {
             Some(tag) => self.state.record_tagged_outputs(transfer, tag),

@@ -1,14 +1,14 @@
 //! What a [`WalletMachine`](super::WalletMachine) exchanges with its caller.
 
-use std::{collections::BTreeMap, iter, ops::Range};
+use std::{collections::BTreeMap, iter, ops::Range, sync::Arc};
 
-use quorumpay_driver::{Failure, Outcome, PendingReason, Refusal, SlotReport};
+use quorumpay_driver::{ExpiryOutcome, Failure, Outcome, PendingReason, Refusal, SlotReport};
 use quorumpay_protocol::{
     Amount, Certificate, CertificateFile, Sequence, Signature, Signed, SignedTransfer, Slot,
     TransferId, ValidatorIndex,
     message::ReadReply,
     preflight::{Preflight, PreflightProof},
-    proposal::{AcceptorReport, Proposal},
+    proposal::{AcceptorReport, Proposal, ProposedTransfer},
 };
 
 use super::{Conflict, CopyStatus, StateQuery, StateReply};
@@ -18,7 +18,8 @@ use crate::{
 };
 
 /// Network I/O for the caller to perform. At most one action is in flight, and each gets one
-/// [`ActionResult`] of the same name, after a timeout if necessary.
+/// [`ActionResult`] of the same name, after a timeout if necessary. But a poll may replace a
+/// `Submit` or a `Propose` by another action: the caller then stops sending it, and drops its result.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
     /// Have the external signer sign this id.
@@ -40,6 +41,25 @@ pub enum Action {
         proposal: Proposal,
         awaits_all: bool,
     },
+    /// Have the account's key sign the request, and submit it.
+    SubmitExpiry(ExpiryStep),
+}
+
+/// An [`ExpiryRequest`](quorumpay_protocol::expiry::ExpiryRequest) without its signatures.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ExpiryStep {
+    Revoke(Slot),
+    /// A cancellation, or the confirmation of a transfer that the account has signed before.
+    Decide(Arc<ProposedTransfer>),
+}
+
+impl ExpiryStep {
+    pub fn get_slot(&self) -> &Slot {
+        match self {
+            Self::Revoke(slot) => slot,
+            Self::Decide(decision) => decision.get_slot(),
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -60,6 +80,7 @@ pub enum ActionResult {
     /// it does not retain the first; otherwise the result is [`Self::Failed`].
     FetchCertificates(Vec<Certificate>),
     Propose(Result<AcceptorReport, Failure>),
+    SubmitExpiry(Result<ExpiryOutcome, Failure>),
     /// No server had a result for the action.
     Failed(RequestError),
 }
@@ -164,6 +185,12 @@ pub enum RetryReason {
     UnansweredProposal(String),
     #[error("another device of the account is paying")]
     CompetingDevice,
+    #[error("the sequence of an expired or cancelled payment is still open: {0}")]
+    UnansweredExpiry(String),
+    #[error(
+        "the sequence of an expired or cancelled payment is still open: too few validators agree to close it"
+    )]
+    ExpiryRefused,
     #[error("{}", describe_lock(.0))]
     AccountLocked(Box<Conflict>),
 }

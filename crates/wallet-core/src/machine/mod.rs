@@ -29,6 +29,7 @@ mod pauses;
 mod payment_state;
 mod preflights;
 mod results;
+mod revocation;
 mod state;
 mod state_query;
 mod unconfirmed;
@@ -46,7 +47,7 @@ use expiry::WallClock;
 pub use funds::CREDIT_TIMEOUT;
 use funds::FundsCheck;
 pub use interface::{
-    Action, ActionResult, Effects, Progress, RestorePolicy, RestoreState, RetryReason,
+    Action, ActionResult, Effects, ExpiryStep, Progress, RestorePolicy, RestoreState, RetryReason,
 };
 use openings::Recipients;
 use pauses::Pauses;
@@ -59,6 +60,7 @@ use quorumpay_protocol::{
 use quorumpay_sansio::Backoff;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
+use revocation::Revoker;
 pub use state::{
     KeyOrigin, StoreContents, StoreUpgrade, StoredStatus, import_store, initialize_store,
 };
@@ -84,6 +86,8 @@ enum InFlight {
         awaits_all: bool,
     },
     QueryProposals(Proposal),
+    ProposeDecision(Proposal),
+    SubmitExpiry(ExpiryStep),
     FetchCertificates,
     Preflight {
         preflight: Preflight,
@@ -137,6 +141,7 @@ pub struct WalletMachine<S> {
     is_exclusive: bool,
     agreement: Agreement,
     pauses: Pauses,
+    revoker: Revoker,
     /// The account has provably used every earlier sequence.
     proven_sequence: Sequence,
     search: CertificateSearch,
@@ -196,6 +201,7 @@ impl<S: Store> WalletMachine<S> {
             is_exclusive: false,
             agreement: Agreement::default(),
             pauses: Pauses::default(),
+            revoker: Revoker::default(),
             proven_sequence: Sequence::ZERO,
             search: CertificateSearch::default(),
             max_lookup_count: 1,
@@ -359,15 +365,22 @@ impl<S: Store> WalletMachine<S> {
     pub fn poll(&mut self, now: Duration) -> Result<Effects, WalletError> {
         self.end_overdue_payments(now);
         self.expire_payments(now);
+        self.revoke_cancelled_payments();
+        self.abandon_revoked_action();
         self.finish_cancellations()?;
         self.refresh_pauses(now);
         // `accept_missing_history` can close a used slot while a proposal or a signature for it is in flight.
         let may_sign = self.state.get_pending().is_none()
             && !self.restore.is_stopped()
+            && !self.state.is_revoked()
             && !self.is_next_slot_used();
         self.agreement.discard_outdated_progress(self.state.header.next_sequence, may_sign);
         let is_due = self.get_next_action_time().is_some_and(|time| time <= now);
-        let action = match is_due.then(|| self.start_action(now)).transpose() {
+        let start_action = || match self.is_revoking() {
+            true => Ok(self.start_revocation_action(now)),
+            false => self.start_action(now),
+        };
+        let action = match is_due.then(start_action).transpose() {
             // The action stays due, and the caller polls again when its store has the entry.
             Err(WalletError::Io(error)) if error.kind() == ErrorKind::WouldBlock => None,
             action => action?,
@@ -408,6 +421,7 @@ impl<S: Store> WalletMachine<S> {
             RestoreState::NotNeeded => {
                 self.needs_state_query
                     || self.is_checking_copies()
+                    || self.state.is_revoked()
                     || self.agreement.has_step()
                     || !self.preflights.unprepared.is_empty()
                     || self.iter_next_outputs().next().is_some()

@@ -84,6 +84,7 @@ impl<S: Store> WalletMachine<S> {
     pub(super) fn can_preflight_slot(&self) -> bool {
         self.restore == RestoreState::NotNeeded
             && !self.preflights.is_suspended
+            && !self.state.is_revoked()
             && !self.is_next_slot_used()
             && (self.state.get_pending().is_none() || self.preflights.is_submission_shed)
     }

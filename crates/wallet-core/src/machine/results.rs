@@ -34,7 +34,8 @@ impl<S: Store> WalletMachine<S> {
     pub fn handle_result(&mut self, now: Duration, result: ActionResult) {
         let is_signature = matches!(self.in_flight, Some(InFlight::Sign(_)));
         let is_ballot = self.is_device()
-            && (is_signature || matches!(self.in_flight, Some(InFlight::Propose { .. })));
+            && (is_signature || matches!(self.in_flight, Some(InFlight::Propose { .. })))
+            || matches!(self.in_flight, Some(InFlight::ProposeDecision(_)));
         if let Some(InFlight::Propose { proposal, .. }) = &self.in_flight
             && proposal.slot == self.get_next_slot()
         {
@@ -64,6 +65,16 @@ impl<S: Store> WalletMachine<S> {
             (Some(InFlight::QueryProposals(proposal)), ActionResult::Propose(report)) => {
                 let result = self.handle_proposal_query(&proposal, report);
                 result.inspect_err(|_| self.route_failure_count += 1)
+            }
+            (Some(InFlight::ProposeDecision(proposal)), ActionResult::Propose(report)) => {
+                let report = self.verify_report(&proposal, report);
+                self.handle_decision_report(proposal, report)
+            }
+            (Some(InFlight::SubmitExpiry(step)), ActionResult::SubmitExpiry(outcome)) => {
+                let outcome =
+                    outcome.map_err(|failure| RetryReason::UnansweredExpiry(failure.to_string()));
+                self.handle_expiry_outcome(now, &step, outcome)
+                    .inspect_err(|_| self.route_failure_count += 1)
             }
             (Some(InFlight::FetchCertificates), ActionResult::FetchCertificates(certificates)) => {
                 self.handle_lookup(now, Ok(certificates))
@@ -122,6 +133,7 @@ impl<S: Store> WalletMachine<S> {
         }
         self.copy_check.record_result(now, self.describe_next_slot(), result.is_err());
         if let Err(retry_reason) = result {
+            self.revoker.record_failure(now, &retry_reason);
             self.retry_time = now + RETRY_BACKOFF.get_delay(self.failure_count);
             if is_ballot {
                 self.retry_time +=
@@ -145,7 +157,10 @@ impl<S: Store> WalletMachine<S> {
         if error.code == "signer_failed" {
             self.refuse_unproposed_payments(now, &error.detail);
         }
-        let is_submission = matches!(action, InFlight::Submit);
+        let is_submission = matches!(action, InFlight::Submit | InFlight::SubmitExpiry(_));
+        if matches!(action, InFlight::ProposeDecision(_) | InFlight::SubmitExpiry(_)) {
+            self.revoker.restart_steps();
+        }
         if is_submission {
             self.record_failed_submission(error.is_outcome_unknown());
         }
@@ -269,11 +284,15 @@ impl<S: Store> WalletMachine<S> {
             self.needs_state_query = true;
             return Ok(());
         }
+        self.record_slot_evidence(&verified);
         self.drop_refused_transfers(&mut verified);
         if self.handle_conflict(&verified) {
             return Ok(());
         }
         self.adopt_unknown_transfer(&verified.transfers);
+        if self.is_revoking() && !self.is_checking_copies() {
+            return Ok(());
+        }
         self.convert_unproposed_transfer(&verified);
         // The balance is unknown until the slot is closed.
         self.needs_state_query |= self.state.get_pending().is_some();
@@ -360,7 +379,7 @@ impl<S: Store> WalletMachine<S> {
         let transfer = &certificate.transfer;
         let is_from_other_device = self.is_from_other_device(transfer);
         // If the wallet has built the transfer since its opening, no earlier copy has got past its slot.
-        if self.state.get_open_transfer() == Some(transfer)
+        if (self.state.get_open_transfer() == Some(transfer) || transfer.is_cancellation())
             && self.count_signed_payments() > self.state.queue.count_loaded()
         {
             self.copy_check.set_status(CopyStatus::Verified);
@@ -391,7 +410,11 @@ impl<S: Store> WalletMachine<S> {
             let certificate = certificate.clone();
             PaymentEvent::Certify(Receipt { transfer_id, output_index, certificate })
         });
+        self.state.record_expiry_proof(&certificate);
         self.state.withdraw_signed_payments();
+        if !self.state.queue.get_cancelling_keys().is_empty() {
+            self.start_copy_check();
+        }
         if is_from_other_device {
             self.record_followed_transfer(transfer);
         }

@@ -8,8 +8,9 @@ use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use quorumpay_driver::{SlotReport, remove_forged_reads, remove_forged_statements};
 use quorumpay_protocol::{
-    Amount, Certificate, Network, Sequence, Signed, SignedTransfer, Slot, SlotEvidence, TransferId,
-    ValidatorIndex,
+    Amount, Certificate, Network, Sequence, Signature, Signed, SignedTransfer, Slot, SlotEvidence,
+    TransferId, ValidatorIndex,
+    expiry::Revocation,
     message::{ReadReply, ReadRequest, SlotState, SlotStatus},
 };
 
@@ -20,7 +21,7 @@ use super::{ActionResult, LockStatus};
 pub struct StateQuery {
     /// The body of `Request::Read`.
     pub read: ReadRequest,
-    /// The slot for `Request::QuerySlots`.
+    /// The slot for `Request::QuerySlotDetails`.
     pub slot: Slot,
     /// How long to wait for the remaining validators after a quorum has replied.
     pub grace_period: Duration,
@@ -31,6 +32,8 @@ pub struct StateQuery {
 pub struct StateReply {
     pub read: Signed<ReadReply>,
     pub status: SlotStatus,
+    /// The signature of the slot's stored revocation.
+    pub revocation: Option<Signature>,
     /// The answer to `Request::GetCertificate` for [`StateQuery::get_certificate_slot`], unless it
     /// is pruned.
     pub certificate: Option<Box<Certificate>>,
@@ -57,8 +60,10 @@ pub(super) struct VerifiedAccountState {
     pub disclosed_count: usize,
     /// Validators that are at the slot and have no lock.
     pub unlocked_count: usize,
-    /// Validators that are at the slot and have a lock or an equivocation proof.
+    /// Validators that are at the slot and have a lock, an equivocation proof or a revocation.
     pub locked_count: usize,
+    /// Whether the account has signed the slot's revocation.
+    pub is_revoked: bool,
     /// Validators that have signed a read, at any sequence.
     pub read_count: usize,
 }
@@ -85,7 +90,7 @@ pub fn verify_slot_report(
     nonce: [u8; 16],
     report: SlotReport,
 ) -> SlotReport {
-    let (SlotReport { mut states, transfers, max_lock_count, .. }, mut evidence) =
+    let (SlotReport { mut states, transfers, max_lock_count, revocation, .. }, mut evidence) =
         (report, SlotEvidence::new(slot));
     remove_forged_statements(network, &(nonce, slot), &mut states);
     for signed in transfers.into_iter().take(network.get_committee().get_size()) {
@@ -93,7 +98,9 @@ pub fn verify_slot_report(
         SlotEvidence::add_statuses(network.get_id(), [(&mut evidence, status)]);
     }
     let transfers = evidence.transfers.into_iter().map(|known| known.signed).collect();
-    SlotReport { max_lock_count, ..SlotReport::new(states, transfers) }
+    let revocation =
+        revocation.filter(|&signature| Revocation { slot, signature }.verify(network.get_id()));
+    SlotReport { max_lock_count, revocation, ..SlotReport::new(states, transfers) }
 }
 
 impl StateQuery {
@@ -129,7 +136,14 @@ impl StateQuery {
         let mut evidence =
             SlotEvidence { max_transfers: usize::MAX, ..SlotEvidence::new(self.slot) };
         let (read_hash, mut sequences) = (self.read.compute_hash(), Vec::new());
-        for (validator, StateReply { read, status, certificate }) in replies {
+        for (validator, StateReply { read, status, revocation, certificate }) in replies {
+            let is_valid =
+                |signature| Revocation { slot: self.slot, signature }.verify(network.get_id());
+            verified.is_revoked = verified.is_revoked || revocation.is_some_and(is_valid);
+            let state = match SlotState::from(&status) {
+                SlotState::Unlocked if revocation.is_some() => SlotState::Locked,
+                state => state,
+            };
             if let Some(certificate) = certificate {
                 self.add_certificate(network, *certificate, &mut verified);
             }
@@ -139,9 +153,8 @@ impl StateQuery {
             {
                 sequences.push(account.next_sequence);
                 verified.read_count += 1;
-                verified.unlocked_count +=
-                    usize::from(SlotState::from(&status) == SlotState::Unlocked);
-                verified.locked_count += usize::from(SlotState::from(&status) == SlotState::Locked);
+                verified.unlocked_count += usize::from(state == SlotState::Unlocked);
+                verified.locked_count += usize::from(state == SlotState::Locked);
                 if account.next_sequence <= self.slot.sequence && status != SlotStatus::Applied {
                     verified.reply_count += 1;
                     if account.next_sequence == self.slot.sequence {
@@ -186,6 +199,7 @@ impl StateQuery {
         VerifiedAccountState {
             certificates: BTreeMap::new(),
             reply_count: unlocked_count + usize::from(report.gap_count),
+            is_revoked: report.revocation.is_some(),
             transfers: report.transfers,
             lock_counts: Vec::new(),
             max_lock_count: report.max_lock_count.map(usize::from),

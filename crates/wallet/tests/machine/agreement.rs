@@ -72,11 +72,11 @@ fn interleaved_devices_pay_once_despite_liars_restarts_and_lost_messages() {
 }
 
 #[test]
-fn proposed_payment_neither_expires_nor_is_cancelled_and_another_device_completes_it() {
+fn proposed_payment_outlasts_its_timeout_and_another_device_completes_it() {
     let (mut model, [mut first, mut second]) = create_devices();
     let payment = build_payment("a", 1);
     model.propose_payment(&mut first, &payment, 0..1);
-    assert!(matches!(first.cancel_payments(&[payment.key]), Err(WalletError::AlreadySigned(_))));
+    assert!(first.list_unfinished()[0].is_signed);
     second.enqueue(&[build_equal_payment("b")]).unwrap();
     let receipt = model.run_machine(&mut second).remove(0).1.unwrap();
     assert_eq!(*receipt.certificate, model.certified[&1]);

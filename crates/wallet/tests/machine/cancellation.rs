@@ -14,17 +14,13 @@ fn cancel_keys(machine: &mut WalletMachine<MemoryStore>, keys: &[&str]) -> Resul
 }
 
 #[test]
-fn only_unsigned_payments_are_cancelled_and_their_keys_are_free_after_a_restart() {
+fn unsigned_payments_are_cancelled_behind_a_signed_one_and_their_keys_are_free_after_a_restart() {
     let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
     let mut machine = model.open_machine(store.clone()).unwrap();
     model.check_copies(&mut machine);
     model.sign_payments(&mut machine, &[build_payment("signed", 1)]);
     machine.enqueue(&["a", "b", "c"].map(|key| build_payment(key, 1))).unwrap();
     machine.enqueue_with_deadline(&build_payment("d", 1), Duration::MAX).unwrap();
-    assert!(matches!(
-        cancel_keys(&mut machine, &["a", "signed"]),
-        Err(WalletError::AlreadySigned(_))
-    ));
     let flags = Vec::from_iter(machine.list_unfinished().iter().map(|each| each.is_signed));
     assert_eq!(flags, [true, false, false, false, false]);
     cancel_keys(&mut machine, &["b", "d", "unused"]).unwrap();
@@ -37,7 +33,9 @@ fn only_unsigned_payments_are_cancelled_and_their_keys_are_free_after_a_restart(
     assert_eq!(machine.enqueue(&[build_payment("b", 2)]).unwrap(), [PaymentStatus::Absent]);
     model.run_machine(&mut machine);
     assert_eq!(model.get_paid_memos(), ["signed", "a", "c", "b"]);
-    assert!(matches!(cancel_keys(&mut machine, &["c"]), Err(WalletError::AlreadySigned(_))));
+    machine.enqueue(&[build_payment("e", 1)]).unwrap();
+    assert!(matches!(cancel_keys(&mut machine, &["e", "c"]), Err(WalletError::AlreadySigned(_))));
+    assert!(!machine.is_cancelling(&"e".parse().unwrap()));
 }
 
 #[test]

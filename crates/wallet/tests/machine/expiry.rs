@@ -1,8 +1,10 @@
-//! Payments with an expiry time.
+//! Payments with an expiry time, and the cancellation of signed ones.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
-use quorumpay_protocol::Certificate;
+use quorumpay_client::{ExpiryOutcome, Failure};
+use quorumpay_protocol::{Certificate, SignedTransfer, count_leaves};
+use quorumpay_testkit::build_vote_request;
 use quorumpay_wallet::*;
 
 use crate::model::*;
@@ -20,6 +22,22 @@ fn open_device(model: &Model, number: u8) -> (MemoryStore, WalletMachine<MemoryS
     (store, machine)
 }
 
+/// Has `machine` sign `requests`, which `validators` lock, and advances the time to their expiry.
+fn sign_and_expire(
+    model: &mut Model,
+    machine: &mut WalletMachine<MemoryStore>,
+    requests: &[PaymentRequest],
+    validators: Range<usize>,
+) -> SignedTransfer {
+    machine.enqueue_requests(requests).unwrap();
+    let signed = model.sign_payments(machine, &[]);
+    for index in validators {
+        model.cluster.send_intercepted_request(index, build_vote_request(vec![signed.clone()]));
+    }
+    model.now = EXPIRY;
+    signed
+}
+
 /// Returns the proof of the first result, which must be the expiry of `key`.
 fn expect_expiry(results: &PaymentResults, key: &str) -> Option<Certificate> {
     match results.first() {
@@ -28,6 +46,24 @@ fn expect_expiry(results: &PaymentResults, key: &str) -> Option<Certificate> {
         }
         _ => panic!("expected the expiry of {key:?}, got {results:?}"),
     }
+}
+
+/// Runs `machine` until it sends a decision, which is lost.
+fn run_until_decision(model: &mut Model, machine: &mut WalletMachine<MemoryStore>) -> ExpiryStep {
+    for _ in 0..20 {
+        model.now = model.now.max(machine.get_next_timeout().unwrap());
+        match machine.poll(model.now).unwrap().action.unwrap() {
+            Action::SubmitExpiry(step @ ExpiryStep::Decide(_)) => {
+                machine.handle_result(
+                    model.now,
+                    ActionResult::SubmitExpiry(Err(Failure::Unreachable)),
+                );
+                return step;
+            }
+            action => machine.handle_result(model.now, model.perform_action(action)),
+        }
+    }
+    panic!("the wallet has sent no decision")
 }
 
 #[test]
@@ -67,4 +103,177 @@ fn checked_wallet_ends_an_unsigned_payment_without_the_network() {
     machine.set_unix_time(model.now, EXPIRY - Duration::from_secs(3));
     assert_eq!(machine.get_next_timeout(), Some(model.now + Duration::from_secs(3)));
     expect_expiry(&machine.poll(model.now + Duration::from_secs(3)).unwrap().results, "b");
+}
+
+#[test]
+fn backup_does_not_report_the_expiry_of_a_payment_that_its_newer_copy_has_made() {
+    for is_signed in [false, true] {
+        let mut model = Model::new(100);
+        let (store, mut machine) = open_device(&model, 1);
+        machine.enqueue_requests(&[build_expiring("a"), build_expiring("b")]).unwrap();
+        machine.commit_changes().unwrap();
+        if is_signed {
+            model.sign_payments(&mut machine, &[]);
+        }
+        let backup = store.copy_contents();
+        machine.prepare_cancellation(&["a".parse().unwrap()]).unwrap();
+        model.run_machine(&mut machine);
+        assert_eq!(model.get_paid_memos(), ["b"]);
+
+        model.now = EXPIRY;
+        let results = model.run_machine(&mut model.open_machine(backup).unwrap());
+        let is_unknown = |(_, result): &_| matches!(result, &Err(WalletError::Indeterminate(_)));
+        assert!(results.len() == 2 && results.iter().all(is_unknown), "{results:?}");
+    }
+}
+
+#[test]
+fn signed_payment_expires_with_a_proof_and_the_others_move_to_the_next_slot() {
+    for (is_exclusive, lock_count) in [(false, 0), (true, 0), (false, 2)] {
+        let mut model = Model::new(100);
+        let (store, mut machine) = open_device(&model, 1);
+        if is_exclusive {
+            machine.set_exclusive();
+        }
+        let requests = [build_payment("a", 1).into(), build_expiring("b")];
+        let signed = sign_and_expire(&mut model, &mut machine, &requests, 0..lock_count);
+        let results = model.run_machine(&mut machine);
+        let proof = expect_expiry(&results, "b").unwrap();
+        assert!(proof.transfer.is_cancellation() && proof.verify(machine.get_network()).is_ok());
+        assert_eq!(proof.transfer.get_slot(), signed.transfer.get_slot());
+        assert_eq!((model.get_paid_memos(), model.sent.keys().collect()), (vec!["a"], vec![&1]));
+        assert_eq!(model.cluster.read_account(0, 0).balance.0, 99);
+
+        let machine = model.open_machine(store).unwrap();
+        let expected = Expiry { key: "b".parse().unwrap(), certificate: Some(proof.into()) };
+        let statuses = machine.read_statuses(&[build_payment("b", 1)]).unwrap();
+        assert_eq!(statuses, [PaymentStatus::Expired(expected.clone())]);
+        assert!(
+            matches!(machine.list_failed()[0].to_error(), WalletError::Expired(each) if each == expected)
+        );
+    }
+}
+
+#[test]
+fn payment_is_confirmed_if_too_few_validators_can_accept_its_revocation() {
+    for (lock_count, down_count) in [(3, 0), (1, 2)] {
+        let mut model = Model::new(100);
+        let (_, mut machine) = open_device(&model, 1);
+        let signed =
+            sign_and_expire(&mut model, &mut machine, &[build_expiring("a")], 0..lock_count);
+        model.set_down_count(down_count);
+        let results = model.run_machine(&mut machine);
+        let [(_, Ok(Receipt { certificate, .. }))] = &results[..] else { panic!("{results:?}") };
+        assert_eq!(certificate.transfer, signed.transfer);
+        assert_ne!(count_leaves(certificate.proof.leaf_count), certificate.proof.leaf_count);
+        assert!(model.sent.is_empty());
+    }
+}
+
+#[test]
+fn false_refusal_of_the_revocation_confirms_nothing() {
+    let mut model = Model::new(100);
+    let (_, mut machine) = open_device(&model, 1);
+    sign_and_expire(&mut model, &mut machine, &[build_expiring("a")], 0..1);
+    assert!(matches!(machine.poll(model.now).unwrap().action, Some(Action::SubmitExpiry(_))));
+    machine.handle_result(model.now, ActionResult::SubmitExpiry(Ok(ExpiryOutcome::Refused)));
+    assert!(expect_expiry(&model.run_machine(&mut machine), "a").is_some());
+}
+
+#[test]
+fn expiry_replaces_the_submission_in_flight_and_no_restart_resends_it() {
+    for restart_index in 0..5 {
+        let mut model = Model::new(100);
+        let (store, mut machine) = open_device(&model, 1);
+        machine.enqueue_requests(&[build_expiring("a")]).unwrap();
+        model.run_until_submission(&mut machine);
+        let action = machine.poll(EXPIRY).unwrap().action.unwrap();
+        assert!(matches!(action, Action::SubmitExpiry(ExpiryStep::Revoke(_))), "{action:?}");
+        machine.handle_result(model.now, ActionResult::SubmitExpiry(Err(Failure::Unreachable)));
+        model.run_actions(&mut machine, restart_index).unwrap();
+        // The clock of the next process is before the expiry.
+        let results = model.run_machine(&mut model.open_machine(store).unwrap());
+        assert!(expect_expiry(&results, "a").is_some() && model.sent.is_empty());
+    }
+}
+
+#[test]
+fn other_device_finishes_a_revocation_with_the_decision_that_is_chosen() {
+    // The first store cancels although the second sees a lock, or confirms although the second could cancel.
+    for is_cancelled in [true, false] {
+        let mut model = Model::new(100);
+        let ((_, mut first), (_, mut second)) = (open_device(&model, 1), open_device(&model, 2));
+        let lock_count = usize::from(!is_cancelled);
+        let signed = sign_and_expire(&mut model, &mut first, &[build_expiring("a")], 0..lock_count);
+        model.set_down_count(2);
+        let decision = run_until_decision(&mut model, &mut first);
+        model.reachable = if is_cancelled { 2..VALIDATOR_COUNT } else { 1..VALIDATOR_COUNT };
+        if is_cancelled {
+            model.cluster.send_intercepted_request(6, build_vote_request(vec![signed]));
+        }
+        second.enqueue(&[build_payment("b", 1)]).unwrap();
+        assert_eq!(run_until_decision(&mut model, &mut second), decision);
+        model.set_down_count(0);
+        assert!(matches!(model.run_machine(&mut second)[..], [(_, Ok(_))]));
+        let results = model.run_machine(&mut first);
+        match is_cancelled {
+            true => {
+                assert!(expect_expiry(&results, "a").is_some() && model.get_paid_memos() == ["b"])
+            }
+            false => assert!(results[0].1.is_ok() && model.get_paid_memos() == ["a", "b"]),
+        }
+    }
+}
+
+#[test]
+fn proposed_payment_expires_and_no_other_device_completes_it() {
+    let mut model = Model::new(100);
+    let ((_, mut first), (_, mut second)) = (open_device(&model, 1), open_device(&model, 2));
+    model.propose_payment(&mut first, &build_payment("a", 1), 0..VALIDATOR_COUNT);
+    first.enqueue_requests(&[build_expiring("a")]).unwrap();
+    model.now = EXPIRY;
+    assert!(expect_expiry(&model.run_machine(&mut first), "a").is_some());
+    second.enqueue(&[build_payment("b", 1)]).unwrap();
+    model.run_machine(&mut second);
+    assert_eq!(model.get_paid_memos(), ["b"]);
+}
+
+#[test]
+fn cancellation_of_a_signed_payment_frees_its_key_unless_it_is_confirmed() {
+    for lock_count in [0, 3] {
+        let mut model = Model::new(100);
+        let (_, mut machine) = open_device(&model, 1);
+        sign_and_expire(&mut model, &mut machine, &[build_payment("a", 1).into()], 0..lock_count);
+        let keys = ["a".parse().unwrap()];
+        assert!(matches!(
+            machine.cancel_payments(&keys),
+            Err(WalletError::CancellationUnconfirmed(_))
+        ));
+        assert!(machine.is_cancellation_running(&keys));
+        let results = model.run_machine(&mut machine);
+        assert!(!machine.is_cancellation_running(&keys));
+        match (&results[..], machine.cancel_payments(&keys), lock_count) {
+            ([(_, Err(WalletError::Cancelled(_)))], Ok(()), 0) => {
+                assert_eq!(
+                    machine.enqueue(&[build_payment("a", 2)]).unwrap(),
+                    [PaymentStatus::Absent]
+                );
+            }
+            ([(_, Ok(_))], Err(WalletError::AlreadySigned(_)), 3) => {}
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+#[test]
+fn call_stops_waiting_for_a_revocation_without_a_quorum() {
+    let mut model = Model::new(100);
+    let (_, mut machine) = open_device(&model, 1);
+    model.sign_payments(&mut machine, &[build_payment("a", 1)]);
+    model.set_down_count(3);
+    let keys = ["a".parse().unwrap()];
+    machine.prepare_cancellation(&keys).unwrap();
+    assert!(model.run_machine(&mut machine).is_empty() && !machine.is_cancellation_running(&keys));
+    model.set_down_count(0);
+    assert!(matches!(model.run_machine(&mut machine)[..], [(_, Err(WalletError::Cancelled(_)))]));
 }

@@ -2,10 +2,12 @@
 
 use std::{cell::Cell, collections::BTreeMap, ops::Range, time::Duration};
 
-use quorumpay_client::{Failure, Outcome, PendingReason};
+use futures::FutureExt;
+use quorumpay_client::{ExpiryOutcome, Failure, Outcome, PendingReason};
 use quorumpay_protocol::{
     Address, Amount, Certificate, CertificateFile, Memo, Output, Signed, SignedTransfer, Slot,
     Transfer, ValidatorIndex,
+    expiry::{Certified, ExpiryBatch, SlotDetails},
     message::{ReadReply, ReadRequest, Request, Response},
     preflight::{AccountHint, Predicate, Preflight, PreflightBatch, PreflightProof},
     proposal::{AcceptorReport, Proposal},
@@ -116,8 +118,7 @@ impl Model {
 
     /// Returns the memo of every certified output, in order.
     pub fn get_paid_memos(&self) -> Vec<&str> {
-        let outputs =
-            self.certified.values().flat_map(|proof| proof.transfer.expect_payment().get_outputs());
+        let outputs = self.certified.values().flat_map(|proof| proof.transfer.get_outputs());
         outputs.map(|output| str::from_utf8(output.memo.as_bytes()).unwrap()).collect()
     }
 
@@ -196,6 +197,7 @@ impl Model {
                 ActionResult::Propose(Ok(self.submit_proposal(proposal)))
             }
             Action::Submit(signed) => ActionResult::Submit(self.submit_transfer(signed)),
+            Action::SubmitExpiry(step) => ActionResult::SubmitExpiry(self.submit_expiry(&step)),
             Action::QueryState(state_query) => {
                 ActionResult::QueryState(self.answer_state_query(&state_query))
             }
@@ -250,6 +252,48 @@ impl Model {
                 }
             }
         }
+    }
+
+    pub fn submit_expiry(&mut self, step: &ExpiryStep) -> Result<ExpiryOutcome, Failure> {
+        let (network, key) =
+            (self.cluster.test.network.clone(), TestNetwork::derive_account_key(0));
+        let request = sign_expiry_step(network.get_id(), step, |digest| {
+            std::future::ready(Ok(key.sign(&digest)))
+        });
+        let batch =
+            std::sync::Arc::new(ExpiryBatch::from(request.now_or_never().unwrap().unwrap()));
+        if self.reachable.len() < QUORUM {
+            return Err(Failure::NoQuorum);
+        }
+        let mut votes = Vec::new();
+        for index in self.reachable.clone() {
+            if let (ExpiryStep::Decide(_), Some(applied)) =
+                (step, self.fetch_certificate(index, *step.get_slot()))
+            {
+                return Ok(ExpiryOutcome::Closed(*applied));
+            }
+            if let Some(Response::Vote(reply)) =
+                self.cluster.send_intercepted_request(index, Request::ExpiryVote(batch.clone()))
+            {
+                votes.push(reply.vote);
+            }
+        }
+        let tree = batch.build_tree(network.get_id());
+        Ok(match batch.build_certified(&tree, votes[..].into(), network.get_committee()) {
+            None => ExpiryOutcome::Refused,
+            Some(Certified::Revocations(mut proofs)) => {
+                ExpiryOutcome::Revoked(proofs.remove(0).1.into())
+            }
+            Some(Certified::Record(mut record)) => {
+                let certificate =
+                    Certificate::new(record.transfers.remove(0), &tree, 0, record.votes);
+                self.certified.insert(step.get_slot().sequence.0, certificate.clone());
+                if self.distributes_certificates {
+                    self.apply_certificates();
+                }
+                ExpiryOutcome::Closed(certificate)
+            }
+        })
     }
 
     /// Also asserts the wallet's main guarantee: one transfer for each slot.
@@ -392,15 +436,17 @@ impl Model {
     fn query_validator(&mut self, index: usize, state_query: &StateQuery) -> StateReply {
         let requests = [
             Request::Read(state_query.read.clone()),
-            Request::QuerySlots(vec![state_query.slot.into()]),
+            Request::QuerySlotDetails(vec![state_query.slot.into()]),
         ];
         let responses = requests.map(|each| self.cluster.send_intercepted_request(index, each));
-        let [Some(Response::Read(read)), Some(Response::Slots(mut statuses))] = responses else {
+        let [Some(Response::Read(read)), Some(Response::SlotDetails(mut details))] = responses
+        else {
             panic!("validator {index} did not answer the state_query: {responses:?}");
         };
         let slot = state_query.get_certificate_slot(&read.body);
         let certificate = slot.and_then(|slot| self.fetch_certificate(index, slot));
-        StateReply { read, status: statuses.remove(0), certificate }
+        let SlotDetails { status, expiry } = details.remove(0);
+        StateReply { read, status, revocation: expiry.revocation, certificate }
     }
 
     fn fetch_certificate(&mut self, index: usize, slot: Slot) -> Option<Box<Certificate>> {

@@ -22,6 +22,7 @@ fn get_name(action: &Action) -> &'static str {
         Action::QueryState(_) => "query",
         Action::Propose { .. } => "propose",
         Action::Submit(_) => "submit",
+        Action::SubmitExpiry(_) => "expiry",
         Action::Deliver { .. } => "deliver",
         Action::Sign(_) | Action::FetchCertificates(_) => "other",
     }

@@ -24,7 +24,10 @@ fn signer_error_or_invalid_signature_fails_that_payment_alone() {
         machine.enqueue(&first).unwrap();
         assert!(matches!(machine.poll(model.now).unwrap().action, Some(Action::Sign(_))));
         let key = first[0].key.clone();
-        assert!(matches!(machine.cancel_payments(&[key]), Err(WalletError::AlreadySigned(_))));
+        assert!(matches!(
+            machine.cancel_payments(&[key]),
+            Err(WalletError::CancellationUnconfirmed(_))
+        ));
         machine.enqueue(&second).unwrap();
         machine.handle_result(model.now, ActionResult::Sign(signature));
         let results = model.run_machine(&mut machine);

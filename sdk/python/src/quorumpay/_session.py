@@ -46,7 +46,7 @@ class Payment:
 
 @dataclass(frozen=True, kw_only=True)
 class UnfinishedPayment(Payment):
-    """A payment that the wallet holds. It can be cancelled until it is signed."""
+    """A payment that the wallet holds."""
 
     is_signed: bool
 

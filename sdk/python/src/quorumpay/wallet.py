@@ -86,8 +86,9 @@ class Wallet:
         return start_coroutine(self._session.list_unfinished()).result()
 
     def cancel_payments(self, keys: Sequence[str]) -> None:
-        """Drops these payments and frees their keys, or raises `already_signed` and drops none.
+        """Drops these payments and frees their keys, or raises `already_signed` if one is final.
 
+        A signed payment that too many validators have accepted becomes final, with that error too.
         After dropping one that an unknown transfer may have made, it raises `indeterminate`.
         So it does for an unused key that another copy of the wallet may have paid.
         Without a quorum it raises `unavailable`, and completes the cancellation later.

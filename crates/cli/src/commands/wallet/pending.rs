@@ -1,12 +1,12 @@
-//! `quorumpay wallet pending` and `cancel`. Neither makes a payment.
+//! `quorumpay wallet pending` and `cancel`. Neither signs a payment.
 
 use std::{collections::HashSet, fmt::Write, path::PathBuf, sync::Arc};
 
 use quorumpay_client::{Client, ClientConfig, Route};
 use quorumpay_protocol::Network;
 use quorumpay_wallet::{
-    FileStore, IdempotencyKey, UnfinishedPayment, WalletDirectory, WalletError, WalletMachine,
-    run_copy_check,
+    FileStore, IdempotencyKey, PaymentStatus, UnfinishedPayment, WalletDirectory, WalletError,
+    WalletMachine, run_copy_check,
 };
 use serde::Serialize;
 use serde_json::json;
@@ -74,9 +74,10 @@ pub fn list_payments(arguments: WalletArguments, console: Console) -> CommandRes
 pub fn cancel_payments(arguments: CancelArguments, console: Console) -> CommandResult {
     let mut machine = arguments.wallet.open_machine()?;
     let (mut payments, mut keys) = (machine.list_unfinished(), arguments.keys);
-    payments.retain(|each| !each.is_signed);
     if arguments.all {
-        keys.extend(payments.iter().map(|each| each.payment.key.clone()));
+        keys.extend(
+            payments.iter().filter(|each| !each.is_signed).map(|each| each.payment.key.clone()),
+        );
     }
     machine.prepare_cancellation(&keys)?;
     let mut unused_keys = HashSet::<_>::from_iter(&keys);
@@ -93,7 +94,11 @@ pub fn cancel_payments(arguments: CancelArguments, console: Console) -> CommandR
     machine.commit_changes()?;
     for UnfinishedPayment { payment, .. } in payments.iter().filter(|_| result.is_err()) {
         let output = OutputView::new(machine.get_network(), &payment.output);
-        let state = if machine.is_cancelling(&payment.key) { "being cancelled" } else { "dropped" };
+        let state = match machine.read_statuses(std::slice::from_ref(payment))?[..] {
+            [PaymentStatus::Final(_)] => "final",
+            [PaymentStatus::Unfinished] => "being cancelled",
+            _ => "dropped",
+        };
         console.print_notice(format_args!("{:?}, {state}: {output}", payment.key));
     }
     if let Err(WalletError::Indeterminate(_)) = result {
@@ -130,8 +135,8 @@ fn print_payments(
         let output = OutputView::new(machine.get_network(), &payment.output);
         let (is_cancelling, idempotency_key) = (machine.is_cancelling(&payment.key), payment.key);
         let state = match (is_signed, is_cancelling) {
-            (true, _) => "signed",
-            (false, true) => "being cancelled",
+            (true, false) => "signed",
+            (_, true) => "being cancelled",
             (false, false) => "not signed",
         };
         write!(text, "\n{idempotency_key:?}, {state}: {output}")?;

@@ -99,6 +99,8 @@ pub enum WalletResult {
     Proposed,
     /// A real wallet has returned a receipt. The future is its delivery.
     Final(Arc<Certificate>, BoxFuture<'static, ()>),
+    /// A real wallet has ended the payment as expired, with the cancellation if it was signed.
+    NeverPaid(Option<Arc<Certificate>>, BoxFuture<'static, ()>),
     /// The drain has ended, and no transfer has left the generator.
     Expired,
     Failed(WalletError),

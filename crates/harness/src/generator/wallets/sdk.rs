@@ -1,9 +1,11 @@
 //! One payment of a real [`WalletMachine`]. Each has a new store, so its recipient is unknown to the wallet.
 
+use std::time::Duration;
+
 use futures::FutureExt;
 use quorumpay_protocol::{SignedTransfer, Slot, Transfer};
 use quorumpay_wallet::{
-    Action, MemoryStore, Payment, Receipt, WalletError, WalletMachine,
+    Action, Effects, MemoryStore, Payment, PaymentRequest, Receipt, WalletError, WalletMachine,
     benchmark::{InitialState, open_machine},
 };
 use tokio::time::{Instant, sleep_until};
@@ -15,6 +17,8 @@ struct SdkWallet {
     machine: WalletMachine<MemoryStore>,
     /// The origin of the machine's time.
     start: Instant,
+    /// The outputs of a poll that has ended the action in flight.
+    interrupting_effects: Option<Effects>,
 }
 
 /// Pays the first output of `signed`. Before the wallet sends a transfer, that replaces `signed`.
@@ -25,10 +29,15 @@ pub async fn make_payment(
 ) -> WalletResult {
     let result = async {
         let mut wallet = SdkWallet::open(session, &signed.transfer, is_reopened)?;
-        let receipt = wallet.wait_for_receipt(session, signed).await?;
+        let result = wallet.wait_for_receipt(session, signed).await;
         let delivery = wallet
             .deliver_certificate(session.create_delivery_session(), *signed.transfer.get_slot());
-        Ok(WalletResult::Final(receipt.certificate, delivery.boxed()))
+        match result {
+            Err(WalletError::Expired(expiry)) => {
+                Ok(WalletResult::NeverPaid(expiry.certificate, delivery.boxed()))
+            }
+            result => Ok(WalletResult::Final(result?.certificate, delivery.boxed())),
+        }
     };
     result.await.unwrap_or_else(WalletResult::Failed)
 }
@@ -47,8 +56,12 @@ impl SdkWallet {
         let state = InitialState { next_sequence, proven_balance, is_reopened };
         let mut machine = open_machine(plan.network.clone(), key, state, &mut rand::rng())?;
         let key = format!("payment-{next_sequence}").parse()?;
-        machine.enqueue(&[Payment { key, output: transfer.split_opening_fee().0[0].clone() }])?;
-        Ok(Self { machine, start: Instant::now() })
+        let payment = Payment { key, output: transfer.split_opening_fee().0[0].clone() };
+        let expires_in = plan.workload.traffic[session.arrival.source].expires_in;
+        let expires_at = expires_in.map(|duration| session.arrival.time + duration);
+        machine.set_unix_time(Duration::ZERO, plan.get_time());
+        machine.enqueue_requests(&[PaymentRequest { payment, expires_at }])?;
+        Ok(Self { machine, start: Instant::now(), interrupting_effects: None })
     }
 
     async fn wait_for_receipt(
@@ -57,13 +70,14 @@ impl SdkWallet {
         signed: &mut SignedTransfer,
     ) -> Result<Receipt, WalletError> {
         loop {
-            let mut effects = self.machine.poll(self.start.elapsed())?;
+            let mut effects = self.poll_machine()?;
             if let Some((_, result)) = effects.results.pop() {
                 return result;
             }
             match &effects.action {
                 Some(Action::Propose { proposal, .. })
-                    if let Some(transfer) = &proposal.transfer =>
+                    if let Some(transfer) =
+                        proposal.transfer.as_ref().filter(|_| !proposal.terms.is_decision) =>
                 {
                     signed.transfer = Transfer::clone(transfer);
                 }
@@ -84,22 +98,41 @@ impl SdkWallet {
     /// Runs the wallet until it is idle, or until the sender has a certificate after that of `slot`.
     async fn deliver_certificate(mut self, mut session: Session, slot: Slot) {
         while self.machine.get_next_timeout().is_some() && !session.has_later_certificate(&slot) {
-            let effects = self.machine.poll(self.start.elapsed());
+            let effects = self.poll_machine();
             self.execute_step(&mut session, effects.expect("a memory store does not fail").action)
                 .await;
         }
     }
 
-    /// Performs `action`, or without one waits for the machine's timeout.
+    fn poll_machine(&mut self) -> Result<Effects, WalletError> {
+        self.interrupting_effects.take().map_or_else(|| self.machine.poll(self.start.elapsed()), Ok)
+    }
+
+    async fn wait_for_timeout(&self) {
+        match self.machine.get_next_timeout() {
+            Some(timeout) => sleep_until(self.start + timeout).await,
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Performs `action` unless the payment's expiry interrupts it, or without one waits for the machine's timeout.
     async fn execute_step(&mut self, session: &mut Session, action: Option<Action>) {
-        let Some(action) = action else {
-            return match self.machine.get_next_timeout() {
-                Some(timeout) => sleep_until(self.start + timeout).await,
-                None => std::future::pending().await,
-            };
-        };
+        let Some(action) = action else { return self.wait_for_timeout().await };
         let failure_count = self.machine.get_route_failure_count();
-        let result = session.perform_action(action).await;
+        let wait_for_interruption = async {
+            loop {
+                self.wait_for_timeout().await;
+                let effects = self.poll_machine().expect("a memory store does not fail");
+                if effects.action.is_some() || !effects.results.is_empty() {
+                    return self.interrupting_effects = Some(effects);
+                }
+            }
+        };
+        let result = tokio::select! {
+            biased;
+            result = session.perform_action(action) => result,
+            () = wait_for_interruption => return,
+        };
         self.machine.handle_result(self.start.elapsed(), result);
         if self.machine.get_route_failure_count() > failure_count {
             session.advance_route();

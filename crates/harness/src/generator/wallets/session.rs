@@ -150,6 +150,7 @@ fn get_request_kind(action: &Action) -> Option<RequestKind> {
         Action::Propose { proposal, .. } if proposal.transfer.is_none() => RequestKind::Promise,
         Action::Propose { .. } => RequestKind::Accept,
         Action::Submit(_) => RequestKind::Submit,
+        Action::SubmitExpiry(_) => RequestKind::SubmitExpiry,
         Action::Deliver { .. } => RequestKind::Deliver,
         Action::FetchCertificates(_) => RequestKind::FetchCertificates,
     })

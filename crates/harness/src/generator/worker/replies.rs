@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
 use quorumpay_client::{CertifiedTransfer, Completion, Failure, Outcome, Reply};
-use quorumpay_protocol::HashedRecord;
+use quorumpay_protocol::{Certificate, HashedRecord};
 
 use super::Worker;
 use crate::{
@@ -88,13 +88,26 @@ impl Worker<'_> {
                     self.queue_submission(arrival, payment);
                 }
                 WalletResult::Final(certificate, delivery) => {
-                    if let Some(history) = self.recorder.get_history() {
-                        let certified =
-                            CertifiedTransfer::verify(&self.plan.network, &certificate)?;
-                        history.record_certificates(certified.get_record());
-                    }
+                    self.record_wallet_certificate(&certificate)?;
                     self.open_payment_count += 1;
                     self.handle_final(tag, job, now);
+                    self.wallets.start_delivery(delivery);
+                }
+                WalletResult::NeverPaid(cancellation, delivery) => {
+                    let Task::Payment(payment) = job.task else { continue };
+                    if let Some(certificate) = &cancellation {
+                        self.record_wallet_certificate(certificate)?;
+                        self.recorder.measurements.ledger.apply_transfer(&certificate.transfer);
+                    }
+                    let (total, is_cancelled) =
+                        (payment.signed.transfer.get_total(), cancellation.is_some());
+                    self.plan.sender_states.refund_debit(arrival.sender, total, is_cancelled);
+                    self.recorder.record_result(
+                        &arrival,
+                        ArrivalResult::Expired { is_cancelled },
+                        now,
+                    );
+                    self.release_sender(arrival.sender, now);
                     self.wallets.start_delivery(delivery);
                 }
                 // The sender stays busy, so the arrivals that wait for it end as unfinished.
@@ -107,6 +120,14 @@ impl Worker<'_> {
                     ));
                 }
             }
+        }
+        Ok(())
+    }
+
+    fn record_wallet_certificate(&mut self, certificate: &Certificate) -> Result<()> {
+        if let Some(history) = self.recorder.get_history() {
+            let certified = CertifiedTransfer::verify(&self.plan.network, certificate)?;
+            history.record_certificates(certified.get_record());
         }
         Ok(())
     }

@@ -1,8 +1,10 @@
-//! The expiry times of stored payments, and the keys of those that have expired.
+//! The expiry times of stored payments, the keys of those that have expired, and the revocation of
+//! the next slot.
 
 use std::{sync::Arc, time::Duration};
 
-use quorumpay_protocol::{Certificate, Output, Sequence};
+use borsh::{BorshDeserialize, BorshSerialize};
+use quorumpay_protocol::{Certificate, Output, Sequence, proposal::ProposedTransfer};
 
 use super::{CertificateCache, EXPIRY_VERSION, State, StoreKey};
 use crate::{
@@ -12,6 +14,12 @@ use crate::{
 
 /// The [`StoreKey::Number`] of an expired payment. A new key therefore needs no read of [`StoreKey::Expired`].
 pub(super) const EXPIRED_NUMBER: u64 = u64::MAX;
+
+/// The revocation of the next slot.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct StoredRevocation {
+    decision: Option<Arc<ProposedTransfer>>,
+}
 
 impl<S: Store> State<S> {
     /// Makes the payment with `key` expire at the Unix time `expires_at`, unless it is finished, is being
@@ -51,6 +59,33 @@ impl<S: Store> State<S> {
             self.advance_stored(index, PaymentEvent::RequestCancellation);
         }
         due_count > 0
+    }
+
+    /// Takes the `certificate` that closes the slot of the signed payments without them.
+    pub fn record_expiry_proof(&mut self, certificate: &Arc<Certificate>) {
+        for index in 0..self.queue.count_signed() {
+            self.update_entry(index, |entry| {
+                if let Lifetime::Over { certificate: proof, .. } = &mut entry.lifetime {
+                    *proof = Some(certificate.clone());
+                }
+            });
+        }
+    }
+
+    /// Returns whether the wallet has revoked the next slot.
+    pub fn is_revoked(&self) -> bool {
+        self.revocation.is_some()
+    }
+
+    /// Returns what the account's stores have chosen to close the revoked slot with.
+    pub fn get_decision(&self) -> Option<&Arc<ProposedTransfer>> {
+        self.revocation.as_ref()?.decision.as_ref()
+    }
+
+    pub fn set_revocation(&mut self, decision: Option<Arc<ProposedTransfer>>) {
+        let revocation = self.revocation.insert(StoredRevocation { decision });
+        self.staged.write(StoreKey::Revocation, revocation);
+        self.raise_version();
     }
 
     /// Keeps earlier releases from opening the store, and making a payment after its expiry.

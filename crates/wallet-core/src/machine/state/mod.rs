@@ -19,7 +19,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use expiries::EXPIRED_NUMBER;
+use expiries::{EXPIRED_NUMBER, StoredRevocation};
 use failures::Failures;
 pub use migrations::{StoreContents, StoreUpgrade, import_store};
 use queue::PaymentQueue;
@@ -104,6 +104,8 @@ enum StoreKey<'a> {
     AccountLock,
     /// The output of the expired payment with this key, and the sequence of its proof if it has one.
     Expired(&'a IdempotencyKey),
+    /// The [`StoredRevocation`], if there is one.
+    Revocation,
 }
 
 /// The stored form of what keeps a wallet from signing although it has not proved to be outdated.
@@ -248,6 +250,7 @@ pub(crate) struct State<S> {
     pending: Option<SignedTransfer>,
     /// Its outputs are the first unfinished payments, even if `pending` is another device's transfer.
     proposal: Option<Transfer>,
+    revocation: Option<StoredRevocation>,
     /// `None` also if the last slot closed without one.
     last_certificate: Option<Arc<Certificate>>,
     device: Option<Device>,
@@ -296,6 +299,7 @@ impl<S: Store> State<S> {
             unconfirmed_keys: staged.read(&store, StoreKey::UnconfirmedKeys)?,
             pending: staged.read(&store, StoreKey::Pending)?,
             proposal: staged.read(&store, StoreKey::Proposal)?,
+            revocation: staged.read(&store, StoreKey::Revocation)?,
             last_certificate: last.map(|(_, certificate)| certificate),
             device: staged.read(&store, StoreKey::Device)?,
             is_number_automatic: staged.read(&store, StoreKey::IsNumberAutomatic)?.unwrap_or(false),
@@ -519,6 +523,9 @@ impl<S: Store> State<S> {
         }
         self.remove_pending();
         self.set_proposal(None);
+        if self.revocation.take().is_some() {
+            self.staged.remove(StoreKey::Revocation);
+        }
         self.last_certificate = None;
         (self.header.next_sequence, self.header.is_last_undelivered) = (sequence, false);
     }
@@ -707,10 +714,11 @@ impl<S: Store> State<S> {
     }
 
     pub fn is_from_other_device(&self, transfer: &Transfer) -> bool {
-        self.device.is_some_and(|device| {
-            transfer.get_slot().sequence >= device.first_sequence
-                && get_device_number(transfer) != Some(device.number)
-        })
+        transfer.is_cancellation()
+            || self.device.is_some_and(|device| {
+                transfer.get_slot().sequence >= device.first_sequence
+                    && get_device_number(transfer) != Some(device.number)
+            })
     }
 
     pub fn get_received(&self) -> &[CertificateFile] {

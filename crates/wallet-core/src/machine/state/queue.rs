@@ -61,6 +61,14 @@ impl PaymentQueue {
         self.expiries.first().map(|(expires_at, _)| *expires_at)
     }
 
+    /// Returns whether an unsigned payment has passed its expiry time, and awaits the check for a newer copy.
+    pub fn has_overdue_payments(&self) -> bool {
+        let cancelling = self.stored.iter().filter(|entry| entry.state.is_cancelling());
+        cancelling
+            .take(self.cancelling_keys.len())
+            .any(|entry| matches!(entry.lifetime, Lifetime::Over { .. }))
+    }
+
     pub fn count_due(&self, unix_time: Duration) -> usize {
         self.expiries.iter().take_while(|(expires_at, _)| *expires_at <= unix_time).count()
     }

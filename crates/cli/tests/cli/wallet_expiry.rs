@@ -1,0 +1,129 @@
+//! `wallet pay --expires-in`, and `wallet cancel` for a signed payment.
+
+use std::{sync::Arc, time::Duration};
+
+use quorumpay_client::{Client, ClientConfig, Route};
+use quorumpay_protocol::{
+    Amount, CertificateFile, Memo, Output, SignedTransfer, testing::TestNetwork,
+};
+use quorumpay_wallet::{
+    Action, KeyOrigin, Payment, PaymentRequest, WalletDirectory, perform_action_with_key,
+};
+use rustix::process::Signal;
+
+use crate::{network::TestCluster, shell::Shell};
+
+/// Creates the wallet of `account`, whose payment "order" of one unit is signed and has reached nobody.
+async fn sign_order(
+    test: &TestCluster,
+    shell: &Shell,
+    account: usize,
+    expires_at: Option<Duration>,
+) -> SignedTransfer {
+    let (key, network) = (Arc::new(TestNetwork::derive_account_key(account)), test.get_network());
+    let path = shell.get_path(format!("wallet-{account}"));
+    WalletDirectory::create(&path, &key, KeyOrigin::Generated, None).unwrap();
+    let mut machine =
+        WalletDirectory::open(&path).unwrap().open_machine(network.clone(), None).unwrap();
+    let output = Output {
+        recipient: TestNetwork::derive_address(9),
+        amount: Amount(1),
+        memo: Memo::default(),
+    };
+    let payment = Payment { key: "order".parse().unwrap(), output };
+    machine.enqueue_requests(&[PaymentRequest { payment, expires_at }]).unwrap();
+    let client = Client::connect(network.clone(), ClientConfig::new(Route::Gateways));
+    loop {
+        let now = machine.get_next_timeout().unwrap();
+        match machine.poll(now).unwrap().action.unwrap() {
+            Action::Submit(signed) => return signed,
+            action => machine.handle_result(
+                now,
+                perform_action_with_key(client.clone(), key.clone(), action, 0).await,
+            ),
+        }
+    }
+}
+
+async fn start_network() -> (TestCluster, Shell, impl Fn(usize, &str) -> String) {
+    let (test, shell) = (TestCluster::start(&[100; 10]).await, Shell::new());
+    shell.write_file("network.toml", test.get_network().get_file().to_toml());
+    let recipient = test.get_network().format_address(&TestNetwork::derive_address(9));
+    let build_payment = move |account, options: &str| {
+        format!(
+            "wallet pay --network network.toml --wallet wallet-{account} --to {recipient} --amount 0.000001 {options}"
+        )
+    };
+    (test, shell, build_payment)
+}
+
+#[test]
+fn checkout_during_an_outage_expires_and_the_account_pays_again() {
+    let shell = Shell::start_devnet();
+    shell.create_funded_wallet("phone", 100);
+    let pay = format!(
+        "wallet pay --wallet phone --to {} --amount",
+        shell.create_funded_wallet("shop", 1)
+    );
+    shell.signal_processes("validator", Signal::STOP);
+    shell.expect_error(6, &format!("{pay} 40 --idempotency-key order --expires-in 1 --timeout 1"));
+    shell.signal_processes("validator", Signal::CONT);
+    for _ in 0..2 {
+        let message =
+            shell.expect_error(16, &format!("{pay} 40 --idempotency-key order --expires-in 60"));
+        assert!(message.contains("has expired"), "{message}");
+    }
+    assert_eq!(shell.run_command(&format!("{pay} 2 --expires-in 60"))["sequence"], 0);
+    shell.wait_for_balance("shop", 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn signed_payment_expires_with_a_proof_unless_too_many_validators_have_locked_it() {
+    let (test, shell, build_payment) = start_network().await;
+    test.kill_relays().await;
+    for (account, (route, lock_count)) in
+        [("", 0), ("--direct", 1), ("", 2), ("--direct", 2)].into_iter().enumerate()
+    {
+        // The command's clock is past this time.
+        let signed = sign_order(&test, &shell, account, Some(Duration::from_hours(1))).await;
+        for validator in 0..lock_count {
+            test.request_vote(validator, &signed).await;
+        }
+        let repeat = build_payment(
+            account,
+            &format!("{route} --idempotency-key order --expiry-proof proof-{account}"),
+        );
+        if lock_count < 2 {
+            shell.expect_error(16, &repeat);
+            let bytes = std::fs::read(shell.get_path(format!("proof-{account}"))).unwrap();
+            let proof = CertificateFile::decode(&bytes).unwrap();
+            proof.verify(test.get_network()).unwrap();
+            assert_eq!(
+                (proof.get_slot(), proof.iter_outputs().count()),
+                (signed.transfer.get_slot(), 0)
+            );
+        } else {
+            assert_eq!(shell.run_command(&repeat)["sequence"], 0);
+        }
+        assert_eq!(shell.run_command(&build_payment(account, route))["sequence"], 1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn signed_payment_is_cancelled_unless_too_many_validators_have_locked_it() {
+    let (test, shell, build_payment) = start_network().await;
+    test.kill_relays().await;
+    let cancel =
+        |account| format!("wallet cancel --network network.toml --wallet wallet-{account} order");
+    sign_order(&test, &shell, 0, None).await;
+    assert_eq!(shell.run_command(&cancel(0))["cancelled"][0]["idempotency_key"], "order");
+    let payment = shell.run_command(&build_payment(0, "--idempotency-key order"));
+    assert_eq!((&payment["sequence"], &payment["is_repeat"]), (&1.into(), &false.into()));
+
+    let signed = sign_order(&test, &shell, 1, None).await;
+    for validator in 0..2 {
+        test.request_vote(validator, &signed).await;
+    }
+    assert!(shell.expect_error(3, &cancel(1)).contains("cannot be cancelled"));
+    assert_eq!(shell.run_command(&build_payment(1, "--idempotency-key order"))["sequence"], 0);
+}
