@@ -37,5 +37,6 @@ which probably explains the two bold seconds. Such a timeout now counts as three
 ## Limits
 
 - A client that only reads has no samples, and stays.
+- A gateway gets no diverted operation while it has shed others of that client, because it has no room for them.
 - A wallet that makes fewer than 16 payments in its lifetime stays too. A trial may cost it a handshake.
 - A recovered gateway gets its accounts back after up to 8 s and 256 payments.

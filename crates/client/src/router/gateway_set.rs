@@ -185,6 +185,8 @@ impl GatewaySet {
         let is_eligible = |index, gateway: &Gateway| {
             index != preferred
                 && !self.latencies.is_slow(index)
+                // One that sheds has no room for more, however prompt its other results are.
+                && gateway.flows[class].backlog.is_empty()
                 && gateway.get_health(class) == Health::Usable
         };
         is_diverted
