@@ -24,8 +24,10 @@ An absent or withheld account needs no help from the state machine: the job's fi
   guarantee. Instead, the state machine remembers the sequences of replies while other jobs run, and repeats a read that has a lower one.
 - **The view may change during a job.** The state machine then repeats the read once. Our first design checked again at the release, which let faulty validators' announcements starve a read.
 - **A finder taken at dispatch mixed old absences with new balances.** The simulator's seed 324 showed that. The job takes it now.
+- **A signed read of many accounts showed debits without their credits.** We had taken that for lagging credits, but the promise checker requires one state, and failed in two
+  of three runs. The state machine therefore evaluates a signed read of several accounts itself.
 
-The accounts of one reply are still read at different instants, so it may show a debit without the credit to another account.
+Unsigned reads and preflights serve unrelated clients, so each of their accounts is read at an instant of its own.
 
 ## Figures
 

@@ -445,6 +445,11 @@ impl Validator {
                 queue_compact_records(context, scheduler, permit, records)
             }
             Request::ApplyPayment(payment) => apply_payment(context, server, permit, *payment),
+            Request::Read(ref read) | Request::ReadPartial(ref read)
+                if read.addresses.len() > 1 =>
+            {
+                self.account_reads.read_atomically(context, permit, request)
+            }
             Request::Read(_)
             | Request::ReadPartial(_)
             | Request::ReadRecipients(_)

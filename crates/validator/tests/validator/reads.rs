@@ -2,7 +2,7 @@
 
 use quorumpay_protocol::{
     AccountState, Amount, Incarnation, Sequence, Signed, ValidatorIndex,
-    message::{Envelope, Rejection, Request, Response},
+    message::{Envelope, ReadRequest, Rejection, Request, Response},
     testing::TestNetwork,
 };
 use quorumpay_validator::{Action, Commit, Completion, Effect, Event, RequestSource, Role};
@@ -152,4 +152,13 @@ fn read_is_rejected_if_a_recovery_starts_during_its_job() {
     host.deliver_event(Event::Completed(completion));
     host.finish_all_commits();
     assert_eq!(host.read_replies, [Response::Rejected(Rejection::NotActive)]);
+}
+
+#[test]
+fn signed_read_of_several_accounts_needs_no_job() {
+    let mut host = ManualHost::start();
+    let addresses = [0, 1].map(TestNetwork::derive_address).into();
+    host.submit_request(Request::Read(ReadRequest { nonce: [0; 16], addresses }));
+    assert!(host.completions.is_empty());
+    assert!(matches!(host.read_replies[..], [Response::Read(_)]));
 }

@@ -149,18 +149,37 @@ impl AccountReads {
             if result.view != view || self.reported.exceeds_any(&result.sequences) {
                 result = ReadState::new(context).evaluate_read(result.read);
             }
-            self.reported.record_sequences(&result.sequences);
-            let (permit, group_commit) = (result.read.permit, &context.outbox.group_commit);
-            if group_commit.is_installing {
-                // An installed checkpoint is durable only with its snapshot, which precedes the next commit.
-                context.outbox.queue_reply_after_commit(permit, result.response);
-            } else {
-                let barrier = group_commit.create_barrier(&context.ledger);
-                self.uncommitted.push_back((barrier, permit, result.response));
-            }
+            self.queue_reply(context, result);
         }
         self.reported.finish_job(generation);
         self.release_replies(&mut context.outbox);
+    }
+
+    /// Answers a `request` at once, from one state of all its accounts. A job could see a transfer's debit
+    /// without its credit to another account.
+    pub fn read_atomically(
+        &mut self,
+        context: &mut Context,
+        permit: AdmissionPermit,
+        request: Request,
+    ) {
+        let read =
+            PendingRead { permit, evaluate: Box::new(move |state| answer_read(state, &request)) };
+        let result = ReadState::new(context).evaluate_read(read);
+        self.queue_reply(context, result);
+        self.release_replies(&mut context.outbox);
+    }
+
+    fn queue_reply(&mut self, context: &mut Context, result: EvaluatedRead) {
+        self.reported.record_sequences(&result.sequences);
+        let (permit, group_commit) = (result.read.permit, &context.outbox.group_commit);
+        if group_commit.is_installing {
+            // An installed checkpoint is durable only with its snapshot, which precedes the next commit.
+            context.outbox.queue_reply_after_commit(permit, result.response);
+        } else {
+            let barrier = group_commit.create_barrier(&context.ledger);
+            self.uncommitted.push_back((barrier, permit, result.response));
+        }
     }
 
     /// Sends the replies whose commits have finished.
