@@ -26,6 +26,7 @@ one in 18,000. The plan had been 5.
 thus add a job and two wake-ups to each batch, or verify the signatures of replays. So the receiving thread resolves, from a
 lock-free copy of the index's directory that is replaced every 250 ms. A lock would let a preempted reader block the state thread.
 The state thread looks up only what that copy lacks, after the preceding certificates. The worker compares the batch id.
+[Prepared batches](prepared-batches.md) overturn this: the worker resolves and prechecks too.
 
 **What to truncate, at first.** Sign-ups put a new recipient into most batches, so a recipient had to be in a cache of certified ones, for a
 second. That age stands in for tracking acknowledgments. No cache can hold the senders, and `sequence > 0` would prove nothing,

@@ -1,5 +1,7 @@
 # A validator's cost per payment
 
+[Prepared batches](prepared-batches.md) continue this entry, and overturn its rejection of waiting inside a validator.
+
 ## Problem
 
 With 13 of 40 validators down, every payment waits for the slowest of 27. At `0d501ab` each used 1.2 to 1.3 cores for 200,000 payments/s, as
@@ -20,6 +22,8 @@ take turns every 250 ms, for 2 to 4 s each. Every cell has three runs, and every
 1.2 of the machine's 8 cores, so **compare only within a table.** The slowest of 27 has its median at one validator's p97.5.
 
 ## Threads
+
+[One state thread](state-thread.md) has since replaced the mutex.
 
 | design | µs per transfer | vote p50, ms | p97.5 | switches per batch |
 | --- | --- | --- | --- | --: |
