@@ -31,6 +31,7 @@ the gateway's next request. An idle scheduler now clears all debts.
 
 **The batch cache has two tiers.** Under mixed traffic nearly every batch keeps a leaf that is never certified, so a single tier would always
 be full: 48 MiB per gateway. Such batches move to a tier of 64 MiB for all gateways.
+[Later](prepared-batches.md), a batch leaves at once if every vote of its certificate refuses those leaves.
 
 **Catching up requires an absence.**
 
