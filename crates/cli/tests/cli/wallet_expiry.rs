@@ -11,7 +11,7 @@ use quorumpay_wallet::{
 };
 use rustix::process::Signal;
 
-use crate::{network::TestCluster, shell::Shell};
+use crate::{network::TestCluster, shell::Shell, workloads::run_workload};
 
 /// Creates the wallet of `account`, whose payment "order" of one unit is signed and has reached nobody.
 async fn sign_order(
@@ -126,4 +126,14 @@ async fn signed_payment_is_cancelled_unless_too_many_validators_have_locked_it()
     }
     assert!(shell.expect_error(3, &cancel(1)).contains("cannot be cancelled"));
     assert_eq!(shell.run_command(&build_payment(1, "--idempotency-key order"))["sequence"], 0);
+}
+
+#[test]
+fn benchmark_payments_end_as_paid_or_expired_after_an_outage() {
+    let traffic = "{ name = 'sdk', kind = 'payment', client = 'sdk', rate = 10, expires_in_s = 1 }";
+    let faults = "{ kind = 'pause', at_s = 0, duration_s = 3, indexes = [0, 1] }";
+    let source = &run_workload(4, 4, &[traffic], faults)["sources"]["sdk"];
+    let get_count = |name: &str| source[name].as_u64().unwrap();
+    assert!(get_count("expired") > 0, "{source}");
+    assert_eq!(get_count("completed") + get_count("expired"), get_count("offered"), "{source}");
 }

@@ -318,3 +318,20 @@ fn known_issue_transfer_signed_without_its_fee_waits_for_the_allowance() {
         "known issue: a transfer without its fee waits for the allowance"
     );
 }
+
+#[test]
+fn transfer_signed_without_its_fee_is_cancelled_and_the_repeat_pays_the_fee() {
+    let (mut model, ..) = crate::openings::open_wallet(100);
+    let payment = crate::openings::build_payment_to(10, "a", 1);
+    let mut machine = open_old_store(&model, |contents| {
+        contents.queue = vec![payment.clone()];
+        contents.pending = Some(sign_first_transfer(&model, &contents.queue));
+    });
+    assert!(model.run_machine(&mut machine).is_empty());
+    machine.prepare_cancellation(std::slice::from_ref(&payment.key)).unwrap();
+    let results = model.run_machine(&mut machine);
+    assert!(matches!(results[..], [(_, Err(WalletError::Cancelled(_)))]), "{results:?}");
+    machine.enqueue(&[payment]).unwrap();
+    let results = model.run_machine(&mut machine);
+    assert!(matches!(results[..], [(_, Ok(_))]), "{results:?}");
+}

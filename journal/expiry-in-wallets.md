@@ -1,0 +1,42 @@
+# Expiry in wallets
+
+## Problem
+
+[cancellation-model.md](cancellation-model.md) has one store of the owner's key. The product has several, and an owner who sends both a cancellation and a
+confirmation can lock the account. Wallets also have queues, outdated copies and stores that older releases read. [docs/expiry.md](../docs/expiry.md) has the result.
+
+## Decisions
+
+| question | choice | reason |
+| --- | --- | --- |
+| How do stores agree on the decision? | A second Paxos instance per slot, selected by a bit of `ProposalTerms` | It needs no new message or log entry. In the first instance, a chosen transfer could never be replaced. |
+| Who checks the revocation's proof in a proposal? | The wallet that adopts it. The owner's signature covers it. | Acceptors verify no more than for a transfer, and cannot replace the proof. |
+| Does an exclusive wallet skip Paxos? | No | Any store finishes a revocation that it sees. |
+| When does a wallet confirm? | A validator shows the lock, and the signed states of a quorum are locked or revoked | A gateway's `refused` is unsigned, so it only starts the query. |
+| Does an unsigned payment still need the check for a newer copy? | Yes | We meant to delete that check. But the newer copy may have made the payment in a later slot, which no revocation covers. |
+| Where is an expired key? | In the key index, with a reserved payment number | A new payment costs no further read. |
+| When does a store get version 4? | At its first expiry time or revocation | Others can still go back to 0.4.0. |
+| Where do a gateway's expiry batches go? | To every validator | Which validators have locked is unknown, and expiries are rare. |
+
+`machine/revocation.rs` closes a slot without regard to the reason. Expiry, cancellation and another store's revocation all only call `revoke_next_slot`.
+
+## Measurements
+
+Unless stated otherwise, the runs used the development profile, on 10 reserved cores for all processes.
+
+- 10,000 wallets with a signed transfer that no validator had seen expired at the same time, with 4 validators and 2 gateways. The last had its result after
+  6.1 s, and the median after 4.1 s, with exactly 4 requests each. The wallets had memory stores and shared 32 clients. Each makes 2 proposals, and a gateway
+  admits 2,000 per second, so that share sets the time. One gateway would need about 10 s.
+- `workloads/expiry.toml`: of 13,544 payments, 9,287 were paid, 4,257 expired and none was unfinished. Each backlog cleared within 3 s of its fault's end.
+  On shared cores, 4,868 were paid and 8,676 expired, 1,884 of them by a cancellation.
+
+Simulator seeds 0 to 999 have 2,525 expired and 1,267 cancelled payments, 270 proofs of expiry, 44 confirmations by wallets, and 16 revocations that another
+store finished. No expired or cancelled payment was paid.
+
+## Failures
+
+- Seed 206: a ballot for a decision did not set its start time. The backoff after a conflict scales with the ballot's duration, so it reached 2 minutes.
+- The first version removed expired payments from the front of the queue and moved its start. The pauses between competing devices depend on that position, and
+  the test with 12 devices failed.
+- On 22 cores with a load average of 120, the same workload paid nothing: 4,990 payments expired and 8,554 were unfinished. The audit passed. We did not find out
+  how much of that is the generator, where a wallet that queries its state waits for one of about 1,100 sets of connections.
