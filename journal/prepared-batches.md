@@ -45,13 +45,16 @@ The first series has single runs, with one state thread, and without the later c
 | With a job interval of 3 ms | 13.4, and 13.9 under `perf` | 9.6; 31 |
 | With 5 ms, and parallel jobs from 1,268 transfers | 12.6 | 11.6; 28 |
 
-The second alternates, with reads on workers and pipelined commits. Its hints were forced, because the replay's binary was outdated.
+The second alternates, with reads on workers and pipelined commits. Its last run is the default; the others set the hints.
 
 | build | CPU, s | vote p50, ms | p99.9 |
 | --- | --- | --- | --- |
 | 0.4.0 | 15.3, 15.6, 15.7, 15.5, 15.2 | 18.4, 12.1, 9.7, 12.0, 9.3 | 98, 44, 43, 271, 40 |
 | 4 ms, without hints | 15.5, 15.4, 15.3 | 18.3, 19.4, 20.0 | 68, 84, 99 |
 | 4 ms, with hints | 13.5, 13.5, 14.1, 13.4 | 10.7, 10.6, 12.3, 10.0 | 154, 31, 38, 25 |
+| 4 ms, with hints on demand, which 93% of the batches got | 13.2 | 9.6 | 27 |
+
+With `QUORUMPAY_CPU=avx2` at 80,000 payments/s, in single runs, 0.4.0 took 17.0 s with a p50 of 45 ms, and this design 16.3 s with 17 ms.
 
 **The CPU time is 0.87 times that of 0.4.0, which misses the goal.** The profile with hints and 3 ms gives, in µs per payment:
 
@@ -69,7 +72,8 @@ The serial figure is a sum of samples by function, and omits the allocator and t
 
 ## Wrong guesses
 
-- Preparation was expected to save CPU time as well. It moves work, and the hand-offs to and from the state thread cost what it saves.
+- Preparation was expected to save CPU time as well. Without hints, the total equals that of 0.4.0. These runs do not separate it
+  from the new threads, or from the missing link-time optimization.
 - Looking up a catch-up record's accounts only on the worker seemed harmless. Records that are prepared together then kept the full addresses
   of accounts that an earlier one opens, and three tests of relays failed. The ledger now encodes such transfers again.
 
