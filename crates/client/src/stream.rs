@@ -220,7 +220,7 @@ pub fn decode_operations(
 
 #[cfg(test)]
 mod tests {
-    use quorumpay_protocol::{Address, Sequence, message::ReadRequest};
+    use quorumpay_protocol::{Address, Sequence, preflight::Preflight};
 
     use super::*;
     use crate::{Failure, PendingReason};
@@ -230,7 +230,7 @@ mod tests {
         let (address, mut builder) = (Address([9; 32]), FrameBuilder::default());
         let read = Operation::Read { address, min_sequence: Sequence(3) };
         let recipients =
-            Operation::ReadRecipients(ReadRequest { nonce: [0; 16], addresses: vec![address] });
+            Operation::Preflight(Preflight::for_recipients([0; 16], vec![address]).into());
         for (tag, operation) in (0..).zip([&read, &recipients, &read]) {
             builder.push_operation(tag, operation);
         }

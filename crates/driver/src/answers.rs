@@ -7,27 +7,18 @@ use quorumpay_protocol::{
     Hash, Network, Sequence, Signature, Signed, Slot, SlotEvidence, Statement, ValidatorIndex,
     codec::get_encoded_length,
     expiry::Revocation,
-    message::{ReadReply, ReadRequest, RecipientsReply, Response, SlotState},
+    message::{ReadReply, Response, SlotState},
     proposal::{AcceptorReport, Proposal},
 };
 
 use crate::{
     CertifiedTransfer, ExpiryOutcome, Failure, Reply, SlotReport, ValidatorSet,
-    slot_proofs::SlotProofs,
-    verifier::{find_signed_fee, remove_forged_statements},
+    slot_proofs::SlotProofs, verifier::remove_forged_statements,
 };
 
 pub enum Answers {
     /// `sequence` is awaited for the first address.
-    SignedRead {
-        address_count: usize,
-        sequence: Option<Sequence>,
-        replies: Statements<ReadReply>,
-    },
-    Recipients {
-        address_count: usize,
-        replies: Statements<RecipientsReply>,
-    },
+    SignedRead { address_count: usize, sequence: Option<Sequence>, replies: Statements<ReadReply> },
     Slot {
         evidence: SlotEvidence,
         states: Statements<SlotState>,
@@ -36,17 +27,9 @@ pub enum Answers {
         revocation: Option<Signature>,
     },
     /// The certificate of a slot for which a cancellation or a confirmation came too late.
-    Certificate {
-        slot: Slot,
-        found: Option<CertifiedTransfer>,
-    },
+    Certificate { slot: Slot, found: Option<CertifiedTransfer> },
     /// The validators in `refused` have stored nothing, mostly because the slot is used.
-    Proposal {
-        proposal: Proposal,
-        awaits_all: bool,
-        report: AcceptorReport,
-        refused: ValidatorSet,
-    },
+    Proposal { proposal: Proposal, awaits_all: bool, report: AcceptorReport, refused: ValidatorSet },
 }
 
 /// Statements of distinct validators. The first quorum is verified in one batch.
@@ -81,11 +64,6 @@ impl Answers {
         Self::SignedRead { address_count, sequence, replies: Statements::new(request_hash) }
     }
 
-    pub fn for_recipients(request: &ReadRequest) -> Self {
-        let replies = Statements::new(request.compute_hash());
-        Self::Recipients { address_count: request.addresses.len(), replies }
-    }
-
     pub fn for_slot(slot: Slot, nonce: [u8; 16], proofs: SlotProofs) -> Self {
         Self::Slot {
             evidence: SlotEvidence::new(slot),
@@ -107,7 +85,7 @@ impl Answers {
     /// Returns the slot whose transfers the responses may hold.
     pub fn get_slot(&self) -> Option<Slot> {
         match self {
-            Self::SignedRead { .. } | Self::Recipients { .. } => None,
+            Self::SignedRead { .. } => None,
             Self::Slot { evidence, .. } => Some(evidence.slot),
             Self::Certificate { slot, .. } => Some(*slot),
             Self::Proposal { proposal, .. } => Some(proposal.slot),
@@ -124,11 +102,6 @@ impl Answers {
         match (self, response) {
             (Self::SignedRead { address_count, replies, .. }, Response::Read(reply))
                 if reply.signer == validator && reply.body.accounts.len() == *address_count =>
-            {
-                replies.add_statement(network, reply);
-            }
-            (Self::Recipients { address_count, replies }, Response::Recipients(reply))
-                if reply.signer == validator && reply.body.exists.len() == *address_count =>
             {
                 replies.add_statement(network, reply);
             }
@@ -172,7 +145,6 @@ impl Answers {
     pub fn count_verified(&self) -> usize {
         match self {
             Self::SignedRead { replies, .. } => replies.verified.len(),
-            Self::Recipients { replies, .. } => replies.verified.len(),
             Self::Slot { states, .. } => states.verified.len(),
             Self::Certificate { .. } => 0,
             Self::Proposal { report, .. } => report.states.len(),
@@ -203,11 +175,6 @@ impl Answers {
                 usable_count >= committee.get_quorum()
                     || replies.response_count == committee.get_size()
             }
-            // While validators change their fee, a quorum may not have f + 1 equal ones.
-            Self::Recipients { replies, .. } => {
-                replies.verified.len() >= committee.get_quorum()
-                    && find_signed_fee(network, &replies.verified).is_some()
-            }
             Self::Slot { states, .. } => states.response_count == committee.get_size(),
             Self::Certificate { found, .. } => found.is_some(),
             Self::Proposal { awaits_all, report, .. } => {
@@ -219,7 +186,7 @@ impl Answers {
     /// Returns the encoded size of the transfers that the responses held.
     pub fn count_fetched_bytes(&self) -> usize {
         match self {
-            Self::SignedRead { .. } | Self::Recipients { .. } | Self::Certificate { .. } => 0,
+            Self::SignedRead { .. } | Self::Certificate { .. } => 0,
             Self::Slot { evidence, .. } => {
                 evidence.transfers.iter().map(|known| get_encoded_length(&known.signed)).sum()
             }
@@ -235,7 +202,6 @@ impl Answers {
             Self::SignedRead { replies, .. } => {
                 replies.into_quorum(network).map(Reply::SignedAccounts)
             }
-            Self::Recipients { replies, .. } => replies.into_quorum(network).map(Reply::Recipients),
             Self::Certificate { found, .. } => {
                 Some(Reply::Expiry(found.map_or(ExpiryOutcome::Refused, ExpiryOutcome::Closed)))
             }

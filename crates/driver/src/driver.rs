@@ -103,21 +103,6 @@ impl<T: Clone> Driver<T> {
                     Answers::for_read(request.compute_hash(), request.addresses.len(), sequence);
                 self.queries.start_query(context, tag, class, Request::Read(request), answers);
             }
-            Verified::ReadPartial { request, sequence } => {
-                let answers = Answers::for_read(request.compute_partial_hash(), 1, Some(sequence));
-                self.queries.start_query(
-                    context,
-                    tag,
-                    class,
-                    Request::ReadPartial(request),
-                    answers,
-                );
-            }
-            Verified::ReadRecipients(request) => {
-                let answers = Answers::for_recipients(&request);
-                let request = Request::ReadRecipients(request);
-                self.queries.start_query(context, tag, class, request, answers);
-            }
             Verified::Preflight(preflight) => self.preflights.submit_preflight(now, tag, preflight),
             Verified::QuerySlot { slot, proof, nonce, unix_time } => {
                 match self.queries.incomplete.collect_proofs(slot, nonce, proof, unix_time) {

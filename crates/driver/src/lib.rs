@@ -60,8 +60,5 @@ pub use reply::{
     SlotReport,
 };
 pub use validator_set::ValidatorSet;
-pub use verifier::{
-    Verifier, find_signed_fee, remove_forged_partial_reads, remove_forged_reads,
-    remove_forged_recipients, remove_forged_statements,
-};
+pub use verifier::{Verifier, remove_forged_reads, remove_forged_statements};
 pub use voting::views::Announcements;

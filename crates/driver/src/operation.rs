@@ -47,12 +47,6 @@ pub enum Operation {
     /// Sends a device's proposal to every validator. With `awaits_all`, the reply also
     /// waits for those beyond a quorum. Answered by [`Reply::Acceptors`].
     Propose { signed: Box<SignedProposal>, awaits_all: bool },
-    /// Collects a quorum's signed statements of which of 1 to [`MAX_SIGNED_READ_ADDRESSES`] addresses have
-    /// accounts, and of the fee for the others. Answered by [`Reply::Recipients`].
-    ReadRecipients(#[borsh(deserialize_with = "read_bounded_request")] ReadRequest),
-    /// [`Self::ReadSigned`] that accepts a withheld account, whose sequence shows which slots are applied.
-    /// The replies sign [`ReadRequest::compute_partial_hash`].
-    ReadPartial { address: Address, sequence: Sequence, nonce: [u8; 16] },
     /// Has a quorum decide each predicate. Answered by [`Reply::Preflight`].
     Preflight(SignedPreflight),
     /// Collects the votes on a revocation, a cancellation or a confirmation. Answered by [`Reply::Expiry`].
@@ -85,9 +79,7 @@ impl Operation {
     pub fn get_address(&self) -> &Address {
         match self {
             Self::Submit { transfer, .. } => &transfer.transfer.get_slot().sender,
-            Self::Read { address, .. }
-            | Self::ReadSigned { address, .. }
-            | Self::ReadPartial { address, .. } => address,
+            Self::Read { address, .. } | Self::ReadSigned { address, .. } => address,
             Self::Preflight(signed) => {
                 signed.preflight.iter_addresses().next().unwrap_or(&Address([0; 32]))
             }
@@ -96,13 +88,13 @@ impl Operation {
             Self::SubmitCertificate(certificate) => &certificate.transfer.get_slot().sender,
             Self::SubmitExpiry(request) => &request.get_slot().sender,
             Self::SubmitPayment(payment) => &payment.header.slot.sender,
-            Self::ReadSignedBatch(request) | Self::ReadRecipients(request) => {
+            Self::ReadSignedBatch(request) => {
                 request.addresses.first().unwrap_or(&Address([0; 32]))
             }
         }
     }
 
-    /// Returns the request whose hash the validators sign, if the operation is a signed read that is not partial.
+    /// Returns the request whose hash the validators sign, if the operation is a signed read.
     pub fn to_read_request(&self) -> Option<ReadRequest> {
         match self {
             Self::ReadSigned { address, nonce, .. } => Some(build_read_request(*address, *nonce)),
@@ -150,11 +142,6 @@ pub(crate) enum Verified {
         request: ReadRequest,
         sequence: Option<Sequence>,
     },
-    ReadPartial {
-        request: ReadRequest,
-        sequence: Sequence,
-    },
-    ReadRecipients(ReadRequest),
     Preflight(Preflight),
     /// The expiry of `proof` is not checked yet, because it may be for a validator's clock.
     QuerySlot {
@@ -206,13 +193,9 @@ pub fn verify_operations<T>(
                 let request = build_read_request(address, nonce);
                 Ok(Verified::ReadSigned { request, sequence: Some(sequence) })
             }
-            Operation::ReadPartial { address, sequence, nonce } => {
-                Ok(Verified::ReadPartial { request: build_read_request(address, nonce), sequence })
-            }
             Operation::ReadSignedBatch(request) => {
                 Ok(Verified::ReadSigned { request, sequence: None })
             }
-            Operation::ReadRecipients(request) => Ok(Verified::ReadRecipients(request)),
             Operation::Preflight(signed) => match preflight_results.next() {
                 Some(true) => Ok(Verified::Preflight(signed.preflight)),
                 _ => Err(Reply::Failed(Failure::InvalidProof(AccessError::InvalidSignature))),

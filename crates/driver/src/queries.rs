@@ -127,9 +127,7 @@ impl<T: Clone> Queries<T> {
                 signed.proposal.transfer.as_ref().map_or(MAX_OUTPUTS, |each| each.count_outputs())
             }
             // An address and its state together have about half the length of the largest output.
-            Request::Read(read) | Request::ReadPartial(read) | Request::ReadRecipients(read) => {
-                read.addresses.len() / 2
-            }
+            Request::Read(read) => read.addresses.len() / 2,
             _ => 0,
         };
         let upload_time = estimate_upload_time(self.output_upload_time, output_count);

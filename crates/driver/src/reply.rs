@@ -8,7 +8,7 @@ use quorumpay_protocol::{
     Signature, Signed, SignedTransfer, Transfer, TransferId,
     access::AccessError,
     codec::{read_list, read_validator_list},
-    message::{ReadReply, RecipientsReply, SlotState},
+    message::{ReadReply, SlotState},
     preflight::PreflightProof,
     proposal::AcceptorReport,
 };
@@ -36,8 +36,6 @@ pub enum Reply<C = CertifiedTransfer> {
     Failed(Failure),
     /// The valid answers of at least a quorum to a proposal.
     Acceptors(AcceptorReport),
-    /// Validly signed replies of at least a quorum of distinct validators, with one flag per address.
-    Recipients(#[borsh(deserialize_with = "read_validator_list")] Vec<Signed<RecipientsReply>>),
     /// The valid answers of at least a quorum, which may refuse predicates.
     Preflight(PreflightProof),
     Expiry(ExpiryOutcome<C>),
@@ -85,7 +83,6 @@ impl<C> Reply<C> {
             Self::Spendable => Reply::Spendable,
             Self::Account(state) => Reply::Account(state),
             Self::SignedAccounts(replies) => Reply::SignedAccounts(replies),
-            Self::Recipients(replies) => Reply::Recipients(replies),
             Self::Preflight(proof) => Reply::Preflight(proof),
             Self::Slot(report) => Reply::Slot(report),
             Self::Acceptors(report) => Reply::Acceptors(report),

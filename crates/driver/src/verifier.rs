@@ -6,17 +6,17 @@ use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 use lru::LruCache;
 use quorumpay_crypto::sha256;
 use quorumpay_protocol::{
-    Certificate, EquivocationProof, Hash, HashedRecord, Network, OpeningFee, Record, Signed,
-    SignedTransfer, Slot, Statement, codec,
+    Certificate, EquivocationProof, Hash, HashedRecord, Network, Record, Signed, SignedTransfer,
+    Slot, Statement, codec,
     expiry::{ExpiryRequest, Revocation},
     get_certified_indexes,
-    message::{ReadReply, ReadRequest, RecipientsReply},
+    message::{ReadReply, ReadRequest},
     verify_votes,
 };
 
 use crate::{
     CertifiedTransfer, ExpiryOutcome, Failure, Operation, Outcome, Refusal, Reply, SlotReport,
-    ValidatorSet, build_read_request,
+    ValidatorSet,
 };
 
 /// Remembered batch certificates: a minute of two gateways' batches, in 3 MB.
@@ -87,20 +87,8 @@ impl Verifier {
             (Operation::Read { min_sequence, .. }, Reply::Account(state)) => {
                 state.next_sequence >= *min_sequence
             }
-            (Operation::ReadPartial { address, nonce, .. }, Reply::SignedAccounts(replies)) => {
-                remove_forged_partial_reads(
-                    network,
-                    &build_read_request(*address, *nonce),
-                    replies,
-                );
-                replies.len() >= quorum
-            }
             (_, Reply::SignedAccounts(replies)) => {
                 remove_forged_reads(network, &operation.to_read_request()?, replies);
-                replies.len() >= quorum
-            }
-            (Operation::ReadRecipients(request), Reply::Recipients(replies)) => {
-                remove_forged_recipients(network, request, replies);
                 replies.len() >= quorum
             }
             (Operation::Preflight(signed), Reply::Preflight(proof)) => {
@@ -202,37 +190,6 @@ pub fn remove_forged_reads(
 ) {
     replies.retain(|reply| reply.body.accounts.len() == request.addresses.len());
     remove_forged_statements(network, &request.compute_hash(), replies);
-}
-
-/// [`remove_forged_reads`] for the replies to a partial read.
-pub fn remove_forged_partial_reads(
-    network: &Network,
-    request: &ReadRequest,
-    replies: &mut Vec<Signed<ReadReply>>,
-) {
-    replies.retain(|reply| reply.body.accounts.len() == request.addresses.len());
-    remove_forged_statements(network, &request.compute_partial_hash(), replies);
-}
-
-/// Keeps the validly signed replies of distinct validators that have one flag per address of `request`.
-pub fn remove_forged_recipients(
-    network: &Network,
-    request: &ReadRequest,
-    replies: &mut Vec<Signed<RecipientsReply>>,
-) {
-    replies.retain(|reply| reply.body.exists.len() == request.addresses.len());
-    remove_forged_statements(network, &request.compute_hash(), replies);
-}
-
-/// Returns the fee that f + 1 of the verified `replies` state, and so an honest validator charges. Of two
-/// such fees it returns the higher, which also satisfies the validators that charge the lower.
-pub fn find_signed_fee(
-    network: &Network,
-    replies: &[Signed<RecipientsReply>],
-) -> Option<OpeningFee> {
-    let fees = replies.iter().map(|reply| reply.body.opening_fee);
-    let count_signers = |fee: &OpeningFee| fees.clone().filter(|other| other == fee).count();
-    fees.clone().filter(|fee| count_signers(fee) > network.get_committee().get_max_faulty()).max()
 }
 
 /// Keeps the validly signed statements of distinct validators.

@@ -26,7 +26,6 @@ fn classify_reply(reply: &Reply) -> usize {
         Reply::Spendable
         | Reply::Account(_)
         | Reply::SignedAccounts(_)
-        | Reply::Recipients(_)
         | Reply::Preflight(_)
         | Reply::Slot(_)
         | Reply::RevokedSlot(_)

@@ -20,11 +20,13 @@ pub enum RequestClass {
     Vote,
     Read,
     Query,
+    Preflight,
 }
 
 impl RequestClass {
-    pub const COUNT: usize = 4;
-    pub const ALL: [Self; Self::COUNT] = [Self::Certificate, Self::Vote, Self::Read, Self::Query];
+    pub const COUNT: usize = 5;
+    pub const ALL: [Self; Self::COUNT] =
+        [Self::Certificate, Self::Vote, Self::Read, Self::Query, Self::Preflight];
 
     /// Returns the window of one listed gateway at one validator. A request is admitted if the cost of
     /// the gateway's unanswered requests of this class, without that request, is below the window.
@@ -34,6 +36,8 @@ impl RequestClass {
             Self::Certificate | Self::Vote => 8 << 20,
             // 65,000 addresses, or 1,000 lookups.
             Self::Read | Self::Query => 2 << 20,
+            // 44,000 preflights of 95 bytes: 150,000 per second over that round trip.
+            Self::Preflight => 4 << 20,
         }
     }
 }
@@ -51,8 +55,8 @@ impl Request {
             | Self::ReadUnsigned(_)
             | Self::ReadPartial(_)
             | Self::ReadAccounts(_)
-            | Self::Preflight(_)
             | Self::ReadRecipients(_) => RequestClass::Read,
+            Self::Preflight(_) => RequestClass::Preflight,
             Self::QuerySlots(_)
             | Self::GetCertificate(_)
             | Self::QuerySignedSlot { .. }

@@ -66,6 +66,10 @@ pub enum Counter {
     DeclinedRecords,
     CheckedReads,
     QuorumReads,
+    CheckedPreflightAnswers,
+    /// Proofs of an unlocked slot that reached a wallet, and refusals of one.
+    UnlockedPreflights,
+    RefusedPreflights,
     SpendableNotifications,
     InvalidSignatureRejections,
     PrefixedVotes,

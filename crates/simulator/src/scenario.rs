@@ -70,7 +70,7 @@ impl Scenario {
         let mut balances: Vec<u64> = (0..GENESIS_ACCOUNT_COUNT).map(draw_balance).collect();
         let has_long_outage = random.random_ratio(1, 4);
         // A second chunk makes a run about five times as slow.
-        let dormant_count = if has_long_outage && validator_count <= 5 && random.random_ratio(1, 6)
+        let dormant_count = if has_long_outage && validator_count <= 5 && random.random_ratio(1, 3)
         {
             CHUNK_ROWS
         } else {

@@ -160,9 +160,6 @@ impl Generator<'_> {
                     false => Operation::ReadSignedBatch(request),
                 }
             }
-            5 if self.choose_rarely(2) => {
-                Operation::ReadPartial { address, sequence, nonce: [0; 16] }
-            }
             5 => Operation::ReadSigned { address, sequence, nonce: [0; 16] },
             6 if self.choose_rarely(2) => Operation::Propose {
                 signed: self.generate_proposal(),

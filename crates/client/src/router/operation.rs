@@ -195,7 +195,6 @@ impl OpenOperation {
             Operation::ReadSignedBatch(request) => {
                 validator_count * request.addresses.len() * size_of::<AccountState>()
             }
-            Operation::ReadRecipients(request) => validator_count * request.addresses.len(),
             _ => 0,
         };
         let mut download_time = Duration::from_secs(reply_bytes as u64 / MIN_BYTES_PER_SECOND);

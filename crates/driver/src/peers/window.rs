@@ -113,7 +113,7 @@ impl Window {
         let min_window = match self.class {
             // A certificate is not work that a validator can skip, so it gets as many as it admits.
             RequestClass::Certificate => max_window,
-            RequestClass::Vote | RequestClass::Read => MIN_BATCH_WINDOW,
+            RequestClass::Vote | RequestClass::Read | RequestClass::Preflight => MIN_BATCH_WINDOW,
             RequestClass::Query => MIN_QUERY_WINDOW,
         };
         self.open_cost >= min_window

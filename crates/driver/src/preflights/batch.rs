@@ -88,7 +88,7 @@ impl<T: Clone> OpenBatch<T> {
         let upload_time =
             estimate_upload_time(config.output_upload_time, batch.count_predicates() / 2);
         Self {
-            round: Round::new(RequestClass::Read),
+            round: Round::new(RequestClass::Preflight),
             tree: batch.build_tree(),
             request: context
                 .encode_request(Component::Preflights, Request::Preflight(Arc::new(batch))),

@@ -43,7 +43,7 @@ impl<T: Clone> Preflights<T> {
     pub fn new(config: &DriverConfig) -> Self {
         Self {
             config: *config,
-            batcher: Batcher::new(RequestClass::Read, config.batch_delay),
+            batcher: Batcher::new(RequestClass::Preflight, config.batch_delay),
             is_batch_held: false,
             batches: Vec::new(),
             announcements: Announcements::default(),

@@ -2,11 +2,9 @@
 
 use std::time::Duration;
 
-use quorumpay_driver::{
-    DriverConfig, Operation, Outcome, PendingReason, Refusal, Reply, Verifier, find_signed_fee,
-};
-use quorumpay_protocol::{Amount, OpeningFee, message::ReadRequest, testing::TestNetwork};
-use quorumpay_testkit::{Cluster, byzantine::ReadMutation};
+use quorumpay_driver::{DriverConfig, Outcome, PendingReason, Refusal, Reply};
+use quorumpay_protocol::{Amount, testing::TestNetwork};
+use quorumpay_testkit::Cluster;
 use quorumpay_validator::OpeningAllowance;
 
 use crate::{behavior::Behavior, simulation::Simulation};
@@ -83,30 +81,4 @@ fn forged_acceptance_is_not_forwarded() {
         simulation.get_reply(tag),
         Reply::Outcome(Outcome::Pending(PendingReason::NoQuorum))
     );
-}
-
-#[test]
-fn recipient_read_waits_for_a_fee_that_more_than_f_validators_state() {
-    let test = TestNetwork::new(7, &[100; 2]).with_opening_fee(FEE, 1);
-    let (network, cluster) = (test.network.clone(), Cluster::start_with_settings(test, |_, _| {}));
-    let mut simulation = Simulation::from_cluster(cluster, DriverConfig::default());
-    // The first quorum has two Byzantine validators, and one validator that has already changed its fee.
-    for (validator, amount) in [(0, 999), (1, 999), (2, 20)] {
-        let fee = OpeningFee { amount: Amount(amount), ..*network.get_opening_fee() };
-        simulation.cluster.set_mutation(validator, ReadMutation::ReplaceRecipients(true, fee));
-    }
-    simulation.set_round_trip(5..7, 300);
-    let addresses = [0, 999].map(TestNetwork::derive_address).into();
-    let operation = Operation::ReadRecipients(ReadRequest { nonce: [7; 16], addresses });
-    let tag = simulation.submit_operation(operation.clone());
-    simulation.run_until_idle();
-    let Reply::Recipients(mut replies) = simulation.get_reply(tag) else { panic!("no replies") };
-    assert_eq!(find_signed_fee(&network, &replies), Some(*network.get_opening_fee()));
-    assert_eq!(replies.last().unwrap().body.exists, [true, false]);
-
-    // A gateway cannot change the fee in the replies.
-    let verifier = Verifier::new(network);
-    assert!(verifier.verify_reply(&operation, Reply::Recipients(replies.clone())).is_some());
-    replies.iter_mut().for_each(|reply| reply.body.opening_fee.amount = Amount(999));
-    assert!(verifier.verify_reply(&operation, Reply::Recipients(replies)).is_none());
 }

@@ -21,7 +21,6 @@ use quorumpay_protocol::{
     Address, Sequence, Slot,
     access::{AccountQuery, SlotProof},
     cost::BASE_REQUEST_COST,
-    message::ReadRequest,
 };
 use serde::{Deserialize, Deserializer, de};
 use utoipa::IntoParams;
@@ -30,8 +29,8 @@ use super::{
     api::Api,
     client::{GatewayContext, execute_operation},
     schema::{
-        Account, FieldError, Integer, NetworkDescription, RecipientReads, SignedAccount,
-        SignedAccounts, SignedReadRequest, SignedReads, SignedTransfer, SlotReport,
+        Account, FieldError, Integer, NetworkDescription, SignedAccount, SignedAccounts,
+        SignedReadRequest, SignedReads, SignedTransfer, SlotReport,
     },
 };
 
@@ -60,10 +59,6 @@ pub struct SignedReadParameters {
     #[serde(deserialize_with = "deserialize_nonce")]
     #[param(value_type = String, pattern = "^[0-9a-fA-F]{32}$")]
     nonce: [u8; 16],
-    /// Accepts an account that a validator withholds, of which it then signs only the sequence. The
-    /// signatures have another context.
-    #[serde(default)]
-    partial: bool,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -136,11 +131,8 @@ pub async fn read_signed_account(
 ) -> Result<impl IntoResponse, Problem> {
     client.charge_operations(1)?;
     let address = parse_address(&client, &address?)?;
-    let Query(SignedReadParameters { sequence, nonce, partial }) = parameters?;
-    let operation = match partial {
-        true => Operation::ReadPartial { address, sequence: sequence.into(), nonce },
-        false => Operation::ReadSigned { address, sequence: sequence.into(), nonce },
-    };
+    let Query(SignedReadParameters { sequence, nonce }) = parameters?;
+    let operation = Operation::ReadSigned { address, sequence: sequence.into(), nonce };
     let replies = execute_operation(&client, operation, |reply| match reply {
         Reply::SignedAccounts(replies) => replies.into_iter().map(SignedAccount::new).collect(),
         _ => None,
@@ -163,55 +155,17 @@ pub async fn read_signed_batch(
     query: EmptyQuery,
     request: Request,
 ) -> Result<Json<SignedReads>, Problem> {
-    let request = admit_read_request(&api, &client, query, request).await?;
+    client.charge_operations(1)?;
+    query?;
+    let request: SignedReadRequest = api.bodies.read_json(request).await?;
+    let request = request.parse(client.handle.get_network())?;
+    client.charge_further_operations(1, request.addresses.len() / ADDRESSES_PER_OPERATION)?;
     let replies =
         execute_operation(&client, Operation::ReadSignedBatch(request), |reply| match reply {
             Reply::SignedAccounts(replies) => Some(replies.into_iter().map(Into::into).collect()),
             _ => None,
         });
     Ok(Json(SignedReads { replies: replies.await? }))
-}
-
-/// Read which recipients need an opening fee
-///
-/// A recipient needs none if f + 1 valid replies state that it exists. For the others, pay only an
-/// `opening_fee` and a `fee_account` that f + 1 valid replies state.
-#[utoipa::path(
-    post,
-    path = "/v1/recipients",
-    request_body = SignedReadRequest,
-    responses((status = OK, description = "The validators' replies", body = RecipientReads)),
-)]
-pub async fn read_recipients(
-    State(api): State<Arc<Api>>,
-    Extension(client): Extension<Arc<GatewayContext>>,
-    query: EmptyQuery,
-    request: Request,
-) -> Result<Json<RecipientReads>, Problem> {
-    let request = admit_read_request(&api, &client, query, request).await?;
-    let reads =
-        execute_operation(&client, Operation::ReadRecipients(request), |reply| match reply {
-            Reply::Recipients(replies) => {
-                Some(RecipientReads::new(client.handle.get_network(), replies))
-            }
-            _ => None,
-        });
-    Ok(Json(reads.await?))
-}
-
-/// Parses the body of `request`, and charges `client` for its addresses.
-async fn admit_read_request(
-    api: &Api,
-    client: &GatewayContext,
-    query: EmptyQuery,
-    request: Request,
-) -> Result<ReadRequest, Problem> {
-    client.charge_operations(1)?;
-    query?;
-    let request: SignedReadRequest = api.bodies.read_json(request).await?;
-    let request = request.parse(client.handle.get_network())?;
-    client.charge_further_operations(1, request.addresses.len() / ADDRESSES_PER_OPERATION)?;
-    Ok(request)
 }
 
 /// Read a slot

@@ -25,7 +25,6 @@ fn list_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(reads::read_account))
         .routes(routes!(reads::read_signed_account))
         .routes(routes!(reads::read_signed_batch))
-        .routes(routes!(reads::read_recipients))
         .routes(routes!(reads::query_slot))
         .routes(routes!(proposals::submit_proposal))
         .routes(routes!(expiries::submit_expiry))

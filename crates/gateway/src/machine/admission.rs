@@ -88,9 +88,7 @@ impl Class {
                 _ => (Self::Preflight, 0),
             },
             Operation::ReadSigned { .. }
-            | Operation::ReadPartial { .. }
             | Operation::ReadSignedBatch(_)
-            | Operation::ReadRecipients(_)
             | Operation::Propose { .. }
             | Operation::QuerySlot { .. } => (Self::Query, BASE_REQUEST_COST),
             Operation::SubmitCertificate(_) | Operation::SubmitPayment(_) => {

@@ -344,7 +344,7 @@ impl<T: Clone + Send> GatewayMachine<T> {
         }
         for Completion { tag: open, reply } in &mut output.completions {
             self.shed_large_reply(now, open, reply);
-            if let cost @ 1.. = measure_unproductive_cost(open, reply) {
+            if let cost @ 1.. = measure_unproductive_cost(&self.network, open, reply) {
                 self.charge_unproductive(now, open, cost);
             }
             if !(open.notify_spendable && matches!(reply, Reply::Outcome(Outcome::Final(_)))) {
@@ -388,11 +388,16 @@ fn shed_operation<T>(
 
 /// Returns the unproductive cost that only a reply shows: a failure that the client caused, or transfers
 /// that it had validators send.
-fn measure_unproductive_cost<T>(open: &OpenOperation<T>, reply: &Reply) -> usize {
+fn measure_unproductive_cost<T>(
+    network: &Network,
+    open: &OpenOperation<T>,
+    reply: &Reply,
+) -> usize {
     let cost = open.cost as usize;
     match reply {
         Reply::Outcome(Outcome::Invalid) => FORGERY_WEIGHT * cost,
         Reply::Failed(Failure::SequenceNotReached | Failure::InvalidProof(_)) => cost,
+        Reply::Preflight(proof) if proof.is_refused(network.get_committee()) => cost,
         _ => count_fetched_bytes(open, reply),
     }
 }

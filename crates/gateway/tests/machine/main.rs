@@ -5,5 +5,6 @@ mod clock;
 mod delay;
 mod disputes;
 mod isolation;
+mod preflights;
 mod simulation;
 mod verification;

@@ -9,6 +9,7 @@ use quorumpay_protocol::{
     Sequence, SignedTransfer,
     access::{AccountQuery, QueryScope},
     codec,
+    preflight::{Predicate, Preflight},
     testing::TestNetwork,
 };
 use quorumpay_service::Clock;
@@ -129,11 +130,13 @@ async fn final_transfer_is_readable_and_its_resubmission_needs_no_validator() {
     assert_eq!(api.get_json(&format!("{path}?min_sequence=1")).await, (200, account.clone()));
     let (_, signed) = api.get_json(&format!("{path}/signed?sequence=1&nonce={:032}", 0)).await;
     assert!(signed["replies"].as_array().unwrap().iter().any(|reply| reply["account"] == account));
-    let (_, partial) =
-        api.get_json(&format!("{path}/signed?sequence=1&nonce={:032}&partial=true", 0)).await;
-    let [signed, partial] = [&signed, &partial].map(|body| body["replies"].as_array().unwrap());
-    assert!(partial.iter().any(|reply| reply["account"] == account));
-    assert!(partial.iter().all(|reply| !signed.contains(reply)), "the contexts differ");
+    let preflight = Preflight::for_state([0; 16], TestNetwork::derive_address(0), Sequence(1));
+    let request = schema::PreflightRequest::new(&preflight.clone().into());
+    let (_, body) = api.post_json("preflights", &json!(request)).await;
+    let proof = serde_json::from_value::<schema::PreflightResponse>(body).unwrap().parse().unwrap();
+    let verified = proof.verify(api.cluster.test.network.get_committee(), &preflight).unwrap();
+    let Some(Predicate::State(state)) = verified.predicate else { panic!("{verified:?}") };
+    assert_eq!(json!(schema::Account::from(state)), account);
     assert_eq!(api.get_json(&format!("{path}/slots/0")).await.0, 401);
     assert_eq!(api.query_first_slot(9).await.0, 401, "the recipient's key does not open it");
     let (_, slot) = api.query_first_slot(0).await;

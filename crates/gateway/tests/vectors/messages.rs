@@ -399,7 +399,6 @@ fn message_vectors_are_unchanged() {
         Operation::SubmitCertificate(certificate.clone().into()),
         Operation::SubmitPayment(certificate.extract_payment(0).unwrap().into()),
         Operation::ReadSignedBatch(ReadRequest { nonce: [3; 16], addresses: vec![slot.sender] }),
-        Operation::ReadPartial { address: slot.sender, sequence: Sequence(1), nonce: [3; 16] },
         Operation::Propose { signed: build_proposal(&signed), awaits_all: true },
         Operation::Preflight(Preflight::for_delivery([3; 16], &slot).into()),
     ];

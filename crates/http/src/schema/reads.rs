@@ -2,8 +2,8 @@
 
 use quorumpay_driver::check_address_count;
 use quorumpay_protocol::{
-    AccountState, Network, OpeningFee, Signed, ValidatorIndex,
-    message::{self, ReadReply, ReadRequest, RecipientsReply},
+    AccountState, Network, Signed, ValidatorIndex,
+    message::{self, ReadReply, ReadRequest},
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -120,56 +120,6 @@ pub struct SignedReads {
     pub replies: Vec<SignedRead>,
 }
 
-/// One validator's signed statement of what opening each recipient costs. The client verifies the
-/// signature.
-#[derive(Debug, Serialize, Deserialize, ToSchema)]
-pub struct RecipientRead {
-    /// The signer's index in the committee.
-    pub validator: u8,
-    /// Whether each address of the request has an account, in order.
-    pub exists: Vec<bool>,
-    /// For each recipient without an account.
-    pub opening_fee: Amount,
-    /// The address that receives the fees. Without it, no fee can be paid.
-    pub fee_account: Option<String>,
-    pub signature: Signature,
-}
-
-#[derive(Debug, Serialize, Deserialize, ToSchema)]
-pub struct RecipientReads {
-    /// The replies of at least a quorum of distinct validators.
-    pub replies: Vec<RecipientRead>,
-}
-
-impl RecipientReads {
-    pub fn new(network: &Network, replies: Vec<Signed<RecipientsReply>>) -> Self {
-        let replies = replies.into_iter().map(|Signed { signer, body, signature }| RecipientRead {
-            validator: signer.0,
-            exists: body.exists,
-            opening_fee: Amount(body.opening_fee.amount),
-            fee_account: body.opening_fee.account.map(|account| network.format_address(&account)),
-            signature: Signature(signature),
-        });
-        Self { replies: replies.collect() }
-    }
-
-    /// Omits a reply with a malformed `fee_account`, like one with an invalid signature.
-    pub fn parse(self, network: &Network) -> Vec<Signed<RecipientsReply>> {
-        let parse_reply = |reply: RecipientRead| {
-            let account = reply.fee_account.map(|text| network.parse_address(&text));
-            let opening_fee =
-                OpeningFee { amount: reply.opening_fee.0, account: account.transpose().ok()? };
-            let body = RecipientsReply { exists: reply.exists, opening_fee };
-            Some(Signed {
-                signer: ValidatorIndex(reply.validator),
-                body,
-                signature: reply.signature.0,
-            })
-        };
-        self.replies.into_iter().filter_map(parse_reply).collect()
-    }
-}
-
 /// `locked` means that the validator holds a lock or an equivocation proof for the slot.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -233,7 +183,7 @@ pub struct NetworkDescription {
     pub address_prefix: String,
     pub epoch: Integer,
     /// The address that receives opening fees. The network id covers neither it nor `opening_fee`,
-    /// so pay only what `/v1/recipients` proves.
+    /// so pay only what `/v1/preflights` proves.
     pub fee_account: Option<String>,
     pub opening_fee: Amount,
     pub genesis: Genesis,

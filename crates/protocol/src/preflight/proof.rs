@@ -60,17 +60,25 @@ impl PreflightProof {
         committee: &Committee,
         request: &Preflight,
     ) -> Option<VerifiedPreflight> {
-        let count_acceptances =
-            |index| self.answers.iter().filter(|each| !each.body.refused.contains(index)).count();
         let first_index = usize::from(self.leaf.first_index);
-        let predicate = (self.leaf.predicate)
-            .filter(|each| count_acceptances(first_index) >= each.get_threshold(committee));
+        let predicate = self.leaf.predicate.filter(|_| !self.is_refused(committee));
         let flags = (first_index + usize::from(request.account.is_some())..)
-            .map(|index| count_acceptances(index) > committee.get_max_faulty());
+            .map(|index| self.count_acceptances(index) > committee.get_max_faulty());
         let existence = Vec::from_iter(request.recipients.iter().copied().zip(flags));
         let opening_fee = find_signed_fee(committee, &self.answers);
         (opening_fee.is_some() || existence.iter().all(|(_, exists)| *exists))
             .then_some(VerifiedPreflight { predicate, existence, opening_fee })
+    }
+
+    /// Returns whether the account's predicate has too few acceptances. It verifies nothing.
+    pub fn is_refused(&self, committee: &Committee) -> bool {
+        let index = self.leaf.first_index.into();
+        (self.leaf.predicate)
+            .is_some_and(|each| self.count_acceptances(index) < each.get_threshold(committee))
+    }
+
+    fn count_acceptances(&self, index: usize) -> usize {
+        self.answers.iter().filter(|answer| !answer.body.refused.contains(index)).count()
     }
 }
 

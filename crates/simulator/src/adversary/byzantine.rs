@@ -7,8 +7,9 @@ use quorumpay_protocol::{
     message::{ApplyResult, Rejection, Request, Response, SlotStatus},
 };
 use quorumpay_testkit::byzantine::{
-    CheckpointMutation, ChunkMutation, IdListMutation, Mutation, PruningMutation, REFUSAL_REASONS,
-    ReadMutation, RecordMutation, ReportMutation, SigningContext, VoteMutation, corrupt_signature,
+    CheckpointMutation, ChunkMutation, IdListMutation, Mutation, PreflightMutation,
+    PruningMutation, REFUSAL_REASONS, ReadMutation, RecordMutation, ReportMutation, SigningContext,
+    VoteMutation, corrupt_signature,
 };
 use quorumpay_validator::RoutedResponse;
 use rand::Rng;
@@ -69,13 +70,7 @@ pub fn intercept_request(
 /// Returns the well-formed response that helps a double-spend most.
 fn collude(environment: &Environment, validator: usize, request: &Request) -> Option<Response> {
     // The real validator answers reads, because a false read does not help a double-spend.
-    if matches!(
-        request,
-        Request::Read(_)
-            | Request::ReadPartial(_)
-            | Request::ReadAccounts(_)
-            | Request::ReadRecipients(_)
-    ) {
+    if matches!(request, Request::Read(_) | Request::ReadPartial(_) | Request::ReadAccounts(_)) {
         return None;
     }
     environment.scenario.create_mutator(validator).forge_response(request)
@@ -137,9 +132,13 @@ fn forge_response(
                 credit_count: value,
             }))
         }
-        (Request::ReadRecipients(_), _) => {
+        (Request::Preflight(_), _) => {
             let fee = OpeningFee { amount: Amount(u64::MAX), account: Some(Address([1; 32])) };
-            Box::new(ReadMutation::ReplaceRecipients(random.random(), fee))
+            Box::new(match random.random_range(0..3) {
+                0 => PreflightMutation::ReplaceRecipients(random.random(), fee),
+                1 => PreflightMutation::RefuseAccounts(Amount(random.draw_item(&[0, u64::MAX]))),
+                _ => PreflightMutation::Randomize,
+            })
         }
         (Request::QuerySlots(_), _) => {
             let status = random.draw_item(&[SlotStatus::Applied, SlotStatus::SequenceGap]);

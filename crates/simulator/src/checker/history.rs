@@ -181,7 +181,7 @@ impl History {
     }
 
     pub fn get_maxima(&self, address: &Address) -> AccountState {
-        self.maxima[self.account_indexes[address]]
+        self.account_indexes.get(address).map(|index| self.maxima[*index]).unwrap_or_default()
     }
 
     fn get_account(&self, state: StateId, address: &Address) -> AccountState {

@@ -1,6 +1,9 @@
 //! Checks of what validators and gateways tell clients about accounts.
 
-use quorumpay_protocol::{AccountState, Address, Sequence, Slot};
+use quorumpay_protocol::{
+    AccountState, Address, IndexSet, Sequence, Slot,
+    preflight::{Predicate, PreflightBatch},
+};
 
 use super::{Checked, Checker, require};
 use crate::Counter;
@@ -45,6 +48,44 @@ impl Checker {
             );
         }
         self.coverage.increment(Counter::CheckedReads);
+        Ok(())
+    }
+
+    /// Checks that an honest validator has stored what it accepts in a preflight.
+    pub fn check_preflight_answer(
+        &mut self,
+        validator: usize,
+        batch: &PreflightBatch,
+        refused: &IndexSet,
+    ) -> Checked {
+        let history = &self.validators[validator].history;
+        for (first_index, preflight) in batch.iter_indexed() {
+            for (offset, address) in preflight.iter_addresses().enumerate() {
+                if refused.contains(first_index + offset) {
+                    continue;
+                }
+                let (predicate, maxima) = (
+                    preflight.get_predicate().filter(|_| offset == 0),
+                    history.get_maxima(address),
+                );
+                let is_stored = match predicate {
+                    None => maxima != AccountState::default(),
+                    Some(Predicate::MinSequence(sequence)) => maxima.next_sequence >= sequence,
+                    Some(Predicate::Unlocked { sequence, balance, .. }) => {
+                        maxima.next_sequence >= sequence && maxima.balance >= balance
+                    }
+                    Some(Predicate::State(state)) => {
+                        history.has_durable_state(&[*address], &[state])
+                    }
+                };
+                require!(
+                    is_stored,
+                    DurableReads,
+                    "validator {validator} accepted {predicate:?} for {address:?}, and has stored at most {maxima:?}"
+                );
+            }
+        }
+        self.coverage.increment(Counter::CheckedPreflightAnswers);
         Ok(())
     }
 

@@ -6,7 +6,11 @@ use quorumpay_driver::{
     Completion, Driver, DriverConfig, ExpiryOutcome, Failure, Operation, Outcome, PendingReason,
     Refusal, Reply, SpareVotes, verify_operations,
 };
-use quorumpay_protocol::{Address, Certificate, Sequence, SignedTransfer, Slot, access::SlotProof};
+use quorumpay_protocol::{
+    Address, Certificate, Sequence, SignedTransfer, Slot,
+    access::SlotProof,
+    preflight::{Predicate, PreflightProof},
+};
 use quorumpay_validator::Role;
 use rand::Rng;
 
@@ -48,6 +52,7 @@ pub struct GatewayNode {
     /// Whether it withholds and forges replies to wallets during the fault period.
     is_dishonest: bool,
     last_certificate: Option<Certificate>,
+    last_proof: Option<PreflightProof>,
     /// The submitted transfer of each wallet and action number.
     wallet_transfers: BTreeMap<(usize, u64), SignedTransfer>,
 }
@@ -64,6 +69,7 @@ impl GatewayNode {
             clock,
             is_dishonest,
             last_certificate: None,
+            last_proof: None,
             wallet_transfers: BTreeMap::new(),
         }
     }
@@ -197,6 +203,9 @@ impl GatewayNode {
         environment: &mut Environment,
         reply: Reply<Certificate>,
     ) -> Reply<Certificate> {
+        if let Reply::Preflight(proof) = reply {
+            return Reply::Preflight(self.tamper_with_proof(environment, proof));
+        }
         let Reply::Outcome(Outcome::Final(mut certificate)) = reply else { return reply };
         let earlier = self.last_certificate.replace(certificate.clone());
         let outcome = match (environment.scheduler.random.random_range(0..14), earlier) {
@@ -214,6 +223,23 @@ impl GatewayNode {
         };
         environment.scheduler.coverage.increment(Counter::TamperedGatewayReplies);
         Reply::Outcome(outcome)
+    }
+
+    /// Replays an earlier proof, or raises the balance in this one.
+    fn tamper_with_proof(
+        &mut self,
+        environment: &mut Environment,
+        mut proof: PreflightProof,
+    ) -> PreflightProof {
+        let earlier = self.last_proof.replace(proof.clone());
+        match (environment.scheduler.random.random_range(0..6), earlier, &mut proof.leaf.predicate)
+        {
+            (0, Some(earlier), _) => proof = earlier,
+            (1, _, Some(Predicate::Unlocked { balance, .. })) => balance.0 = u64::MAX,
+            _ => return proof,
+        }
+        environment.scheduler.coverage.increment(Counter::TamperedGatewayReplies);
+        proof
     }
 }
 
@@ -263,6 +289,19 @@ fn check_reply(environment: &mut Environment, tag: &Tag, reply: &Reply<Certifica
         (Tag::Sender { slot, .. }, Reply::Spendable) => checker.check_spendable(slot),
         (Tag::Read { address, min_sequence }, Reply::Account(account)) => {
             checker.check_quorum_read(address, *min_sequence, account)
+        }
+        (_, Reply::Preflight(PreflightProof { leaf, answers })) => {
+            if matches!(leaf.predicate, Some(Predicate::Unlocked { .. })) {
+                let is_refused =
+                    answers.iter().any(|each| each.body.refused.contains(leaf.first_index.into()));
+                let counter = if is_refused {
+                    Counter::RefusedPreflights
+                } else {
+                    Counter::UnlockedPreflights
+                };
+                environment.scheduler.coverage.increment(counter);
+            }
+            Ok(())
         }
         (Tag::Attack, _) => Ok(()),
         _ => {

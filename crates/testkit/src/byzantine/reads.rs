@@ -1,8 +1,8 @@
 //! False answers about the current state.
 
 use quorumpay_protocol::{
-    AccountState, Address, Amount, Certificate, EquivocationProof, OpeningFee, Sequence,
-    SignedTransfer, Slot, Transfer,
+    AccountState, Address, Amount, Certificate, EquivocationProof, Sequence, SignedTransfer, Slot,
+    Transfer,
     expiry::{SlotDetails, SlotExpiry},
     message::{Response, SlotStatus},
 };
@@ -18,8 +18,6 @@ pub enum ReadMutation {
     ReplaceBalances(Amount),
     /// Reports this next sequence for every account, with its true balance.
     ReplaceSequences(Sequence),
-    /// Reports whether every recipient exists, and this fee.
-    ReplaceRecipients(bool, OpeningFee),
     /// Reports this status for every slot.
     ReplaceSlots(SlotStatus),
     /// Answers for at most this many slots.
@@ -28,7 +26,7 @@ pub enum ReadMutation {
     ReplaceLocks(Box<SignedTransfer>),
     /// Shows this certificate for every slot.
     ReplaceCertificate(Box<Certificate>),
-    /// Draws a false value for each account, fee, slot, certificate, status and audit page.
+    /// Draws a false value for each account, slot, certificate, status and audit page.
     Randomize,
 }
 
@@ -87,15 +85,6 @@ impl Mutation for ReadMutation {
         match (self, response) {
             (_, Response::Read(reply)) => self.mutate_accounts(&mut reply.body.accounts, random),
             (_, Response::Accounts(accounts)) => self.mutate_accounts(accounts, random),
-            (Self::ReplaceRecipients(exists, opening_fee), Response::Recipients(reply)) => {
-                reply.body.exists.fill(*exists);
-                reply.body.opening_fee = *opening_fee;
-            }
-            (Self::Randomize, Response::Recipients(reply)) => {
-                reply.body.exists.fill_with(|| random.random());
-                let (amount, account) = (Amount(random.random()), Some(Address(random.random())));
-                reply.body.opening_fee = OpeningFee { amount, account };
-            }
             (Self::ReplaceCertificate(replacement), Response::Certificate(certificate)) => {
                 *certificate = Some(replacement.clone());
             }

@@ -76,7 +76,7 @@ impl Throttle {
 
     /// Returns whether to serve a listed gateway's `request`.
     pub fn admit_gateway_request(&self, request: &Request, frame_bytes: usize) -> bool {
-        if request.get_class() == RequestClass::Read && !matches!(request, Request::Preflight(_)) {
+        if request.get_class() == RequestClass::Read {
             self.budget.try_admit(SideClass::GatewayRead, READ_TIME_PER_BYTE * frame_bytes as u32)
         } else {
             !is_query(request) || self.budget.try_admit(SideClass::GatewayQuery, Duration::ZERO)

@@ -307,6 +307,7 @@ impl Host {
                 | Request::Read(_)
                 | Request::ReadPartial(_)
                 | Request::ReadAccounts(_)
+                | Request::Preflight(_)
                 | Request::Report { .. }
         ) {
             process

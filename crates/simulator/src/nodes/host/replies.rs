@@ -63,6 +63,9 @@ impl Host {
             (Some(Request::ReadAccounts(addresses)), Response::Accounts(accounts)) => {
                 checker.check_read(self.index, addresses, accounts)?;
             }
+            (Some(Request::Preflight(batch)), Response::Preflight(reply)) => {
+                checker.check_preflight_answer(self.index, batch, &reply.answer.body.refused)?;
+            }
             (_, Response::Applied(results)) => {
                 // The relay of a returning log fetches its records again.
                 if environment.links.get_client(reply.connection) != ClientId::Relay(self.index)
