@@ -1,6 +1,7 @@
 //! `quorumpay wallet-service`, with its embedded store and with a real PostgreSQL.
 
 mod api;
+mod expiry;
 mod faults;
 mod postgres;
 mod startup;
