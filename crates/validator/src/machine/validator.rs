@@ -81,6 +81,7 @@ pub struct Validator {
     lock_compactor: LockCompactor,
     damaged_slot_search: DamagedSlotSearch,
     double_signing: Arc<DoubleSigningDetector>,
+    is_expiry_enabled: bool,
     is_disk_full: bool,
     pruning_wait: PruningWait,
     is_commit_blocked: bool,
@@ -124,6 +125,7 @@ impl Validator {
             checkpoints: CheckpointSigner::new(archives.clone(), &settings),
             archive_server: ArchiveServer::new(archives),
             double_signing: Arc::new(double_signing),
+            is_expiry_enabled: settings.is_expiry_enabled,
             is_disk_full: false,
             pruning_wait: PruningWait::None,
             is_commit_blocked: false,
@@ -473,6 +475,9 @@ impl Validator {
             Request::QuerySlots(queries) => query_slots(context, server, permit, queries),
             Request::QuerySignedSlot { query, nonce } => {
                 query_signed_slot(context, server, permit, query, nonce)
+            }
+            Request::ExpiryVote(_) if !self.is_expiry_enabled => {
+                context.outbox.reject_request(context.now, permit, Rejection::Unsupported)
             }
             Request::ExpiryVote(batch) => verify_expiries(context, permit, batch),
             Request::QuerySlotDetails(queries) => {
