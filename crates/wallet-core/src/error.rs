@@ -45,7 +45,7 @@ pub enum WalletError {
     #[error("the payment is not final at its timeout, and the wallet keeps it: {}", describe_delay(.0))]
     Timeout(Option<RetryReason>),
     /// The wallet has forgotten the payment, so its idempotency key can be used again.
-    #[error("payment {0:?} was cancelled before it was signed")]
+    #[error("payment {0:?} was cancelled, and not made")]
     Cancelled(IdempotencyKey),
     /// A repeat of the call returns this again, so a new attempt needs a new idempotency key.
     #[error("payment {:?} has expired, and is never made", .0.key)]

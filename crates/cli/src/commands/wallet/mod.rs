@@ -34,7 +34,7 @@ pub enum Arguments {
     Payroll(payroll::Arguments),
     /// List the unfinished payments, without making them.
     Pending(pending::WalletArguments),
-    /// Drop unfinished payments that are not signed yet.
+    /// Cancel unfinished payments. A signed one that too many validators have accepted is made instead.
     Cancel(pending::CancelArguments),
     /// Complete the payments that a crash or a timeout left unfinished.
     Resume(resume::Arguments),
