@@ -28,6 +28,10 @@ in place, and can now find two frames beyond it, so it writes the position befor
 A frame is still written only after its predecessor is durable, so only the last one can be torn. `Log::append` performs a commit whole, after all
 earlier ones, during a recovery and when the incarnation changes. The crash tests run every seed at both depths, and the simulator overlaps commits at random.
 
+We overlooked that the installation of a checkpoint reads the newest records, from the pending changes or else from the archive. Those of a running
+commit are in neither, so an overlapping installation failed and discarded its download. The simulator accepts that, because the relay downloads
+again. No commit overlaps now while a complete download waits. Postponing only the installation would starve it on a slow disk, where one commit always runs.
+
 ## Result
 
 3 of 4 validators with `worker_threads = 2`, 3 gateways, 1 million accounts and 15,000 payments/s, on 10 cores. The data is on tmpfs, and a preloaded library

@@ -18,8 +18,8 @@ use quorumpay_testkit::{
     run_until_idle,
 };
 use quorumpay_validator::{
-    Action, Consumer, Effect, Event, IncomingRequest, LedgerStore, LossPolicy, OpenError,
-    RequestSource, ValidatorComponents,
+    Action, Commit, Consumer, Effect, Event, IncomingRequest, LedgerStore, LossPolicy, OpenError,
+    RequestSource, Validator, ValidatorComponents,
 };
 
 use crate::cluster::{ACCOUNT_COUNT, Cluster};
@@ -428,15 +428,10 @@ fn installation_keeps_open_locks_and_the_transfers_that_only_this_validator_has(
     assert_convergence(&mut cluster, 12);
 }
 
-#[test]
-fn requests_are_rejected_while_an_installation_waits_for_space() {
-    let mut cluster = start_cluster(4, ACCOUNT_COUNT);
-    cluster.stop_validator(3);
-    cluster.nodes[3].settings.min_free_bytes = 1000;
-    cluster.start_validator(3);
-    wait_until_active(&mut cluster, 3);
+/// Starts a download at validator 3 without its relay, and returns the request with the only chunk.
+fn start_download(cluster: &mut Cluster) -> Request {
     cluster.stop_relay(3);
-    add_checkpoints(&mut cluster, 0..3, 1);
+    add_checkpoints(cluster, 0..3, 1);
     let Response::Checkpoints(listed) =
         cluster.send_request(0, Role::Public, Request::ListCheckpoints)
     else {
@@ -447,24 +442,76 @@ fn requests_are_rejected_while_an_installation_waits_for_space() {
         panic!("validator 0 serves no chunk");
     };
     cluster.send_request(3, Role::Relay, Request::Sync(SyncInput::Start(listed[0].clone())));
+    Request::Sync(SyncInput::Chunk(chunk))
+}
 
-    let envelope = Envelope { id: u64::MAX, body: Request::Sync(SyncInput::Chunk(chunk)) };
-    let source = RequestSource::new(0, Role::Relay);
-    let request = IncomingRequest::new(source, envelope, 0);
-    let (data, now) = (cluster.nodes[3].data.clone(), cluster.nodes[3].get_time() + INTERVAL / 4);
-    let components = cluster.nodes[3].get_components();
-    let ValidatorComponents { validator, store, maintenance, .. } = components;
-    validator.handle_event(now, Event::Request(request));
-    let commit = loop {
+fn submit_request(validator: &mut Validator, now: Duration, role: Role, body: Request) {
+    let (source, envelope) =
+        (RequestSource::new(role as u64, role), Envelope { id: u64::MAX, body });
+    validator.handle_event(now, Event::Request(IncomingRequest::new(source, envelope, 0)));
+}
+
+/// Runs steps and jobs, and drops replies, until a commit starts or no work is due at `now`.
+fn poll_commit(validator: &mut Validator, now: Duration) -> Option<Commit> {
+    loop {
         match validator.poll_effect(now) {
-            Some(Effect::Commit(commit)) => break commit,
+            Some(Effect::Commit(commit)) => return Some(commit),
             Some(Effect::Action(Action::Job(job))) => {
                 validator.handle_event(now, Event::Completed(job.run()))
             }
             Some(Effect::Action(Action::Reply(_))) => {}
-            None => assert!(validator.run_step(now), "the chunk starts no installation"),
+            None if validator.run_step(now) => {}
+            None => return None,
         }
-    };
+    }
+}
+
+#[test]
+fn installation_waits_for_a_running_commit_with_a_record_beyond_the_checkpoint() {
+    for is_logged_first in [true, false] {
+        let mut cluster = start_cluster(4, ACCOUNT_COUNT);
+        // The first commit must not start a snapshot, which would postpone the installation.
+        cluster.nodes[3].settings.snapshot_interval_bytes = 1 << 30;
+        restart_validator(&mut cluster, 3);
+        let chunk_request = start_download(&mut cluster);
+        let record = certify_payment(&cluster, 3, 0, (0, 5));
+        let mut now = cluster.nodes[3].get_time() + INTERVAL / 20;
+        let ValidatorComponents { validator, store, .. } = cluster.nodes[3].get_components();
+        submit_request(validator, now, Role::Gateway, Request::Apply(vec![record.encode()]));
+        let logged = store.write_frame(poll_commit(validator, now).unwrap(), |_| false).unwrap();
+        now += INTERVAL / 20;
+        if is_logged_first {
+            validator.handle_event(now, Event::Logged);
+        }
+        submit_request(validator, now, Role::Relay, chunk_request);
+        let mut next_commit = poll_commit(validator, now);
+        if !is_logged_first {
+            validator.handle_event(now, Event::Logged);
+            next_commit = poll_commit(validator, now);
+        }
+        store.finish_commit(logged, |_| false).unwrap();
+        validator.handle_event(now, Event::Committed);
+        next_commit.or_else(|| poll_commit(validator, now)).unwrap();
+        assert_eq!(validator.get_status().applied_count, 4, "is_logged_first: {is_logged_first}");
+        assert_eq!(get_ranks(&mut cluster, 3), (3, 3));
+    }
+}
+
+#[test]
+fn requests_are_rejected_while_an_installation_waits_for_space() {
+    let mut cluster = start_cluster(4, ACCOUNT_COUNT);
+    cluster.stop_validator(3);
+    cluster.nodes[3].settings.min_free_bytes = 1000;
+    cluster.start_validator(3);
+    wait_until_active(&mut cluster, 3);
+    let chunk_request = start_download(&mut cluster);
+
+    let source = RequestSource::new(0, Role::Relay);
+    let (data, now) = (cluster.nodes[3].data.clone(), cluster.nodes[3].get_time() + INTERVAL / 4);
+    let components = cluster.nodes[3].get_components();
+    let ValidatorComponents { validator, store, maintenance, .. } = components;
+    submit_request(validator, now, Role::Relay, chunk_request);
+    let commit = poll_commit(validator, now).expect("the chunk starts an installation");
     maintenance.start_snapshot(store.commit(commit).unwrap().snapshot.unwrap()).unwrap();
     validator.handle_event(now, Event::Committed);
     let request_status = |components: &mut ValidatorComponents, now| {

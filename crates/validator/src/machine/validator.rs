@@ -168,6 +168,9 @@ impl Validator {
                 self.certificate_pipeline.catch_up_limit_bytes = Some(limit_bytes)
             }
         }
+        // An installation reads the records of all earlier commits from the archive, so it overlaps none.
+        self.context.outbox.group_commit.is_logged &=
+            !self.checkpoint_receiver.is_download_complete();
     }
 
     /// Does one short piece of work, and returns false if there was none.
@@ -567,10 +570,7 @@ impl Validator {
                 })
             }
             // A poll after a complete download writes to the log.
-            Request::Sync(_)
-                if is_disk_full
-                    && self.checkpoint_receiver.estimate_snapshot_bytes(&context.ledger) > 0 =>
-            {
+            Request::Sync(_) if is_disk_full && self.checkpoint_receiver.is_download_complete() => {
                 context.outbox.reject_request(context.now, permit, Rejection::DiskFull)
             }
             Request::Sync(input) => self.checkpoint_receiver.handle_input(context, permit, input),
@@ -682,7 +682,7 @@ impl Validator {
         let now = self.context.now;
         self.context.outbox.admission.expire_penalties(now);
         // A complete download waits for its installation, however long the disk is full.
-        if self.checkpoint_receiver.estimate_snapshot_bytes(&self.context.ledger) == 0 {
+        if !self.checkpoint_receiver.is_download_complete() {
             self.checkpoint_receiver.drop_useless_download(&mut self.context);
         }
         let damage = &self.archive_server.get_archives().damage;

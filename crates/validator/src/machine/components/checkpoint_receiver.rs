@@ -160,6 +160,11 @@ impl CheckpointReceiver {
         self.send_status(context, permit);
     }
 
+    /// Returns whether a download waits for its installation.
+    pub fn is_download_complete(&self) -> bool {
+        self.download.as_ref().is_some_and(|download| download.is_stored)
+    }
+
     /// Returns the disk space that the installation of a complete download needs, or 0 without one.
     pub fn estimate_snapshot_bytes(&self, ledger: &Ledger) -> u64 {
         let download = self.download.as_ref().filter(|download| download.is_stored);
@@ -170,7 +175,7 @@ impl CheckpointReceiver {
         row_count * SNAPSHOT_ROW_BYTES + opened_count * BASE_ROW_BYTES
     }
 
-    /// Ends a complete download, and returns the plan for installing it into `ledger`.
+    /// Ends a complete download, and returns the plan for installing it into `ledger`. No commit is running.
     pub fn take_plan(&mut self, ledger: &Ledger) -> Option<InstallationPlan> {
         let download = self.download.take_if(|download| download.is_stored)?;
         let rank = download.get_checkpoint().get_rank();
@@ -196,7 +201,7 @@ impl CheckpointReceiver {
     }
 
     fn send_status(&self, context: &mut Context, permit: AdmissionPermit) {
-        if self.download.as_ref().is_some_and(|download| download.is_stored) {
+        if self.is_download_complete() {
             // The installation's snapshot needs a commit with a log entry, and this one changes nothing.
             context.ledger.record_network_id();
         }
