@@ -80,9 +80,11 @@ impl<S: Store> WalletMachine<S> {
             && self.can_preflight_slot()
     }
 
-    /// Returns whether a preflight can replace the next state query.
+    /// Returns whether a preflight can replace the next state query. A cancellation needs the locks of the
+    /// validators beyond a quorum too, because relays complete a transfer from a single lock.
     pub(super) fn can_preflight_slot(&self) -> bool {
         self.restore == RestoreState::NotNeeded
+            && !self.is_checking_copies()
             && !self.preflights.is_suspended
             && !self.state.is_revoked()
             && !self.is_next_slot_used()
@@ -139,6 +141,8 @@ impl<S: Store> WalletMachine<S> {
         // `accept_missing_history` can close the slot while its preflight is in flight.
         let proven = verified.predicate.filter(|_| sequence == self.state.header.next_sequence);
         match proven {
+            // The cancellation began while the preflight was in flight.
+            _ if self.is_checking_copies() => {}
             Some(Predicate::Unlocked { balance, is_exact, .. })
                 if is_exact || self.is_lower_bound_enough(balance) =>
             {

@@ -86,3 +86,37 @@ fn only_queued_payment_names_the_unconfirmed_restore_at_its_deadline() {
         "{results:?}"
     );
 }
+
+#[test]
+fn cancellation_finds_a_lock_that_only_a_validator_beyond_the_first_quorum_holds() {
+    for is_preflight_in_flight in [false, true] {
+        let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+        let mut backup = model.open_exclusive(store.copy_contents());
+        let payments = [build_payment("a", 1)];
+        let signed = model.sign_payments(&mut model.open_exclusive(store), &payments);
+        model.cluster.lock_transfers(QUORUM..QUORUM + 1, &[signed]);
+        // A preflight waits for no validator beyond a quorum.
+        let perform_action = |model: &mut Model, action| {
+            let is_preflight = matches!(action, Action::Preflight(_));
+            model.reachable = 0..if is_preflight { QUORUM } else { VALIDATOR_COUNT };
+            model.perform_action(action)
+        };
+        backup.enqueue(&payments).unwrap();
+        backup.commit_changes().unwrap();
+        if is_preflight_in_flight {
+            let action = backup.poll(model.now).unwrap().action.unwrap();
+            assert!(matches!(action, Action::Preflight(_)));
+            backup.prepare_cancellation(&["a".parse().unwrap()]).unwrap();
+            backup.handle_result(model.now, perform_action(&mut model, action));
+        }
+        backup.prepare_cancellation(&["a".parse().unwrap()]).unwrap();
+        while let Some(action) = backup.poll_copy_check(model.now).unwrap() {
+            backup.handle_result(model.now, perform_action(&mut model, action));
+        }
+        let result = backup.cancel_payments(&["a".parse().unwrap()]);
+        assert!(
+            matches!(result, Err(WalletError::Indeterminate(_))),
+            "is_preflight_in_flight = {is_preflight_in_flight}: {result:?}"
+        );
+    }
+}
