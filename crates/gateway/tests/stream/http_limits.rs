@@ -61,7 +61,7 @@ async fn bad_request_gets_a_problem_that_names_the_cause() {
         (get(&format!("votes/{:064}?extra=1", 0)), 400, "unknown field `extra`"),
         (post("certificates?extra=1"), 400, "unknown field `extra`"),
         (post("certificates/payment?extra=1"), 400, "unknown field `extra`"),
-        (post("recipients?extra=1"), 400, "unknown field `extra`"),
+        (post("preflights?extra=1"), 400, "unknown field `extra`"),
         (post("signed-reads?extra=1"), 400, "unknown field `extra`"),
         (get("accounts/qpt1typo"), 400, "checksum"),
         (get(&format!("{account}?min_sequence=-1")), 400, "min_sequence"),
