@@ -6,7 +6,7 @@ use std::sync::{
 };
 
 use parking_lot::Mutex;
-use quorumpay_client::{Failure, Operation, Reply, stream::TaggedOperation};
+use quorumpay_client::{Operation, Reply, stream::TaggedOperation};
 use quorumpay_protocol::Network;
 use quorumpay_transport::FramePermit;
 use tokio::sync::{mpsc, oneshot};
@@ -52,9 +52,10 @@ impl GatewayHandle {
     pub async fn execute(&self, operation: Operation) -> Reply {
         let (caller, reply) = oneshot::channel();
         let session = self.open_session(Sink::Call(Mutex::new(Some(caller))));
+        let shed_reply = operation.to_overloaded_reply();
         self.submit_operations(session, vec![(0, operation)], FramePermit::default()).await;
-        // The sender is dropped without a reply only when the gateway has stopped.
-        reply.await.unwrap_or(Reply::Failed(Failure::Unreachable))
+        // The sender is dropped without a reply only when the gateway has stopped, which sheds like a draining one.
+        reply.await.unwrap_or(shed_reply)
     }
 
     pub(crate) fn open_session(&self, sink: Sink) -> Arc<Session> {

@@ -219,8 +219,7 @@ async fn execute_transfer(
         Err(error) => return TransferResult::Invalid { message: error.to_string() },
     };
     let Reply::Outcome(outcome) = client.handle.execute(operation).await else {
-        // The gateway has stopped.
-        return TransferResult::Pending { reason: PendingCode::NoQuorum };
+        unreachable!("the first reply to a submission is its outcome");
     };
     let output_count = match &outcome {
         Outcome::Superseded(certified) => certified.get_transfer().count_outputs(),

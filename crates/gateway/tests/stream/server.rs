@@ -7,7 +7,7 @@ use quorumpay_client::{
     stream::{FrameBuilder, GatewayMessage, decode_frame},
 };
 use quorumpay_gateway::{Config, SpareVotes};
-use quorumpay_protocol::{SignedTransfer, codec};
+use quorumpay_protocol::{Sequence, SignedTransfer, codec};
 use quorumpay_transport::{FrameReceiver, FrameSender};
 
 use crate::cluster::{Cluster, TIMEOUT, connect_stream};
@@ -141,6 +141,20 @@ async fn shutdown_answers_the_admitted_operations() {
     let (admitted, (), late) = tokio::join!(biased; admitted, gateway.shut_down(), late);
     assert!(matches!(admitted, Reply::Outcome(Outcome::Final(_))));
     assert!(matches!(late, Reply::Outcome(Outcome::Overloaded)));
+}
+
+#[tokio::test]
+async fn operation_after_the_shutdown_is_shed() {
+    let cluster = Cluster::start();
+    let gateway = cluster.start_gateway();
+    let handle = gateway.get_handle().clone();
+    gateway.shut_down().await;
+    let transfer = cluster.test.sign_transfer(0, 0, &[(1, 1)]);
+    let read =
+        Operation::Read { address: transfer.transfer.get_slot().sender, min_sequence: Sequence(0) };
+    assert!(matches!(handle.execute(read).await, Reply::Failed(Failure::Overloaded)));
+    let reply = handle.execute(Operation::Submit { transfer, notify_spendable: false }).await;
+    assert!(matches!(reply, Reply::Outcome(Outcome::Overloaded)));
 }
 
 #[test]
