@@ -244,7 +244,7 @@ impl Client {
     }
 
     /// Hands `certificate` to every validator, and waits until a quorum has stored it. A gateway can
-    /// claim that falsely, so keep it until [`Self::read_account`] shows a later sequence of the payer.
+    /// claim that falsely, so keep it until [`Self::check_preflight`] proves [`Preflight::for_delivery`].
     pub async fn submit_certificate(&self, certificate: Certificate) -> Result<(), Failure> {
         self.execute_delivery(Operation::SubmitCertificate(Box::new(certificate))).await
     }
