@@ -245,3 +245,39 @@ impl GatewaySet {
         actions
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use quorumpay_protocol::{GatewayEntry, testing::TestNetwork};
+
+    use super::*;
+
+    #[test]
+    fn operation_of_a_slow_gateway_is_not_diverted_to_one_that_sheds_its_class() {
+        let test = TestNetwork::new(4, &[1]);
+        let mut file = test.network.get_file().clone();
+        file.gateways.extend((0..3).map(|index| GatewayEntry {
+            public_key: TestNetwork::derive_account_key(index).get_public_key(),
+            endpoint: format!("gateway-{index}.example:7100"),
+            http_url: None,
+            validator: None,
+        }));
+        let (mut set, mut now) =
+            (GatewaySet::new(&Network::new(file).unwrap(), None), Duration::ZERO);
+        for _ in 0..3 {
+            now += Duration::from_secs(1);
+            for (index, latency_ms) in [(0, 400), (1, 10)] {
+                set.latencies.record_result(now, index, now - Duration::from_millis(latency_ms));
+            }
+        }
+        let transfer = test.sign_transfer(0, 0, &[(1, 1)]);
+        let read = Operation::Read { address: Address([1; 32]), min_sequence: Sequence(0) };
+        let payment = Operation::Submit { transfer, notify_spendable: false };
+        let first = set.select_faster_gateway(now, &payment, 0).expect("gateway 0 is slow");
+        for (index, expected) in [(first, Some(3 - first)), (3 - first, None)] {
+            set.gateways[index].flows[TRANSFER_CLASS].backlog.insert((0, 0));
+            assert_eq!(set.select_faster_gateway(now, &payment, 0), expected);
+        }
+        assert!(set.select_faster_gateway(now, &read, 0).is_some());
+    }
+}
