@@ -30,7 +30,7 @@ Release 0.4.0 alone covers all nonces too: its numbered devices have `de` as the
 
 The shares are those of the transfers that can be repeated, and are computed. Another value was tried, and failed
 `device_repeats_no_payment_of_an_unnumbered_wallet_of_0_4_whatever_its_second_byte`. It would add a double payment under default settings, which 0.4.0 excluded, to remove one that needs
-explicit device numbers and that 0.4.0 has too. A later flag in the second byte, such as a claim of the next slot, has the same cost of 1/255.
+explicit device numbers and that 0.4.0 has too. A later flag in the second byte, such as a claim of the next slot, has the same cost of 1/255, so the [claim](slot-ownership.md) takes a bit of the tag.
 
 Only a new transfer kind, which no earlier release writes, separates the runs. With a nonce of 11 bytes, which still fits two SHA-256 blocks, it would also
 hide a guess of the payment behind its id. Release 0.5.0 cannot sign one: the decoder of 0.4.0 rejects every kind above 1, and wallets upgrade one at a time, in any order.

@@ -1,5 +1,7 @@
 # Every store is a device
 
+[Slot ownership](slot-ownership.md) has replaced `exclusive`, and the agreement on every transfer.
+
 **Problem.** In 0.4.0 a store agreed on a slot only if its user had given it a device number. With default options, two copies that paid at once
 with `--direct`, each 50 ms from half of four honest validators, locked the account in the first round. Two Python wallets of one key did so in 1 of 20 trials.
 A state query leaves no trace at a validator, so [no wallet rule without an agreement](bug-two-devices-freeze-an-account.md) can order two stores.

@@ -16,3 +16,10 @@ pub const COMPLETE_REPORT: &str =
     "a complete report gives its subject every transfer of the reporter";
 /// The devices of an honest owner sign at most one transfer for a slot.
 pub const ONE_SIGNED_TRANSFER: &str = "the devices sign one transfer";
+
+/// The slot closes with one transfer or with its cancellation.
+pub const ONE_CERTIFICATE: &str = "the slot has at most one outcome";
+pub const ONE_OWNER: &str = "at most one store owns the slot";
+pub const NO_ACCOUNT_LOCK: &str = "some store can close the slot with the honest validators";
+pub const INDEPENDENT_STORES: &str =
+    "each store alone can close the slot with the honest validators";

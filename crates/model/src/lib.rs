@@ -1,7 +1,7 @@
 //! Explicit-state models of the protocol, checked with [`stateright`]. The crate root models voting
 //! and disk-loss recovery for one slot, [`checkpoint`] the signing of checkpoints, [`pruning`] their
-//! use, and [`devices`] the agreement among one account's devices. Revocations, cancellations and
-//! confirmations are a design that the product does not implement (journal/cancellation-model.md).
+//! use, [`devices`] the agreement among one account's devices, and [`ownership`] the rules by which
+//! one of them skips it.
 //!
 //! An owner has signed the requests of a [`Scenario`] for one slot. The adversary controls every
 //! client and relay, f validators and, unless [`Scenario::has_honest_owner`] is set, the owner. It
@@ -52,6 +52,7 @@ pub mod devices;
 mod index_set;
 pub mod invariant;
 mod operation;
+pub mod ownership;
 mod protocol;
 pub mod pruning;
 mod scenario;

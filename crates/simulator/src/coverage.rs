@@ -92,6 +92,10 @@ pub enum Counter {
     WalletCrashes,
     WalletPayments,
     DevicePayments,
+    /// Submissions by a device that owns the slot.
+    OwnerSubmissions,
+    /// Revocations of a slot that another device may own.
+    Fences,
     AdoptedProposals,
     WalletRefusals,
     ExpiredPayments,

@@ -18,7 +18,7 @@ use crate::{
     environment::{Draw, Environment, Event, Random, Scheduler, Timer, trace},
     faults::{Fault, schedule_faults},
     network::{ClientId, Delivery, LinkEvent, Links},
-    nodes::{Damage, GatewayNode, Host, RelayNode, Tag, WalletNode},
+    nodes::{Damage, Device, GatewayNode, Host, RelayNode, Tag, WalletNode},
     scenario::{Scenario, WALLET_ACCOUNTS},
     traffic::{Sender, schedule_traffic},
 };
@@ -70,7 +70,11 @@ impl Simulation {
         let wallet_count = environment.scheduler.random.random_range(1..=WALLET_ACCOUNTS.len());
         let mut owners = Vec::from_iter((0..wallet_count).map(|account| (account, None)));
         if WALLET_ACCOUNTS.contains(&wallet_count) {
-            owners.extend([0, 1].map(|device| (wallet_count, Some(device))));
+            let devices: &[Device] = match environment.scheduler.random.random() {
+                true => &[Device::Numbered(0), Device::Numbered(1)],
+                false => &[Device::Generator, Device::Importer],
+            };
+            owners.extend(devices.iter().map(|device| (wallet_count, Some(*device))));
         }
         for (index, (account, device)) in owners.into_iter().enumerate() {
             let mut route = 0..gateway_count;

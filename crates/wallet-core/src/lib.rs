@@ -24,9 +24,9 @@ pub use limits::{MAX_FETCHED_CERTIFICATES, MAX_QUEUED_PAYMENTS};
 pub use machine::benchmark;
 pub use machine::{
     Action, ActionResult, CREDIT_TIMEOUT, Conflict, CopyStatus, Effects, ExpiryStep, KeyOrigin,
-    LockStatus, Progress, RestorePolicy, RestoreState, RetryReason, StateQuery, StateReply,
-    StoreContents, StoreUpgrade, StoredStatus, UnconfirmedPayment, WalletMachine, import_store,
-    initialize_store, verify_slot_report,
+    LockStatus, Progress, RestorePolicy, RestoreState, RetryReason, SlotAccess, StateQuery,
+    StateReply, StoreContents, StoreUpgrade, StoredStatus, UnconfirmedPayment, WalletMachine,
+    import_store, initialize_store, verify_slot_report,
 };
 pub use payment::{
     Expiry, FailedPayment, IdempotencyKey, Payment, PaymentQuote, PaymentRequest, PaymentStatus,

@@ -182,7 +182,11 @@ async fn signer_error_fails_that_payment_alone() {
 
 #[tokio::test]
 async fn cancellation_ends_the_waiting_call() {
-    let (cluster, _, wallet) = start_wallet(Outcome::Overloaded);
+    let (cluster, client, mut machine) =
+        open_machine(Outcome::Overloaded, TestNetwork::derive_account_key(0).into());
+    // An owner would sign at once.
+    machine.require_agreement();
+    let wallet = Wallet::start(machine, client);
     wallet.cancel_payments(vec!["unused".parse().unwrap()]).await.unwrap();
     drop(cluster);
     let payment = build_payment("a");

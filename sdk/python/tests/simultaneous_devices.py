@@ -148,6 +148,8 @@ class TypeScriptDevice(PythonDevice):
 async def run_rounds(devnet: RestartableDevnet, device_class: type[Device]) -> None:
     key, recipient = devnet.create_funded_key(BALANCE), devnet.create_address()
     generator, devices, sequences = random.Random(0), [], []
+    # Stores of an imported key fence slot 0, which its generator may own.
+    first_sequence = int(device_class is CliDevice)
     restart_process = partial(asyncio.to_thread, devnet.restart_process)
 
     async def inject_fault(index: int) -> None:
@@ -171,11 +173,11 @@ async def run_rounds(devnet: RestartableDevnet, device_class: type[Device]) -> N
                     device.make_payment(f"order-{index}-{device.number}") for device in devices
                 ]
                 sequences += (await asyncio.gather(*payments, inject_fault(index)))[:2]
-            assert sorted(sequences) == list(range(2 * index + 2))
+            assert sorted(sequences) == list(range(first_sequence, first_sequence + 2 * index + 2))
         count, sender = 2 * ROUND_COUNT, devnet.network.format_address(key.public_key)
         for address, expected in [
             (recipient, qp.Account(count, 0, count)),
-            (sender, qp.Account(BALANCE - count, count, 1)),
+            (sender, qp.Account(BALANCE - count, first_sequence + count, 1)),
         ]:
             await asyncio.to_thread(devnet.wait_for_account, address, expected)
 

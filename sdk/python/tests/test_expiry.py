@@ -19,7 +19,7 @@ def test_checkout_without_a_link_expires_and_the_account_pays_again(
     devnet, open_wallet, payment, proxy, is_signed: bool
 ) -> None:
     forward_request = proxy.intercept
-    with open_wallet(urls=[proxy.url], exclusive=is_signed) as wallet:
+    with open_wallet(urls=[proxy.url], device=None if is_signed else 0) as wallet:
         wallet.pay(replace(payment, key="earlier", amount=1), TIMEOUT_S)
         wallet.deliver_certificates(TIMEOUT_S)
         proxy.intercept = lambda *_: None

@@ -209,7 +209,7 @@ def test_false_acknowledgment_deletes_no_certificate(
 
 @pytest.mark.parametrize("code", ["insufficient_funds", "outcome_unknown", "superseded"])
 def test_unsigned_refusal_causes_a_failover(open_wallet, payment, proxy, urls, code):
-    with open_wallet(urls=urls, exclusive=True) as wallet:
+    with open_wallet(urls=urls) as wallet:
         wallet.synchronize(TIMEOUT_S)
         proxy.status, proxy.intercept = 409, lambda *_: {"code": code, "detail": ""}
         assert wallet.pay(payment, TIMEOUT_S).certificate.transfer.sequence == 0

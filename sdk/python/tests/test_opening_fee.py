@@ -25,7 +25,7 @@ def test_only_the_first_payment_to_an_address_has_a_fee(devnet, open_wallet, pay
 
 def test_prepared_payment_takes_one_request(devnet, open_wallet, payment, proxy) -> None:
     payee = devnet.network.format_address(devnet.create_funded_key(1).public_key)
-    with open_wallet(urls=[proxy.url], exclusive=True) as wallet:
+    with open_wallet(urls=[proxy.url]) as wallet:
         assert wallet.prepare_payment(payment.recipient, TIMEOUT_S) == qp.PaymentQuote(7, 1000)
         assert wallet.prepare_payment(payee, TIMEOUT_S) == qp.PaymentQuote(0, 1000)
         proxy.request_headers.clear()

@@ -166,7 +166,7 @@ def test_outdated_copy_signs_nothing_until_restored(devnet, open_wallet, payment
 
 def test_superseded_transfer_is_indeterminate(open_wallet, payment, proxy):
     proxy.drop_submissions(is_forwarded=False)
-    with open_wallet(urls=[proxy.url], exclusive=True) as wallet:
+    with open_wallet(urls=[proxy.url]) as wallet:
         [future] = wallet.enqueue([payment])
         wait_until(lambda: proxy.submissions)
         with open_wallet("copy") as copy:
@@ -182,7 +182,7 @@ def test_transfer_with_an_unknown_outcome_is_indeterminate(
     proxy.intercept = lambda path, forward: (
         None if proxy.submissions or path == "/v1/transfers" else forward()
     )
-    with open_wallet(urls=[proxy.url], exclusive=True) as wallet:
+    with open_wallet(urls=[proxy.url]) as wallet:
         [future] = wallet.enqueue([payment])
         wait_until(lambda: proxy.submissions)
         with open_wallet("copy", urls=devnet.network.gateway_urls[1:]) as copy:
@@ -255,7 +255,7 @@ def test_equal_outputs_verify_with_their_own_indexes(devnet, open_wallet, paymen
 
 
 def test_two_open_wallets_never_share_a_receipt(devnet, open_wallet, payment):
-    with open_wallet("first") as first, open_wallet("second", exclusive=True) as second:
+    with open_wallet("first") as first, open_wallet("second") as second:
         second.synchronize(TIMEOUT_S)
         first.pay(payment, TIMEOUT_S)
         first.deliver_certificates(TIMEOUT_S)
@@ -383,7 +383,9 @@ def test_simultaneous_devices_make_each_payment_once(devnet, open_wallet, paymen
             pool.submit(wallet.pay, replace(payment, key=name), TIMEOUT_S)
             for wallet, name in [(phone, "a"), (laptop, "b")]
         ]
-        assert {call.result().certificate.transfer.sequence for call in calls} == {0, 1}
+        # The laptop's fence can cancel one slot.
+        sequences = {call.result().certificate.transfer.sequence for call in calls}
+        assert sequences in ({0, 1}, {0, 2}, {1, 2})
     devnet.wait_for_account(payment.recipient, qp.Account(200, 0, 2))
 
 

@@ -14,17 +14,16 @@ export type KeyOrigin = "generated" | "imported";
 
 export interface WalletOptions {
   /**
-   * It matters only for an empty store. Pass "generated" if the key has never signed. With
-   * "imported", the default, the wallet signs nothing until `restore` has succeeded.
+   * It matters only for an empty store. Pass "generated" if the key has never signed and has no
+   * other store. With "imported", the default, the wallet signs nothing until `restore` has succeeded.
    */
   readonly origin?: KeyOrigin;
-  /** A number from 0 to 255 that replaces this store's automatic device number for good. */
-  readonly device?: number;
   /**
-   * Skips the agreement among the account's stores, which saves three round trips per transfer. If
-   * another store then pays at the same time, the account can be locked for good. Off by default.
+   * A number from 0 to 255 that replaces this store's automatic device number for good. Such a
+   * store agrees on every transfer with the others, which adds up to three round trips, so even its
+   * copy cannot lock the account by paying simultaneously.
    */
-  readonly exclusive?: boolean;
+  readonly device?: number;
 }
 
 export interface Payment extends Credit {
@@ -100,7 +99,7 @@ export class Wallet {
     client: Client,
     key: Signer,
     store: Store,
-    { origin, device, exclusive = false }: WalletOptions = {},
+    { origin, device }: WalletOptions = {},
   ): Promise<Wallet> {
     const hasFencing = store.commitFencedBatch !== undefined;
     if (ownedStores.has(store) && !hasFencing) {
@@ -112,7 +111,6 @@ export class Wallet {
       key: key instanceof SigningKey ? { seed: key.exportSeed() } : { signer: key.publicKey },
       isGenerated: origin === "generated",
       device,
-      isExclusive: exclusive,
       hasFencing,
     };
     try {

@@ -11,7 +11,8 @@ for (const isSigned of [false, true]) {
   const kind = isSigned ? "signed" : "unsigned";
   test(`${kind} checkout without a link expires, and the account pays again`, async (context) => {
     const { payment, proxy, openWallet } = await createFixture(context);
-    const first = await openWallet();
+    // Without a link, only an owner signs.
+    const first = await openWallet(isSigned ? {} : { device: 0 });
     await first.pay({ ...payment, key: "earlier", amount: 1n }, WAIT);
     await first.deliverCertificates(WAIT);
     proxy.droppedPath = isSigned ? "/transfers" : "";

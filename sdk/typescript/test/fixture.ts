@@ -22,7 +22,6 @@ interface WalletOptions {
   isImported?: boolean;
   signer?: qp.Signer;
   device?: number;
-  exclusive?: boolean;
   client?: qp.Client;
 }
 
@@ -46,13 +45,11 @@ export async function createFixture(context: TestContext) {
     isImported = false,
     signer = key,
     device,
-    exclusive,
     client = createClient(urls),
   }: WalletOptions = {}) {
     const store = await FileStore.open(`${directory}/${name}`);
     const wallet = await qp.Wallet.open(client, signer, store, {
       device,
-      exclusive,
       origin: isImported ? "imported" : "generated",
     });
     context.after(() => wallet.close());

@@ -192,7 +192,7 @@ for (const form of ["whole", "payment"]) {
 test("unsigned refusal causes a failover", async (context) => {
   for (const code of ["insufficient_funds", "outcome_unknown", "superseded"]) {
     const { payment, proxy, urls, openWallet } = await createFixture(context);
-    const wallet = await openWallet({ urls, exclusive: true });
+    const wallet = await openWallet({ urls });
     await wallet.synchronize(WAIT);
     proxy.fixedReply = { status: 409, body: JSON.stringify({ code, detail: "" }) };
     assert.equal((await wallet.pay(payment, WAIT)).certificate.transfer.sequence, 0n);

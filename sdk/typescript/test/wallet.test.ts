@@ -208,7 +208,7 @@ test("outdated copy signs nothing until it is restored", async (context) => {
 test("superseded transfer is indeterminate", async (context) => {
   const { payment, proxy, openWallet } = await createFixture(context);
   proxy.droppedPath = "/transfers";
-  const receipts = await (await openWallet({ exclusive: true })).enqueue([payment]);
+  const receipts = await (await openWallet()).enqueue([payment]);
   await waitUntil(() => proxy.submissions.length > 0);
   const copy = await openWallet({ name: "copy", urls: [secondUrl] });
   await copy.pay({ ...payment, amount: 7n }, WAIT);
@@ -219,7 +219,7 @@ test("superseded transfer is indeterminate", async (context) => {
 test("transfer with an unknown outcome is indeterminate", async (context) => {
   const { payment, proxy, openWallet } = await createFixture(context);
   proxy.droppedPath = "/transfers";
-  const receipts = await (await openWallet({ exclusive: true })).enqueue([payment]);
+  const receipts = await (await openWallet()).enqueue([payment]);
   await waitUntil(() => proxy.submissions.length > 0);
   proxy.droppedPath = "/";
   const copy = await openWallet({ name: "copy", urls: [secondUrl] });
@@ -284,7 +284,7 @@ test("equal outputs verify with their own indexes", async (context) => {
 test("two open wallets never share a receipt", async (context) => {
   const { payment, openWallet } = await createFixture(context);
   const first = await openWallet();
-  const second = await openWallet({ name: "second", exclusive: true });
+  const second = await openWallet({ name: "second" });
   await second.synchronize(WAIT);
   await first.pay(payment, WAIT);
   await first.deliverCertificates(WAIT);
@@ -411,7 +411,8 @@ test("simultaneous devices make each payment once", async (context) => {
     laptop.pay({ ...payment, key: "b" }, WAIT),
   ]);
   const sequences = receipts.map(({ certificate }) => certificate.transfer.sequence);
-  assert.deepEqual(new Set(sequences), new Set([0n, 1n]));
+  // The laptop's fence can cancel one slot.
+  assert.ok(["0,1", "0,2", "1,2"].includes(sequences.map(String).sort().join()));
   await devnet.waitForCredits(payment.recipient, 200n, 2n);
 });
 

@@ -25,7 +25,6 @@ async fn sign_order(test: &TestCluster, shell: &Shell, account: usize) -> Signed
     let path = shell.get_path(format!("wallet-{account}"));
     let directory = WalletDirectory::create(path, &key, KeyOrigin::Generated, None).unwrap();
     let mut machine = directory.open_machine(network.clone(), None).unwrap();
-    machine.set_exclusive();
     let output = Output {
         recipient: TestNetwork::derive_address(SHOP),
         amount: Amount(1),

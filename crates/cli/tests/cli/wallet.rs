@@ -15,7 +15,9 @@ use quorumpay_client::{Client, ClientConfig, Route};
 use quorumpay_protocol::{
     Address, Amount, CertificateFile, Memo, Network, Output, testing::TestNetwork,
 };
-use quorumpay_wallet::{KeyOrigin, Payment, Wallet, WalletDirectory};
+use quorumpay_wallet::{
+    Action, IdempotencyKey, KeyOrigin, Payment, Wallet, WalletDirectory, perform_action_with_key,
+};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -80,16 +82,39 @@ fn wallet_killed_at_any_point_pays_exactly_once() {
     assert_eq!(account["credit_count"], KILL_COUNT + 1);
 }
 
-/// Runs `pay` exclusively while no gateway answers, until it signs before its timeout. An attempt that
-/// does not sign pays nothing, so the result is the same on a slow machine.
+/// Has the wallet `alice` sign the payment of the command `pay` without sending it. That command then fails to
+/// complete it, because no gateway answers.
 fn leave_payment_pending(shell: &Shell, pay: &str) {
-    const UNSIGNED_EXIT_CODES: [Option<i32>; 2] = [Some(7), Some(14)];
-    // After 5 s, the wallet would start moving to other routes.
-    let mut outputs = [1, 2, 4, 4, 4, 4, 4, 4].into_iter().map(|timeout_s| {
-        shell.build_command(&format!("{pay} --exclusive --timeout {timeout_s}")).output().unwrap()
+    let find_option = |name| pay.split_whitespace().skip_while(|word| *word != name).nth(1);
+    let network = Arc::new(Network::load(&shell.get_path("devnet/network.toml")).unwrap());
+    let output = Output {
+        recipient: network.parse_address(find_option("--to").unwrap()).unwrap(),
+        amount: find_option("--amount").unwrap().parse().unwrap(),
+        memo: Memo::default(),
+    };
+    let key = find_option("--idempotency-key")
+        .map_or_else(IdempotencyKey::generate, |key| key.parse().unwrap());
+    let directory = WalletDirectory::open(shell.get_path("alice")).unwrap();
+    let account_key = Arc::new(directory.read_key_file().unwrap().decode_key(None).unwrap());
+    let mut machine = directory.open_machine(network.clone(), None).unwrap();
+    machine.require_agreement();
+    machine.enqueue(&[Payment { key, output }]).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async move {
+        let client = Client::connect(network, ClientConfig::new(Route::Direct));
+        loop {
+            let now = machine.get_next_timeout().unwrap();
+            match machine.poll(now).unwrap().action.unwrap() {
+                Action::Submit(_) => break,
+                action => {
+                    let result =
+                        perform_action_with_key(client.clone(), account_key.clone(), action, 0);
+                    machine.handle_result(now, result.await);
+                }
+            }
+        }
     });
-    let output =
-        outputs.find(|output| !UNSIGNED_EXIT_CODES.contains(&output.status.code())).unwrap();
+    // After 5 s, the wallet would start moving to other routes.
+    let output = shell.build_command(&format!("{pay} --timeout 1")).output().unwrap();
     assert_eq!(output.status.code(), Some(6), "{output:?}");
     assert!(String::from_utf8_lossy(&output.stdout).contains("wallet resume"));
 }
@@ -99,7 +124,6 @@ fn new_payment_reports_the_pending_one_and_a_retry_is_not_a_second_payment() {
     let shell = Shell::start_devnet();
     shell.create_funded_wallet("alice", 100);
     let pay = format!("wallet pay --wallet alice --to {}", shell.create_wallet("bob"));
-    // Afterwards the wallet signs for this recipient without a read through a gateway.
     shell.run_command(&format!("{pay} --amount 8"));
     shell.signal_processes("gateway", Signal::KILL);
 

@@ -37,9 +37,7 @@ fn emulated_and_real_wallets_send_the_same_requests() {
     let get_count = |name: &str| real["sources"][name]["offered"].as_u64().unwrap();
     for (name, _) in &SOURCES[..2] {
         let count = get_count(name);
-        let expected = json!({
-            "preflight": count, "promise": count, "accept": count, "submit": count, "deliver": count,
-        });
+        let expected = json!({ "preflight": count, "submit": count, "deliver": count });
         assert_eq!(real["sources"][name]["requests"], expected, "{name}");
     }
     assert_eq!(real["sources"]["reads"]["requests"], json!({ "read_signed": get_count("reads") }));

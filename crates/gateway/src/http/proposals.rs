@@ -18,7 +18,7 @@ use super::{
 /// Send a device's proposal
 ///
 /// The devices of one account choose each transfer by Paxos before they sign it. A proposal moves no
-/// money, and an exclusive wallet needs none.
+/// money, and the owner of a slot needs none.
 #[utoipa::path(
     post,
     path = "/v1/proposals",

@@ -45,7 +45,6 @@ pub struct WalletOptions {
     key: KeySource,
     is_generated: bool,
     device: Option<u8>,
-    is_exclusive: bool,
     /// Whether the store checks a commit's fence itself.
     has_fencing: bool,
 }
@@ -111,9 +110,6 @@ impl Wallet {
             || WalletMachine::open(network.clone(), key.clone(), store.clone(), rand::random());
         let mut machine = store.repeat_until_cached(open_machine).await??;
         options.device.map(|device| machine.set_device(device)).transpose()?;
-        if options.is_exclusive {
-            machine.set_exclusive();
-        }
         machine.commit_changes()?;
         store.flush_changes().await?;
 

@@ -10,4 +10,4 @@ pub use disks::{Damage, DiskFault};
 pub use gateway::{GatewayNode, Tag};
 pub use host::{Crash, Host, HostEvent};
 pub use relay::RelayNode;
-pub use wallet::WalletNode;
+pub use wallet::{Device, WalletNode};

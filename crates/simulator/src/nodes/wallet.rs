@@ -18,8 +18,8 @@ use quorumpay_protocol::{
 use quorumpay_validator::Role;
 use quorumpay_wallet::{
     AccountKey, Action, ActionResult, Expiry, ExpiryStep, KeyOrigin, MemoryStore, Payment,
-    PaymentRequest, PaymentStatus, Receipt, StateQuery, StateReply, Store, WalletError,
-    WalletMachine, WriteBatch, initialize_store, sign_expiry_step,
+    PaymentRequest, PaymentStatus, Receipt, RestorePolicy, RestoreState, SlotAccess, StateQuery,
+    StateReply, Store, WalletError, WalletMachine, WriteBatch, initialize_store, sign_expiry_step,
 };
 use rand::Rng;
 
@@ -93,15 +93,28 @@ struct Order {
     is_dropped: bool,
 }
 
+/// How a store relates to the other stores of its account.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Device {
+    /// It has a chosen number, and always agrees.
+    Numbered(u8),
+    /// It has default options, and has generated the key.
+    Generator,
+    /// It has default options, and has imported the key.
+    Importer,
+}
+
 pub struct WalletNode {
     index: usize,
     account: usize,
-    pub device: Option<u8>,
+    pub device: Option<Device>,
     contents: MemoryStore,
     machine: WalletMachine<FailingStore>,
     clock: Clock,
     /// The gateways that it uses, or its own direct client.
     gateways: Vec<usize>,
+    /// Whether the current process may enqueue orders.
+    is_restored: bool,
     /// Ascending by time.
     orders: Vec<Order>,
     /// The orders that the current process has enqueued.
@@ -121,7 +134,7 @@ impl WalletNode {
         environment: &mut Environment,
         index: usize,
         account: usize,
-        device: Option<u8>,
+        device: Option<Device>,
         gateways: Vec<usize>,
     ) -> Self {
         let Environment { scheduler, scenario, links, .. } = environment;
@@ -164,7 +177,9 @@ impl WalletNode {
         }
         orders.sort_by_key(|order| order.time);
         let mut contents = MemoryStore::default();
-        initialize_store(&mut contents, scenario.addresses[account], KeyOrigin::Generated)
+        let is_imported = device == Some(Device::Importer);
+        let origin = if is_imported { KeyOrigin::Imported } else { KeyOrigin::Generated };
+        initialize_store(&mut contents, scenario.addresses[account], origin)
             .expect("a memory store has no fault");
         let (machine, clock) = open_machine(environment, index, account, device, &contents);
         Self {
@@ -175,6 +190,7 @@ impl WalletNode {
             machine,
             clock,
             gateways,
+            is_restored: !is_imported,
             orders,
             enqueued_count: 0,
             cancelled_positions: BTreeSet::new(),
@@ -219,15 +235,38 @@ impl WalletNode {
         (self.machine, self.clock) =
             open_machine(environment, self.index, self.account, self.device, &self.contents);
         (self.action, self.enqueued_count) = (None, 0);
+        self.is_restored = self.device != Some(Device::Importer);
         self.cancelled_positions.clear();
+    }
+
+    /// Restores an imported key, with the checker as the indexer. No store of a simulation has a copy, so a
+    /// restore is never needed again.
+    fn advance_restore(&mut self, checker: &Checker) {
+        if self.is_restored {
+            return;
+        }
+        let progress = self.machine.get_progress();
+        if progress.restore.is_stopped() {
+            self.machine.request_restore(RestorePolicy::Quorum);
+        } else if progress.restore == RestoreState::NotNeeded {
+            for sequence in progress.missing_sequences.into_iter().flatten().map(Sequence) {
+                let slot = Slot { sender: self.machine.get_address(), sequence };
+                let certificate = checker.find_certificate(&slot).expect("the slot is used");
+                self.machine.import_certificate(&certificate).expect("the certificate is valid");
+            }
+            self.is_restored = true;
+        }
+    }
+
+    fn get_next_order(&self) -> Option<&Order> {
+        self.orders.get(self.enqueued_count).filter(|_| self.is_restored)
     }
 
     pub fn poll_machine(&mut self, environment: &mut Environment) -> Checked {
         let (now, local_time) =
             (environment.scheduler.now, self.clock.get_time(&environment.scheduler));
-        while let Some(order) =
-            self.orders.get(self.enqueued_count).filter(|order| order.time <= now)
-        {
+        while self.get_next_order().is_some_and(|order| order.time <= now) {
+            let order = &self.orders[self.enqueued_count];
             let request =
                 PaymentRequest { payment: order.payment.clone(), expires_at: order.expires_at };
             let statuses = match order.timeout {
@@ -278,6 +317,7 @@ impl WalletNode {
                 slots.iter().try_for_each(|slot| environment.checker.check_spendable(slot))?;
             }
         }
+        self.advance_restore(&environment.checker);
         let Ok(effects) = self.machine.poll(local_time) else {
             self.restart_process(environment);
             return Ok(());
@@ -292,7 +332,7 @@ impl WalletNode {
         let timeouts = [
             self.machine.get_next_timeout().map(|time| self.clock.to_true_time(time)),
             self.action.as_ref().map(|action| action.deadline),
-            self.orders.get(self.enqueued_count).map(|order| order.time),
+            self.get_next_order().map(|order| order.time.max(now)),
             self.find_next_cancellation().map(|(_, time)| time),
         ];
         if let Some(time) = timeouts.into_iter().flatten().min() {
@@ -425,6 +465,10 @@ impl WalletNode {
                     self.index
                 );
                 let signed_count = environment.checker.record_signature(&transfer);
+                let is_owned = self.machine.get_slot_access() == SlotAccess::Owned;
+                let is_contested =
+                    is_owned && matches!(self.device, Some(Device::Generator | Device::Importer));
+                environment.scheduler.coverage.add(Counter::OwnerSubmissions, is_contested.into());
                 let Environment { checker, scenario, .. } = environment;
                 let is_beyond_fault_bound = self.device.is_some()
                     && checker.count_faulty_acceptors(scenario, slot) > scenario.get_max_faulty();
@@ -512,10 +556,11 @@ impl WalletNode {
             .list_unfinished()
             .iter()
             .all(|each| !self.machine.is_cancelling(&each.payment.key));
-        scheduler.coverage.add(
-            Counter::AdoptedRevocations,
-            (self.revoked_slots.insert(slot) && is_adopted).into(),
-        );
+        let counter = match self.machine.get_slot_access() {
+            SlotAccess::Foreign => Counter::Fences,
+            _ => Counter::AdoptedRevocations,
+        };
+        scheduler.coverage.add(counter, (self.revoked_slots.insert(slot) && is_adopted).into());
         scheduler.coverage.add(
             Counter::WalletConfirmations,
             matches!(request, ExpiryRequest::Confirmation(_)).into(),
@@ -705,7 +750,7 @@ fn open_machine(
     environment: &mut Environment,
     index: usize,
     account: usize,
-    device: Option<u8>,
+    device: Option<Device>,
     contents: &MemoryStore,
 ) -> (WalletMachine<FailingStore>, Clock) {
     let is_fault_period = environment.is_fault_period();
@@ -725,10 +770,12 @@ fn open_machine(
     let machine = WalletMachine::open(scenario.network.clone(), key, store, random.random());
     let mut machine = machine.expect("the store's contents are intact");
     match device {
-        Some(number) => machine.set_device(number).expect("the store has no other device number"),
-        // An account's only store may change its mode at each opening.
-        None if random.random() => machine.set_exclusive(),
-        None => {}
+        Some(Device::Numbered(number)) => {
+            machine.set_device(number).expect("the store has no other device number");
+        }
+        // The command line and an SDK can open one store in turn.
+        _ if random.random_ratio(1, 4) => machine.require_agreement(),
+        _ => {}
     }
     (machine, Clock::draw(random))
 }

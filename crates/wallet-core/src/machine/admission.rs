@@ -117,6 +117,7 @@ impl<S: Store> WalletMachine<S> {
                 (transfer.get_slot().sequence, self.is_from_other_device(transfer));
             let is_own =
                 self.state.resolve_transfer(transfer_id, certificate, is_from_other_device)?;
+            self.state.import_last_certificate(transfer_id, certificate);
             let is_foreign = self.state.remove_missing_sequence(sequence) && !is_own;
             if is_foreign && is_from_other_device {
                 self.record_followed_transfer(transfer);

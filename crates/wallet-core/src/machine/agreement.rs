@@ -186,11 +186,11 @@ impl<S: Store> WalletMachine<S> {
                 .is_none_or(|sequence| sequence == self.state.header.next_sequence)
     }
 
-    /// A device's own pending transfer without a proposal was signed exclusively or by 0.3.0, so no ballot chose it.
+    /// A device's own pending transfer without a proposal was signed by an owner or an earlier release, so no ballot chose it.
     /// While a quorum shows no lock, it becomes the device's proposal, and is sent only if it is chosen.
     pub(super) fn convert_unproposed_transfer(&mut self, verified: &VerifiedAccountState) {
         if self.is_following_devices()
-            && !self.is_exclusive
+            && !self.can_skip_agreement()
             && !self.state.is_revoked()
             && self.state.get_proposal().is_none()
             && verified.transfers.is_empty()
@@ -235,6 +235,9 @@ impl<S: Store> WalletMachine<S> {
                 return self.start_ballot(now, Phase::RequestPause, None).map(Some);
             }
             None if self.is_state_current() && self.needs_ballot()? => {
+                if self.needs_fence() {
+                    return Ok(Some(self.start_revocation_action(now)));
+                }
                 if self.agreement.record_unanswered_phase() {
                     self.pauses.own = OwnRequest::default();
                 }

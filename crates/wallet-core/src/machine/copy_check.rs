@@ -113,7 +113,7 @@ impl CopyCheck {
     }
 
     /// Takes the proof that a quorum is at `slot`, with `balance` and no unknown lock. A copy cannot
-    /// have proposed without a balance, nor replaced a device's signed transfer. That of an exclusive wallet
+    /// have proposed without a balance, nor replaced a device's signed transfer. That of an owner
     /// is in no ballot.
     pub fn record_open_slot(&mut self, slot: NextSlot, balance: Amount) {
         self.pending_sequence = slot.has_pending.then_some(slot.sequence);

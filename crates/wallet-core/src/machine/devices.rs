@@ -2,9 +2,13 @@
 //!
 //! A device's number is the first byte of the nonce or the seed of its transfers. So it can tell another
 //! device's transfer, which it follows, from one of a newer copy of its own store, which stops it.
-//! The second byte is [`DEVICE_MARKER`], and a [`KeyTag`] follows. A seed also has a checksum.
+//! The second byte is [`DEVICE_MARKER`], and a [`KeyTag`] and the [claim](super::ownership) flag follow. A seed
+//! also has a checksum.
 
-use std::{collections::HashSet, ops::Range};
+use std::{
+    collections::HashSet,
+    ops::{Range, RangeInclusive},
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_crypto::sha256;
@@ -14,7 +18,9 @@ use quorumpay_protocol::{
 use rand::{Rng, seq::IteratorRandom};
 
 use super::{
-    RestoreState, RetryReason, WalletMachine, key_tag::KeyTag, payment_state::QueuedPayment,
+    RestoreState, RetryReason, WalletMachine,
+    key_tag::{CLAIM_FLAG, KeyTag},
+    payment_state::QueuedPayment,
     state_query::VerifiedAccountState,
 };
 use crate::{IdempotencyKey, Store, StoredTransfer, WalletError};
@@ -27,6 +33,11 @@ const CHECKSUM_RANGE: Range<usize> = 5..8;
 /// The number of a store until a restore or [`WalletMachine::set_device`] changes it. It is constant, so
 /// that a backup from before the first state query recognizes its newer copy.
 const INITIAL_NUMBER: u8 = 0;
+/// The numbers that a restore draws. The transfers of the lower ones above [`INITIAL_NUMBER`] never claim, so the
+/// random bytes of a 0.4.0 device with such a number cause no fence, whose cancellation it could not decode.
+const DRAWN_NUMBERS: RangeInclusive<u8> = 16..=u8::MAX;
+/// The index of the byte that has [`CLAIM_FLAG`].
+const CLAIM_INDEX: usize = 3;
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Device {
@@ -53,9 +64,21 @@ fn find_key_tag(transfer: &Transfer) -> Option<KeyTag> {
     }
 }
 
+/// Returns whether the certificate of `transfer` gives the next slot to its author.
+pub(super) fn has_claim(transfer: &Transfer) -> bool {
+    let (number, flags) = match transfer.get_randomness() {
+        Randomness::Nonce(nonce) => (nonce[0], nonce[CLAIM_INDEX]),
+        Randomness::Seed(seed) => (seed[0], seed[CLAIM_INDEX]),
+        Randomness::None => return false,
+    };
+    flags & CLAIM_FLAG != 0
+        && (number == INITIAL_NUMBER || DRAWN_NUMBERS.contains(&number))
+        && find_key_tag(transfer).is_some()
+}
+
 impl StoredTransfer {
     /// Returns whether all of its payments have `key`, or its payroll run. Another key matches with a
-    /// probability of 2^-16.
+    /// probability of 2^-15.
     pub fn has_tag_of_key(&self, key: &IdempotencyKey) -> bool {
         let transfer = &self.certificate.transfer;
         find_key_tag(transfer)
@@ -65,7 +88,7 @@ impl StoredTransfer {
 
 impl<S: Store> WalletMachine<S> {
     /// Replaces the automatic device number by `number` for good, once a state query shows that the wallet
-    /// is current.
+    /// is current. Such a store [agrees on every transfer](Self::require_agreement).
     pub fn set_device(&mut self, number: u8) -> Result<(), WalletError> {
         match self.state.get_device().filter(|_| !self.state.is_number_automatic()) {
             Some(Device { number: expected, .. }) if expected != number => {
@@ -75,14 +98,6 @@ impl<S: Store> WalletMachine<S> {
             None => (self.requested_device, self.needs_state_query) = (Some(number), true),
         }
         Ok(())
-    }
-
-    /// Signs without an agreement until the wallet is closed, which saves a state query and two round trips
-    /// per transfer. It is off by default, because a copy or another device that pays at the same time can
-    /// then lock the account for good. Turn it on only if no other store of the key pays. See
-    /// `journal/every-store-is-a-device.md`.
-    pub fn set_exclusive(&mut self) {
-        self.is_exclusive = true;
     }
 
     /// A store of a generated key that was opened without a payment shares none with a copy, so it follows
@@ -119,9 +134,9 @@ impl<S: Store> WalletMachine<S> {
     fn draw_device_number(&mut self) -> u8 {
         let last = self.state.get_last_certificate();
         let last_number = last.and_then(|last| get_device_number(&last.transfer));
-        let used = [Some(INITIAL_NUMBER), Some(self.get_own_number()), last_number];
-        let unused = (0..=u8::MAX).filter(|number| !used.contains(&Some(*number)));
-        unused.choose(&mut self.nonce_generator).expect("at most three numbers are excluded")
+        let used = [Some(self.get_own_number()), last_number];
+        let unused = DRAWN_NUMBERS.filter(|number| !used.contains(&Some(*number)));
+        unused.choose(&mut self.nonce_generator).expect("at most two numbers are excluded")
     }
 
     /// Returns whether the wallet has a device number, so that a later sequence need not outdate it.
@@ -129,10 +144,10 @@ impl<S: Store> WalletMachine<S> {
         self.state.get_device().is_some() && !self.state.header.needs_restore
     }
 
-    /// Returns whether the wallet agrees on the next transfer before it signs. An exclusive one does so only
+    /// Returns whether the wallet agrees on the next transfer before it signs. An owner does so only
     /// to complete a proposal.
-    pub(super) fn is_device(&self) -> bool {
-        !self.is_exclusive
+    pub(super) fn needs_agreement(&self) -> bool {
+        !self.can_skip_agreement()
             || self.state.get_proposal().is_some()
             || self.agreement.has_step()
             || matches!(self.restore, RestoreState::Running(_))
@@ -145,7 +160,7 @@ impl<S: Store> WalletMachine<S> {
 
     /// Another device may lock the slot at any time, so a device proposes only right after a state query.
     pub(super) fn is_state_current(&self) -> bool {
-        !self.needs_state_query && (self.is_slot_unlocked || !self.is_device())
+        !self.needs_state_query && (self.is_slot_unlocked || !self.needs_agreement())
     }
 
     /// So may another copy, so every wallet resubmits only right after one, unless the slot is used.
@@ -227,6 +242,9 @@ impl<S: Store> WalletMachine<S> {
         let [low, high, prefix_length] = KeyTag::from_keys(&self.get_address(), keys).to_bytes();
         let header = [self.get_own_number(), DEVICE_MARKER, low, high, prefix_length];
         bytes[..header.len()].copy_from_slice(&header);
+        if self.is_claiming() {
+            bytes[CLAIM_INDEX] |= CLAIM_FLAG;
+        }
         add_checksum(bytes, outputs)
     }
 }

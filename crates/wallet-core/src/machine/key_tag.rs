@@ -1,6 +1,6 @@
 //! The short hash with which a transfer names the idempotency keys of its payments to the other devices.
 //!
-//! A nonce has room for 16 bits, and a seed must stay secret. So a transfer of several payments names only
+//! A nonce has room for 15 bits, and a seed must stay secret. So a transfer of several payments names only
 //! the common prefix of their keys. A tag can thus match a key that the transfer has not paid, but never
 //! misses one that it has.
 
@@ -12,6 +12,8 @@ use crate::IdempotencyKey;
 
 /// The prefix length that stands for a whole key. No key is that long.
 const WHOLE_KEY: u8 = u8::MAX;
+/// The bit of the hash's second byte that is no part of the tag. A transfer sets it to claim the next slot.
+pub(super) const CLAIM_FLAG: u8 = 0x80;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
 pub(crate) struct KeyTag {
@@ -46,13 +48,13 @@ impl KeyTag {
 
     fn hash_prefix(account: &Address, prefix: &[u8], prefix_length: u8) -> Self {
         let [low, high, ..] = sha256(&[&account.0, prefix]);
-        Self { hash: [low, high], prefix_length }
+        Self { hash: [low, high & !CLAIM_FLAG], prefix_length }
     }
 
     /// Reverses [`Self::to_bytes`]. A nonce ends after the hash, because it has one payment.
     pub fn parse(bytes: &[u8]) -> Self {
         let prefix_length = bytes.get(2).copied().unwrap_or(WHOLE_KEY);
-        Self { hash: [bytes[0], bytes[1]], prefix_length }
+        Self { hash: [bytes[0], bytes[1] & !CLAIM_FLAG], prefix_length }
     }
 
     pub fn to_bytes(self) -> [u8; 3] {

@@ -6,7 +6,7 @@
 //!   before anyone sees it, and it stays the pending transfer until its slot is provably used.
 //! - A transfer is signed only if a proven lower bound of the balance covers it, so the wallet never
 //!   has a reason to replace it.
-//! - The stores of an account agree on a slot's transfer before any signs it, unless one is exclusive.
+//! - The stores of an account agree on a slot's transfer before any signs it, unless one [owns](SlotAccess) the slot.
 //! - After opening, the wallet signs nothing until a preflight or a [`StateQuery`] shows no transfer that
 //!   it does not know. Such a transfer proves that this is an outdated copy, which signs nothing
 //!   more until it is restored.
@@ -25,6 +25,7 @@ mod interface;
 mod invalid_recipients;
 mod key_tag;
 mod openings;
+mod ownership;
 mod pauses;
 mod payment_state;
 mod preflights;
@@ -50,6 +51,7 @@ pub use interface::{
     Action, ActionResult, Effects, ExpiryStep, Progress, RestorePolicy, RestoreState, RetryReason,
 };
 use openings::Recipients;
+pub use ownership::SlotAccess;
 use pauses::Pauses;
 use payment_state::PaymentEvent;
 use preflights::PreflightPolicy;
@@ -138,7 +140,7 @@ pub struct WalletMachine<S> {
     /// Whether a state query has found no lock since the last poll.
     is_slot_unlocked: bool,
     requested_device: Option<u8>,
-    is_exclusive: bool,
+    is_agreement_required: bool,
     agreement: Agreement,
     pauses: Pauses,
     revoker: Revoker,
@@ -198,7 +200,7 @@ impl<S: Store> WalletMachine<S> {
             wall_clock: WallClock::default(),
             is_slot_unlocked: false,
             requested_device: None,
-            is_exclusive: false,
+            is_agreement_required: false,
             agreement: Agreement::default(),
             pauses: Pauses::default(),
             revoker: Revoker::default(),
@@ -497,7 +499,7 @@ impl<S: Store> WalletMachine<S> {
         }
         let action = if self.state.get_pending().is_some() {
             None
-        } else if self.is_device() {
+        } else if self.needs_agreement() {
             self.advance_agreement(now)?
         } else if self.is_state_current()
             && let Some(transfer) = self.build_funded_transfer()?

@@ -57,8 +57,7 @@ impl<S: Store> WalletMachine<S> {
         let (sequence, queue_start) =
             (self.state.header.next_sequence, self.state.get_queue_position());
         let previous = self.pauses.position.replace((sequence, queue_start));
-        let Some((previous_sequence, previous_start)) = previous.filter(|_| self.is_device())
-        else {
+        let Some((previous_sequence, previous_start)) = previous else {
             return;
         };
         let is_waiting = self.iter_next_outputs().next().is_some()

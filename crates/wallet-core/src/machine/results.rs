@@ -33,7 +33,7 @@ impl<S: Store> WalletMachine<S> {
     /// If no action of that kind is in flight.
     pub fn handle_result(&mut self, now: Duration, result: ActionResult) {
         let is_signature = matches!(self.in_flight, Some(InFlight::Sign(_)));
-        let is_ballot = self.is_device()
+        let is_ballot = self.needs_agreement()
             && (is_signature || matches!(self.in_flight, Some(InFlight::Propose { .. })))
             || matches!(self.in_flight, Some(InFlight::ProposeDecision(_)));
         if let Some(InFlight::Propose { proposal, .. }) = &self.in_flight
@@ -185,17 +185,17 @@ impl<S: Store> WalletMachine<S> {
         let id = transfer.compute_id(self.network.get_id());
         let error = match check_signature(&self.get_address(), id.0, signature) {
             Ok(signature) => {
-                self.is_submission_due = !self.is_device();
+                self.is_submission_due = !self.needs_agreement();
                 self.state.set_pending(SignedTransfer { transfer, signature });
                 self.state.apply_to_signed(&PaymentEvent::Sign);
                 return Ok(());
             }
             Err(error) => error,
         };
-        if !self.is_device() {
+        if !self.needs_agreement() {
             self.refuse_for_signer(&error.detail, |each| each.state.is_signed() && !each.is_loaded);
         }
-        match self.is_device() || self.state.queue.count_loaded() > 0 {
+        match self.needs_agreement() || self.state.queue.count_loaded() > 0 {
             true => Err(RetryReason::Request(error)),
             false => Ok(()),
         }
@@ -207,7 +207,7 @@ impl<S: Store> WalletMachine<S> {
     }
 
     /// The state query and the first phase before each proposal need the signer too. So its failure there
-    /// ends the same payments as for an exclusive wallet's transfer, if no other copy can have made them.
+    /// ends the same payments as for an owner's transfer, if no other copy can have made them.
     fn refuse_unproposed_payments(&mut self, now: Duration, cause: &str) {
         if !self.copy_check.has_heard_quorum()
             || self.is_next_slot_used()
@@ -396,6 +396,7 @@ impl<S: Store> WalletMachine<S> {
             self.state.record_foreign_outputs(transfer);
         }
         self.state.record_certificate(transfer_id, &certificate);
+        self.record_author(!self.state.header.needs_restore && !is_from_other_device);
         (self.search, self.failure_count, self.retry_reason) = Default::default();
         if self.state.get_received().is_empty() {
             self.delivery_time = now + DELIVERY_DELAY;
@@ -423,6 +424,7 @@ impl<S: Store> WalletMachine<S> {
     /// Another copy has signed. It may have spent the proven balance and made the queued payments.
     pub(super) fn mark_outdated(&mut self) {
         self.state.header.needs_restore = true;
+        self.state.set_own_transfer_count(0);
         self.state.header.proven_balance = Amount::ZERO;
         if self.restore == RestoreState::NotNeeded {
             self.restore = RestoreState::Needed;

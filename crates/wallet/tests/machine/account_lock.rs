@@ -81,7 +81,7 @@ fn start_restore(model: &Model) -> Machine {
 
 #[test]
 fn split_locks_end_each_payment_and_restore_until_a_certificate_appears() {
-    for (is_direct, is_exclusive) in [(false, false), (false, true), (true, false), (true, true)] {
+    for (is_direct, is_owner) in [(false, false), (false, true), (true, false), (true, true)] {
         let (mut model, transfers) = lock_transfers([0..4, 4..VALIDATOR_COUNT]);
         let perform_action = |model: &mut Model, action| match is_direct {
             true => model.perform_action(action),
@@ -89,8 +89,8 @@ fn split_locks_end_each_payment_and_restore_until_a_certificate_appears() {
         };
         let store = create_store(KeyOrigin::Generated);
         let mut machine = model.open_machine(store.clone()).unwrap();
-        if is_exclusive {
-            machine.set_exclusive();
+        if !is_owner {
+            machine.require_agreement();
         }
         machine.enqueue(&[build_payment("stored", 1)]).unwrap();
         machine.enqueue_with_deadline(&build_payment("provisional", 1), Duration::MAX).unwrap();

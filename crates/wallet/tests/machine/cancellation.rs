@@ -257,12 +257,15 @@ fn failures_before_a_cancellation_do_not_end_its_check() {
 #[test]
 fn offline_cancellation_pays_nothing_and_ends_once_a_quorum_answers() {
     for index in 0..16 {
-        let [is_paid, is_exclusive, is_reopened, is_stored] =
+        let [is_paid, is_owner, is_reopened, is_stored] =
             [1, 2, 4, 8].map(|flag| index & flag != 0);
         let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
-        let open_machine = |model: &Model, store| match is_exclusive {
-            true => model.open_exclusive(store),
-            false => model.open_machine(store).unwrap(),
+        let open_machine = |model: &Model, store| {
+            let mut machine = model.open_default(store);
+            if !is_owner {
+                machine.require_agreement();
+            }
+            machine
         };
         if is_paid {
             let mut newer = open_machine(&model, store.copy_contents());
@@ -291,11 +294,11 @@ fn offline_cancellation_pays_nothing_and_ends_once_a_quorum_answers() {
 
 #[test]
 fn wallet_that_has_paid_since_its_opening_has_definite_results_offline() {
-    for is_exclusive in [false, true] {
+    for is_owner in [false, true] {
         let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
         let mut machine = model.open_machine(store).unwrap();
-        if is_exclusive {
-            machine.set_exclusive();
+        if !is_owner {
+            machine.require_agreement();
         }
         pay_key(&mut model, &mut machine, "first").unwrap();
         machine.enqueue_with_deadline(&build_payment("b", 1), model.now).unwrap();
@@ -348,7 +351,7 @@ fn queue_behind_own_pruned_transfer(model: &mut Model) -> (Machine, MemoryStore)
 
 #[test]
 fn checked_wallet_cancels_behind_its_own_pruned_transfer() {
-    let mut model = Model::new(100);
+    let mut model = Model::new(100).with_agreement();
     let (mut machine, _) = queue_behind_own_pruned_transfer(&mut model);
     assert!(cancel_after_check(&mut model, &mut machine, Model::perform_action));
 }
@@ -382,13 +385,13 @@ fn backup_behind_its_own_pruned_transfer_cancels_no_payment_that_is_locked_in_th
 
 #[test]
 fn backup_cancels_no_proposed_payment_whether_or_not_its_proposal_query_is_dropped() {
-    for (is_device, is_exclusive) in [(false, false), (false, true), (true, false), (true, true)] {
+    for (is_device, is_owner) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut model = Model::new(100);
         let (mut newer, backup) = back_up_payment(&mut model, is_device, false);
         model.propose_payment(&mut newer, &build_payment("a", 1), 0..VALIDATOR_COUNT);
         let mut machine = model.open_machine(backup).unwrap();
-        if is_exclusive {
-            machine.set_exclusive();
+        if !is_owner {
+            machine.require_agreement();
         }
         assert_unconfirmed(&mut model, &mut machine, drop_proposal);
         assert!(!cancel_after_check(&mut model, &mut machine, Model::perform_action));
@@ -562,12 +565,12 @@ fn device_with_a_proposal_cancels_no_payment_that_its_newer_copy_has_proposed() 
 fn wallet_whose_signed_transfer_lost_its_slot_does_not_report_not_sent() {
     let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
     let mut newer = model.open_machine(store.copy_contents()).unwrap();
-    let mut older = model.open_exclusive(store.clone());
+    let mut older = model.open_default(store.clone());
     model.sign_payments(&mut older, &[build_payment("signed", 2)]);
     pay_key(&mut model, &mut newer, "a").unwrap();
     assert_eq!(model.get_paid_memos(), ["a"]);
     (model.is_pruned, model.is_indexer_down) = (true, true);
-    let mut machine = model.open_exclusive(store);
+    let mut machine = model.open_default(store);
     let deadline = model.now + Duration::from_secs(5);
     machine.enqueue_with_deadline(&build_payment("a", 1), deadline).unwrap();
     let mut results = Vec::new();
@@ -590,12 +593,12 @@ fn wallet_with_a_signed_transfer_cancels_no_payment_that_a_device_has_proposed()
     for (is_proposed, action_count) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
         let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
         let mut newer = open_device(&mut model, store.copy_contents(), 0);
-        let mut older = model.open_exclusive(store.clone());
+        let mut older = model.open_default(store.clone());
         model.sign_payments(&mut older, &[build_payment("signed", 2)]);
         if is_proposed {
             model.propose_payment(&mut newer, &build_payment("a", 1), 0..VALIDATOR_COUNT);
         }
-        let mut machine = model.open_exclusive(store);
+        let mut machine = model.open_default(store);
         model.run_actions(&mut machine, action_count).unwrap();
         assert_eq!(
             cancel_after_check(&mut model, &mut machine, Model::perform_action),
@@ -608,12 +611,12 @@ fn wallet_with_a_signed_transfer_cancels_no_payment_that_a_device_has_proposed()
 fn wallet_with_a_signed_transfer_cancels_and_queries_again_before_its_submission() {
     for (lock_count, drops_proposals) in [(0, false), (0, true), (3, false), (3, true)] {
         let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
-        let mut machine = model.open_exclusive(store.clone());
+        let mut machine = model.open_default(store.clone());
         let signed = model.sign_payments(&mut machine, &[build_payment("signed", 2)]);
         model.reachable = 0..lock_count;
         model.submit_transfer(signed);
         model.set_down_count(0);
-        let mut machine = model.open_exclusive(store);
+        let mut machine = model.open_default(store);
         machine.enqueue(&[build_payment("a", 1)]).unwrap();
         if drops_proposals {
             assert_unconfirmed(&mut model, &mut machine, drop_proposal);

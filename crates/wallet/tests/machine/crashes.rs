@@ -103,8 +103,8 @@ fn corrupt_header_after_a_crash_repeats_no_payment() {
     let mut machine = model.open_machine(FileStore::open(&disk).unwrap()).unwrap();
     model.run_machine(&mut machine);
     machine.enqueue(&payments).unwrap();
-    // The state query, both phases and the submission.
-    model.run_actions(&mut machine, 4).unwrap();
+    // The submission.
+    model.run_actions(&mut machine, 1).unwrap();
     let image = disk.save_image();
     drop(machine);
     for bit in 0..HEADER_BITS {

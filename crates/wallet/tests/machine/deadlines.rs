@@ -91,9 +91,9 @@ fn only_queued_payment_names_the_unconfirmed_restore_at_its_deadline() {
 fn cancellation_finds_a_lock_that_only_a_validator_beyond_the_first_quorum_holds() {
     for is_preflight_in_flight in [false, true] {
         let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
-        let mut backup = model.open_exclusive(store.copy_contents());
+        let mut backup = model.open_default(store.copy_contents());
         let payments = [build_payment("a", 1)];
-        let signed = model.sign_payments(&mut model.open_exclusive(store), &payments);
+        let signed = model.sign_payments(&mut model.open_default(store), &payments);
         model.cluster.lock_transfers(QUORUM..QUORUM + 1, &[signed]);
         // A preflight waits for no validator beyond a quorum.
         let perform_action = |model: &mut Model, action| {

@@ -1,6 +1,6 @@
 //! Several devices with one key.
 
-mod defaults;
+pub mod defaults;
 
 use std::time::Duration;
 
@@ -39,7 +39,7 @@ pub fn sign_without_agreement(model: &Model, key: &str, random_bytes: Seed) -> S
     sign_batch_without_agreement(model, &[key], random_bytes)
 }
 
-fn sign_batch_without_agreement(
+pub fn sign_batch_without_agreement(
     model: &Model,
     keys: &[&str],
     random_bytes: Seed,

@@ -129,11 +129,11 @@ fn backup_does_not_report_the_expiry_of_a_payment_that_its_newer_copy_has_made()
 
 #[test]
 fn signed_payment_expires_with_a_proof_and_the_others_move_to_the_next_slot() {
-    for (is_exclusive, lock_count) in [(false, 0), (true, 0), (false, 2)] {
+    for (is_owner, lock_count) in [(false, 0), (true, 0), (false, 2)] {
         let mut model = Model::new(100);
         let (store, mut machine) = open_device(&model, 1);
-        if is_exclusive {
-            machine.set_exclusive();
+        if !is_owner {
+            machine.require_agreement();
         }
         let requests = [build_payment("a", 1).into(), build_expiring("b")];
         let signed = sign_and_expire(&mut model, &mut machine, &requests, 0..lock_count);

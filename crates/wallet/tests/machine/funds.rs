@@ -9,11 +9,11 @@ use crate::{devices::Machine, model::*};
 
 /// Runs `test` for a wallet with a balance of 100, in each mode.
 fn test_both_modes(test: impl Fn(Model, Machine)) {
-    for is_exclusive in [false, true] {
+    for is_owner in [false, true] {
         let model = Model::new(100);
         let mut machine = model.open_machine(create_store(KeyOrigin::Generated)).unwrap();
-        if is_exclusive {
-            machine.set_exclusive();
+        if !is_owner {
+            machine.require_agreement();
         }
         test(model, machine);
     }

@@ -12,6 +12,7 @@ mod format;
 mod funds;
 mod model;
 mod openings;
+mod ownership;
 mod payments;
 mod preflights;
 mod pruning;

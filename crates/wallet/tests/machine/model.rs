@@ -41,6 +41,7 @@ pub struct Model {
     /// The device whose gateway removes the requests for a pause from each report.
     pub device_without_requests: Option<u8>,
     pub now: Duration,
+    pub requires_agreement: bool,
     /// Gives each machine its own seed.
     open_count: Cell<u8>,
 }
@@ -83,25 +84,33 @@ impl Model {
             is_indexer_down: false,
             device_without_requests: None,
             now: Duration::ZERO,
+            requires_agreement: false,
             open_count: Cell::new(0),
         }
     }
 
-    pub fn open_machine<S: Store>(&self, store: S) -> Result<WalletMachine<S>, WalletError> {
-        let key = TestNetwork::derive_account_key(0);
-        self.open_count.update(|count| count.wrapping_add(1));
-        WalletMachine::open(
-            self.cluster.test.network.clone(),
-            key,
-            store,
-            [self.open_count.get(); 32],
-        )
+    /// Makes every wallet of [`Self::open_machine`] agree on each transfer, as the command line does.
+    pub fn with_agreement(self) -> Self {
+        Self { requires_agreement: true, ..self }
     }
 
-    pub fn open_exclusive<S: Store>(&self, store: S) -> WalletMachine<S> {
-        let mut machine = self.open_machine(store).unwrap();
-        machine.set_exclusive();
-        machine
+    pub fn open_machine<S: Store>(&self, store: S) -> Result<WalletMachine<S>, WalletError> {
+        let mut machine = self.try_open_default(store)?;
+        if self.requires_agreement {
+            machine.require_agreement();
+        }
+        Ok(machine)
+    }
+
+    pub fn open_default<S: Store>(&self, store: S) -> WalletMachine<S> {
+        self.try_open_default(store).unwrap()
+    }
+
+    fn try_open_default<S: Store>(&self, store: S) -> Result<WalletMachine<S>, WalletError> {
+        let (network, key) =
+            (self.cluster.test.network.clone(), TestNetwork::derive_account_key(0));
+        self.open_count.update(|count| count.wrapping_add(1));
+        WalletMachine::open(network, key, store, [self.open_count.get(); 32])
     }
 
     /// Makes the last `count` validators unreachable, and the others reachable.
@@ -235,6 +244,7 @@ impl Model {
         payment: &Payment,
         acceptors: Range<usize>,
     ) {
+        machine.require_agreement();
         machine.enqueue_with_deadline(payment, self.now + Duration::from_secs(60)).unwrap();
         loop {
             self.now = self.now.max(machine.get_next_timeout().unwrap());
@@ -299,7 +309,8 @@ impl Model {
     /// Also asserts the wallet's main guarantee: one transfer for each slot.
     pub fn submit_transfer(&mut self, signed: SignedTransfer) -> Outcome {
         let (transfer, sequence) = (&signed.transfer, signed.transfer.get_slot().sequence);
-        assert_eq!(self.sent.entry(sequence.0).or_insert(transfer.clone()), transfer);
+        let first = self.sent.entry(sequence.0).or_insert(transfer.clone());
+        assert_eq!(first, transfer, "two transfers for one slot");
         if let Some(certified) = self.certified.get(&sequence.0) {
             if self.is_pruned || self.certified.contains_key(&(sequence.0 + 1)) {
                 return Outcome::Pending(PendingReason::OutcomeUnknown);

@@ -196,7 +196,7 @@ fn gateway_cannot_end_a_transfer_without_its_certificate() {
 fn certificates_are_kept_until_a_quorum_acknowledges_them() {
     let (mut model, store, mut machine) = open_wallet(100);
     machine.enqueue(&[build_payment("a", 1)]).unwrap();
-    model.run_actions(&mut machine, 4).unwrap();
+    model.run_actions(&mut machine, 2).unwrap();
     let incoming = model.cluster.test.certify_transfer(&model.cluster.test.sign_transfer(
         FUNDER,
         0,
@@ -257,7 +257,7 @@ fn only_a_fresh_quorum_beyond_its_slot_releases_a_certificate() {
 #[test]
 fn equal_payments_of_two_open_wallets_never_share_a_receipt() {
     let (mut model, store, mut first) = open_wallet(100);
-    let mut second = model.open_exclusive(store.copy_contents());
+    let mut second = model.open_default(store.copy_contents());
     model.run_machine(&mut second);
     first.enqueue(&[build_payment("a", 5)]).unwrap();
     let receipt = model.run_machine(&mut first).remove(0).1.unwrap();

@@ -52,7 +52,7 @@ fn trace_with(
     names
 }
 
-fn trace_payment(
+pub fn trace_payment(
     model: &mut Model,
     machine: &mut WalletMachine<MemoryStore>,
     payment: Payment,
@@ -62,9 +62,8 @@ fn trace_payment(
 }
 
 #[test]
-fn exclusive_wallet_needs_a_preflight_only_for_what_it_has_not_proven() {
+fn owner_needs_a_preflight_only_for_what_it_has_not_proven() {
     let (mut model, store, mut machine) = open_wallet(100);
-    machine.set_exclusive();
     let (one_request, two_requests) = (vec!["submit"], vec!["preflight", "submit"]);
     for (key, recipient, expected) in [
         ("a", 1, &two_requests),
@@ -80,7 +79,7 @@ fn exclusive_wallet_needs_a_preflight_only_for_what_it_has_not_proven() {
     }
     // The preflight also proves the delivery of the last certificate.
     machine.commit_changes().unwrap();
-    let mut machine = model.open_exclusive(store);
+    let mut machine = model.open_default(store);
     assert_eq!(machine.get_progress().undelivered_count, 1);
     assert_eq!(trace_payment(&mut model, &mut machine, build_payment_to(11, "e", 1)), two_requests);
     assert_eq!(machine.get_progress().proven_balance, Amount(75));
@@ -89,6 +88,7 @@ fn exclusive_wallet_needs_a_preflight_only_for_what_it_has_not_proven() {
 #[test]
 fn device_needs_one_preflight_for_each_transfer() {
     let (mut model, _, mut machine) = open_wallet(100);
+    machine.require_agreement();
     for (key, recipient) in [("a", 10), ("b", 10), ("c", 1)] {
         let names = trace_payment(&mut model, &mut machine, build_payment_to(recipient, key, 1));
         assert_eq!(names, ["preflight", "propose", "propose", "submit"], "{key}");
@@ -98,7 +98,7 @@ fn device_needs_one_preflight_for_each_transfer() {
 #[test]
 fn payment_from_a_new_credit_needs_one_preflight() {
     let mut model = Model::new(10);
-    let mut machine = model.open_exclusive(create_store(KeyOrigin::Generated));
+    let mut machine = model.open_default(create_store(KeyOrigin::Generated));
     model.run_machine(&mut machine);
     model.credit_wallet(90);
     assert_eq!(
@@ -114,7 +114,6 @@ fn opening_check_waits_briefly_for_a_payment() {
     machine.defer_opening_check(model.now);
     assert_eq!(machine.poll(model.now).unwrap().action, None);
     assert_eq!(machine.get_next_timeout(), Some(model.now + Duration::from_millis(100)));
-    machine.set_exclusive();
     assert_eq!(
         trace_payment(&mut model, &mut machine, build_payment_to(10, "a", 1)),
         ["preflight", "submit"]
@@ -126,8 +125,8 @@ fn opening_check_waits_briefly_for_a_payment() {
 fn lock_of_a_newer_copy_leads_to_a_state_query_and_no_signature() {
     let mut model = Model::new(100);
     let store = create_store(KeyOrigin::Generated);
-    let mut outdated = model.open_exclusive(store.copy_contents());
-    let signed = model.sign_payments(&mut model.open_exclusive(store), &[build_payment("a", 1)]);
+    let mut outdated = model.open_default(store.copy_contents());
+    let signed = model.sign_payments(&mut model.open_default(store), &[build_payment("a", 1)]);
     model.cluster.lock_transfers(2..QUORUM, &[signed]);
     (0..2).for_each(|liar| model.cluster.set_mutation(liar, PreflightMutation::AcceptAll));
     assert_eq!(
@@ -140,7 +139,7 @@ fn lock_of_a_newer_copy_leads_to_a_state_query_and_no_signature() {
 #[test]
 fn gateway_that_proves_a_low_balance_causes_no_refusal() {
     let mut model = Model::new(100);
-    let mut machine = model.open_exclusive(create_store(KeyOrigin::Generated));
+    let mut machine = model.open_default(create_store(KeyOrigin::Generated));
     machine.enqueue(&[build_payment("a", 60)]).unwrap();
     let names = trace_with(&mut model, &mut machine, |model, action| {
         let Action::Preflight(request) = action else { return None };
@@ -157,7 +156,7 @@ fn gateway_that_proves_a_low_balance_causes_no_refusal() {
 #[test]
 fn unfunded_payment_is_refused_without_a_state_query() {
     let mut model = Model::new(100);
-    let mut machine = model.open_exclusive(create_store(KeyOrigin::Generated));
+    let mut machine = model.open_default(create_store(KeyOrigin::Generated));
     let names = trace_payment(&mut model, &mut machine, build_payment("a", 101));
     assert!(names.iter().all(|name| *name == "preflight"), "{names:?}");
     assert!(matches!(machine.list_failed()[0].to_error(), WalletError::InsufficientFunds { .. }));
@@ -166,7 +165,6 @@ fn unfunded_payment_is_refused_without_a_state_query() {
 #[test]
 fn shed_requests_cause_neither_a_state_query_nor_a_delivery() {
     let (mut model, _, mut machine) = open_wallet(100);
-    machine.set_exclusive();
     trace_payment(&mut model, &mut machine, build_payment_to(1, "a", 1));
     machine.enqueue(&[build_payment_to(10, "b", 1)]).unwrap();
     let mut action_count = 0;
@@ -188,7 +186,6 @@ fn shed_requests_cause_neither_a_state_query_nor_a_delivery() {
 #[test]
 fn prepared_payment_reuses_existence_but_not_absence() {
     let (mut model, _, mut machine) = open_wallet(100);
-    machine.set_exclusive();
     let [existing, absent] = [1, 10].map(TestNetwork::derive_address);
     for (recipient, expected_fee) in [(existing, 0), (absent, 10)] {
         machine.request_preparation(recipient).unwrap();

@@ -214,6 +214,7 @@ fn accepting_the_missing_history_leaves_no_transfer_for_a_closed_slot() {
         let (network, store) =
             (model.cluster.test.network.clone(), create_store(KeyOrigin::Generated));
         let mut machine = WalletMachine::open(network, key, store, [0; 32]).unwrap();
+        machine.require_agreement();
         machine.enqueue(&[build_payment("a", 1)]).unwrap();
         let mut is_last_step = false;
         while !is_last_step {

@@ -15,9 +15,9 @@ fn pay_each(model: &mut Model, machine: &mut WalletMachine<MemoryStore>, keys: &
     }
 }
 
-/// Leaves an exclusive wallet's transfer for the payment `key` locked at the last validator alone.
+/// Leaves an owner's transfer for the payment `key` locked at the last validator alone.
 fn leave_pending_transfer(model: &mut Model, store: MemoryStore, key: &str) {
-    let mut machine = model.open_exclusive(store);
+    let mut machine = model.open_default(store);
     model.run_machine(&mut machine);
     machine.enqueue(&[build_payment(key, 1)]).unwrap();
     model.reachable = VALIDATOR_COUNT - 1..VALIDATOR_COUNT;
@@ -221,7 +221,7 @@ fn hide_pending_transfer(model: &mut Model, store: MemoryStore) {
 
 #[test]
 fn restore_by_a_quorum_completes_the_pending_transfer_of_another_copy() {
-    let mut model = Model::new(100);
+    let mut model = Model::new(100).with_agreement();
     hide_pending_transfer(&mut model, create_store(KeyOrigin::Generated));
     let mut machine = model.open_machine(create_store(KeyOrigin::Imported)).unwrap();
     machine.request_restore(RestorePolicy::Quorum);
@@ -232,7 +232,7 @@ fn restore_by_a_quorum_completes_the_pending_transfer_of_another_copy() {
 
 #[test]
 fn backup_that_hears_only_a_quorum_signs_no_second_transfer() {
-    let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+    let (mut model, store) = (Model::new(100).with_agreement(), create_store(KeyOrigin::Generated));
     let mut backup = model.open_machine(store.copy_contents()).unwrap();
     hide_pending_transfer(&mut model, store);
     pay_each(&mut model, &mut backup, &["b"]);
@@ -247,7 +247,7 @@ fn backup_that_hears_only_a_quorum_signs_no_second_transfer() {
 #[test]
 fn reopened_wallet_does_not_send_its_transfer_after_another_copy_has_a_lock() {
     let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
-    model.sign_payments(&mut model.open_exclusive(store.clone()), &[build_payment("a", 1)]);
+    model.sign_payments(&mut model.open_default(store.clone()), &[build_payment("a", 1)]);
     leave_pending_transfer(&mut model, create_store(KeyOrigin::Generated), "b");
     let mut machine = model.open_machine(store).unwrap();
     model.run_machine(&mut machine);
@@ -271,7 +271,7 @@ fn payment_that_a_snapshot_of_the_open_store_has_made_is_indeterminate() {
 #[test]
 fn unsent_transfer_is_not_resubmitted_without_the_replies_of_a_quorum() {
     let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
-    let mut first = model.open_exclusive(store.clone());
+    let mut first = model.open_default(store.clone());
     model.sign_payments(&mut first, &[build_payment("a", 1)]);
     let mut reopened = model.open_machine(store.copy_contents()).unwrap();
     leave_pending_transfer(&mut model, create_store(KeyOrigin::Generated), "b");

@@ -7,11 +7,10 @@ use quorumpay_wallet::*;
 
 use crate::model::*;
 
-fn open_exclusive_wallet() -> (Model, WalletMachine<MemoryStore>) {
+fn open_owner() -> (Model, WalletMachine<MemoryStore>) {
     let (mut model, key) = (Model::new(100), AccountKey::External(TestNetwork::derive_address(0)));
     let (network, store) = (model.cluster.test.network.clone(), create_store(KeyOrigin::Generated));
     let mut machine = WalletMachine::open(network, key, store, [0; 32]).unwrap();
-    machine.set_exclusive();
     model.run_machine(&mut machine);
     (model, machine)
 }
@@ -19,7 +18,7 @@ fn open_exclusive_wallet() -> (Model, WalletMachine<MemoryStore>) {
 #[test]
 fn signer_error_or_invalid_signature_fails_that_payment_alone() {
     for signature in [Err("timeout".into()), Ok([1; 64])] {
-        let (mut model, mut machine) = open_exclusive_wallet();
+        let (mut model, mut machine) = open_owner();
         let [first, second] = ["a", "b"].map(|key| [build_payment(key, 1)]);
         machine.enqueue(&first).unwrap();
         assert!(matches!(machine.poll(model.now).unwrap().action, Some(Action::Sign(_))));
@@ -40,7 +39,7 @@ fn signer_error_or_invalid_signature_fails_that_payment_alone() {
 
 #[test]
 fn signer_timeout_ends_only_payments_with_a_deadline() {
-    let (mut model, mut machine) = open_exclusive_wallet();
+    let (mut model, mut machine) = open_owner();
     machine.enqueue(&[build_payment("a", 1)]).unwrap();
     for key in ["b", "c"] {
         machine.enqueue_with_deadline(&build_payment(key, 1), Duration::MAX).unwrap();
@@ -63,7 +62,6 @@ fn signer_error_keeps_the_payments_of_an_earlier_opening() {
     let key = AccountKey::External(earlier.get_address());
     let mut machine =
         WalletMachine::open(earlier.get_network().clone(), key, store, [0; 32]).unwrap();
-    machine.set_exclusive();
     machine.enqueue(&[build_payment("b", 1)]).unwrap();
     model.run_actions(&mut machine, 1).unwrap();
     assert!(matches!(machine.poll(model.now).unwrap().action, Some(Action::Sign(_))));
@@ -75,14 +73,15 @@ fn signer_error_keeps_the_payments_of_an_earlier_opening() {
 }
 
 #[test]
-fn signer_failure_before_a_proposal_ends_the_same_payments_as_in_an_exclusive_wallet() {
+fn signer_failure_before_a_proposal_ends_the_same_payments_as_in_an_owner() {
     for (answered_count, delay, expected) in [
         (0, Duration::ZERO, ["loaded"].as_slice()),
         (1, Duration::ZERO, &["loaded"]),
         (1, SIGNER_TIMEOUT, &["loaded", "stored"]),
         (2, Duration::ZERO, &["loaded", "stored", "provisional"]),
     ] {
-        let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+        let (mut model, store) =
+            (Model::new(100).with_agreement(), create_store(KeyOrigin::Generated));
         let mut earlier = model.open_machine(store.clone()).unwrap();
         earlier.enqueue(&[build_payment("loaded", 1)]).unwrap();
         earlier.commit_changes().unwrap();

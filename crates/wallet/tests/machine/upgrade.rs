@@ -283,7 +283,8 @@ fn restore_drops_a_transfer_that_validators_refuse_for_its_recipient() {
     });
     assert!(model.run_machine(&mut machine).is_empty());
     machine.request_restore(RestorePolicy::AllValidators);
-    for _ in 0..10 {
+    // The store does not own the slot, so a fence of five actions precedes its transfer.
+    for _ in 0..15 {
         model.run_actions(&mut machine, 1).unwrap();
         // The slot gets a second transfer, which the model would refuse.
         model.sent.clear();

@@ -100,7 +100,7 @@ class Session:
         # Closing waits for opening, which uses the store.
         self._lock = asyncio.Lock()
 
-    async def open(self, origin: KeyOrigin, device: int | None, is_exclusive: bool) -> None:
+    async def open(self, origin: KeyOrigin, device: int | None) -> None:
         key = {"signer": self._signer.public_key}
         if isinstance(self._signer, SigningKey):
             key = {"seed": self._signer.seed}
@@ -108,7 +108,6 @@ class Session:
             "key": key,
             "is_generated": origin == "generated",
             "device": device,
-            "is_exclusive": is_exclusive,
             "has_fencing": hasattr(self._store, "commit_fenced_batch"),
         }
         async with self._lock:

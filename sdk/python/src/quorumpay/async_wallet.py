@@ -38,12 +38,11 @@ class AsyncWallet:
         *,
         origin: KeyOrigin = "imported",
         device: int | None = None,
-        exclusive: bool = False,
     ) -> Self:
         session = Session(client, key, store, asyncio.get_running_loop())
         wallet = cls(client.network.format_address(key.public_key), session)
         try:
-            await asyncio.shield(_start_call(session.open(origin, device, exclusive)))
+            await asyncio.shield(_start_call(session.open(origin, device)))
         except BaseException:
             await wallet.close()
             raise

@@ -36,22 +36,21 @@ class Wallet:
         *,
         origin: KeyOrigin = "imported",
         device: int | None = None,
-        exclusive: bool = False,
     ) -> None:
         """Takes ownership of `store`, and resumes its unfinished payments.
 
-        `origin` matters only for an empty store. Pass "generated" if the key has never signed.
-        With "imported", the wallet signs nothing until `restore` has succeeded.
+        `origin` matters only for an empty store. Pass "generated" if the key has never signed and
+        has no other store. With "imported", the wallet signs nothing until `restore` has succeeded.
 
         Several stores can pay from one account. `device`, from 0 to 255, replaces this store's
-        automatic number for good. `exclusive` skips their agreement, which saves three round trips
-        per transfer; if another store then pays at the same time, the account can be locked.
+        automatic number for good. Such a store agrees on every transfer with the others, which adds
+        up to three round trips, so even its copy cannot lock the account by paying simultaneously.
         """
         self.address = client.network.format_address(key.public_key)
         self._session = Session(client, key, store)
         self._callbacks = PendingCallbacks()
         try:
-            start_coroutine(self._session.open(origin, device, exclusive)).result()
+            start_coroutine(self._session.open(origin, device)).result()
         except BaseException:
             self.close()
             raise

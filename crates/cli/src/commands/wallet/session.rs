@@ -35,10 +35,6 @@ pub struct SessionArguments {
     /// Collect the quorum from the validators, without a gateway.
     #[arg(long)]
     direct: bool,
-    /// Sign without agreeing with other stores of this key, which saves two round trips per transfer. If
-    /// one of them pays at the same time, the account can be locked for good.
-    #[arg(long)]
-    exclusive: bool,
     /// Give up after this many seconds without progress. The error says whether the wallet keeps the
     /// payment for `wallet resume`.
     #[arg(long, default_value_t = 30, value_name = "SECONDS")]
@@ -52,7 +48,6 @@ pub struct Session {
     pub directory: WalletDirectory,
     client: Client,
     pub timeout: Duration,
-    is_exclusive: bool,
     runtime: Runtime,
 }
 
@@ -67,7 +62,7 @@ impl Session {
             ClientConfig { timeout: timeout.min(CLIENT_TIMEOUT), ..ClientConfig::new(route) };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let client = runtime.block_on(async { Client::connect(network.clone(), config) });
-        Ok(Self { network, directory, client, timeout, is_exclusive: arguments.exclusive, runtime })
+        Ok(Self { network, directory, client, timeout, runtime })
     }
 
     /// Returns the timeout of one request.
@@ -81,9 +76,8 @@ impl Session {
         let mut machine =
             self.directory.open_machine(self.network.clone(), passphrase.as_deref())?;
         mark_generated_keys(&mut machine);
-        if self.is_exclusive {
-            machine.set_exclusive();
-        }
+        // Users copy wallet directories, and a copy of an owner can lock the account.
+        machine.require_agreement();
         Ok(machine)
     }
 

@@ -2,13 +2,14 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use quorumpay_harness::process_id::ProcessId;
 use serde_json::json;
 
 use super::TestService;
 
 const ACCOUNT_COUNT: usize = 7;
 const MIN_ROUND_COUNT: u64 = 4;
-/// Nearly every round interrupts a payment between its proposal and its votes.
+/// Nearly every second round interrupts a payment between its signature and its votes.
 const MAX_ROUND_COUNT: u64 = 200;
 
 /// Each round starts payments, interrupts them by an outage, and ends them. Only a signed one uses a slot
@@ -22,6 +23,12 @@ async fn signed_payment_ends_as_paid_or_as_never_paid_across_a_crash() {
     for round in 0..MAX_ROUND_COUNT {
         let key = format!("order-{round}");
         let select_status = |index: usize| ["cancelled", "expired"][(index + round as usize) % 2];
+        // A wallet that is still open owns its slot, and signs a transfer that paused gateways never forward.
+        let gateway_ids = [0, 1].map(ProcessId::gateway);
+        let paused_ids = if round % 2 == 1 { gateway_ids.as_slice() } else { &[] };
+        for id in paused_ids {
+            service.network.cluster.get_process(*id).set_paused(true).unwrap();
+        }
         for account in &accounts {
             let request = service.build_payment(account, &key, "1");
             service.post_json("/v1/payments?wait_ms=0", &request).await;
@@ -40,6 +47,12 @@ async fn signed_payment_ends_as_paid_or_as_never_paid_across_a_crash() {
         }
         service.network.instances[0].kill().unwrap();
         service.set_outage(false);
+        for id in paused_ids {
+            let gateway = service.network.cluster.get_process(*id);
+            gateway.kill().await.unwrap();
+            gateway.start().unwrap();
+        }
+        service.network.cluster.wait_until_ready().await.unwrap();
         service.network.instances[0].start().await.unwrap();
 
         for (index, account) in accounts.iter().enumerate() {

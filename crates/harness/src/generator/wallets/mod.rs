@@ -7,7 +7,7 @@
 //! | [`sdk`] | an `"sdk"` payment |
 //!
 //! Every task ends with the drain. A transfer that has left the generator by then goes to the worker, which
-//! makes it final. So the ledger is exact, and no accepted proposal remains for a later run.
+//! makes it final. So the ledger is exact.
 
 mod emulation;
 mod sdk;
@@ -96,7 +96,7 @@ impl WalletSource {
 pub enum WalletResult {
     Read(AccountState),
     /// The worker must sign the job's transfer, and submit it.
-    Proposed,
+    Prepared,
     /// A real wallet has returned a receipt. The future is its delivery.
     Final(Arc<Certificate>, BoxFuture<'static, ()>),
     /// A real wallet has ended the payment as expired, with the cancellation if it was signed.
@@ -180,12 +180,14 @@ impl Wallets {
                 if client == ClientKind::Sdk {
                     return sdk::make_payment(&mut session, signed, is_reopened).boxed().await;
                 }
-                emulation::prepare_transfer(&mut session, &signed.transfer).boxed().await;
-                WalletResult::Proposed
+                emulation::prepare_transfer(&mut session, &signed.transfer, is_reopened)
+                    .boxed()
+                    .await;
+                WalletResult::Prepared
             };
             let result = match run_until(deadline, pay).await {
                 Some(result) => result,
-                None if session.has_sent_transfer => WalletResult::Proposed,
+                None if session.has_sent_transfer => WalletResult::Prepared,
                 None => WalletResult::Expired,
             };
             Some((build_job(&session, Task::Payment(payment)), result))

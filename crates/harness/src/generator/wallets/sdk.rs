@@ -74,22 +74,15 @@ impl SdkWallet {
             if let Some((_, result)) = effects.results.pop() {
                 return result;
             }
-            match &effects.action {
-                Some(Action::Propose { proposal, .. })
-                    if let Some(transfer) =
-                        proposal.transfer.as_ref().filter(|_| !proposal.terms.is_decision) =>
-                {
-                    signed.transfer = Transfer::clone(transfer);
+            if let Some(Action::Submit(submitted)) = &effects.action
+                && signed != submitted
+            {
+                signed.clone_from(submitted);
+                // Written at once, because the time must precede that of any read of the transfer.
+                if let Some(history) = &session.get_plan().history {
+                    let event = Event::Sent { signed: signed.clone(), is_honest: true };
+                    history.write_events([event]).map_err(std::io::Error::other)?;
                 }
-                Some(Action::Submit(submitted)) if signed != submitted => {
-                    signed.clone_from(submitted);
-                    // Written at once, because the time must precede that of any read of the transfer.
-                    if let Some(history) = &session.get_plan().history {
-                        let event = Event::Sent { signed: signed.clone(), is_honest: true };
-                        history.write_events([event]).map_err(std::io::Error::other)?;
-                    }
-                }
-                _ => {}
             }
             self.execute_step(session, effects.action).await;
         }

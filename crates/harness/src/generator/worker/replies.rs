@@ -83,7 +83,7 @@ impl Worker<'_> {
                 WalletResult::Read(state) => {
                     self.handle_reply(tag, job, Reply::Account(state), now)
                 }
-                WalletResult::Proposed => {
+                WalletResult::Prepared => {
                     let Task::Payment(payment) = job.task else { continue };
                     self.queue_submission(arrival, payment);
                 }

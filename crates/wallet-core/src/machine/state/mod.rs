@@ -29,7 +29,9 @@ use quorumpay_protocol::{
     Transfer, TransferId, codec, proposal::get_device_number,
 };
 
-use super::{devices::Device, key_tag::KeyTag, payment_state::PaymentEvent};
+use super::{
+    devices::Device, key_tag::KeyTag, ownership::CLAIM_THRESHOLD, payment_state::PaymentEvent,
+};
 use crate::{
     Conflict, Fence, IdempotencyKey, Payment, PaymentStatus, Receipt, Store, WalletError,
     WriteBatch,
@@ -106,6 +108,8 @@ enum StoreKey<'a> {
     Expired(&'a IdempotencyKey),
     /// The [`StoredRevocation`], if there is one.
     Revocation,
+    /// How many of the account's last transfers this store has built, up to [`CLAIM_THRESHOLD`].
+    OwnTransferCount,
 }
 
 /// The stored form of what keeps a wallet from signing although it has not proved to be outdated.
@@ -152,7 +156,7 @@ pub enum StoredStatus {
 /// Whether a key can have signed a transfer before its wallet was created.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum KeyOrigin {
-    /// The key has never signed.
+    /// The key has never signed, and no other store has this origin for it. The store owns the first slot.
     Generated,
     /// The wallet signs nothing until it is restored.
     Imported,
@@ -195,6 +199,9 @@ pub fn initialize_store(
     let mut values = StagedValues::default();
     values.write(StoreKey::Version, &FORMAT_VERSION);
     values.write(StoreKey::Header, &header);
+    if origin == KeyOrigin::Generated {
+        values.write(StoreKey::OwnTransferCount, &CLAIM_THRESHOLD);
+    }
     Ok(store.commit_batch(&values.0)?)
 }
 
@@ -255,6 +262,7 @@ pub(crate) struct State<S> {
     last_certificate: Option<Arc<Certificate>>,
     device: Option<Device>,
     is_number_automatic: bool,
+    own_transfer_count: u8,
     tag_prefix_lengths: BTreeSet<u8>,
     min_pause_sequences: BTreeMap<u8, Sequence>,
     account_lock: Option<Conflict>,
@@ -303,6 +311,8 @@ impl<S: Store> State<S> {
             last_certificate: last.map(|(_, certificate)| certificate),
             device: staged.read(&store, StoreKey::Device)?,
             is_number_automatic: staged.read(&store, StoreKey::IsNumberAutomatic)?.unwrap_or(false),
+            own_transfer_count: (staged.read(&store, StoreKey::OwnTransferCount)?)
+                .map_or(0, |count: u8| count.min(CLAIM_THRESHOLD)),
             tag_prefix_lengths: staged
                 .read(&store, StoreKey::TagPrefixLengths)?
                 .unwrap_or_default(),
@@ -515,11 +525,22 @@ impl<S: Store> State<S> {
             (Some(certificate.clone()), true);
     }
 
+    /// Stores a verified certificate of this account if it is the missing last one, which shows whether the next
+    /// slot is shared.
+    pub fn import_last_certificate(&mut self, transfer_id: TransferId, certificate: &Certificate) {
+        let is_last = certificate.transfer.get_slot().sequence + 1 == self.header.next_sequence;
+        if is_last && self.last_certificate.is_none() {
+            self.write_certificate(transfer_id, certificate);
+            self.last_certificate = Some(certificate.clone().into());
+        }
+    }
+
     /// Drops the pending transfer, and closes the slots before `sequence` without their certificates.
     pub fn skip_to_sequence(&mut self, sequence: Sequence) {
         let skipped = self.header.next_sequence.0..sequence.0;
         if !skipped.is_empty() {
             self.update_missing_sequences(|missing| missing.push(skipped));
+            self.set_own_transfer_count(0);
         }
         self.remove_pending();
         self.set_proposal(None);
@@ -740,6 +761,16 @@ impl<S: Store> State<S> {
 
     pub fn get_device(&self) -> Option<Device> {
         self.device
+    }
+
+    pub fn get_own_transfer_count(&self) -> u8 {
+        self.own_transfer_count
+    }
+
+    pub fn set_own_transfer_count(&mut self, count: u8) {
+        if std::mem::replace(&mut self.own_transfer_count, count) != count {
+            self.staged.write(StoreKey::OwnTransferCount, &count);
+        }
     }
 
     pub fn get_min_pause_sequence(&self, device: u8) -> Sequence {

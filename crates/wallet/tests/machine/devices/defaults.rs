@@ -7,14 +7,14 @@ use quorumpay_wallet::*;
 
 use crate::{devices::*, model::*};
 
-fn restore_wallet(model: &mut Model, machine: &mut Machine) {
+pub fn restore_wallet(model: &mut Model, machine: &mut Machine) {
     machine.request_restore(RestorePolicy::AllValidators);
     model.run_machine(machine);
     assert_eq!(machine.get_progress().restore, RestoreState::NotNeeded);
 }
 
 /// Returns the stores of a generated key, which is never opened, and of its restored export.
-fn create_phones() -> (Model, [MemoryStore; 2]) {
+pub fn create_phones() -> (Model, [MemoryStore; 2]) {
     let mut model = Model::new(1000);
     let stores = [KeyOrigin::Generated, KeyOrigin::Imported].map(create_store);
     let mut imported = model.open_machine(stores[1].clone()).unwrap();
@@ -22,7 +22,7 @@ fn create_phones() -> (Model, [MemoryStore; 2]) {
     (model, stores)
 }
 
-fn open_phones() -> (Model, [Machine; 2]) {
+pub fn open_phones() -> (Model, [Machine; 2]) {
     let (model, stores) = create_phones();
     let phones = stores.map(|store| model.open_machine(store).unwrap());
     (model, phones)
@@ -36,7 +36,7 @@ fn build_payments(keys: &[&str]) -> Vec<Payment> {
 }
 
 /// Has both `phones` choose a transfer before either sends one, each to its own half of the validators.
-fn pay_simultaneously(model: &mut Model, phones: &mut [Machine; 2], keys: [&[&str]; 2]) {
+pub fn pay_simultaneously(model: &mut Model, phones: &mut [Machine; 2], keys: [&[&str]; 2]) {
     let transfers =
         [0, 1].map(|index| model.sign_payments(&mut phones[index], &build_payments(keys[index])));
     for (signed, reachable) in transfers.into_iter().zip([0..3, 3..VALIDATOR_COUNT]) {
@@ -72,10 +72,29 @@ fn simultaneous_phones_pay_a_key_or_a_payroll_run_once() {
         [&["a", "b"], &["b", "a"]],
         [&[&format!("{MAY}-0")], &[&format!("{MAY}-31")]],
     ] {
-        let (mut model, mut phones) = open_phones();
-        pay_simultaneously(&mut model, &mut phones, keys);
-        assert_eq!(model.get_paid_memos().len(), keys[0].len(), "{keys:?}");
-        assert_eq!(phones[1].list_failed().len(), keys[1].len());
+        // In a shared slot the first proposal wins. In the first phone's own slot, the second one's fence does.
+        for winner in [0, 1] {
+            let (mut model, mut phones) = open_phones();
+            if winner == 0 {
+                pay_key(&mut model, &mut phones[1], "fence").unwrap();
+                phones[0].request_state_query();
+                model.run_machine(&mut phones[0]);
+            }
+            let paid_count = model.get_paid_memos().len();
+            pay_simultaneously(&mut model, &mut phones, keys);
+            let failed_keys =
+                phones[1 - winner].list_failed().into_iter().map(|each| each.payment.key);
+            let repeated_keys = match winner {
+                1 if keys[1] == ["order-8"] => keys[1],
+                _ => keys[1 - winner],
+            };
+            assert!(
+                failed_keys.eq(repeated_keys.iter().map(|key| key.parse().unwrap())),
+                "{keys:?}"
+            );
+            let expected = paid_count + keys.concat().len() - repeated_keys.len();
+            assert_eq!(model.get_paid_memos().len(), expected, "{keys:?}");
+        }
     }
 }
 
@@ -118,6 +137,7 @@ fn payment_that_was_stored_before_the_first_state_query_follows_another_phone() 
 #[test]
 fn copy_stops_once_and_has_its_own_number_after_its_restore() {
     let (mut model, [store, _]) = create_phones();
+    model.requires_agreement = true;
     let mut original = model.open_machine(store.clone()).unwrap();
     pay_key(&mut model, &mut original, "a").unwrap();
     let mut copy = model.open_machine(store.copy_contents()).unwrap();
@@ -148,14 +168,13 @@ fn chosen_number_replaces_the_automatic_one_after_the_open_proposal_and_is_perma
 }
 
 #[test]
-fn exclusive_wallet_submits_at_once_but_first_completes_its_proposal() {
+fn owner_completes_its_proposal_before_another_payment() {
     let (mut model, [store, _]) = create_phones();
     let mut machine = model.open_machine(store.clone()).unwrap();
     model.propose_payment(&mut machine, &build_payment("a", 1), 0..VALIDATOR_COUNT);
-    let mut machine = model.open_exclusive(store);
+    let mut machine = model.open_default(store);
     model.run_machine(&mut machine);
-    machine.enqueue(&[build_payment("b", 1)]).unwrap();
-    model.run_actions(&mut machine, 1).unwrap();
+    pay_key(&mut model, &mut machine, "b").unwrap();
     assert_eq!(model.get_paid_memos(), ["a", "b"]);
     assert_eq!(machine.get_progress().next_sequence, Sequence(2));
 }

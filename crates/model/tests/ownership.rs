@@ -1,0 +1,51 @@
+//! A slot has one owner, and each store can close it alone, while at most f validators lie.
+
+use std::num::NonZeroUsize;
+
+use quorumpay_model::invariant::{INDEPENDENT_STORES, NO_ACCOUNT_LOCK, ONE_OWNER};
+use quorumpay_model::ownership::{Action, OwnershipModel, Rule, check_ownership};
+use quorumpay_model::{Outcome, Search};
+
+const TWO_STORES: OwnershipModel =
+    OwnershipModel { store_count: 2, has_copy: false, liar_count: 1, removed_rule: None };
+const THREE_STORES: OwnershipModel = OwnershipModel { store_count: 3, ..TWO_STORES };
+const STORE_AND_COPY: OwnershipModel =
+    OwnershipModel { store_count: 1, has_copy: true, ..TWO_STORES };
+
+fn check_model(model: OwnershipModel) -> Outcome<Action> {
+    let outcome = check_ownership(model, Search::BreadthFirst, NonZeroUsize::MIN);
+    println!("{model:?}: {outcome:?}");
+    outcome
+}
+
+#[test]
+fn ownership_holds_for_several_stores_and_a_detected_copy() {
+    for model in [
+        OwnershipModel { liar_count: 0, ..TWO_STORES },
+        THREE_STORES,
+        OwnershipModel { has_copy: true, ..TWO_STORES },
+    ] {
+        assert!(check_model(model).is_success(), "{model:?}");
+    }
+}
+
+#[test]
+fn each_rule_is_needed() {
+    for (rule, model, expected) in [
+        (Rule::OnlyAuthorOwns, TWO_STORES, ONE_OWNER),
+        (Rule::CopyLosesClaim, STORE_AND_COPY, ONE_OWNER),
+        (Rule::DetectCopies, STORE_AND_COPY, ONE_OWNER),
+        (Rule::CancellationEndsOwnership, TWO_STORES, NO_ACCOUNT_LOCK),
+        (Rule::FenceGrantsNoOwnership, TWO_STORES, NO_ACCOUNT_LOCK),
+        (Rule::RequirePreviousCertificate, TWO_STORES, NO_ACCOUNT_LOCK),
+        (Rule::AwaitCertifiedClaim, TWO_STORES, NO_ACCOUNT_LOCK),
+        (Rule::FenceForeignSlot, TWO_STORES, NO_ACCOUNT_LOCK),
+        (Rule::FenceAfterFunding, TWO_STORES, NO_ACCOUNT_LOCK),
+        (Rule::OwnerAgreesOnDecision, TWO_STORES, NO_ACCOUNT_LOCK),
+        (Rule::FencerAgreesOnDecision, TWO_STORES, NO_ACCOUNT_LOCK),
+        (Rule::FinishSeenRevocation, TWO_STORES, INDEPENDENT_STORES),
+    ] {
+        let outcome = check_model(OwnershipModel { removed_rule: Some(rule), ..model });
+        assert_eq!(outcome.violated_invariant, Some(expected), "{rule:?}");
+    }
+}

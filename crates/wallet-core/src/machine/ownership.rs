@@ -1,0 +1,79 @@
+//! A slot has at most one owner: a store that signs its transfer without an [agreement](super::agreement).
+//!
+//! | the previous slot | the slot is |
+//! | --- | --- |
+//! | does not exist | owned by the store that has generated the key |
+//! | has a certified transfer with a claim | owned by the store that has built that transfer |
+//! | has any other certificate | shared |
+//!
+//! A store that neither owns the slot nor has the proof that it is shared builds no transfer for it. It fences the
+//! slot: its [revocation](super::revocation) ends in a certificate, and a cancellation leaves the next slot shared.
+//! `quorumpay_model::ownership` checks these rules.
+
+use super::{WalletMachine, devices::has_claim};
+use crate::Store;
+
+/// A store claims the next slot once it has built this many consecutive certified transfers. The store of a
+/// generated key starts with this count, and an owner never has a lower one.
+pub(super) const CLAIM_THRESHOLD: u8 = 3;
+
+/// How a store may use its next slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SlotAccess {
+    /// No other store builds a transfer for the slot.
+    Owned,
+    /// Every store agrees with the others before it signs.
+    Shared,
+    /// Another store may own the slot.
+    Foreign,
+}
+
+impl<S: Store> WalletMachine<S> {
+    /// Makes the wallet agree on every transfer and claim no slot until it is closed, as a store with a number
+    /// from [`Self::set_device`] always does. A copy of the store that pays at the same time then cannot lock the
+    /// account. It is off by default, because it adds up to three round trips to each transfer. Turn it on for a
+    /// store that users copy. See `journal/slot-ownership.md`.
+    pub fn require_agreement(&mut self) {
+        self.is_agreement_required = true;
+    }
+
+    pub fn get_slot_access(&self) -> SlotAccess {
+        let last = self.state.get_last_certificate().map(|last| &last.transfer);
+        if last.is_some_and(|transfer| !has_claim(transfer)) {
+            SlotAccess::Shared
+        } else if self.state.get_own_transfer_count() == CLAIM_THRESHOLD
+            && !last.is_some_and(|transfer| self.is_from_other_device(transfer))
+        {
+            SlotAccess::Owned
+        } else {
+            SlotAccess::Foreign
+        }
+    }
+
+    /// Returns whether a transfer that the wallet builds now claims the slot after its own. The devices of release
+    /// 0.4.0 agree but ignore claims, and all have chosen numbers.
+    pub(super) fn is_claiming(&self) -> bool {
+        self.state.get_own_transfer_count() == CLAIM_THRESHOLD
+            && !self.is_agreement_required
+            && self.requested_device.is_none()
+            && self.state.is_number_automatic()
+    }
+
+    pub(super) fn can_skip_agreement(&self) -> bool {
+        self.is_claiming() && self.get_slot_access() == SlotAccess::Owned
+    }
+
+    /// Returns whether the ballot that is due would propose a new transfer for a foreign slot. Any store may
+    /// complete a proposal, because its author signs no other transfer.
+    pub(super) fn needs_fence(&self) -> bool {
+        self.get_slot_access() == SlotAccess::Foreign
+            && self.state.get_proposal().is_none()
+            && !self.needs_proposal_search()
+    }
+
+    /// Takes a slot that a certificate has closed. `is_own` tells whether this store has built its transfer.
+    pub(super) fn record_author(&mut self, is_own: bool) {
+        let count = if is_own { self.state.get_own_transfer_count() + 1 } else { 0 };
+        self.state.set_own_transfer_count(count.min(CLAIM_THRESHOLD));
+    }
+}
