@@ -15,7 +15,7 @@ use super::{
 use crate::{
     ErrorCode, ServiceError,
     account::{Answer, Command, NewPayment},
-    store::{Owner, compute_partition},
+    store::{Owner, PaymentStatus, compute_partition},
 };
 
 pub(super) const FORWARDING_PATH: &str = "/v1/forwarded-operations";
@@ -119,21 +119,25 @@ impl Api {
         let start = Instant::now();
         let mut results = self.route_operations(operations, start + wait, true).await;
         loop {
-            let is_unavailable = |result: &OperationResult| {
-                result.as_ref().is_err_and(|error| error.code == ErrorCode::Unavailable)
+            let needs_repeat = |result: &OperationResult| match result {
+                // A payment is pending before the end of the wait only if its owner has stopped.
+                Ok(Reply::Payment(payment)) => {
+                    payment.status == PaymentStatus::Pending && start.elapsed() + RETRY_DELAY < wait
+                }
+                _ => is_unavailable(result) && start.elapsed() < ANSWER_TIMEOUT,
             };
-            let indexes =
-                Vec::from_iter((0..results.len()).filter(|i| is_unavailable(&results[*i])));
-            if indexes.is_empty() || start.elapsed() >= ANSWER_TIMEOUT {
+            let indexes = Vec::from_iter((0..results.len()).filter(|i| needs_repeat(&results[*i])));
+            if indexes.is_empty() {
                 return results;
             }
             sleep(RETRY_DELAY).await;
             let repeated = Vec::from_iter(indexes.iter().map(|index| operations[*index].clone()));
             let new_results = self.route_operations(&repeated, start + wait, true).await;
-            indexes
-                .into_iter()
-                .zip(new_results)
-                .for_each(|(index, result)| results[index] = result);
+            for (index, result) in indexes.into_iter().zip(new_results) {
+                if result.is_ok() || results[index].is_err() {
+                    results[index] = result;
+                }
+            }
         }
     }
 
@@ -224,6 +228,10 @@ impl Api {
             ))
         })
     }
+}
+
+fn is_unavailable(result: &OperationResult) -> bool {
+    result.as_ref().is_err_and(|error| error.code == ErrorCode::Unavailable)
 }
 
 async fn wait_for_outcome(
