@@ -11,7 +11,7 @@ The store keeps one number: how many of the last transfers it has built, up to 3
 ## The rules
 
 `crates/model/src/ownership.rs` checks them with four validators, a liar, and three stores (109,139 states) or two and a copy (143,948). Removing any of its twelve rules gives a counterexample.
-The model has no disk losses. The simulator has them, with a generator and an importer of one key.
+The model has no disk losses. The simulator has them, with a generator and an importer of one key: without the fence, seed 129 signs two transfers.
 
 | tempting shortcut | counterexample |
 | --- | --- |
@@ -45,6 +45,9 @@ optimized test build on ten idle cores, and shared its disk with other tests, wh
 | --- | --- | --- |
 | With a device number, as every default wallet was | 4 | 85.7, 70.6, 46.1 |
 | Default | 1 | 29.2, 17.6, 10.5 |
+
+With the same build and cores, four validators, two gateways and 400,000 accounts, `bench` finished all of 20,000 `"wallet"` payments per second for 6 s, three times. Each took one preflight
+and one submission, and no proposal. Their p99 was 196, 173 and 48 ms, against 105, 93 and 29 ms for `"raw"` payments in the same runs. The highest rate is not measured.
 
 ## What it costs
 
