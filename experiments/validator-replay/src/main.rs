@@ -73,7 +73,8 @@ fn main() -> Result<()> {
     let mut validator = Validator::start(&options)?;
     let traffic = Traffic::generate(&options, &validator.network, &validator.accounts)?;
     let relay_connection = runtime.block_on(validator.activate())?;
-    let connections = runtime.block_on(replay::Connections::open(&validator.network, options.hints))?;
+    let connections =
+        runtime.block_on(replay::Connections::open(&validator.network, options.hints))?;
 
     let contention = Contention::start(&options.cores, options.steal_percent)?;
     let initial_cpu_time = validator.read_cpu_time()?;
