@@ -22,7 +22,7 @@ const SHORT_HASH_BYTES: usize = 4;
 pub enum LockEntryFormat {
     /// Up to release 0.4.0: a version byte and the signed transfer. Only a repair of such an entry writes it.
     Full,
-    /// [`COMPACT_TAG`], the compact transfer and its signature, with a truncated id and chain hash.
+    /// `COMPACT_TAG`, the compact transfer and its signature, with a truncated id and chain hash.
     Compact,
 }
 
