@@ -21,7 +21,7 @@ const TRIAL_BACKOFF: Backoff = Backoff::new(SAMPLE_INTERVAL, Duration::from_secs
 /// not reach the 99th percentile.
 const MIN_REQUESTS_PER_TRIAL: u32 = 16;
 const MAX_REQUESTS_PER_TRIAL: u32 = 256;
-/// A server that has just become slow has its first trial after this many doublings.
+/// After a server has become slow or has ceased to be, the first trial waits for this many doublings.
 const SLOW_SERVER_BACKOFF_STEPS: u32 = 3;
 
 #[derive(Clone, Copy)]
@@ -165,7 +165,7 @@ impl LatencyComparison {
         let is_slow = (latency.filter(|latency| *latency > LATENCY_MARGIN))
             .and_then(|latency| Some(is_much_slower(latency, self.find_reference_latency(index)?)))
             .unwrap_or(false);
-        if is_slow && !server.is_slow {
+        if is_slow != server.is_slow {
             (self.backoff_steps, self.requests_since_trial) = (SLOW_SERVER_BACKOFF_STEPS, 0);
         }
         self.servers[index].is_slow = is_slow;
