@@ -110,6 +110,8 @@ impl<'a> Generator<'a> {
     }
 
     fn generate_indexes(&mut self, length: usize) -> IndexSet {
+        // The `leaf_count` of a confirmation vote has a flag above the count.
+        let length = length.min(MAX_BATCH_TRANSFERS);
         match self.choose_index(8) {
             0..4 => IndexSet::default(),
             4 => (0..length).collect(),
