@@ -206,7 +206,10 @@ impl<S: Store> WalletMachine<S> {
 
     /// Starts the check for a newer copy, unless its result is final.
     pub fn start_copy_check(&mut self) {
+        let was_checking = self.is_checking_copies();
         self.copy_check.start_attempts(self.describe_next_slot());
+        // A new check needs its own state query, because a preflight misses the locks beyond a quorum.
+        self.is_slot_unlocked &= was_checking || !self.is_checking_copies();
     }
 
     pub(super) fn describe_next_slot(&self) -> NextSlot {

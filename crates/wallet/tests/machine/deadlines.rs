@@ -120,3 +120,24 @@ fn cancellation_finds_a_lock_that_only_a_validator_beyond_the_first_quorum_holds
         );
     }
 }
+
+#[test]
+fn expiry_in_the_poll_after_a_preflight_finds_a_lock_beyond_the_first_quorum() {
+    let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+    let payments = [build_payment("a", 1)];
+    let mut backup = model.open_default(store.copy_contents());
+    let signed = model.sign_payments(&mut model.open_default(store), &payments);
+    model.cluster.lock_transfers(QUORUM..QUORUM + 1, &[signed]);
+    let [payment] = payments;
+    backup.enqueue_requests(&[PaymentRequest { payment, expires_at: Some(DEADLINE) }]).unwrap();
+    let action = backup.poll(model.now).unwrap().action.unwrap();
+    assert!(matches!(action, Action::Preflight(_)));
+    model.reachable = 0..QUORUM;
+    let result = model.perform_action(action);
+    model.set_down_count(0);
+    // A suspended process gets the result and the expiry time in one step.
+    model.now = DEADLINE;
+    backup.handle_result(model.now, result);
+    let results = model.run_machine(&mut backup);
+    assert!(matches!(results[..], [(_, Err(WalletError::Indeterminate(_)))]), "{results:?}");
+}
