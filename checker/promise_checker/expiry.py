@@ -27,7 +27,7 @@ from .protocol import (
 from .record import Expiry, Intent, Signing
 from .senders import Senders
 
-EXPIRY_VOTE_REQUEST = 43
+EXPIRY_VOTE_REQUEST = 42
 REVOCATION, CANCELLATION, CONFIRMATION = range(3)
 # The owner confirms a transfer that a validator has locked after this many rounds of revocations.
 REVOCATION_ROUND_COUNT = 2

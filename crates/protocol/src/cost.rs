@@ -54,8 +54,7 @@ impl Request {
             Self::Read(_)
             | Self::ReadUnsigned(_)
             | Self::ReadPartial(_)
-            | Self::ReadAccounts(_)
-            | Self::ReadRecipients(_) => RequestClass::Read,
+            | Self::ReadAccounts(_) => RequestClass::Read,
             Self::Preflight(_) => RequestClass::Preflight,
             Self::QuerySlots(_)
             | Self::GetCertificate(_)
@@ -146,7 +145,6 @@ fn estimate_reply_cost(request: &Request) -> usize {
         | Request::ReadPartial(_)
         | Request::ReadAccounts(_)
         | Request::CancelDeferred
-        | Request::ReadRecipients(_)
         | Request::Preflight(_)
         | Request::GetCertificate(_)
         | Request::SubmitProofs(_)

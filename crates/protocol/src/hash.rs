@@ -39,7 +39,6 @@ pub enum Domain {
     Checkpoint = 28,
     Proposal = 29,
     AcceptorState = 30,
-    RecipientsReply = 31,
     LockVote = 32,
     EntryPage = 33,
     PartialReadRequest = 34,

@@ -12,7 +12,7 @@ use strum::EnumCount;
 use crate::{
     AccountState, Acknowledgment, Address, Amount, Announcement, ArchivePosition, Batch,
     BatchCertificate, Certificate, CheckpointRank, Domain, EncodedRecord, EquivocationProof, Hash,
-    HintedBatch, Incarnation, IndexSet, LockPosition, OpeningFee, PartialBatch, PaymentCertificate,
+    HintedBatch, Incarnation, IndexSet, LockPosition, PartialBatch, PaymentCertificate,
     PrefixedBatch, RecordId, Signed, SignedTransfer, Slot, StateRoot, Statement, Vote,
     access::{AccessError, Delegation, SlotQuery},
     checkpoint::{
@@ -149,8 +149,6 @@ pub enum Request {
     Repair(Option<Replacement>),
     /// A device's proposal. Answered by [`Response::Acceptor`].
     Propose(Box<SignedProposal>),
-    /// Asks what a payment to these addresses costs. Answered by [`Response::Recipients`].
-    ReadRecipients(ReadRequest),
     /// Measures the client's link. Answered by [`Response::Padding`] with this many KiB.
     GetPadding { size_kib: u8 },
     /// Accepted from the validator's `history_keys` only. Answered by [`Response::Done`].
@@ -265,7 +263,6 @@ pub enum Response {
     /// The validator's state after a proposal. It has none if the slot is not the sender's next, the balance
     /// does not cover the proposal, or the validator has no room for it.
     Acceptor(AcceptorReport),
-    Recipients(Signed<RecipientsReply>),
     /// Bytes without a meaning, all 0.
     Padding(Vec<u8>),
     ReportEntries(Box<Signed<EntryPage>>),
@@ -442,21 +439,6 @@ pub struct ReadReply {
 
 impl Statement for ReadReply {
     const DOMAIN: Domain = Domain::ReadReply;
-    type Context = Hash;
-}
-
-/// The answer to [`Request::ReadRecipients`].
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct RecipientsReply {
-    /// Whether each address of the request has an account, in order.
-    #[borsh(deserialize_with = "read_list")]
-    pub exists: Vec<bool>,
-    /// What the validator charges for each of the others.
-    pub opening_fee: OpeningFee,
-}
-
-impl Statement for RecipientsReply {
-    const DOMAIN: Domain = Domain::RecipientsReply;
     type Context = Hash;
 }
 

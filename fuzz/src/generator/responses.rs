@@ -2,11 +2,11 @@
 
 use quorumpay_protocol::{
     AccountState, Amount, ArchivePosition, BatchTree, CheckpointRank, HintedBatch, IndexSet,
-    LockPosition, OpeningFee, PrefixedBatch, Sequence, Slot, ValidatorIndex,
+    LockPosition, PrefixedBatch, Sequence, Slot, ValidatorIndex,
     limits::MAX_ARCHIVE_LENGTH,
     message::{
-        ApplyResult, ReadReply, RecipientsReply, RecordIds, RefusalReason, Rejection, Request,
-        Response, SlotStatus, VoteReply,
+        ApplyResult, ReadReply, RecordIds, RefusalReason, Rejection, Request, Response, SlotStatus,
+        VoteReply,
     },
     proposal::{AcceptorReport, AcceptorState, PauseRequest},
     recovery::{RecoveryTask, ReportStep},
@@ -50,16 +50,6 @@ impl Generator<'_> {
             Request::ReadPartial(read) => {
                 let reply = ReadReply { accounts: self.generate_list(Self::generate_state) };
                 Response::Read(Self::sign_statement(signer, &read.compute_partial_hash(), reply))
-            }
-            Request::ReadRecipients(read) => {
-                let reply = RecipientsReply {
-                    exists: self.generate_list(|this| this.choose_rarely(2)),
-                    opening_fee: OpeningFee {
-                        amount: Amount(self.generate_integer()),
-                        account: self.generate_option(Self::generate_address),
-                    },
-                };
-                Response::Recipients(Self::sign_statement(signer, &read.compute_hash(), reply))
             }
             Request::Preflight(batch) => self.generate_preflight_reply(signer, batch),
             Request::CancelDeferred => Response::Done,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use quorumpay_protocol::{
     AccountState, Announcement, BatchId, BatchTree, CheckpointRank, Hash, HintedBatch, IndexSet,
     Network, Signed, SigningKey, Statement, ValidatorIndex, VoteBody,
-    message::{ReadReply, RecipientsReply, Request, Response, SlotState, SlotStatus, VoteReply},
+    message::{ReadReply, Request, Response, SlotState, SlotStatus, VoteReply},
     preflight::{PreflightAnswer, PreflightBatch, PreflightReply},
     proposal::{AcceptorReport, AcceptorState},
     recovery::{Attestation, Challenge, Phase, ReportPage},
@@ -100,9 +100,7 @@ impl ResponseMutator {
                 );
                 SigningContext::Batch { id, leaf_count, indexes: (0..leaf_count).collect() }
             }
-            Request::Read(read) | Request::ReadRecipients(read) => {
-                SigningContext::Read(read.compute_hash())
-            }
+            Request::Read(read) => SigningContext::Read(read.compute_hash()),
             Request::ReadPartial(read) => SigningContext::Read(read.compute_partial_hash()),
             Request::Preflight(batch) => {
                 SigningContext::Preflight(batch.build_tree().get_batch_id(), batch.clone())
@@ -132,9 +130,6 @@ impl ResponseMutator {
                 self.sign_again(id, &mut reply.vote)
             }
             (SigningContext::Read(hash), Response::Read(reply)) => self.sign_again(hash, reply),
-            (SigningContext::Read(hash), Response::Recipients(reply)) => {
-                self.sign_again(hash, reply)
-            }
             (SigningContext::Preflight(id, _), Response::Preflight(reply)) => {
                 self.sign_again(id, &mut reply.answer)
             }
@@ -176,11 +171,6 @@ impl ResponseMutator {
             (Request::Read(read) | Request::ReadPartial(read), SigningContext::Read(hash)) => {
                 let accounts = vec![AccountState::default(); read.addresses.len()];
                 Response::Read(self.sign_statement(&hash, ReadReply { accounts }))
-            }
-            (Request::ReadRecipients(read), SigningContext::Read(hash)) => {
-                let exists = vec![false; read.addresses.len()];
-                let body = RecipientsReply { exists, opening_fee: *self.network.get_opening_fee() };
-                Response::Recipients(self.sign_statement(&hash, body))
             }
             (_, SigningContext::Preflight(id, _)) => {
                 let (refused, view) = Default::default();
@@ -269,7 +259,6 @@ pub fn corrupt_signature(response: &mut Response, byte_index: usize) {
     let signature = match response {
         Response::Vote(reply) => &mut reply.vote.signature,
         Response::Read(reply) => &mut reply.signature,
-        Response::Recipients(reply) => &mut reply.signature,
         Response::Preflight(reply) => &mut reply.answer.signature,
         Response::Attestation(attestation) => &mut attestation.signature,
         Response::Report(page) => &mut page.signature,

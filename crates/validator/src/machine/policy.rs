@@ -73,8 +73,7 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
         Request::Read(_)
         | Request::ReadUnsigned(_)
         | Request::ReadPartial(_)
-        | Request::ReadAccounts(_)
-        | Request::ReadRecipients(_) => (Anyone, Payment, Active, Reads),
+        | Request::ReadAccounts(_) => (Anyone, Payment, Active, Reads),
         Request::Preflight(_) => (Anyone, Payment, Active, Reads),
         Request::Certify(_) | Request::Apply(_) => (Anyone, Certificate, AnyPhase, Writes),
         Request::ApplyCompact(_) => (OwnRelay, Certificate, AnyPhase, Writes),

@@ -457,7 +457,6 @@ impl Validator {
             }
             Request::Read(_)
             | Request::ReadPartial(_)
-            | Request::ReadRecipients(_)
             | Request::ReadAccounts(_)
             | Request::ReadUnsigned(_) => {
                 self.account_reads.start_read(permit, move |state| answer_read(state, &request))

@@ -9,7 +9,7 @@ use std::{collections::VecDeque, mem, sync::Arc};
 use quorumpay_ledger::{AccountView, SharedAccountFinder};
 use quorumpay_protocol::{
     AccountState, Address, Announcement, Hash, IncarnationVector, Sequence,
-    message::{ReadReply, RecipientsReply, Rejection, Request, Response},
+    message::{ReadReply, Rejection, Request, Response},
     recovery::Phase,
 };
 
@@ -208,14 +208,6 @@ pub(crate) fn answer_read(state: &mut ReadState, request: &Request) -> Result<Re
         Request::ReadPartial(request) => {
             let accounts = state.read_public_states(&request.addresses);
             Ok(state.sign_read(request.compute_partial_hash(), accounts))
-        }
-        Request::ReadRecipients(request) => {
-            let accounts = state.read_public_states(&request.addresses);
-            let body = RecipientsReply {
-                exists: accounts.iter().map(|each| *each != AccountState::default()).collect(),
-                opening_fee: *state.signer.network.get_opening_fee(),
-            };
-            Ok(Response::Recipients(state.signer.sign_statement(&request.compute_hash(), body)))
         }
         Request::ReadAccounts(addresses) => {
             Ok(Response::Accounts(state.read_public_states(addresses)))
