@@ -1,6 +1,6 @@
 //! Explicit-state models of the protocol, checked with [`stateright`]. The crate root models voting
 //! and disk-loss recovery for one slot, [`checkpoint`] the signing of checkpoints, [`pruning`] their
-//! use, [`devices`] the agreement among one account's devices, and [`ownership`] the rules by which
+//! use, [`key_changes`] a seat with several keys, [`devices`] the agreement among one account's devices, and [`ownership`] the rules by which
 //! one of them skips it.
 //!
 //! An owner has signed the requests of a [`Scenario`] for one slot. The adversary controls every
@@ -51,6 +51,7 @@ mod config;
 pub mod devices;
 mod index_set;
 pub mod invariant;
+pub mod key_changes;
 mod operation;
 pub mod ownership;
 mod protocol;

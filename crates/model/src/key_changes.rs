@@ -1,0 +1,203 @@
+//! One seat with several keys, whose holders all run at once and never hand anything over.
+//!
+//! There are four seats, of which one is Byzantine and has no state, as in the crate root. Seat 0 has its
+//! genesis key and two new ones, which quorums have approved with the same counter. An owner has signed two
+//! transfers for one slot, and both must never be certified. No holder ever learns that it is replaced.
+//!
+//! A disk loss is followed by an incarnation above all earlier ones of that key, which the model of the
+//! crate root establishes.
+
+use std::num::NonZeroUsize;
+
+use clap::ValueEnum;
+use stateright::{Model, Property};
+
+use crate::search::{Outcome, Search, search_model};
+use crate::state::{MessageSet, View};
+
+/// The seat of each honest process. The last two have the new keys.
+const SEATS: [usize; 5] = [0, 1, 2, 0, 0];
+const FIRST_NEW_HOLDER: usize = 3;
+/// The honest signers in a quorum of votes or reports.
+const HONEST_QUORUM: usize = 2;
+/// An incarnation is this times the key version, plus the recovery count.
+const COUNTS_PER_VERSION: u8 = 16;
+
+/// A rule that the invariant depends on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Rule {
+    /// Two keys of one seat never have the same version.
+    DistinctVersions,
+    /// An incarnation includes the key version. Without it, a new holder counts on from the others' views.
+    VersionInIncarnation,
+    /// A new holder recovers before it votes.
+    NewHolderRecovers,
+    /// A quorum counts each seat once, whatever keys it has.
+    SeatCountsOnce,
+}
+
+/// The bounds of one check.
+#[derive(Clone, Copy, Debug)]
+pub struct KeyChangeModel {
+    /// Disk losses of any process, in total. It is below 15.
+    pub max_loss_count: u8,
+    /// Remove this rule from the protocol.
+    pub removed_rule: Option<Rule>,
+}
+
+/// One atomic step. `process` and `reporter` are 0 to 2 for the genesis keys, and 3 or 4 for a new one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// A new holder starts with an empty disk.
+    Start { process: usize },
+    /// `process` loses its disk, and announces its next incarnation.
+    LoseDisk { process: usize },
+    /// `reporter` records the incarnation of `process`, and reports its locks and its view.
+    Report { process: usize, reporter: usize },
+    /// `process` locks `transfer`, and the adversary keeps its vote for a certificate.
+    Vote { process: usize, transfer: usize },
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Process {
+    is_started: bool,
+    /// `None` once it is active.
+    reports: Option<MessageSet>,
+    locks: [bool; 2],
+    view: View,
+}
+
+/// A state of the whole system.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct State {
+    processes: [Process; SEATS.len()],
+    votes: [MessageSet; 2],
+    /// By transfer, the processes whose votes are in `votes`.
+    voters: [[bool; SEATS.len()]; 2],
+    loss_count: u8,
+}
+
+impl State {
+    fn is_certified(&self, transfer: usize) -> bool {
+        self.voters[transfer].iter().filter(|has_voted| **has_voted).count() == HONEST_QUORUM
+    }
+}
+
+impl KeyChangeModel {
+    fn has_rule(&self, rule: Rule) -> bool {
+        self.removed_rule != Some(rule)
+    }
+
+    fn choose_first_incarnation(&self, state: &State, process: usize) -> u8 {
+        if !self.has_rule(Rule::VersionInIncarnation) {
+            return state.processes[1].view.0[0].max(state.processes[2].view.0[0]) + 1;
+        }
+        let has_higher_hash = process > FIRST_NEW_HOLDER && self.has_rule(Rule::DistinctVersions);
+        (1 + u8::from(has_higher_hash)) * COUNTS_PER_VERSION + 1
+    }
+}
+
+impl Model for KeyChangeModel {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let mut state = State::default();
+        state.processes[..FIRST_NEW_HOLDER].iter_mut().for_each(|each| each.is_started = true);
+        vec![state]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        for (process, own) in state.processes.iter().enumerate() {
+            let seat = SEATS[process];
+            if !own.is_started {
+                actions.push(Action::Start { process });
+                continue;
+            }
+            if state.loss_count < self.max_loss_count {
+                actions.push(Action::LoseDisk { process });
+            }
+            if let Some(reports) = own.reports {
+                for (reporter, other) in state.processes.iter().enumerate() {
+                    if (other.is_started && other.reports.is_none())
+                        && (SEATS[reporter] != seat && !reports.signers[SEATS[reporter]])
+                        && other.view.0[seat] <= own.view.0[seat]
+                        && reports.is_compatible(SEATS[reporter], other.view)
+                    {
+                        actions.push(Action::Report { process, reporter });
+                    }
+                }
+                continue;
+            }
+            for (transfer, votes) in state.votes.iter().enumerate() {
+                if !(state.is_certified(transfer) || state.voters[transfer][process])
+                    && !(votes.signers[seat] && self.has_rule(Rule::SeatCountsOnce))
+                    && !own.locks[1 - transfer]
+                    && votes.is_compatible(seat, own.view)
+                {
+                    actions.push(Action::Vote { process, transfer });
+                }
+            }
+        }
+    }
+
+    fn next_state(&self, previous: &State, action: Action) -> Option<State> {
+        let mut state = *previous;
+        let restart = |process: usize, incarnation, reports| {
+            let mut view = View::default();
+            view.record_incarnation(SEATS[process], incarnation);
+            Process { is_started: true, reports, locks: [false; 2], view }
+        };
+        match action {
+            Action::Start { process } => {
+                let reports = self.has_rule(Rule::NewHolderRecovers).then(MessageSet::default);
+                let incarnation = self.choose_first_incarnation(previous, process);
+                state.processes[process] = restart(process, incarnation, reports);
+            }
+            Action::LoseDisk { process } => {
+                let incarnation = previous.processes[process].view.0[SEATS[process]] + 1;
+                state.processes[process] = restart(process, incarnation, Some(Default::default()));
+                state.loss_count += 1;
+            }
+            Action::Report { process, reporter } => {
+                let incarnation = previous.processes[process].view.0[SEATS[process]];
+                state.processes[reporter].view.record_incarnation(SEATS[process], incarnation);
+                let Process { locks, view, .. } = state.processes[reporter];
+                let own = &mut state.processes[process];
+                own.locks = [0, 1].map(|transfer| own.locks[transfer] || locks[transfer]);
+                own.view.merge_view(view);
+                own.reports.as_mut()?.add_message(SEATS[reporter], view);
+                own.reports.take_if(|reports| reports.count_signers() == HONEST_QUORUM);
+            }
+            Action::Vote { process, transfer } => {
+                state.processes[process].locks[transfer] = true;
+                state.votes[transfer].add_message(SEATS[process], previous.processes[process].view);
+                state.voters[transfer][process] = true;
+            }
+        }
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("at most one certificate", |_, state: &State| {
+                !(state.is_certified(0) && state.is_certified(1))
+            }),
+            Property::sometimes("a certificate has a new holder's vote", |_, state: &State| {
+                state.is_certified(0) && state.voters[0][FIRST_NEW_HOLDER]
+            }),
+            Property::sometimes("two holders vote for different transfers", |_, state: &State| {
+                state.voters[0][0] && state.voters[1][FIRST_NEW_HOLDER]
+            }),
+        ]
+    }
+}
+
+/// Visits every reachable state of `model`, or stops at a counterexample.
+pub fn check_key_changes(
+    model: KeyChangeModel,
+    search: Search,
+    thread_count: NonZeroUsize,
+) -> Outcome<Action> {
+    search_model(model, search, thread_count)
+}
