@@ -148,6 +148,8 @@ pub enum Refusal {
     OpeningFee(Amount),
     #[error("a recipient is no valid public key, so anyone or nobody could spend the payment")]
     SmallOrderRecipient,
+    #[error("the issuer has frozen the sender's account")]
+    Frozen,
 }
 
 /// Why a transfer has no certificate yet.

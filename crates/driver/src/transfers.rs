@@ -198,6 +198,10 @@ impl<T: Clone> Transfers<T> {
                 let outcome = Outcome::Refused(Refusal::SmallOrderRecipient);
                 return self.attempts.send_outcome(context, &candidate.id, outcome);
             }
+            RefusalReason::Frozen => {
+                let outcome = Outcome::Refused(Refusal::Frozen);
+                return self.attempts.send_outcome(context, &candidate.id, outcome);
+            }
             RefusalReason::AppliedEarlier => {
                 let outcome = Outcome::Pending(PendingReason::OutcomeUnknown);
                 return self.attempts.send_outcome(context, &candidate.id, outcome);

@@ -175,7 +175,9 @@ impl Verifier {
             Outcome::Refused(Refusal::Equivocation(other)) => {
                 EquivocationProof([signed.clone(), (**other).clone()]).verify(network_id)
             }
-            Outcome::Refused(Refusal::InsufficientFunds | Refusal::OpeningFee(_))
+            Outcome::Refused(
+                Refusal::InsufficientFunds | Refusal::OpeningFee(_) | Refusal::Frozen,
+            )
             | Outcome::Pending(_)
             | Outcome::Overloaded => true,
         }

@@ -45,6 +45,7 @@ pub enum ProblemCode {
     Equivocation,
     OpeningFee,
     SmallOrderRecipient,
+    Frozen,
     Superseded,
     SequenceGap,
     OutcomeUnknown,
@@ -72,6 +73,7 @@ impl ProblemCode {
             | Self::Equivocation
             | Self::OpeningFee
             | Self::SmallOrderRecipient
+            | Self::Frozen
             | Self::Superseded
             | Self::SequenceGap
             | Self::OutcomeUnknown

@@ -4,7 +4,7 @@ use std::{borrow::Cow, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
-    Announcement, BatchId, NetworkId, Record, Signature, SignedTransfer, codec,
+    Announcement, BatchId, NetworkEntry, NetworkId, Record, Signature, SignedTransfer, codec,
     compact::{AccountIndex, RecordHeader},
     expiry::SlotExpiry,
     proposal::{ProposalHeader, ProposedTransfer},
@@ -47,6 +47,8 @@ pub enum LogEntry<'a> {
     SlotEntries(Box<TransferEntries>),
     /// New requests for the next slot of each account.
     Expiries(Vec<(AccountIndex, SlotExpiry)>),
+    /// It takes the next position of the table.
+    NetworkEntry(NetworkEntry),
 }
 
 /// New locks: compact transfers, and the signature of each.

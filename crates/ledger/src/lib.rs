@@ -33,6 +33,7 @@ mod ledger;
 mod loader;
 mod local;
 mod lock_entry;
+mod network_entries;
 mod precheck;
 mod prepared;
 mod proposing;

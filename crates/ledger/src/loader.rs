@@ -136,7 +136,7 @@ impl LedgerLoader {
         let (mut rows, mut locked_transfers, mut senders) = (Vec::new(), Vec::new(), Vec::new());
         let mut row_index = 0u32;
         while !bytes.is_empty() {
-            let Ledger { accounts, local, .. } = &mut self.ledger;
+            let Ledger { network, accounts, local, .. } = &mut self.ledger;
             let account_count = accounts.get_table().len();
             let check_index = |account: AccountIndex| match account.0 < account_count {
                 true => Ok(account),
@@ -196,6 +196,9 @@ impl LedgerLoader {
                     local.proposals.insert_entry(check_index(account)?, entry)
                 }
                 SnapshotItem::Deferred(record) => self.deferred_records.push(*record),
+                SnapshotItem::NetworkEntry(position, entry) => {
+                    local.network_entries.insert_entry(network.get_id(), position, entry)
+                }
                 SnapshotItem::Checkpoints(table) => local.checkpoints = *table,
             }
         }
@@ -315,6 +318,10 @@ impl LedgerLoader {
                     let Ledger { accounts, local, .. } = &mut self.ledger;
                     local.locks.insert_expiry(accounts, account, expiry, LogPosition::ZERO);
                 }
+            }
+            LogEntry::NetworkEntry(entry) => {
+                let table = &mut self.ledger.local.network_entries;
+                table.insert_entry(self.ledger.network.get_id(), table.get_end(), entry);
             }
             LogEntry::Network(id) => self.check_network_id(id)?,
             LogEntry::Checkpoints(table) => {

@@ -33,6 +33,8 @@ pub struct PrecheckResult {
     pub endorsed_indexes: IndexSet,
     /// Whether the transfers are confirmed or inherited. Endorsements do not override a revocation.
     pub(crate) ignores_revocations: bool,
+    /// Whether the transfers are inherited. Nothing else overrides an order of the issuer.
+    pub(crate) ignores_orders: bool,
 }
 
 impl PrecheckResult {
@@ -56,7 +58,14 @@ impl PrecheckResult {
             |each, row| verdicts.push(decide_verdict(each, row)),
         );
         let (small_order_indexes, endorsed_indexes, ignores_revocations) = Default::default();
-        Self { prepared, verdicts, small_order_indexes, endorsed_indexes, ignores_revocations }
+        Self {
+            prepared,
+            verdicts,
+            small_order_indexes,
+            endorsed_indexes,
+            ignores_revocations,
+            ignores_orders: false,
+        }
     }
 
     /// Iterates over the indexes of the transfers whose signatures the caller must verify.

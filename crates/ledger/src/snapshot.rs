@@ -5,11 +5,12 @@
 //! and extends the genesis file: its address, and its balance while it has had one credit and no debit.
 //! The snapshot leaves out the accounts that are still as the genesis file or the inherited base has them.
 
-use std::{io, mem, ops::Range, sync::Arc};
+use std::{io, mem, ops::Range, sync::Arc, vec};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
-    AccountState, Address, Amount, HashedRecord, NetworkId, Record, Sequence, SignedTransfer,
+    AccountState, Address, Amount, HashedRecord, NetworkEntry, NetworkId, Record, Sequence,
+    SignedTransfer,
     codec::{self, read_varint, write_varint},
     compact::AccountIndex,
     expiry::SlotExpiry,
@@ -69,6 +70,8 @@ pub enum SnapshotItem {
     SlotEntries(AccountIndex, SlotEntries),
     /// It follows the account's [`Self::ArchivedSlot`] too.
     Expiry(AccountIndex, Arc<SlotExpiry>),
+    /// They ascend by position.
+    NetworkEntry(u64, NetworkEntry),
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -119,6 +122,7 @@ pub struct SnapshotWriter {
     acceptor_entries: Vec<(AccountIndex, Arc<AcceptorEntry>)>,
     slot_entries: Vec<(AccountIndex, SlotEntries)>,
     expiries: Vec<(AccountIndex, Arc<SlotExpiry>)>,
+    network_entries: vec::IntoIter<(u64, NetworkEntry)>,
     unwritten_base: Range<u32>,
 }
 
@@ -141,6 +145,7 @@ impl SnapshotWriter {
             acceptor_entries: local.proposals.list_entries(),
             slot_entries: local.locks.entries.list_slots(),
             expiries: local.locks.expiries.list_slots(),
+            network_entries: Vec::from_iter(local.network_entries.iter_entries(0)).into_iter(),
             unwritten_base: accounts.get_genesis_count()..accounts.get_table().len(),
         }
     }
@@ -198,6 +203,9 @@ impl SnapshotWriter {
         }
         if let Some((account, expiry)) = self.expiries.pop() {
             return Some(SnapshotItem::Expiry(account, expiry));
+        }
+        if let Some((position, entry)) = self.network_entries.next() {
+            return Some(SnapshotItem::NetworkEntry(position, entry));
         }
         Some(match self.recent_locks.pop() {
             Some(lock) => {

@@ -57,7 +57,12 @@ fn take_locks(
     precheck: &PrecheckResult,
     now: Duration,
 ) -> (IndexSet, Vec<RefusalReason>) {
-    let LocalState { locks, log, .. } = local;
+    let LocalState { locks, log, network_entries, .. } = local;
+    let is_frozen = |accounts: &AccountStore, index: usize, sender| {
+        let address = accounts.get_table().get_address(sender);
+        network_entries.get_orders().refuses_vote(address, Some(&hashed.ids[index]))
+            && !precheck.ignores_orders
+    };
     let transfers = Vec::from_iter(precheck.prepared.attach_transfers(hashed.iter_transfers()));
     let (mut refused, mut reasons) = (IndexSet::default(), Vec::new());
     let mut logged = LoggedLocks {
@@ -84,7 +89,9 @@ fn take_locks(
             let group = hashed.batch.transfers[index..].iter().take(PREFETCH_GROUP_LENGTH);
             prefetch(group.map(|signed| &signed.signature));
         }
-        if let Some(account) = confirm_acceptance(accounts, precheck, index, prepared) {
+        if let Some(account) = confirm_acceptance(accounts, precheck, index, prepared)
+            && !is_frozen(accounts, index, account)
+        {
             take_lock(accounts, locks, index, account);
             continue;
         }
@@ -116,6 +123,13 @@ fn take_locks(
             (!is_admitted).then_some(RefusalReason::OpeningFee)
         };
         match (precheck.get_refusal(index), decision) {
+            // The lock stays, but gets no further vote.
+            (None, VoteDecision::LockAndAccept | VoteDecision::AcceptAgain)
+                if sender.is_some_and(|sender| is_frozen(accounts, index, sender)) =>
+            {
+                refused.push(index);
+                reasons.push(RefusalReason::Frozen);
+            }
             (None, VoteDecision::LockAndAccept) => {
                 if let Some(reason) =
                     find_refusal(&mut local.opening_allowance, &mut local.lock_allowance)
@@ -238,7 +252,7 @@ pub fn adopt_locks(
     let mut precheck = PrecheckResult::new(&accounts.create_finder(), &reported.batch);
     // A forgotten vote may be in a certificate, so safety requires every reported lock.
     precheck.endorsed_indexes = (0..reported.ids.len()).collect();
-    precheck.ignores_revocations = true;
+    (precheck.ignores_revocations, precheck.ignores_orders) = (true, true);
     let (refused, reasons) = take_locks(accounts, local, fee, reported, &precheck, now);
     let LocalState { locks, log, .. } = local;
     let mut undecided = Vec::new();
@@ -250,8 +264,10 @@ pub fn adopt_locks(
                 locks.store_conflict(accounts, log, vec![signed], ConflictKind::Abstention)
             }
             RefusalReason::SequenceGap | RefusalReason::InsufficientFunds => undecided.push(signed),
-            RefusalReason::OpeningFee | RefusalReason::SmallOrderRecipient => {
-                unreachable!("every reported lock is endorsed")
+            RefusalReason::OpeningFee
+            | RefusalReason::SmallOrderRecipient
+            | RefusalReason::Frozen => {
+                unreachable!("every reported lock is endorsed, and ignores orders")
             }
         }
     }

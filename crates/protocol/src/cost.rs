@@ -62,6 +62,10 @@ impl Request {
             | Self::QuerySlotDetails(_)
             | Self::QuerySignedSlotDetails { .. }
             | Self::ListDecisions { .. }
+            | Self::SubmitNetworkEntries(_)
+            | Self::ListNetworkEntries { .. }
+            | Self::FindMissingEntries(_)
+            | Self::QueryOrders(_)
             | Self::SubmitProofs(_)
             | Self::ApplyPayment(_)
             | Self::ListRecords { .. }
@@ -116,7 +120,7 @@ fn estimate_reply_cost(request: &Request) -> usize {
         Request::FetchRecords(positions) | Request::FetchCompactRecords(positions) => {
             (positions.len() * RECORD_BYTES).min(TARGET_LIST_BYTES)
         }
-        Request::FetchChunk { .. } => TARGET_LIST_BYTES,
+        Request::FetchChunk { .. } | Request::ListNetworkEntries { .. } => TARGET_LIST_BYTES,
         Request::GetPadding { size_kib } => usize::from(*size_kib) << 10,
         Request::QuerySlots(slots) | Request::QuerySlotDetails(slots) => {
             slots.len() * SLOT_STATUS_BYTES
@@ -148,6 +152,9 @@ fn estimate_reply_cost(request: &Request) -> usize {
         | Request::Preflight(_)
         | Request::GetCertificate(_)
         | Request::SubmitProofs(_)
+        | Request::SubmitNetworkEntries(_)
+        | Request::FindMissingEntries(_)
+        | Request::QueryOrders(_)
         | Request::Announce(_)
         | Request::Attest(_)
         | Request::Recover(_)

@@ -49,6 +49,11 @@ pub enum Domain {
     PreflightAccess = 39,
     Revocation = 40,
     Confirmation = 41,
+    IssuerConfig = 42,
+    Orders = 43,
+    OrderAcknowledgment = 44,
+    RecoveryRequest = 45,
+    ConfigApproval = 46,
 }
 
 impl Domain {
@@ -119,6 +124,10 @@ define_identifier! {
 define_identifier! {
     /// The Merkle root of a checkpoint's rows.
     StateRoot
+}
+define_identifier! {
+    /// Covers the contents of a [`crate::NetworkEntry`].
+    EntryId
 }
 
 impl ChainHash {

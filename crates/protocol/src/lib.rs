@@ -23,10 +23,12 @@ pub mod genesis;
 mod hash;
 mod incarnation;
 mod index_set;
+pub mod issuer;
 pub mod limits;
 mod merkle;
 pub mod message;
 mod network;
+mod network_entry;
 mod opening_fee;
 mod operation;
 mod position;
@@ -56,13 +58,15 @@ pub use certificate::{Certificate, CertificateFile, FinalityProof, PaymentCertif
 pub use certificate_error::CertificateError;
 pub use committee::{Committee, ValidatorIndex};
 pub use hash::{
-    BatchId, ChainHash, CommitteeId, Domain, Hash, NetworkId, RecordId, StateRoot, TransferId,
+    BatchId, ChainHash, CommitteeId, Domain, EntryId, Hash, NetworkId, RecordId, StateRoot,
+    TransferId,
 };
 pub use incarnation::{Announcement, Incarnation, IncarnationVector};
 pub use index_set::IndexSet;
 pub use network::{
     GatewayEntry, Network, NetworkError, NetworkFile, ValidatorEntry, deserialize_urls,
 };
+pub use network_entry::{EntryError, NetworkEntry, NetworkEntryTable};
 pub use opening_fee::OpeningFee;
 pub use operation::{BalanceChange, Direction, PaymentBody, SlotOperation};
 pub use position::{ArchivePosition, CheckpointRank, LockPosition, LogPosition, Sequence};

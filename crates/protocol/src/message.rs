@@ -11,9 +11,10 @@ use strum::EnumCount;
 
 use crate::{
     AccountState, Acknowledgment, Address, Amount, Announcement, ArchivePosition, Batch,
-    BatchCertificate, Certificate, CheckpointRank, Domain, EncodedRecord, EquivocationProof, Hash,
-    HintedBatch, Incarnation, IndexSet, LockPosition, PartialBatch, PaymentCertificate,
-    PrefixedBatch, RecordId, Signed, SignedTransfer, Slot, StateRoot, Statement, Vote,
+    BatchCertificate, Certificate, CheckpointRank, Domain, EncodedRecord, EntryId,
+    EquivocationProof, Hash, HintedBatch, Incarnation, IndexSet, LockPosition, NetworkEntry,
+    PartialBatch, PaymentCertificate, PrefixedBatch, RecordId, Signed, SignedTransfer, Slot,
+    StateRoot, Statement, Vote,
     access::{AccessError, Delegation, SlotQuery},
     checkpoint::{
         CheckpointCertificate, CheckpointInput, CheckpointProgress, CheckpointTask, Chunk,
@@ -23,6 +24,7 @@ use crate::{
     compact::CompactRecord,
     evidence::{Accusation, DoubleSigningRequest, Evidence, Heartbeat},
     expiry::{ExpiryBatch, SlotDetails},
+    issuer::OrderAcknowledgment,
     preflight::{PreflightBatch, PreflightReply},
     proposal::{AcceptorReport, SignedProposal},
     recovery::{
@@ -184,6 +186,14 @@ pub enum Request {
     ListDecisions { start: u32 },
     /// Answered by [`Response::HintDemand`]. A gateway repeats it while it sends batches.
     GetHintDemand,
+    /// Stores the entries that have an effect, up to the first invalid one. Answered by [`Response::Done`].
+    SubmitNetworkEntries(#[borsh(deserialize_with = "read_list")] Vec<NetworkEntry>),
+    /// Lists the entries from the local position `start`. Answered by [`Response::NetworkEntries`].
+    ListNetworkEntries { start: u64 },
+    /// Answered by [`Response::MissingEntries`].
+    FindMissingEntries(#[borsh(deserialize_with = "read_list")] Vec<EntryId>),
+    /// Answered by [`Response::Orders`].
+    QueryOrders(ReadRequest),
 }
 
 impl Request {
@@ -281,6 +291,21 @@ pub enum Response {
     HintDemand {
         /// Whether the validator lacks CPU time, so that its batches should have coordinate hints.
         needs_hints: bool,
+    },
+    NetworkEntries {
+        /// Each with its position.
+        #[borsh(deserialize_with = "read_list")]
+        entries: Vec<(u64, NetworkEntry)>,
+        /// The `start` of the next page, or `None` on the last.
+        next: Option<u64>,
+    },
+    /// The indexes of the request's ids whose entries the validator does not store.
+    MissingEntries(IndexSet),
+    Orders {
+        acknowledgment: Box<Signed<OrderAcknowledgment>>,
+        /// The signature that proves each entry of its view.
+        #[borsh(deserialize_with = "read_validator_list")]
+        announcements: Vec<Announcement>,
     },
 }
 
@@ -382,6 +407,8 @@ pub enum RefusalReason {
     OpeningFee,
     /// A recipient has small order or is no curve point, so anyone or nobody could spend the payment.
     SmallOrderRecipient,
+    /// An order of the issuer forbids the request. Release 0.4.0 cannot decode it.
+    Frozen,
 }
 
 /// What became of one record or batch certificate.

@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Announcement, ArchivePosition, BatchId, ChainHash, CheckpointRank, Domain, Incarnation,
-    IncarnationVector, IndexSet, RecordId, Signed, SignedTransfer, Slot, Statement, Transfer,
-    TransferId, ValidatorIndex, Vote,
+    IncarnationVector, IndexSet, NetworkEntry, RecordId, Signed, SignedTransfer, Slot, Statement,
+    Transfer, TransferId, ValidatorIndex, Vote,
     codec::{read_list, read_position, read_validator_list},
     expiry::SlotExpiry,
 };
@@ -105,8 +105,8 @@ impl ReportPage {
     /// which lists no lock. A subject that does not decode entry pages requests only that page.
     pub const AFTER_ENTRIES_START: u32 = u32::MAX - 1;
     /// Like [`Self::AFTER_ENTRIES_START`], which is still the `start` of the last page, but safety depends on
-    /// the entries. A request with this `start` is rejected while the reporter stores an expiry request, so a
-    /// subject that skips the entries cannot end the report before those slots are applied.
+    /// the entries. A request with this `start` is rejected while the reporter stores an expiry request or a
+    /// network-wide entry, so a subject that skips the entries cannot end the report.
     pub const REQUIRED_ENTRIES_START: u32 = u32::MAX - 2;
 }
 
@@ -158,6 +158,7 @@ pub struct TransferEntries {
 pub enum ReportEntry {
     Slot(TransferEntries),
     Expiry(Slot, SlotExpiry),
+    Network(NetworkEntry),
 }
 
 /// The sort key of a [`ReportEntry`]. The transfers of one slot can exceed a frame, so a page may end inside it.
@@ -170,6 +171,10 @@ pub enum EntryCursor {
     },
     Expiry {
         account: u32,
+    },
+    /// `position` is that in the reporter's [`crate::NetworkEntryTable`].
+    Network {
+        position: u64,
     },
 }
 
@@ -237,6 +242,13 @@ pub enum RecoveryTask {
     Halted,
     /// The validator is active, and `Request::Repair` lists damaged data.
     Repair,
+    /// Replaces [`Self::Idle`] and [`Self::Repair`] once the validator has a [`NetworkEntry`], so that an idle
+    /// relay needs no further request.
+    Spread {
+        /// [`crate::NetworkEntryTable::get_end`].
+        entry_end: u64,
+        has_damage: bool,
+    },
 }
 
 /// What one incomplete report needs next.
@@ -273,4 +285,11 @@ pub enum RecoveryInput {
         ids: Vec<RecordId>,
     },
     Entries(Box<Signed<EntryPage>>),
+}
+
+impl RecoveryTask {
+    /// Returns whether the validator is active.
+    pub fn is_active(&self) -> bool {
+        matches!(self, Self::Idle | Self::Repair | Self::Spread { .. })
+    }
 }

@@ -152,6 +152,7 @@ impl<K> Context<K> {
                 | Request::FetchRecords(_)
                 | Request::FetchCompactRecords(_)
                 | Request::FetchChunk { .. }
+                | Request::ListNetworkEntries { .. }
                 | Request::QuerySlots(_)
                 | Request::QuerySlotDetails(_)
                 | Request::Report { .. }

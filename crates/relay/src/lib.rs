@@ -7,6 +7,7 @@
 //! | `checkpoints` | carries cuts to it, and collects the signatures of checkpoints |
 //! | `abandoned` | completes its old locks, or proves that their sender equivocated |
 //! | `expiry` | completes its stored cancellations and confirmations, and finds revoked transfers |
+//! | `network_entries` | hands its network-wide entries to the other validators |
 //! | `repair` | hands it copies of the records and checkpoint chunks that its disk has damaged |
 //!
 //! [`Relay`] is the deterministic state machine, and [`run`] the process around it. No safety
@@ -21,6 +22,7 @@ mod cursors;
 mod delegation;
 mod double_signing;
 mod expiry;
+mod network_entries;
 mod rank;
 mod recovery;
 mod relay;

@@ -153,11 +153,19 @@ impl RecoveryClient {
     }
 
     pub(crate) fn is_validator_active(&self) -> bool {
-        matches!(self.task, Some(RecoveryTask::Idle | RecoveryTask::Repair))
+        self.task.as_ref().is_some_and(RecoveryTask::is_active)
     }
 
     pub(crate) fn has_damage(&self) -> bool {
-        self.task == Some(RecoveryTask::Repair)
+        matches!(
+            self.task,
+            Some(RecoveryTask::Repair | RecoveryTask::Spread { has_damage: true, .. })
+        )
+    }
+
+    /// Returns the position after the last network-wide entry of an active validator, and otherwise 0.
+    pub(crate) fn get_entry_end(&self) -> u64 {
+        if let Some(RecoveryTask::Spread { entry_end, .. }) = self.task { entry_end } else { 0 }
     }
 
     /// Says whom the start-up check or the recovery waits for, and for what.
@@ -286,7 +294,10 @@ impl RecoveryClient {
 
     fn find_step(&self, peer: ValidatorIndex) -> Option<Step> {
         match self.task.as_ref()? {
-            RecoveryTask::Idle | RecoveryTask::Halted | RecoveryTask::Repair => None,
+            RecoveryTask::Idle
+            | RecoveryTask::Halted
+            | RecoveryTask::Repair
+            | RecoveryTask::Spread { .. } => None,
             RecoveryTask::Attest { missing, .. } => {
                 missing.contains(&peer).then_some(Step::Attestation)
             }

@@ -19,6 +19,7 @@ use crate::{
         decisions::{self, DecisionForwarder},
         revocations,
     },
+    network_entries::{self, EntrySpreader},
     recovery::{self, RecoveryClient},
     repair::{self, RepairClient},
     state_sync::{self, Backlog, StateSync},
@@ -38,6 +39,7 @@ enum RequestKind {
     Repair(repair::RequestKind),
     Decision(decisions::RequestKind),
     Revocation,
+    NetworkEntry(network_entries::RequestKind),
 }
 
 /// One validator's relay, without I/O.
@@ -54,6 +56,7 @@ pub struct Relay {
     state_sync: StateSync,
     repair: RepairClient,
     decisions: DecisionForwarder,
+    entry_spreader: EntrySpreader,
     status_deadlines: BTreeMap<ValidatorIndex, Duration>,
 }
 
@@ -69,6 +72,7 @@ impl Relay {
             state_sync: StateSync::new(&context),
             repair: RepairClient::default(),
             decisions: DecisionForwarder::default(),
+            entry_spreader: EntrySpreader::new(&context),
             status_deadlines: BTreeMap::new(),
             resolver: StaleLockResolver::new(&mut context),
             context,
@@ -79,6 +83,7 @@ impl Relay {
         self.context.timer.now = now;
         self.context.set_connected(validator, true);
         self.double_signing.handle_connected(validator);
+        self.entry_spreader.handle_connected(validator);
         self.resolver.driver.handle_connected(now, validator);
         if validator == self.context.own_validator {
             self.restart(&self.get_cursors());
@@ -154,6 +159,7 @@ impl Relay {
                 self.resolver.poll_locks(context);
                 self.decisions.poll(context);
                 self.checkpoints.poll(context);
+                self.entry_spreader.poll(context, self.recovery.get_entry_end());
             }
             if self.recovery.has_damage() {
                 self.repair.poll(context);
@@ -225,6 +231,7 @@ impl Relay {
         self.state_sync = StateSync::new(&self.context);
         self.repair = RepairClient::default();
         self.decisions = DecisionForwarder::default();
+        self.entry_spreader = EntrySpreader::new(&self.context);
         self.resolver.restart(&self.context);
     }
 
@@ -252,6 +259,9 @@ impl Relay {
             }
             RequestKind::Repair(kind) => self.repair.handle_reply(context, kind, reply),
             RequestKind::Decision(kind) => self.decisions.handle_reply(context, kind, reply),
+            RequestKind::NetworkEntry(kind) => {
+                self.entry_spreader.handle_reply(context, kind, reply)
+            }
             RequestKind::Revocation => self.resolver.revocations.handle_reply(context, reply),
             RequestKind::Abandoned(kind) => self.resolver.handle_reply(context, kind, reply),
             RequestKind::CatchUp(kind) => {
@@ -318,5 +328,11 @@ impl From<decisions::RequestKind> for RequestKind {
 impl From<revocations::RequestKind> for RequestKind {
     fn from(_: revocations::RequestKind) -> Self {
         Self::Revocation
+    }
+}
+
+impl From<network_entries::RequestKind> for RequestKind {
+    fn from(kind: network_entries::RequestKind) -> Self {
+        Self::NetworkEntry(kind)
     }
 }

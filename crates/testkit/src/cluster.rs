@@ -158,6 +158,7 @@ impl Cluster {
                         continue;
                     }
                 },
+                Response::Task(RecoveryTask::Spread { has_damage: false, .. }) => return,
                 response => return assert_eq!(response, Response::Task(RecoveryTask::Idle)),
             };
             input = match send_request(peer.into(), request) {

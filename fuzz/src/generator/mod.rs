@@ -8,6 +8,7 @@
 mod checkpoints;
 mod double_signing;
 mod expiry;
+mod issuer;
 mod preflights;
 mod requests;
 mod responses;

@@ -106,6 +106,7 @@ impl Generator<'_> {
                 cursor: LockPosition(self.generate_integer()),
                 includes_proven: self.choose_rarely(2),
             },
+            15 if self.choose_rarely(2) => self.generate_entry_request(),
             15 => Request::Announce(self.generate_list(Self::generate_announcement)),
             16 => Request::Attest(self.generate_challenge()),
             17 if self.choose_rarely(2) => Request::ReportEntries {
@@ -270,8 +271,11 @@ impl Generator<'_> {
 
     pub(super) fn generate_entry_query(&mut self) -> EntryQuery {
         let account = self.generate_integer() as u32;
-        let start = self
-            .choose_item(&[EntryCursor::from_account(account), EntryCursor::Expiry { account }]);
+        let start = self.choose_item(&[
+            EntryCursor::from_account(account),
+            EntryCursor::Expiry { account },
+            EntryCursor::Network { position: account.into() },
+        ]);
         EntryQuery { start, includes_transfers: self.choose_rarely(2) }
     }
 
@@ -285,6 +289,9 @@ impl Generator<'_> {
             if this.choose_rarely(2) {
                 let slot = *signed.transfer.get_slot();
                 return ReportEntry::Expiry(slot, this.generate_slot_expiry(slot));
+            }
+            if this.choose_rarely(4) {
+                return ReportEntry::Network(this.generate_network_entry());
             }
             let transfer_id = signed.transfer.compute_id(TEST.network.get_id());
             let entries = this.generate_list(|this| {

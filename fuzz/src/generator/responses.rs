@@ -102,6 +102,16 @@ impl Generator<'_> {
                 let state = Self::sign_statement(signer, &(*nonce, query.slot), (&*details).into());
                 Response::SignedSlotDetails { state, details }
             }
+            // No relay or driver sends `QueryOrders`.
+            Request::SubmitNetworkEntries(_) | Request::QueryOrders(_) => Response::Done,
+            Request::ListNetworkEntries { .. } => Response::NetworkEntries {
+                entries: self
+                    .generate_list(|this| (this.generate_integer(), this.generate_network_entry())),
+                next: self.generate_option(Self::generate_integer),
+            },
+            Request::FindMissingEntries(ids) => {
+                Response::MissingEntries(self.generate_indexes(ids.len()))
+            }
             Request::ListDecisions { .. } => Response::Decisions {
                 slots: self.generate_list(Self::generate_slot),
                 next: self.choose_rarely(4).then(|| self.generate_integer() as u32),
@@ -210,6 +220,7 @@ impl Generator<'_> {
             AppliedEarlier,
             OpeningFee,
             SmallOrderRecipient,
+            Frozen,
         ])
     }
 
@@ -242,6 +253,9 @@ impl Generator<'_> {
     fn generate_task(&mut self) -> RecoveryTask {
         let challenge = self.generate_challenge();
         match self.choose_index(4) {
+            0 if self.choose_rarely(2) => {
+                RecoveryTask::Spread { entry_end: self.generate_integer(), has_damage: false }
+            }
             0 => RecoveryTask::Idle,
             1 => {
                 let missing = self.generate_list(Self::generate_validator);

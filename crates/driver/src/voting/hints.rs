@@ -18,6 +18,7 @@ pub struct Hints {
     applied_earlier: ValidatorSet,
     gap_count: usize,
     insufficient_count: usize,
+    frozen_count: usize,
 }
 
 impl Hints {
@@ -33,6 +34,7 @@ impl Hints {
             RefusalReason::Conflict => self.conflict.insert(validator),
             RefusalReason::SequenceGap => self.gap_count += 1,
             RefusalReason::InsufficientFunds => self.insufficient_count += 1,
+            RefusalReason::Frozen => self.frozen_count += 1,
             RefusalReason::OpeningFee => self.unadmitted.insert(validator),
             RefusalReason::SmallOrderRecipient => {
                 self.unadmitted.insert(validator);
@@ -57,6 +59,7 @@ impl Hints {
             (RefusalReason::Applied, self.applied.len() >= honest_count),
             (RefusalReason::AppliedEarlier, self.applied_earlier.len() >= honest_count),
             (RefusalReason::Conflict, self.conflict.len() >= honest_count),
+            (RefusalReason::Frozen, self.frozen_count >= honest_count),
             (RefusalReason::SequenceGap, self.gap_count >= honest_count),
             (RefusalReason::OpeningFee, lacks_endorsers && unpaid_count >= honest_count),
             (

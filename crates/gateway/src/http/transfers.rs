@@ -287,6 +287,9 @@ fn describe_problem(result: &TransferResult) -> Option<Problem> {
         TransferResult::Refused { reason: RefusalCode::SmallOrderRecipient, .. } => {
             Problem::new(ProblemCode::SmallOrderRecipient, Refusal::SmallOrderRecipient)
         }
+        TransferResult::Refused { reason: RefusalCode::Frozen, .. } => {
+            Problem::new(ProblemCode::Frozen, Refusal::Frozen)
+        }
         TransferResult::Pending { reason } => {
             let code = match reason {
                 PendingCode::NoQuorum => ProblemCode::NoQuorum,

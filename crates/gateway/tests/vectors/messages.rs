@@ -9,13 +9,14 @@ use quorumpay_client::{
 };
 use quorumpay_protocol::{
     AccountState, Amount, ArchivePosition, Batch, BatchCertificate, BatchId, Certificate,
-    CheckpointRank, EquivocationProof, HintedBatch, Incarnation, IndexSet, KEY_PREFIX_BYTES,
-    LockPosition, PartialBatch, PrefixedBatch, RecordId, Sequence, Signed, SignedTransfer,
-    TransferId, ValidatorIndex,
+    CheckpointRank, EntryId, EquivocationProof, HintedBatch, Incarnation, IndexSet,
+    KEY_PREFIX_BYTES, LockPosition, NetworkEntry, PartialBatch, PrefixedBatch, RecordId, Sequence,
+    Signed, SignedTransfer, TransferId, ValidatorIndex,
     access::{AccessError, AccountQuery, DelegationBody, SlotProof, SlotQuery},
     compact::CompactRecord,
     evidence::{Acceptance, DoubleSigningRequest, Evidence, Heartbeat, InstanceId},
     expiry::{ConfirmedId, ExpiryRequest, Revocation, SlotDetails, SlotExpiry},
+    issuer::{AccountAcknowledgment, Order, OrderAcknowledgment, OrderState, PendingDebit},
     message::{
         ApplyResult, AuditPage, Envelope, ReadReply, ReadRequest, RecordIds, RefusalReason,
         Rejection, Request, Response, SlotState, SlotStatus, Status, VoteReply,
@@ -30,6 +31,7 @@ use quorumpay_protocol::{
         RecoveryInput, RecoveryTask, ReportEntry, ReportPage, ReportStep, SlotEntry,
         TransferEntries,
     },
+    testing::TestNetwork,
 };
 use serde_json::{Value, json};
 
@@ -156,7 +158,31 @@ fn list_requests(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Requ
         Request::QuerySlotDetails(vec![slot.into()]),
         Request::QuerySignedSlotDetails { query: slot.into(), nonce: [3; 16] },
         Request::ListDecisions { start: 1 },
+        Request::SubmitNetworkEntries(build_network_entries()),
+        Request::ListNetworkEntries { start: 1 },
+        Request::FindMissingEntries(vec![EntryId([5; 32])]),
+        Request::QueryOrders(ReadRequest { nonce: [3; 16], addresses: vec![slot.sender] }),
     ]
+}
+
+/// A configuration with a baseline, and orders under it. Their signatures are valid.
+fn build_network_entries() -> Vec<NetworkEntry> {
+    let test = create_network();
+    let seizure = TestNetwork::build_order_list(1, OrderState::Seized, [2]);
+    let config = test.sign_issuer_config(1, vec![seizure]);
+    let freeze = TestNetwork::build_order_list(2, OrderState::Frozen, [0, 1]);
+    vec![config.clone(), test.sign_orders(&config, freeze)]
+}
+
+fn build_order_acknowledgment() -> OrderAcknowledgment {
+    let account = AccountAcknowledgment {
+        order: Some(Order { version: 2, state: OrderState::Frozen }),
+        next_sequence: Sequence(1),
+        balance: Amount(500),
+        pending: PendingDebit::Locked { transfer_id: TransferId([5; 32]), total: Amount(300) },
+    };
+    let config_id = Some(EntryId([4; 32]));
+    OrderAcknowledgment { view: Default::default(), config_id, accounts: vec![account] }
 }
 
 fn build_details(certificate: &Certificate) -> SlotDetails {
@@ -239,6 +265,7 @@ fn list_responses(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Res
         Reason::AppliedEarlier,
         Reason::OpeningFee,
         Reason::SmallOrderRecipient,
+        Reason::Frozen,
     ];
     let open = SlotStatus::Open { lock: Some(signed.clone().into()), proof: None };
     let attestation = Attestation {
@@ -342,6 +369,15 @@ fn list_responses(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Res
             details: build_details(certificate).into(),
         },
         Response::Decisions { slots: vec![*signed.transfer.get_slot()], next: Some(1) },
+        Response::NetworkEntries {
+            entries: (0..).zip(build_network_entries()).collect(),
+            next: None,
+        },
+        Response::MissingEntries(IndexSet::from_iter([0, 2])),
+        Response::Orders {
+            acknowledgment: wrap_statement(build_order_acknowledgment()).into(),
+            announcements: vec![],
+        },
     ];
     rejections.map(Response::Rejected).into_iter().chain(others).collect()
 }
@@ -358,6 +394,7 @@ fn list_replies(
         Outcome::Refused(Refusal::Equivocation(signed.clone().into())),
         Outcome::Refused(Refusal::OpeningFee(Amount(10_000))),
         Outcome::Refused(Refusal::SmallOrderRecipient),
+        Outcome::Refused(Refusal::Frozen),
         Outcome::Overloaded,
     ];
     let pending = [NoQuorum, SequenceGap, OutcomeUnknown, Unreachable].map(Outcome::Pending);

@@ -250,6 +250,7 @@ pub enum RefusalCode {
     Equivocation,
     OpeningFee,
     SmallOrderRecipient,
+    Frozen,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
@@ -289,6 +290,7 @@ impl TransferResult {
             }
             Refusal::OpeningFee(fee) => (RefusalCode::OpeningFee, None, Some(Amount(*fee))),
             Refusal::SmallOrderRecipient => (RefusalCode::SmallOrderRecipient, None, None),
+            Refusal::Frozen => (RefusalCode::Frozen, None, None),
         };
         Self::Refused { reason, conflicting_transfer, opening_fee }
     }
@@ -310,6 +312,7 @@ impl TransferResult {
             Self::Refused { reason: RefusalCode::SmallOrderRecipient, .. } => {
                 Outcome::Refused(Refusal::SmallOrderRecipient)
             }
+            Self::Refused { reason: RefusalCode::Frozen, .. } => Outcome::Refused(Refusal::Frozen),
             Self::Refused { .. } => Outcome::Refused(Refusal::InsufficientFunds),
             Self::Pending { reason } => Outcome::Pending((*reason).into()),
             Self::Overloaded => Outcome::Overloaded,

@@ -73,7 +73,7 @@ pub struct ChangeLog {
 }
 
 impl ChangeLog {
-    /// Returns the number of lock and expiry entries in the log, which each vote signs.
+    /// Returns the number of lock, expiry and network-wide entries in the log, which each vote signs.
     pub fn get_position(&self) -> LogPosition {
         self.ends.log_position
     }
@@ -125,7 +125,7 @@ impl ChangeLog {
 
     /// Moves the log position past `entry`, which was appended or replayed.
     pub(crate) fn advance_position(&mut self, entry: &LogEntry) {
-        if let LogEntry::Lock(_) | LogEntry::Expiries(_) = entry {
+        if let LogEntry::Lock(_) | LogEntry::Expiries(_) | LogEntry::NetworkEntry(_) = entry {
             self.ends.log_position += 1;
         }
     }

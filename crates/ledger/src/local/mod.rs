@@ -12,7 +12,7 @@ pub mod openings;
 pub mod pause_requests;
 pub mod proposals;
 
-use quorumpay_protocol::NetworkId;
+use quorumpay_protocol::{NetworkEntryTable, NetworkId};
 
 use self::{
     change_log::ChangeLog, checkpoints::CheckpointTable, decline::DeclinePolicy,
@@ -35,6 +35,7 @@ pub struct LocalState {
     pub checkpoints: CheckpointTable,
     pub proposals: ProposalTable,
     pub pause_requests: PauseRequests,
+    pub network_entries: NetworkEntryTable,
     pub log: ChangeLog,
 }
 
@@ -52,6 +53,7 @@ impl LocalState {
             checkpoints: CheckpointTable::default(),
             proposals: ProposalTable::default(),
             pause_requests: PauseRequests::default(),
+            network_entries: NetworkEntryTable::default(),
             log: ChangeLog::default(),
         }
     }

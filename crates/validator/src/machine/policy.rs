@@ -106,6 +106,12 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
         | Request::AcknowledgeRecords(_)
         | Request::Acknowledge(_)
         | Request::Authorize(_) => (Delegates, Query, AnyPhase, Reads),
+        Request::SubmitNetworkEntries(_) => (Delegates, Query, AnyPhase, Writes),
+        Request::ListNetworkEntries { .. } | Request::FindMissingEntries(_) => {
+            (Delegates, Query, AnyPhase, Reads)
+        }
+        // It promises to refuse votes, so it needs a log that will have the orders after a restart.
+        Request::QueryOrders(_) => (Delegates, Query, Active, Writes),
         Request::GetCheckpointProgress => (Delegates, Query, Active, Reads),
         Request::GetDelegation { .. }
         | Request::AdvanceCheckpoint(_)

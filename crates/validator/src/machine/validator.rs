@@ -26,6 +26,7 @@ use super::{
             filter_locks, list_locks, query_signed_slot, query_signed_slot_details,
             query_slot_details, query_slots, store_proofs, submit_proofs,
         },
+        network_entries::{acknowledge_orders, find_missing_entries},
         payment_certificates::apply_payment,
         preflights::answer_preflights,
         proposals::{record_proposal, verify_proposal},
@@ -489,6 +490,18 @@ impl Validator {
                 query_signed_slot_details(context, server, permit, query, nonce)
             }
             Request::ListDecisions { start } => list_decisions(context, permit, start),
+            Request::SubmitNetworkEntries(entries) => {
+                let result = context.ledger.adopt_network_entries(entries).map(|()| Response::Done);
+                send_result(context, permit, result.or(Err(Rejection::InvalidSignature)));
+            }
+            Request::ListNetworkEntries { start } => {
+                let (entries, next) = context.ledger.get_network_entries().list_entries(start);
+                send_result(context, permit, Ok(Response::NetworkEntries { entries, next }));
+            }
+            Request::FindMissingEntries(ids) => {
+                send_result(context, permit, Ok(find_missing_entries(&context.ledger, &ids)))
+            }
+            Request::QueryOrders(request) => acknowledge_orders(context, server, permit, request),
             Request::GetCertificate(query) => find_certificate(
                 context,
                 server,
@@ -646,10 +659,12 @@ impl Validator {
             JobResult::Immediate(permit, response) => {
                 context.outbox.send_reply_immediately(permit, response)
             }
-            // A recovery may have started while the job signed the report.
-            JobResult::Committed(permit, _, Response::Report(_) | Response::ReportEntries(_))
-                if availability.phase != Phase::Active =>
-            {
+            // A recovery may have started while the job signed the report or the acknowledgment.
+            JobResult::Committed(
+                permit,
+                _,
+                Response::Report(_) | Response::ReportEntries(_) | Response::Orders { .. },
+            ) if availability.phase != Phase::Active => {
                 context.outbox.reject_request(context.now, permit, Rejection::NotActive);
             }
             JobResult::Committed(permit, token, response) => {

@@ -357,6 +357,6 @@ fn report_is_complete_without_its_entry_pages() {
 fn expect_slot_entry(entry: ReportEntry) -> TransferEntries {
     match entry {
         ReportEntry::Slot(entries) => entries,
-        ReportEntry::Expiry(slot, _) => panic!("{slot:?} has an unexpected expiry request"),
+        other => panic!("{other:?} is no entry of a transfer"),
     }
 }

@@ -106,6 +106,25 @@ impl LockReader<'_> {
             .then(|| (identity, archived.locate_reported_transfers()))
     }
 
+    /// Lists the `addresses` whose next slot has a lock or an abstention, each by its index. Only a lock has
+    /// a location.
+    pub fn locate_locks(
+        &self,
+        addresses: &[Address],
+    ) -> Vec<(usize, LockIdentity, Option<TransferLocation>)> {
+        let accounts = self.accounts.get_table().find_many(addresses).into_iter().enumerate();
+        let locks = accounts.filter_map(|(index, account)| {
+            let account = account.filter(|each| self.locks.is_locked(self.accounts, *each))?;
+            let identity = self.identify_lock(account);
+            let location = match self.locate_slot(&identity.slot, Some(account)) {
+                SlotLocation::Open { lock, .. } => lock,
+                SlotLocation::Applied | SlotLocation::SequenceGap => None,
+            };
+            Some((index, identity, location))
+        });
+        locks.collect()
+    }
+
     pub fn get_entries(&self, account: AccountIndex) -> SlotEntries {
         self.locks.entries.get_slot(account)
     }

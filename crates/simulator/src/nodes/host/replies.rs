@@ -115,7 +115,10 @@ impl Host {
                     )?;
                 }
             }
-            (_, Response::Task(RecoveryTask::Idle)) => {
+            (
+                _,
+                Response::Task(RecoveryTask::Idle | RecoveryTask::Spread { has_damage: false, .. }),
+            ) => {
                 let status = process.parts.validator.get_status();
                 if status.phase == Phase::Active {
                     (self.active_incarnation, self.misplaced) = (status.incarnation, None);

@@ -13,6 +13,7 @@ pub(super) mod double_signing;
 pub(super) mod expiry_votes;
 mod incarnation_range;
 pub(super) mod lock_queries;
+pub(super) mod network_entries;
 mod page_queue;
 pub(super) mod payment_certificates;
 pub(super) mod preflights;

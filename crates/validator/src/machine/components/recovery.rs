@@ -457,9 +457,12 @@ impl Recovery {
             steps,
             checkpoint: context.ledger.get_checkpoints().get_newest(),
         };
+        let (entry_end, has_damage) =
+            (context.ledger.get_network_entries().get_end(), !self.archives.damage.is_empty());
         let task = match &self.stage {
             _ if self.duplicate_marker.is_set() => RecoveryTask::Halted,
-            Stage::Active if !self.archives.damage.is_empty() => RecoveryTask::Repair,
+            Stage::Active if entry_end > 0 => RecoveryTask::Spread { entry_end, has_damage },
+            Stage::Active if has_damage => RecoveryTask::Repair,
             Stage::Active => RecoveryTask::Idle,
             Stage::Attesting(round) => round.build_task(context.signer.network.get_committee()),
             Stage::Confirming { challenge, confirmations, .. } => {

@@ -175,7 +175,8 @@ impl Report {
         {
             return;
         }
-        let (mut slot_entries, mut expiries) = (Vec::new(), Vec::new());
+        let (mut slot_entries, mut expiries, mut network_entries) =
+            (Vec::new(), Vec::new(), Vec::new());
         for entry in page.entries {
             match entry {
                 ReportEntry::Slot(mut offered) => {
@@ -187,9 +188,11 @@ impl Report {
                         expiries.push((slot, offered));
                     }
                 }
+                ReportEntry::Network(entry) => network_entries.push(entry),
             }
         }
-        if !verify_slot_entries(&context.signer.network, &slot_entries)
+        if context.ledger.adopt_network_entries(network_entries).is_err()
+            || !verify_slot_entries(&context.signer.network, &slot_entries)
             || !verify_expiries(&context.signer.network, &expiries)
             || !self.check_page_order(page.view.get_incarnation(reporter), page.archive_end)
         {

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use quorumpay_ledger::{AccountIndex, CoveredPrefix};
+use quorumpay_ledger::{AccountIndex, CoveredPrefix, Ledger};
 use quorumpay_protocol::{
     Announcement, CheckpointRank, Incarnation, LogPosition,
     codec::get_encoded_length,
     limits::{MAX_LIST_LENGTH, TARGET_LIST_BYTES},
     message::{Rejection, Response},
-    recovery::{Challenge, EntryCursor, EntryPage, EntryQuery, Phase, ReportPage},
+    recovery::{Challenge, EntryCursor, EntryPage, EntryQuery, Phase, ReportEntry, ReportPage},
 };
 
 use super::{archive_server::ArchiveServer, recovery::Recovery};
@@ -65,6 +65,11 @@ pub(crate) fn record_request_view(
     Ok(())
 }
 
+/// Returns whether safety depends on the entry pages of a report.
+fn has_required_entries(ledger: &Ledger) -> bool {
+    ledger.get_locks().get_expiry_count() > 0 || ledger.get_network_entries().get_end() > 0
+}
+
 impl ReportServer {
     pub fn new(page_length: usize) -> Self {
         Self { page_length, cutoffs: BTreeMap::new() }
@@ -81,9 +86,7 @@ impl ReportServer {
         start: u32,
         checkpoint: CheckpointRank,
     ) {
-        if start == ReportPage::REQUIRED_ENTRIES_START
-            && context.ledger.get_locks().get_expiry_count() > 0
-        {
+        if start == ReportPage::REQUIRED_ENTRIES_START && has_required_entries(&context.ledger) {
             // Release 0.4.0 requests this page instead of the entries, and decodes no `Unsupported`.
             let reject = |_: &mut _| Ok(Response::Rejected(Rejection::Unreadable));
             return server.queue_query_after_commit(context, permit, reject);
@@ -94,7 +97,7 @@ impl ReportServer {
             ledger.get_locks().list_locks(AccountIndex(start), self.page_length, cutoff);
         let next = next.map(|account| account.0).or_else(|| match ledger.get_locks() {
             _ if start >= ReportPage::REQUIRED_ENTRIES_START => None,
-            locks if locks.get_expiry_count() > 0 => Some(ReportPage::REQUIRED_ENTRIES_START),
+            _ if has_required_entries(ledger) => Some(ReportPage::REQUIRED_ENTRIES_START),
             locks => locks.may_report_entries().then_some(ReportPage::AFTER_ENTRIES_START),
         });
         let identities = Vec::from_iter(
@@ -158,6 +161,9 @@ impl ReportServer {
         let (cutoff, ledger) =
             (self.choose_cutoff(context, permit.connection, challenge), &context.ledger);
         let (locks, mut slots, mut expiries) = (ledger.get_locks(), Vec::new(), Vec::new());
+        let (network_entries, mut entries) = (ledger.get_network_entries(), Vec::new());
+        let network_start =
+            (network_entries.get_end() > 0).then_some(EntryCursor::Network { position: 0 });
         let next = match query.start {
             EntryCursor::Slot { account, .. } => {
                 let (accounts, next) =
@@ -171,12 +177,19 @@ impl ReportServer {
                 let has_expiries = locks.get_expiry_count() > 0;
                 (next.map(|account| EntryCursor::from_account(account.0)))
                     .or(has_expiries.then_some(EntryCursor::Expiry { account: 0 }))
+                    .or(network_start)
             }
             EntryCursor::Expiry { account } => {
                 let limit = self.page_length.min(MAX_LIST_LENGTH);
                 let next;
                 (expiries, next) = locks.list_expiries(AccountIndex(account), limit, cutoff);
-                next.map(|account| EntryCursor::Expiry { account: account.0 })
+                next.map(|account| EntryCursor::Expiry { account: account.0 }).or(network_start)
+            }
+            // It has no cutoff, because a later entry may have replaced one from before that.
+            EntryCursor::Network { position } => {
+                let (listed, next) = network_entries.list_entries(position);
+                entries.extend(listed.into_iter().map(|(_, entry)| ReportEntry::Network(entry)));
+                next.map(|position| EntryCursor::Network { position })
             }
         };
         let mut page = EntryPage {
@@ -184,7 +197,7 @@ impl ReportServer {
             next,
             view: build_view(&ledger.get_incarnations().get_announcements()),
             archive_end: ledger.get_log().get_archive_cursor().position,
-            entries: Vec::new(),
+            entries,
         };
         let signer = context.signer.clone();
         let store_status = server.get_archives().store_status.clone();

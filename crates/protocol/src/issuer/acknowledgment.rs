@@ -1,0 +1,142 @@
+//! What validators state about frozen accounts, and what a quorum of such statements proves.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{Order, OrderState};
+use crate::{
+    Address, Amount, CertificateError, Committee, Domain, EntryId, Hash, IncarnationVector,
+    Network, Sequence, Signed, Statement, TransferId, ValidatorIndex,
+    codec::{read_list, read_validator_list},
+    message::ReadRequest,
+    vote::prepare_quorum,
+};
+
+/// The transfers of an account's next slot for which a validator may have voted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum PendingDebit {
+    None,
+    Locked {
+        transfer_id: TransferId,
+        total: Amount,
+    },
+    /// Any: the validator abstains, or cannot identify its lock.
+    Unbounded,
+}
+
+impl PendingDebit {
+    pub fn get_total(&self) -> Amount {
+        match self {
+            Self::None => Amount::ZERO,
+            Self::Locked { total, .. } => *total,
+            Self::Unbounded => Amount(u64::MAX),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AccountAcknowledgment {
+    pub order: Option<Order>,
+    pub next_sequence: Sequence,
+    pub balance: Amount,
+    pub pending: PendingDebit,
+}
+
+/// An active validator's durable state of each address of a [`ReadRequest`], in order.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OrderAcknowledgment {
+    pub view: IncarnationVector,
+    pub config_id: Option<EntryId>,
+    #[borsh(deserialize_with = "read_list")]
+    pub accounts: Vec<AccountAcknowledgment>,
+}
+
+impl Statement for OrderAcknowledgment {
+    const DOMAIN: Domain = Domain::OrderAcknowledgment;
+    /// [`ReadRequest::compute_hash`].
+    type Context = Hash;
+}
+
+/// Exactly q acknowledgments of one order at one sequence, by ascending pending total. If the order freezes,
+/// only a transfer that one of them shows, or that the order permits, can still be certified.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AcknowledgmentQuorum {
+    pub config_id: Option<EntryId>,
+    pub members: Vec<(ValidatorIndex, AccountAcknowledgment)>,
+}
+
+impl AcknowledgmentQuorum {
+    /// Selects a quorum for the address at `index` from `acknowledgments`, which are verified, compatible and
+    /// of distinct signers. It takes the lowest pending totals, so that faulty validators cannot raise those.
+    pub fn select<'a>(
+        committee: &Committee,
+        acknowledgments: impl Iterator<Item = &'a Signed<OrderAcknowledgment>>,
+        index: usize,
+    ) -> Option<Self> {
+        let candidates = Vec::from_iter(acknowledgments.filter_map(|signed| {
+            let account = signed.body.accounts.get(index)?;
+            // An account that is not frozen may be at another sequence in each acknowledgment.
+            let is_frozen = account.order.is_some_and(|order| !order.permits_vote(None));
+            let sequence = is_frozen.then_some(account.next_sequence);
+            Some(((signed.body.config_id, account.order, sequence), signed.signer, account))
+        }));
+        let quorum = committee.get_quorum();
+        // Every quorum has one of any f + 1 validators.
+        candidates.iter().take(committee.get_max_faulty() + 1).find_map(|(key, ..)| {
+            let equal = candidates.iter().filter(|(other, ..)| other == key);
+            let mut members = Vec::from_iter(equal.map(|(_, signer, each)| (*signer, **each)));
+            members.sort_by_key(|(_, account)| account.pending.get_total());
+            members.truncate(quorum);
+            (members.len() == quorum).then_some(Self { config_id: key.0, members })
+        })
+    }
+
+    pub fn get_order(&self) -> Option<Order> {
+        self.members[0].1.order
+    }
+
+    /// Returns the (f + 1)-th highest balance, which an honest validator has at least.
+    pub fn compute_balance(&self, committee: &Committee) -> Amount {
+        let mut balances = Vec::from_iter(self.members.iter().map(|(_, account)| account.balance));
+        *balances.select_nth_unstable_by(committee.get_max_faulty(), |a, b| b.cmp(a)).1
+    }
+
+    /// Returns the amount that the account can never spend, or `None` unless it is seized.
+    pub fn compute_stranded(&self, committee: &Committee) -> Option<Amount> {
+        let pending = self.members.iter().map(|(_, account)| account.pending.get_total()).max()?;
+        let stranded = self.compute_balance(committee).checked_sub(pending).unwrap_or_default();
+        (self.get_order()?.state == OrderState::Seized).then_some(stranded)
+    }
+}
+
+/// Proves that an amount never leaves `address`, while the issuer's later baselines keep the seizure.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SeizureProof {
+    pub address: Address,
+    pub nonce: [u8; 16],
+    /// For the [`ReadRequest`] with `nonce` and only `address`, ascending by signer.
+    #[borsh(deserialize_with = "read_validator_list")]
+    pub acknowledgments: Vec<Signed<OrderAcknowledgment>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SeizureError {
+    #[error("the acknowledgments are no valid quorum: {0}")]
+    InvalidQuorum(#[from] CertificateError),
+    #[error("no quorum acknowledges one seizure at one sequence")]
+    NotSeized,
+}
+
+impl SeizureProof {
+    /// Returns the stranded amount.
+    pub fn verify(&self, network: &Network) -> Result<Amount, SeizureError> {
+        let (committee, acknowledgments) = (network.get_committee(), &self.acknowledgments);
+        let hash = ReadRequest { nonce: self.nonce, addresses: vec![self.address] }.compute_hash();
+        let signatures = prepare_quorum(committee, &hash, acknowledgments, |body| &body.view)?;
+        if !committee.get_prepared_keys().verify_batch(&signatures) {
+            return Err(CertificateError::InvalidSignature.into());
+        }
+        AcknowledgmentQuorum::select(committee, acknowledgments.iter(), 0)
+            .and_then(|quorum| quorum.compute_stranded(committee))
+            .ok_or(SeizureError::NotSeized)
+    }
+}

@@ -1,0 +1,90 @@
+//! The configuration that names the issuer's keys. A network without one has no issuer.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{IssuerError, KeySignature, OrderList, OrderState, Signers};
+use crate::{
+    Address, Domain, EntryId, Network, NetworkId, Signed, Statement,
+    codec::{self, read_validator_list},
+};
+
+/// About 130,000 addresses. A configuration is installed atomically, so it fits one frame behind a full page.
+pub const MAX_BASELINE_BYTES: usize = 4 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct IssuerConfig {
+    /// The configuration with the highest number, and then id, is in force.
+    pub number: u64,
+    pub freezing: Signers,
+    pub seizing: Signers,
+    /// The accounts whose balances are outside circulation. No rule of a validator depends on them.
+    #[borsh(deserialize_with = "read_validator_list")]
+    pub treasuries: Vec<Address>,
+    /// The orders that replace all earlier ones.
+    pub baseline: Vec<OrderList>,
+}
+
+impl IssuerConfig {
+    /// Returns what the issuer's keys sign, and validators approve.
+    pub fn compute_id(&self, network_id: &NetworkId) -> EntryId {
+        EntryId(Domain::IssuerConfig.hash(&[&codec::encode(&(network_id, self))]))
+    }
+
+    /// Returns the keys that sign an order with `state`, and the name of their role.
+    pub fn get_signers(&self, state: OrderState) -> (&'static str, &Signers) {
+        match state {
+            OrderState::Seized => ("seizing", &self.seizing),
+            _ => ("freezing", &self.freezing),
+        }
+    }
+
+    pub fn check_limits(&self) -> Result<(), IssuerError> {
+        self.freezing.check_keys()?;
+        self.seizing.check_keys()?;
+        self.baseline.iter().try_for_each(OrderList::check_reference)?;
+        match codec::get_encoded_length(&self.baseline) {
+            ..=MAX_BASELINE_BYTES => Ok(()),
+            length => Err(IssuerError::BaselineTooLarge(length)),
+        }
+    }
+}
+
+/// An operator's consent to the configuration with an id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ConfigApproval;
+
+impl Statement for ConfigApproval {
+    const DOMAIN: Domain = Domain::ConfigApproval;
+    type Context = EntryId;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedConfig {
+    pub config: IssuerConfig,
+    /// Those of both signer sets.
+    #[borsh(deserialize_with = "read_validator_list")]
+    pub signatures: Vec<KeySignature>,
+    /// Ascending by signer.
+    #[borsh(deserialize_with = "read_validator_list")]
+    pub approvals: Vec<Signed<ConfigApproval>>,
+}
+
+impl SignedConfig {
+    pub fn verify(&self, network: &Network) -> Result<(), IssuerError> {
+        let Self { config, signatures, approvals } = self;
+        config.check_limits()?;
+        let (id, committee) = (config.compute_id(network.get_id()), network.get_committee());
+        for (role, signers) in
+            [OrderState::Frozen, OrderState::Seized].map(|state| config.get_signers(state))
+        {
+            signers.verify_signatures(role, &id, signatures)?;
+        }
+        let (actual, required) = (approvals.len(), committee.get_quorum());
+        if actual < required {
+            return Err(IssuerError::TooFewApprovals { actual, required });
+        }
+        let is_valid = approvals.is_sorted_by(|a, b| a.signer < b.signer)
+            && approvals.iter().all(|approval| approval.verify(committee, &id));
+        is_valid.then_some(()).ok_or(IssuerError::InvalidSignature)
+    }
+}

@@ -1,0 +1,134 @@
+//! Signed entries that concern the whole network, and belong to no slot.
+//!
+//! An entry proves its own authority, so a validator may adopt it from anyone and in any phase. Each kind has
+//! a rank, so validators with the same entries agree, in whichever order those have arrived.
+
+use std::{
+    collections::{BTreeMap, HashSet},
+    sync::Arc,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    EntryId, Network, NetworkId,
+    codec::get_encoded_length,
+    issuer::{IssuerError, OrderTable, SignedConfig, SignedOrders},
+    limits::{MAX_LIST_LENGTH, TARGET_LIST_BYTES},
+};
+
+/// The log, snapshots and reports share this encoding, so variants are only appended.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum NetworkEntry {
+    IssuerConfig(Arc<SignedConfig>),
+    Orders(Arc<SignedOrders>),
+}
+
+impl NetworkEntry {
+    /// The id does not cover the signatures, of which any sufficient set has the same effect.
+    pub fn compute_id(&self, network_id: &NetworkId) -> EntryId {
+        match self {
+            Self::IssuerConfig(signed) => signed.config.compute_id(network_id),
+            Self::Orders(signed) => signed.compute_id(),
+        }
+    }
+
+    /// Removes the prefix of `items` that fits one message from that iterator, and returns it.
+    pub fn take_page<T: BorshSerialize>(items: &mut impl Iterator<Item = T>) -> Vec<T> {
+        let (mut page, mut byte_count) = (Vec::new(), 0);
+        while byte_count < TARGET_LIST_BYTES
+            && page.len() < MAX_LIST_LENGTH
+            && let Some(item) = items.next()
+        {
+            byte_count += get_encoded_length(&item);
+            page.push(item);
+        }
+        page
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum EntryError {
+    #[error(transparent)]
+    Issuer(#[from] IssuerError),
+}
+
+/// The entries that still have an effect, and that effect.
+///
+/// Each entry has a local **position**, in the order of adoption. So it follows the entries that its
+/// verification needs, and a reader that advances by position also meets each entry that supersedes one.
+#[derive(Default)]
+pub struct NetworkEntryTable {
+    entries: BTreeMap<u64, (EntryId, NetworkEntry)>,
+    ids: HashSet<EntryId>,
+    orders: OrderTable,
+}
+
+impl NetworkEntryTable {
+    #[inline]
+    pub fn get_orders(&self) -> &OrderTable {
+        &self.orders
+    }
+
+    /// Returns the position of the next entry, which is 0 while the table is empty. It never decreases,
+    /// because only a later entry supersedes one.
+    pub fn get_end(&self) -> u64 {
+        self.entries.last_key_value().map_or(0, |(position, _)| position.saturating_add(1))
+    }
+
+    pub fn has_entry(&self, id: &EntryId) -> bool {
+        self.ids.contains(id)
+    }
+
+    pub fn iter_entries(&self, start: u64) -> impl Iterator<Item = (u64, NetworkEntry)> {
+        self.entries.range(start..).map(|(position, (_, entry))| (*position, entry.clone()))
+    }
+
+    /// Returns one page of entries from the position `start`, and the start of the next page.
+    pub fn list_entries(&self, start: u64) -> (Vec<(u64, NetworkEntry)>, Option<u64>) {
+        let mut entries = self.iter_entries(start);
+        (NetworkEntry::take_page(&mut entries), entries.next().map(|(position, _)| position))
+    }
+
+    /// Returns whether `entry` would have an effect. Only then does it verify the signatures.
+    pub fn check_entry(&self, network: &Network, entry: &NetworkEntry) -> Result<bool, EntryError> {
+        let verification = match entry {
+            NetworkEntry::IssuerConfig(signed) => {
+                let id = entry.compute_id(network.get_id());
+                self.orders.is_new_config(id, &signed.config).then(|| signed.verify(network))
+            }
+            NetworkEntry::Orders(signed) => {
+                self.orders.find_config_of_new_orders(signed).map(|config| signed.verify(config))
+            }
+        };
+        Ok(verification.transpose()?.is_some())
+    }
+
+    /// Adds an `entry` that [`Self::check_entry`] has accepted, now or before it was stored. `position` is
+    /// at least [`Self::get_end`].
+    pub fn insert_entry(&mut self, network_id: &NetworkId, position: u64, entry: NetworkEntry) {
+        let id = entry.compute_id(network_id);
+        let superseded = match &entry {
+            NetworkEntry::IssuerConfig(signed) => self.orders.install_config(position, id, signed),
+            NetworkEntry::Orders(signed) => self.orders.insert_orders(position, &signed.list),
+        };
+        for (id, _) in superseded.iter().filter_map(|position| self.entries.remove(position)) {
+            self.ids.remove(&id);
+        }
+        self.ids.insert(id);
+        self.entries.insert(position, (id, entry));
+    }
+
+    /// Adds `entry` if it has an effect, and returns whether it has.
+    pub fn adopt_entry(
+        &mut self,
+        network: &Network,
+        entry: &NetworkEntry,
+    ) -> Result<bool, EntryError> {
+        let is_new = self.check_entry(network, entry)?;
+        if is_new {
+            self.insert_entry(network.get_id(), self.get_end(), entry.clone());
+        }
+        Ok(is_new)
+    }
+}
