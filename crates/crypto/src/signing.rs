@@ -1,5 +1,5 @@
 //! Key derivation and signing, by AWS-LC, or in WebAssembly by `ed25519-zebra`. No other module
-//! handles secret keys, except the IFMA kernel, to which this one passes groups of digests.
+//! handles secret keys.
 
 use std::{fmt, sync::Arc};
 
@@ -8,10 +8,6 @@ use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 #[cfg(target_family = "wasm")]
 use ed25519_zebra::SigningKey as Ed25519KeyPair;
 use zeroize::Zeroizing;
-
-/// From this many digests, the IFMA kernel is faster than AWS-LC (`journal/direct-vote-signatures.md`).
-#[cfg(target_arch = "x86_64")]
-const MIN_KERNEL_DIGEST_COUNT: usize = 3;
 
 /// An Ed25519 secret key, zeroized on drop.
 #[derive(Clone)]
@@ -52,19 +48,6 @@ impl SigningKey {
         #[cfg(target_family = "wasm")]
         let signature = signature.to_bytes();
         signature.as_ref().try_into().expect("a signature has 64 bytes")
-    }
-
-    /// Returns what [`Self::sign`] returns for each of `digests`.
-    pub fn sign_digests(&self, digests: &[[u8; 32]]) -> Vec<[u8; 64]> {
-        #[cfg(target_arch = "x86_64")]
-        if digests.len() >= MIN_KERNEL_DIGEST_COUNT
-            && let crate::Backend::Simd(kernel) = crate::Backend::get_selected()
-            && let Ok(public_key) = self.key_pair.public_key().as_ref().try_into()
-            && let Some(signatures) = kernel.sign_digests(&self.seed, public_key, digests)
-        {
-            return signatures;
-        }
-        digests.iter().map(|digest| self.sign(digest)).collect()
     }
 }
 

@@ -410,14 +410,3 @@ fn small_order_comparison_matches_exactly_the_small_order_encodings() {
         }
     }
 }
-
-#[test]
-fn group_of_digests_gets_the_signatures_of_single_ones() {
-    let mut rng = create_rng();
-    for count in [0, 1, 2, 3, 7, 8, 9, 100, 5_000] {
-        let key = SigningKey::from_seed(&rng.random());
-        let digests: Vec<[u8; 32]> = (0..count).map(|_| rng.random()).collect();
-        let expected = Vec::from_iter(digests.iter().map(|digest| key.sign(digest)));
-        assert!(key.sign_digests(&digests) == expected, "{count} digests");
-    }
-}

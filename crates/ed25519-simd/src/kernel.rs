@@ -68,25 +68,6 @@ impl Kernel {
         }
     }
 
-    /// Returns the RFC 8032 signature of each of `digests`, or `None` if this kernel cannot sign in constant
-    /// time. `public_key` must be that of `seed`: signatures under two different ones reveal the secret key.
-    pub fn sign_digests(
-        self,
-        seed: &[u8; 32],
-        public_key: [u8; 32],
-        digests: &[[u8; 32]],
-    ) -> Option<Vec<[u8; 64]>> {
-        if self.0 != InstructionSet::Ifma {
-            return None;
-        }
-        let seeds = zeroize::Zeroizing::new(vec![*seed; digests.len()]);
-        let prepare = |&digest| SignedDigest { public_key, digest, signature: [0; 64] };
-        let mut batch = Vec::from_iter(digests.iter().map(prepare));
-        // SAFETY: `self` proves that the CPU has the target features.
-        unsafe { ifma::common::signing::sign_batch(&seeds, &mut batch) };
-        Some(batch.iter().map(|signed| signed.signature).collect())
-    }
-
     /// Precomputes a table for `public_keys`. A key that does not decode never verifies.
     pub fn build_key_table(self, public_keys: &[[u8; 32]]) -> KeyTable {
         // SAFETY: `self` proves that the CPU has the target features.
@@ -103,7 +84,7 @@ impl Kernel {
     }
 }
 
-/// With AVX2 these run in variable time, so their keys must protect nothing.
+/// These run in variable time and erase no secret, so their keys must protect nothing.
 #[cfg(feature = "disposable-keys")]
 impl Kernel {
     /// Returns the public key of each RFC 8032 seed.

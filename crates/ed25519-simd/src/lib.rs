@@ -4,14 +4,14 @@
 //! and `R` decode (non-canonical encodings included), `s < L`, and `[8](R + [k]A - [s]B)` is the
 //! identity, where `k = SHA-512(R || A || M)`, `B` is the base point and `L` is its order.
 //!
-//! Verification runs in variable time and must see public data only.
+//! The code runs in variable time and must see public data only.
 //!
 //! | module | contents |
 //! | --- | --- |
 //! | `kernel` | CPU detection and the entry points |
 //! | `common::batch` | one random linear combination of many verification equations |
 //! | `common::individual` | eight independent verification equations |
-//! | `common::signing` | signing, which takes constant time with IFMA |
+//! | `common::signing` | signing for a load generator, with the feature `disposable-keys` |
 //! | `common::msm` | multi-scalar multiplication: Pippenger's and Straus's methods |
 //! | `common::{point, decompress}` | curve arithmetic and decoding |
 //! | `common::{scalar, challenge, sha512}` | arithmetic modulo `L`, and the scalar `k` |

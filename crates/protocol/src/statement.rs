@@ -35,21 +35,6 @@ impl<T: Statement> Signed<T> {
         Self { signer, body, signature }
     }
 
-    /// Does what [`Self::sign`] does for each context and body of `statements`, at a lower cost.
-    pub fn sign_all(
-        committee: &Committee,
-        signer: ValidatorIndex,
-        key: &SigningKey,
-        statements: Vec<(T::Context, T)>,
-    ) -> Vec<Self> {
-        let digests = statements
-            .iter()
-            .map(|(context, body)| compute_digest(committee, signer, context, body));
-        let signatures = key.sign_digests(&Vec::from_iter(digests));
-        let pairs = statements.into_iter().zip(signatures);
-        pairs.map(|((_, body), signature)| Self { signer, body, signature }).collect()
-    }
-
     /// Returns the input of batch verification, or `None` if the signer is not in the committee.
     pub fn prepare_signature(
         &self,

@@ -12,7 +12,7 @@ mod msm;
 mod point;
 mod scalar;
 mod sha512;
-#[cfg_attr(not(feature = "disposable-keys"), allow(dead_code, reason = "only IFMA signs then"))]
+#[cfg(feature = "disposable-keys")]
 pub mod signing;
 #[cfg(test)]
 pub mod tests;

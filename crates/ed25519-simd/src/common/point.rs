@@ -12,8 +12,7 @@ use crate::lanes::{LANE_COUNT, Mask, unroll};
 
 /// Eight points in extended coordinates: `(x / z, y / z)` with `x * y = z * t`. Each coordinate
 /// satisfies the limb bound of a product.
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
+#[derive(Clone, Copy)]
 pub struct Point {
     x: Unreduced,
     y: Unreduced,
@@ -233,6 +232,7 @@ impl Point {
     }
 
     /// Returns the canonical encodings of `points`, with one inversion for all of them.
+    #[cfg(feature = "disposable-keys")]
     #[apply(vectorized)]
     pub fn encode_all(points: &[Self]) -> Vec<[[u8; 32]; LANE_COUNT]> {
         use super::{element::raise_to_p_minus_5_over_8, vector::transpose_columns};

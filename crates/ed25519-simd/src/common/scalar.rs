@@ -41,36 +41,12 @@ impl Multiplier {
         const { assert!(WORD_COUNT <= 8) };
         let columns =
             unroll!(i in [0, 1, 2, 3, 4, 5, 6, 7, 8, 9] => extract_bits(words, 52 * i, 52));
-        join_limbs(multiply_limbs(reduce_columns(columns), self.0))
+        let product = multiply_limbs(reduce_columns(columns), self.0);
+        unroll!(i in [0, 1, 2, 3] => {
+            let shift = 12 * i as u64;
+            product[i] >> shift | product[i + 1] << (LIMB_BITS - shift)
+        })
     }
-}
-
-/// Returns the representative below `L` of `a + b`, for `a` and `b` below `2^254`, without a branch.
-#[apply(vectorized)]
-pub fn add_canonically(a: &[Vector; 4], b: &[Vector; 4]) -> [Vector; 4] {
-    let sum = limbs!(i => extract_bits(a, 52 * i, 52) + extract_bits(b, 52 * i, 52));
-    let mut sum = propagate_carries(sum, LIMB_BITS);
-    // The sum is below `8 * L`.
-    for factor in [4, 2, 1] {
-        let subtrahend =
-            propagate_carries(limbs!(i => Vector::splat(ORDER_LIMBS[i] * factor)), LIMB_BITS);
-        let (mut difference, mut borrow) = (sum, Vector::ZERO);
-        for i in 0..5 {
-            let limb = sum[i] - subtrahend[i] - borrow;
-            (difference[i], borrow) = (limb & ((1 << LIMB_BITS) - 1), limb >> 63);
-        }
-        sum = limbs!(i => difference[i].blend(borrow.test_bits(1), sum[i]));
-    }
-    join_limbs(sum)
-}
-
-/// Returns `limbs`, whose value is below `2^256`, as a little-endian integer.
-#[inline(always)]
-fn join_limbs(limbs: Limbs) -> [Vector; 4] {
-    unroll!(i in [0, 1, 2, 3] => {
-        let shift = 12 * i as u64;
-        limbs[i] >> shift | limbs[i + 1] << (LIMB_BITS - shift)
-    })
 }
 
 /// Reduces 512-bit little-endian integers modulo `L`.

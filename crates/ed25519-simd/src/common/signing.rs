@@ -1,28 +1,25 @@
-//! RFC 8032 key derivation and signing with one key per lane.
+//! RFC 8032 key derivation and signing with one key per lane, for keys that protect nothing.
 //!
 //! Each 4-bit window of a scalar has its own table, so a multiple of the base point takes 64
 //! additions and no doubling. All points of a batch share one inversion.
-//!
-//! With IFMA, no branch or address depends on a secret: a table lookup is a permutation of registers, and a
-//! selection is a mask. The AVX2 build indexes memory, and so is only for keys that protect nothing.
 
 use std::sync::OnceLock;
 
-use bytemuck::{cast, cast_slice_mut};
+use bytemuck::{cast, cast_slice};
 use macro_rules_attribute::apply;
-use zeroize::Zeroize;
 
 use super::challenge::compute_challenges;
 use super::decompress::{NEGATED_BASE_POINT, append_points};
 use super::individual::extract_digits;
 use super::msm::{MultipleTable, WINDOW_BITS};
 use super::point::Point;
-use super::scalar::{Multiplier, add_canonically, reduce_wide};
+use super::scalar::{Multiplier, reduce_wide};
 use super::sha512::hash_parts;
 use super::vector::{Vector, transpose_columns};
 use super::words::load_words;
 use crate::SignedDigest;
-use crate::lanes::{ALL_LANES, LANE_COUNT};
+use crate::lanes::{ALL_LANES, LANE_COUNT, Row};
+use crate::signature::ORDER_WORDS;
 
 const WINDOW_COUNT: usize = 256 / WINDOW_BITS as usize;
 
@@ -30,14 +27,13 @@ const WINDOW_COUNT: usize = 256 / WINDOW_BITS as usize;
 static WINDOW_TABLES: OnceLock<Vec<MultipleTable>> = OnceLock::new();
 
 /// Returns the public key of each seed.
-#[cfg(feature = "disposable-keys")]
 #[apply(vectorized)]
 pub fn derive_public_keys(seeds: &[[u8; 32]]) -> Vec<[u8; 32]> {
     let mut points = Vec::with_capacity(seeds.len().div_ceil(LANE_COUNT));
     for group in seeds.chunks(LANE_COUNT) {
         points.push(multiply_base_point(&expand_seeds(group).0));
     }
-    Point::encode_all(&points).as_flattened()[..seeds.len()].to_vec()
+    cast_slice(&Point::encode_all(&points))[..seeds.len()].to_vec()
 }
 
 /// Sets the signature of `batch[i]`, with the secret key `seeds[i]`.
@@ -50,22 +46,18 @@ pub fn sign_batch(seeds: &[[u8; 32]], batch: &mut [SignedDigest]) {
         let (secrets, prefixes) = expand_seeds(seeds);
         let nonces = reduce_wide(&hash_parts(&[prefixes, load_words(group, |each| &each.digest)]));
         points.push(multiply_base_point(&nonces));
-        scalars.push([secrets, nonces]);
+        scalars.push((secrets, nonces));
     }
     for (signed, commitment) in batch.iter_mut().zip(Point::encode_all(&points).as_flattened()) {
         signed.signature[..32].copy_from_slice(commitment);
     }
-    for (group, [secrets, nonces]) in batch.chunks_mut(LANE_COUNT).zip(&scalars) {
-        let products = Multiplier::new(*secrets).multiply(&compute_challenges(group));
-        let responses: [[u8; 32]; LANE_COUNT] =
-            cast(transpose_columns(add_canonically(&products, nonces)));
-        for (signed, response) in group.iter_mut().zip(responses) {
-            signed.signature[32..].copy_from_slice(&response);
+    for (group, (secrets, nonces)) in batch.chunks_mut(LANE_COUNT).zip(scalars) {
+        let products = Multiplier::new(secrets).multiply(&compute_challenges(group));
+        let (products, nonces) = (transpose_columns(products), transpose_columns(nonces));
+        for (lane, signed) in group.iter_mut().enumerate() {
+            signed.signature[32..].copy_from_slice(&add_scalars(products[lane], nonces[lane]));
         }
     }
-    cast_slice_mut::<_, u64>(&mut scalars).zeroize();
-    // The projective form of a commitment reveals bits of its nonce.
-    cast_slice_mut::<_, u64>(&mut points).zeroize();
 }
 
 /// Returns the clamped secret scalars and the nonce prefixes of 1 to 8 `seeds`.
@@ -95,4 +87,17 @@ fn build_window_tables() -> Vec<MultipleTable> {
         point = point.multiply_by_power_of_two(WINDOW_BITS);
     }
     tables
+}
+
+/// Returns the canonical encoding of `a + b` modulo `L`, for `a` and `b` below `2^254`.
+fn add_scalars(a: Row, b: Row) -> [u8; 32] {
+    let [[a_low, a_high], [b_low, b_high], [order_low, order_high]]: [[u128; 2]; 3] =
+        cast([a, b, ORDER_WORDS]);
+    let (mut low, carry) = a_low.overflowing_add(b_low);
+    let mut high = a_high + b_high + u128::from(carry);
+    while (high, low) >= (order_high, order_low) {
+        let (difference, borrow) = low.overflowing_sub(order_low);
+        (low, high) = (difference, high - order_high - u128::from(borrow));
+    }
+    cast([low, high])
 }

@@ -19,7 +19,7 @@ use super::decompress::{
 use super::field::format::{LIMB_OFFSETS, Limb, MAX_ELEMENT_EXCESS, MAX_PRODUCT_EXCESS};
 use super::field::{Element, Unreduced};
 use super::msm::{self, Buckets};
-use super::scalar::{Multiplier, add_canonically};
+use super::scalar::Multiplier;
 use super::sha512::hash_parts;
 use super::vector::Vector;
 use crate::lanes::LANE_COUNT;
@@ -33,7 +33,6 @@ pub const TESTS: &[Test] = list_tests![
     field_operations_match_big_integers_and_respect_limb_bounds,
     zero_and_parity_tests_canonicalize_values_around_the_modulus,
     scalar_multiplication_matches_big_integers,
-    scalar_sum_is_canonical_around_each_multiple_of_the_order,
     sha512_matches_the_library,
     decompression_accepts_the_same_encodings_as_the_library,
     a_claimed_root_of_either_sign_is_accepted_and_any_other_claim_is_replaced,
@@ -154,26 +153,6 @@ kernel_test! {
                 let expected = to_integer(&factor, lane) * to_integer(&words, lane);
                 assert!(actual.bits() <= 254);
                 assert_eq!(actual % &order, expected % &order);
-            }
-        }
-    }
-}
-
-kernel_test! {
-    fn scalar_sum_is_canonical_around_each_multiple_of_the_order(rng) {
-        let (order, limit) = (get_group_order(), BigUint::from(1u8) << 254u8);
-        let mut values = vec![BigUint::ZERO, 1u8.into(), &limit - 1u8];
-        for factor in 1..4u8 {
-            values.extend((0..3u8).map(|offset| &order * factor + offset - 1u8));
-        }
-        values.extend((0..40).map(|_| to_integer(&draw_words::<4>(rng), 0) % &limit));
-        let splat = |value: &BigUint| {
-            from_fn(|index| Vector::splat(value.iter_u64_digits().nth(index).unwrap_or(0)))
-        };
-        for a in &values {
-            for b in &values {
-                let actual = to_integer(&add_canonically(&splat(a), &splat(b)), 0);
-                assert_eq!(actual, (a + b) % &order);
             }
         }
     }

@@ -21,13 +21,6 @@ impl Signer {
         Signed::sign(self.network.get_committee(), self.index, &self.key, context, body)
     }
 
-    pub fn sign_statements<T: Statement>(
-        &self,
-        statements: Vec<(T::Context, T)>,
-    ) -> Vec<Signed<T>> {
-        Signed::sign_all(self.network.get_committee(), self.index, &self.key, statements)
-    }
-
     pub fn sign_relay_delegation(&self, now: Duration, public_key: [u8; 32]) -> Delegation {
         let expires_at = (now + RELAY_DELEGATION_LIFETIME).as_secs();
         self.sign_statement(&(), DelegationBody { public_key, expires_at })

@@ -218,7 +218,7 @@ impl VotePipeline {
             let signer = context.signer.clone();
             let barrier = context.outbox.group_commit.create_barrier(&context.ledger);
             context.outbox.queue_job_after_commit(Job::new(self.class, move || {
-                let replies = UnsignedVote::sign_all(&votes, &signer);
+                let replies: Vec<_> = votes.iter().map(|vote| vote.sign(&signer)).collect();
                 JobResult::SignedVotes(barrier, votes.into_iter().zip(replies).collect())
             }));
         }

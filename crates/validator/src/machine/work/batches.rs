@@ -7,7 +7,7 @@ use quorumpay_ledger::{
 };
 use quorumpay_protocol::{
     Announcement, Batch, BatchId, BatchTree, CoordinateHint, IndexSet, MISSING_HINT, Network,
-    PartialBatch, PrefixedBatch, SenderSignatures, Vote, VoteBody,
+    PartialBatch, PrefixedBatch, SenderSignatures, VoteBody,
     message::{RefusalReason, Rejection, VoteReply},
     verify_endorsements,
 };
@@ -59,17 +59,11 @@ pub(crate) struct UnsignedVote {
 
 impl UnsignedVote {
     pub fn sign(&self, signer: &Signer) -> VoteReply {
-        self.build_reply(signer.sign_statement(&self.batch_id, self.body.clone()))
-    }
-
-    pub fn sign_all(votes: &[Self], signer: &Signer) -> Vec<VoteReply> {
-        let statements = votes.iter().map(|vote| (vote.batch_id, vote.body.clone()));
-        let signed = signer.sign_statements(statements.collect());
-        votes.iter().zip(signed).map(|(vote, signed)| vote.build_reply(signed)).collect()
-    }
-
-    fn build_reply(&self, vote: Vote) -> VoteReply {
-        VoteReply { vote, reasons: self.reasons.clone(), announcements: self.announcements.clone() }
+        VoteReply {
+            vote: signer.sign_statement(&self.batch_id, self.body.clone()),
+            reasons: self.reasons.clone(),
+            announcements: self.announcements.clone(),
+        }
     }
 }
 
