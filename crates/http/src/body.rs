@@ -17,11 +17,16 @@ const TIME_PER_BYTE: Duration = Duration::from_micros(125);
 
 pub struct BodyReader {
     timeout: Duration,
+    max_bytes: usize,
 }
 
 impl BodyReader {
     pub fn new(timeout: Duration) -> Self {
-        Self { timeout }
+        Self { timeout, max_bytes: MAX_BODY_BYTES }
+    }
+
+    pub fn with_max_bytes(self, max_bytes: usize) -> Self {
+        Self { max_bytes, ..self }
     }
 
     pub async fn read_json<T: DeserializeOwned>(&self, request: Request) -> Result<T, Problem> {
@@ -44,8 +49,8 @@ impl BodyReader {
         let meter: &Arc<Meter> = head.extensions.get().expect("the listener attaches a meter");
         let (start_time, mut bytes) = (Instant::now(), Vec::new());
         loop {
-            if body.size_hint().lower().saturating_add(bytes.len() as u64) > MAX_BODY_BYTES as u64 {
-                let detail = format!("the body exceeds the limit of {MAX_BODY_BYTES} bytes");
+            if body.size_hint().lower().saturating_add(bytes.len() as u64) > self.max_bytes as u64 {
+                let detail = format!("the body exceeds the limit of {} bytes", self.max_bytes);
                 return Err(Problem::new(ProblemCode::TooLarge, detail));
             }
             let limit = self.timeout + TIME_PER_BYTE * bytes.len() as u32;

@@ -6,6 +6,7 @@ use axum::{
     body::{Body, Bytes, HttpBody, to_bytes},
     response::Response,
 };
+use http_body_util::BodyExt;
 use hyper::{Request, body::Incoming};
 use quorumpay_transport::{Buffer, Meter};
 use tower::{Service, ServiceExt};
@@ -24,10 +25,21 @@ pub async fn serve_metered_request(
     request.extensions_mut().insert(meter.clone());
     let Ok(response) = service.oneshot(request.map(Body::new)).await;
     meter.update_bytes(Buffer::Receive, |_| 0);
-    // Every route returns its body as one buffer, so nothing is copied.
     let (head, body) = response.into_parts();
+    if body.size_hint().exact().is_none() {
+        return Ok(Response::from_parts(head, meter_stream(body, meter.clone())));
+    }
+    // Any other body is one buffer, so nothing is copied.
     let body = ChargedBytes::new(to_bytes(body, usize::MAX).await?, meter.clone());
     Ok(Response::from_parts(head, Body::from(Bytes::from_owner(body))))
+}
+
+/// Charges each frame of `body` until it is written. A frame counts as a request against idleness.
+fn meter_stream(body: Body, meter: Arc<Meter>) -> Body {
+    Body::new(body.map_frame(move |frame| {
+        meter.record_request();
+        frame.map_data(|bytes| Bytes::from_owner(ChargedBytes::new(bytes, meter.clone())))
+    }))
 }
 
 /// A response's body, which is charged until it is dropped.

@@ -1,5 +1,7 @@
 //! A client of the indexer's API. Pages are the indexer's claims: only a certificate is proof.
 
+mod stream;
+
 use std::{
     fmt::Display,
     pin::pin,
@@ -12,10 +14,11 @@ use std::{
 
 use quorumpay_http::{ServerUrl, UrlError};
 use quorumpay_protocol::Network;
-use reqwest::{StatusCode, redirect::Policy};
+use reqwest::{RequestBuilder, StatusCode, redirect::Policy};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::{sleep, timeout};
 
+pub use self::stream::FeedStream;
 use crate::{
     Credential,
     schema::{AccountCounts, FeedPage, FinalTransfer, HistoryPage},
@@ -27,6 +30,8 @@ const MAX_RESPONSE_BYTES: usize = 2 << 20;
 const MIN_BYTES_PER_SECOND: u64 = 4000;
 /// The time in which the rate limit of an indexer refills.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Behind a load balancer, another attempt can reach the indexer that has issued the cursor.
+const MAX_CURSOR_ATTEMPTS: usize = 16;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
@@ -40,6 +45,8 @@ pub enum ClientError {
     Problem { status: u16, code: String, detail: String },
     #[error("the response exceeds {MAX_RESPONSE_BYTES} bytes")]
     TooLarge,
+    #[error("the indexer has ended the stream")]
+    StreamEnded,
     #[error("the response with status {status} is malformed: {cause:?}")]
     Malformed { status: u16, cause: String },
 }
@@ -53,6 +60,8 @@ impl From<reqwest::Error> for ClientError {
 
 #[derive(Deserialize)]
 struct ProblemDocument {
+    #[serde(default)]
+    status: u16,
     code: String,
     detail: String,
 }
@@ -172,17 +181,15 @@ impl IndexerClient {
     ) -> Result<Vec<u8>, ClientError> {
         let url = self.base_url.build_request_url(path);
         let mut fetch = pin!(async {
+            let mut attempt_count = 0;
             loop {
-                let mut request = self.http.get(&url).query(&query);
-                let credential = self.credential.as_ref().map(Credential::to_string);
-                for (name, value) in self.base_url.build_headers(credential) {
-                    request = request.header(name, value);
+                let response = self.send_request(|| self.http.get(&url).query(&query)).await?;
+                attempt_count += 1;
+                match self.read_response(response).await {
+                    Err(ClientError::Problem { code, .. })
+                        if code == "unknown_cursor" && attempt_count < MAX_CURSOR_ATTEMPTS => {}
+                    result => return result,
                 }
-                let response = request.send().await?;
-                if response.status() != StatusCode::TOO_MANY_REQUESTS {
-                    return self.read_response(response).await;
-                }
-                sleep(RETRY_DELAY).await;
             }
         });
         loop {
@@ -194,6 +201,25 @@ impl IndexerClient {
             if self.received_bytes.load(Relaxed) - earlier_bytes < min_bytes {
                 return Err(ClientError::Timeout(duration));
             }
+        }
+    }
+
+    /// Sends a request with the credential, and repeats it after a rate limit.
+    async fn send_request(
+        &self,
+        build_request: impl Fn() -> RequestBuilder,
+    ) -> Result<reqwest::Response, ClientError> {
+        loop {
+            let mut request = build_request();
+            let credential = self.credential.as_ref().map(Credential::to_string);
+            for (name, value) in self.base_url.build_headers(credential) {
+                request = request.header(name, value);
+            }
+            let response = request.send().await?;
+            if response.status() != StatusCode::TOO_MANY_REQUESTS {
+                return Ok(response);
+            }
+            sleep(RETRY_DELAY).await;
         }
     }
 
@@ -209,7 +235,7 @@ impl IndexerClient {
         if status.is_success() {
             return Ok(body);
         }
-        let ProblemDocument { code, detail } =
+        let ProblemDocument { code, detail, .. } =
             serde_json::from_slice(&body).map_err(|error| self.report_malformed(status, error))?;
         let detail = self.base_url.redact_text(&detail);
         Err(ClientError::Problem { status: status.as_u16(), code, detail })

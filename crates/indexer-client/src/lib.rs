@@ -2,7 +2,9 @@
 
 mod client;
 mod credential;
+mod feed_reader;
 pub mod schema;
 
-pub use client::{ClientError, IndexerClient};
+pub use client::{ClientError, FeedStream, IndexerClient};
 pub use credential::Credential;
+pub use feed_reader::FeedReader;

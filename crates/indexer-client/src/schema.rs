@@ -1,14 +1,24 @@
 //! The JSON bodies of the API. The doc comments are the descriptions in the OpenAPI document.
 
+use std::time::Duration;
+
 use base64::{Engine, prelude::BASE64_STANDARD};
 use jiff::Timestamp;
 use quorumpay_http::schema::{Amount, Bytes32, Certificate, Integer};
-use quorumpay_protocol::CertificateFile;
+use quorumpay_protocol::{CertificateFile, VoteList};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 /// The most entries of one page, which then has about 400 KB.
 pub const MAX_PAGE_LENGTH: usize = 1000;
+/// The most addresses of one stream.
+pub const MAX_STREAM_ADDRESSES: usize = 100_000;
+/// The longest time between two events of a stream, so that its connection never counts as idle.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
+/// The name of a server-sent event whose data is a [`FeedEvent`].
+pub const PAYMENTS_EVENT: &str = "payments";
+/// The name of the event that ends a stream with a problem document.
+pub const PROBLEM_EVENT: &str = "problem";
 
 /// One output of a final transfer. `transfer_id` and `output_index` identify it at every indexer.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -45,6 +55,76 @@ pub struct FeedPage {
     /// What this indexer lacks of the account's history, if anything.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub gap: Option<Gap>,
+}
+
+/// Where a stream without a cursor starts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum StreamStart {
+    /// At the first payment that has not expired.
+    #[default]
+    Oldest,
+    /// After the payments that the indexer has.
+    Latest,
+}
+
+/// The accounts of a stream, which the indexer keeps for as long as the connection lasts.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct StreamRequest {
+    /// 1 to 100,000 bech32m addresses. They may change between connections, and an added one is
+    /// followed from `cursor`.
+    pub addresses: Vec<String>,
+    /// For each address, the `Authorization` value of its signed history query. The operator's token
+    /// and a public indexer need none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub signed_queries: Vec<String>,
+    /// The `cursor` of the last event that was processed, from any indexer.
+    pub cursor: Option<String>,
+    #[serde(default)]
+    pub start: StreamStart,
+    /// Whether each payment comes with its certificate.
+    #[serde(default)]
+    pub certificates: bool,
+}
+
+/// The data of a `payments` event. A stream has one at its start, and at least one every 2 s.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct FeedEvent {
+    /// Up to 1,000, in the order of their arrival at this indexer.
+    pub payments: Vec<Payment>,
+    /// With `certificates`, a certificate file in base64 for each payment. A file without votes has
+    /// those of the previous file.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub certificate_files: Vec<String>,
+    /// Continues the stream after `payments`. Another indexer repeats some payments, and skips none.
+    pub cursor: String,
+    /// Whether the indexer has reached the end of a quorum of archives, or of all that it follows,
+    /// within the last 10 s.
+    pub is_current: bool,
+    /// Whether validators have pruned a credit of these accounts before the indexer read it. The
+    /// route `counts` tells of which.
+    pub has_missing_credits: bool,
+}
+
+impl FeedEvent {
+    /// Decodes `certificate_files` without verifying them, and gives each its votes.
+    pub fn decode_certificates(&self) -> anyhow::Result<Vec<CertificateFile>> {
+        let (mut files, mut votes) = (Vec::new(), VoteList::default());
+        for text in &self.certificate_files {
+            let mut file = decode_file(text)?;
+            let proof = match &mut file {
+                CertificateFile::Transfer(certificate) => &mut certificate.proof,
+                CertificateFile::Payment(certificate) => &mut certificate.proof,
+            };
+            match proof.votes.is_empty() {
+                true => proof.votes = votes.clone(),
+                false => votes = proof.votes.clone(),
+            }
+            files.push(file);
+        }
+        Ok(files)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

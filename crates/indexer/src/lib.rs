@@ -20,6 +20,7 @@ mod ingest;
 mod number_set;
 mod omissions;
 mod parquet;
+mod progress;
 mod resubmission;
 mod retention;
 mod server;

@@ -19,8 +19,9 @@ use crate::{
     backfill::ExportReader,
     follower::Follower,
     gaps::GapTracker,
-    http::{Api, access::AccessPolicy, build_router},
+    http::{Api, StreamLimits, access::AccessPolicy, build_router},
     parquet::{LAYOUT, ParquetWriter},
+    progress::record_progress,
     resubmission::{BacklogSettler, Resubmitter},
     retention::Retention,
     sources::Sources,
@@ -30,7 +31,7 @@ use crate::{
 /// Verification and duplicate detection take under two cores at the peak rate. The other threads
 /// shorten each commit.
 const MAX_WORKER_THREADS: usize = 8;
-/// Each blocking thread runs one operation on the store. Clients' queries take at most half of them.
+/// Each blocking thread runs one operation on the store. Clients' queries take at most three quarters of them.
 const MAX_BLOCKING_THREADS: usize = 64;
 /// The time that the answers to interrupted long polls get to leave.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(200);
@@ -106,10 +107,16 @@ impl Indexer {
             &validators,
             readiness,
         )?);
-        let api =
-            Api { network, store, sources: sources.clone(), access, draining: draining.clone() };
-        let (router, api) = (build_router(), Arc::new(api));
-        let mut listener = HttpListener::bind(&config.http, router, move || api.clone())?;
+        let api = Api {
+            network,
+            store,
+            sources: sources.clone(),
+            access: access.into(),
+            stream_limits: StreamLimits::new(config.http.get_timeout()).into(),
+            draining: draining.clone(),
+        };
+        let mut listener =
+            HttpListener::bind(&config.http, build_router(), move || api.create_client_state())?;
         // Resubmissions and a checkpoint's download each have their own connections to the validators.
         let open_file_limit = raise_open_file_limit()?;
         let own_count = count_store_descriptors(open_file_limit)
@@ -170,6 +177,7 @@ fn start_tasks(
     tasks.spawn(sources.clone().monitor_readiness());
     tasks.spawn(sources.clone().reload_credential(config.key.clone()));
     let resubmitter = Resubmitter::new(sources.network.clone(), sources.store.clone())?;
+    tasks.spawn(record_progress(sources.clone(), resubmitter.released_count.subscribe()));
     let released_counts = vec![released_count, resubmitter.released_count.subscribe()];
     let start_retention = |duration| Retention::new(&sources.store, duration, released_counts);
     let retention = config.get_retention().map(start_retention).transpose()?;

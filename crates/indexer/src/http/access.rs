@@ -1,6 +1,6 @@
 //! Who may read what: the checks of the credential in the `Authorization` header.
 
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
 use axum::http::{HeaderMap, header::AUTHORIZATION};
@@ -49,6 +49,32 @@ impl AccessPolicy {
         self.check_credential(headers, resource).map_err(|error| {
             Problem::new(ProblemCode::Unauthorized, format!("the Authorization header: {error}"))
         })
+    }
+
+    /// Returns the Unix time at which the credential in `headers`, which is valid, expires.
+    pub fn find_expiry(&self, headers: &HeaderMap) -> Option<Duration> {
+        match headers.get(AUTHORIZATION)?.to_str().ok()?.parse().ok()? {
+            Credential::Query(query) if !self.is_public => {
+                Some(Duration::from_secs(query.expires_at))
+            }
+            _ => None,
+        }
+    }
+
+    /// Succeeds if `signed_query` opens the history of `account`, and returns when it expires.
+    pub fn authorize_query(
+        &self,
+        signed_query: &str,
+        account: &Address,
+    ) -> anyhow::Result<Option<Duration>> {
+        if self.is_public {
+            return Ok(None);
+        }
+        let Credential::Query(query) = signed_query.parse()? else {
+            bail!("expected a signed query")
+        };
+        query.verify(&self.network_id, account, QueryScope::History, UNIX_EPOCH.elapsed()?)?;
+        Ok(Some(Duration::from_secs(query.expires_at)))
     }
 
     fn check_credential(&self, headers: &HeaderMap, resource: Resource) -> anyhow::Result<()> {

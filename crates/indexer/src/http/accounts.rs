@@ -91,7 +91,7 @@ pub async fn read_feed(
     let read_page = || {
         let (network, cursor) = (api.network.clone(), cursor.clone());
         let is_current = api.sources.is_current();
-        api.store.run_query(move |store| {
+        api.store.run_feed_read(move |store| {
             let feed = store.read_feed(&account, cursor.as_deref(), limit)?;
             let payments = feed.payments.into_iter().map(|item| convert_payment(&network, item));
             let (credit_count, cursor) = (Integer(feed.credit_count), feed.cursor);

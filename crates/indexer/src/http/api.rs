@@ -6,7 +6,7 @@ use quorumpay_http::schema::FieldError;
 use quorumpay_protocol::{Address, Network};
 use tokio_util::sync::CancellationToken;
 
-use super::access::AccessPolicy;
+use super::{StreamLimits, access::AccessPolicy};
 use crate::{sources::Sources, store::HistoryStore};
 
 /// Finding a transfer or counting one step of credits costs at most as much as a page of 100 entries.
@@ -15,19 +15,27 @@ pub(super) const OPERATIONS_PER_LOOKUP: usize = 5;
 /// operations, so a rate that allows the largest page allows it too.
 pub(super) const OUTPUTS_PER_OPERATION: usize = 100;
 
-/// What all requests share.
+/// What the requests of one client share.
+#[derive(Clone)]
 pub(crate) struct Api {
     pub network: Arc<Network>,
     pub store: Arc<HistoryStore>,
     pub sources: Arc<Sources>,
-    pub access: AccessPolicy,
-    /// Ends the long polls.
+    pub access: Arc<AccessPolicy>,
+    pub stream_limits: Arc<StreamLimits>,
+    /// Ends the long polls and the streams.
     pub draining: CancellationToken,
 }
 
 pub(super) type IndexerContext = Arc<quorumpay_http::ClientContext<Arc<Api>>>;
 
 impl Api {
+    /// Returns the state for a new client.
+    pub fn create_client_state(&self) -> Arc<Self> {
+        let stream_limits = self.stream_limits.create_client_limits().into();
+        Self { stream_limits, ..self.clone() }.into()
+    }
+
     pub(super) fn parse_address(&self, text: &str) -> Result<Address, FieldError> {
         self.network.parse_address(text).map_err(|error| FieldError::new("address", error))
     }

@@ -5,25 +5,27 @@ pub(crate) mod access;
 mod accounts;
 mod api;
 mod conversion;
+mod stream;
 mod transfers;
 
 use std::sync::Arc;
 
 use axum::{Router, http::header::CACHE_CONTROL, middleware::map_response, response::Response};
 use quorumpay_http::{Problem, ProblemCode, complete_router, render_openapi_document};
+use quorumpay_indexer_client::schema::StreamStart;
 use utoipa::{
     OpenApi,
     openapi::security::{ApiKey, ApiKeyValue, SecurityScheme},
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-pub(crate) use self::api::Api;
+pub(crate) use self::{api::Api, stream::StreamLimits};
 use crate::store::{CursorError, QueryError, StoreError};
 
 #[derive(OpenApi)]
 #[openapi(
     info(title = "QuorumPay indexer", version = "1"),
-    components(schemas(Problem)),
+    components(schemas(Problem, StreamStart)),
     security(("credential" = [])),
 )]
 struct DocumentHeader;
@@ -37,6 +39,8 @@ fn list_routes() -> OpenApiRouter {
     components.add_security_scheme("credential", SecurityScheme::ApiKey(header));
     OpenApiRouter::with_openapi(document)
         .routes(routes!(accounts::read_feed))
+        .routes(routes!(stream::stream_account))
+        .routes(routes!(stream::stream_accounts))
         .routes(routes!(accounts::read_history))
         .routes(routes!(accounts::read_counts))
         .routes(routes!(transfers::find_by_id))
@@ -61,13 +65,19 @@ impl From<StoreError> for Problem {
     }
 }
 
+impl From<CursorError> for Problem {
+    fn from(error: CursorError) -> Self {
+        QueryError::from(error).into()
+    }
+}
+
 impl From<QueryError> for Problem {
     fn from(error: QueryError) -> Self {
         match error {
             QueryError::Cursor(CursorError::Malformed) => {
                 Self::new(ProblemCode::InvalidRequest, error)
             }
-            QueryError::Cursor(CursorError::Unknown) => {
+            QueryError::Cursor(CursorError::Unknown | CursorError::OtherStream) => {
                 Self::new(ProblemCode::UnknownCursor, error)
             }
             QueryError::Cursor(CursorError::Expired)

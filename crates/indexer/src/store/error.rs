@@ -107,6 +107,8 @@ pub enum CursorError {
          rebuilt; start without a cursor, and skip the payments that you have"
     )]
     Unknown,
+    #[error("the cursor is damaged, or belongs to the stream of another account or route")]
+    OtherStream,
     #[error(
         "payments after the cursor have passed the indexer's retention; start without a cursor"
     )]

@@ -25,7 +25,9 @@ mod manifests;
 mod migrations;
 mod options;
 mod position;
+mod progress_marks;
 mod queries;
+mod stream;
 mod table;
 mod values;
 mod waiters;
@@ -50,7 +52,7 @@ use quorumpay_protocol::{
 };
 use quorumpay_storage::{Disk, FileLock, OsDisk};
 use rayon::prelude::*;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::{
@@ -61,6 +63,8 @@ pub use self::{
     log::{AccountGap, Comparison, HistoryItem, Payment},
     lookups::TransferView,
     options::count_store_descriptors,
+    progress_marks::ProgressMarks,
+    stream::{StreamAccounts, StreamCursor},
 };
 use self::{
     count_cache::{CountCache, MAX_CACHED_COUNTS},
@@ -83,6 +87,7 @@ const FILTER_KEY: &str = "accounts";
 const STAGING_NAME: &str = "database.new";
 /// Each result takes at most 2 MiB until it is serialized, and then counts against the memory budget.
 const MAX_CONCURRENT_QUERIES: usize = 32;
+const MAX_CONCURRENT_FEED_READS: usize = 16;
 /// Skipping this many expired index entries takes about as long as a page of 100 entries.
 const MAX_SKIPPED_ENTRIES: usize = 4096;
 /// The databases create files that the umask alone restricts.
@@ -99,6 +104,11 @@ pub struct HistoryStore {
     waiters: Waiters,
     credit_counts: CountCache,
     query_permits: Semaphore,
+    /// Feeds have their own queue, so that no history query delays them.
+    feed_permits: Semaphore,
+    /// The number of records whose index entries are visible.
+    published_count: watch::Sender<u64>,
+    pub progress_marks: Mutex<ProgressMarks>,
     /// One permit, for the queries that skip more than [`MAX_SKIPPED_ENTRIES`].
     scan_permit: Arc<Semaphore>,
     exported_numbers: Mutex<NumberSet>,
@@ -165,7 +175,10 @@ impl HistoryStore {
         let store = Self {
             network_id,
             filter,
+            progress_marks: log.load_progress_marks()?.into(),
             log,
+            feed_permits: Semaphore::new(MAX_CONCURRENT_FEED_READS),
+            published_count: watch::Sender::new(0),
             indexes: open_database(&disk, directory, "indexes", open_indexes)?.into(),
             waiters: Waiters::default(),
             credit_counts: CountCache::new(MAX_CACHED_COUNTS),
@@ -201,6 +214,7 @@ impl HistoryStore {
             end.advance(&entry.record.compute_id());
             store.index_entries(&mut writer, &[entry], end)?;
         }
+        store.published_count.send_replace(writer.end.get_record_count());
         store.log.confirm_end(writer.end)?;
         if mode != OpenMode::Run {
             store.log.assign_store_id(old_id, config.parquet.is_some())?;
@@ -254,6 +268,15 @@ impl HistoryStore {
     ) -> T {
         let _permit = self.query_permits.acquire().await;
         self.run_blocking(query).await
+    }
+
+    /// Like [`Self::run_query`], in the queue of the feeds.
+    pub async fn run_feed_read<T: Send + 'static>(
+        self: &Arc<Self>,
+        read: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let _permit = self.feed_permits.acquire().await;
+        self.run_blocking(read).await
     }
 
     /// Like [`Self::run_query`]. `query` gets the number of expired entries that it may skip, and returns
@@ -397,6 +420,7 @@ impl HistoryStore {
             records.iter().for_each(|new| indexes.credits.insert_entries(&new.credits));
         });
         drop(publication);
+        self.published_count.send_replace(end.get_record_count());
         let credits = records.iter().flat_map(|record| &record.credits);
         self.waiters.wake_accounts(credits.map(|(key, _)| key.hash));
         writer.end = end;

@@ -25,6 +25,11 @@ impl Position {
         self.0 >> (2 * INDEX_BITS)
     }
 
+    /// Returns the number of records that have a position before this one.
+    pub fn count_preceding_records(self) -> u64 {
+        self.0.div_ceil(1 << (2 * INDEX_BITS))
+    }
+
     pub fn get_transfer_index(self) -> usize {
         ((self.0 >> INDEX_BITS) & INDEX_MASK) as usize
     }

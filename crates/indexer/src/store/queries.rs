@@ -93,9 +93,7 @@ impl HistoryStore {
             self.indexes.credits.list_entries(hash, first.0..=u64::MAX, Order::Ascending, limit)?;
         let credit_count = credit_count.saturating_add(credits.len() as u64);
         let next = credits.last().map_or(next, |(_, last)| Position(last.0 + 1));
-        let record_count =
-            next.0.checked_sub(1).map_or(0, |last| Position(last).get_record_number() + 1);
-        let cursor = Cursor::new(record_count, FeedState { next, credit_count });
+        let cursor = Cursor::new(next.count_preceding_records(), FeedState { next, credit_count });
         Ok(Feed {
             payments: self
                 .log

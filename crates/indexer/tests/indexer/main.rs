@@ -13,5 +13,6 @@ mod restart;
 mod resubmission;
 mod retention;
 mod sources;
+mod stream;
 mod support;
 mod upgrade;

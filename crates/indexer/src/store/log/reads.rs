@@ -1,7 +1,7 @@
 //! Reading records, payments and certificates from their chunks and segments.
 
 use itertools::Itertools;
-use quorumpay_protocol::{BatchTree, Certificate, IndexSet, Output, Transfer, VoteList};
+use quorumpay_protocol::{Address, BatchTree, Certificate, IndexSet, Output, Transfer, VoteList};
 
 use super::{
     HistoryItem, LogEntry, Payment, Position, RecordLog, Result, StoreError, build_chunk_key,
@@ -41,6 +41,33 @@ impl RecordLog {
 
     pub fn read_required_entry(&self, number: u64) -> Result<LogEntry> {
         self.read_entry(number)?.ok_or(StoreError::MissingPayment(Position::new(number, 0, 0)))
+    }
+
+    /// Calls `visit_credit` with the position and the recipient of each payment of the record `number`.
+    pub fn scan_credits(
+        &self,
+        number: u64,
+        mut visit_credit: impl FnMut(Position, &Address),
+    ) -> Result<()> {
+        let first = Position::new(number, 0, 0);
+        let header = self.read_header(number)?.ok_or(StoreError::MissingPayment(first))?;
+        for start in (0..header.indexes.len()).step_by(CHUNK_LENGTH) {
+            let chunk = self.read_chunk(Position::new(number, start, 0))?;
+            let transfers = (start..).zip(&chunk.transfers);
+            for (index, stored) in transfers.filter(|(i, _)| header.new_transfers.contains(*i)) {
+                let transfer = Position::new(number, index, 0);
+                let mut visit_outputs = |first: usize, outputs: &[Output]| {
+                    for (index, output) in (first..).zip(outputs) {
+                        visit_credit(transfer.with_output(index), &output.recipient);
+                    }
+                };
+                visit_outputs(0, stored.head.get_outputs());
+                for start in stored.iter_segment_starts() {
+                    visit_outputs(start, &self.read_segment(transfer, start)?);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Returns the certificate of the transfer at `position`. It reads no other transfer's segments.

@@ -1,0 +1,257 @@
+//! Reads the credits of a set of accounts in the order of the log, with a cursor that any indexer accepts.
+
+use std::collections::HashSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::future::{Either, select_all};
+use itertools::Itertools;
+use quorumpay_indexer_client::schema::{MAX_PAGE_LENGTH, StreamStart};
+use quorumpay_protocol::{Address, ChainHash, codec};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{CursorError, HistoryStore, Payment, Position, QueryError, Result, table::Order};
+
+/// Distinguishes it from the cursor of a page.
+const CURSOR_VERSION: u8 = 2;
+/// A larger set scans the log, which costs the same for any number of accounts.
+const MAX_INDEXED_ACCOUNTS: usize = 16;
+/// One read then scans for a few milliseconds.
+const MAX_SCANNED_PAYMENTS: usize = 1 << 15;
+/// Scanning this many payments costs as much as delivering one.
+const SCANS_PER_DELIVERY: usize = 16;
+/// A certificate costs as much as delivering this many payments, plus one for each output that is hashed.
+const DELIVERIES_PER_CERTIFICATE: usize = 4;
+/// Ends a batch of large transfers early.
+const MAX_CERTIFICATES_COST: usize = 8 * MAX_PAGE_LENGTH;
+
+pub struct StreamAccounts(pub HashSet<Address>);
+
+impl StreamAccounts {
+    fn is_indexed(&self) -> bool {
+        self.0.len() <= MAX_INDEXED_ACCOUNTS
+    }
+}
+
+/// What a reader has received.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct StreamCursor {
+    /// Every payment before this position in the log with `chain`.
+    next: Position,
+    /// The start of the chain hash of the records that have a position before `next`.
+    chain: [u8; 16],
+    /// Every payment that a quorum had applied at this time.
+    complete_time_ms: u64,
+}
+
+impl StreamCursor {
+    /// Returns the text form. That of a stream of one account by its own route is bound to `account`.
+    pub fn encode(&self, account: Option<Address>) -> String {
+        let checksum = xxh3_64(&codec::encode(&(self, account)));
+        hex::encode(codec::encode(&(CURSOR_VERSION, self, checksum)))
+    }
+
+    pub fn decode(text: &str, account: Option<Address>) -> Result<Self, CursorError> {
+        let decoded = hex::decode(text).ok().and_then(|bytes| codec::decode(&bytes).ok());
+        match decoded {
+            Some::<(u8, Self, u64)>((CURSOR_VERSION, cursor, _)) => {
+                let is_intact = cursor.encode(account).eq_ignore_ascii_case(text);
+                is_intact.then_some(cursor).ok_or(CursorError::OtherStream)
+            }
+            _ => Err(CursorError::Malformed),
+        }
+    }
+}
+
+pub struct StreamBatch {
+    pub payments: Vec<Payment>,
+    /// Empty, or a file for each payment.
+    pub certificate_files: Vec<Vec<u8>>,
+    pub cursor: StreamCursor,
+    /// Whether the log had payments after `cursor` at the time of the read.
+    pub has_more: bool,
+    /// The work, as a number of delivered payments.
+    pub cost: usize,
+}
+
+impl HistoryStore {
+    pub fn get_published_count(&self) -> u64 {
+        *self.published_count.borrow()
+    }
+
+    /// Returns the date of the newest record, or 0 if there is none.
+    pub fn read_newest_vote_time_ms(&self) -> Result<u64> {
+        let start = self.log.lock_start();
+        let newest = (start.get_record_count()..self.get_published_count()).next_back();
+        let positions = Vec::from_iter(newest.map(|number| Position::new(number, 0, 0)));
+        Ok(self.log.read_vote_times(&positions)?.pop().unwrap_or(0))
+    }
+
+    /// Returns a future that completes once `accounts` may have a credit that was not visible at this call.
+    pub fn subscribe_to_stream(
+        &self,
+        accounts: &StreamAccounts,
+    ) -> impl Future<Output = ()> + use<> {
+        if accounts.is_indexed() {
+            let subscribe = |account| Box::pin(self.subscribe_to_credits(account));
+            let credits = select_all(accounts.0.iter().map(subscribe));
+            return Either::Left(async move { drop(credits.await) });
+        }
+        let mut counts = self.published_count.subscribe();
+        Either::Right(async move { drop(counts.changed().await) })
+    }
+
+    /// Returns the cursor in this log that continues `cursor`, which may be another indexer's.
+    pub fn resolve_stream_cursor(
+        &self,
+        accounts: &StreamAccounts,
+        cursor: Option<StreamCursor>,
+        default: StreamStart,
+    ) -> Result<StreamCursor, QueryError> {
+        if !accounts.0.iter().all(|account| self.filter.contains_account(account)) {
+            return Err(QueryError::FilteredAccount);
+        }
+        let (start, end) = (self.log.lock_start(), self.get_published_count());
+        let number = match (cursor, default) {
+            (None, StreamStart::Oldest) => start.get_record_count(),
+            (None, StreamStart::Latest) => end,
+            (Some(cursor), _) => {
+                if cursor.next <= Position::new(end, 0, 0)
+                    && self.read_cursor_chain(cursor.next)? == Some(cursor.chain)
+                    // Every log shares the empty chain, and a reader may have come from another one.
+                    && cursor.next > Position::default()
+                {
+                    return Ok(cursor);
+                }
+                self.progress_marks.lock().count_delivered_records(cursor.complete_time_ms)
+            }
+        };
+        let time_ms = cursor.map_or(0, |cursor| cursor.complete_time_ms);
+        let next =
+            self.skip_expired(accounts, Position::new(number, 0, 0), start.get_record_count())?;
+        self.build_stream_cursor(next, time_ms)
+    }
+
+    /// Returns the credits of `accounts` that follow `cursor`, which is one of this log.
+    pub fn read_stream_batch(
+        &self,
+        accounts: &StreamAccounts,
+        cursor: StreamCursor,
+        has_certificates: bool,
+    ) -> Result<StreamBatch, QueryError> {
+        let start = self.log.lock_start();
+        let end = Position::new(self.get_published_count(), 0, 0);
+        let first = self.skip_expired(accounts, cursor.next, start.get_record_count())?;
+        let (mut positions, mut next, mut cost) = match accounts.is_indexed() {
+            true => (self.look_up_credits(accounts, first, end)?, end, accounts.0.len()),
+            false => self.scan_credits(accounts, first, end)?,
+        };
+        let mut length = positions.len().min(MAX_PAGE_LENGTH);
+        let mut certificate_files = Vec::new();
+        if has_certificates {
+            let entries =
+                positions[..length].iter().map(|position| (*position, None)).collect_vec();
+            let max_cost = cost + MAX_CERTIFICATES_COST;
+            let admit_transfer = |output_count| {
+                let is_admitted = cost < max_cost;
+                cost += DELIVERIES_PER_CERTIFICATE + output_count;
+                is_admitted
+            };
+            let files = self.encode_certificates(&entries, admit_transfer)?;
+            certificate_files = files.into_iter().flatten().collect();
+            length = certificate_files.len();
+        }
+        next = positions.get(length).copied().unwrap_or(next);
+        positions.truncate(length);
+        Ok(StreamBatch {
+            payments: self.log.read_payments(&positions)?,
+            certificate_files,
+            cursor: self.build_stream_cursor(next, cursor.complete_time_ms)?,
+            has_more: next < end,
+            cost: cost + length,
+        })
+    }
+
+    /// Returns whether the log lacks a credit of `accounts` that a checkpoint includes.
+    pub fn has_missing_credits(&self, accounts: &StreamAccounts) -> Result<bool> {
+        let gaps = accounts.0.iter().map(|account| self.log.read_gap(account));
+        gaps.process_results(|mut gaps| gaps.any(|gap| gap.missing_credit_count > 0))
+    }
+
+    /// Moves `next` to the first retained record `start`, or fails if that may skip a credit.
+    fn skip_expired(
+        &self,
+        accounts: &StreamAccounts,
+        next: Position,
+        start: u64,
+    ) -> Result<Position, QueryError> {
+        let first = Position::new(start, 0, 0);
+        for account in accounts.0.iter().take_while(|_| next < first) {
+            if self.log.read_gap(account)?.expired_credit_count > 0 {
+                return Err(CursorError::Expired.into());
+            }
+        }
+        Ok(next.max(first))
+    }
+
+    /// Returns the first credits from `first` to `end`: all, or more than a page.
+    fn look_up_credits(
+        &self,
+        accounts: &StreamAccounts,
+        first: Position,
+        end: Position,
+    ) -> Result<Vec<Position>> {
+        let mut positions = Vec::new();
+        for account in accounts.0.iter().filter(|_| first < end) {
+            let (hash, range) = (self.indexes.hash_account(account), first.0..=end.0 - 1);
+            let credits = self.indexes.credits.list_entries(
+                hash,
+                range,
+                Order::Ascending,
+                MAX_PAGE_LENGTH + 1,
+            )?;
+            positions.extend(credits.into_iter().map(|(_, position)| position));
+        }
+        positions.sort_unstable();
+        Ok(positions)
+    }
+
+    /// Returns the credits from `first` to a position that is at most `end`, that position, and the cost.
+    fn scan_credits(
+        &self,
+        accounts: &StreamAccounts,
+        first: Position,
+        end: Position,
+    ) -> Result<(Vec<Position>, Position, usize)> {
+        let (mut positions, mut next, mut scanned_count) = (Vec::new(), first, 0);
+        while next < end
+            && positions.len() < MAX_PAGE_LENGTH
+            && scanned_count < MAX_SCANNED_PAYMENTS
+        {
+            self.log.scan_credits(next.get_record_number(), |position, recipient| {
+                scanned_count += 1;
+                positions.extend(
+                    (position >= first && accounts.0.contains(recipient)).then_some(position),
+                );
+            })?;
+            // A record of one payment costs several reads.
+            scanned_count += SCANS_PER_DELIVERY;
+            next = Position::new(next.get_record_number() + 1, 0, 0);
+        }
+        Ok((positions, next, scanned_count / SCANS_PER_DELIVERY))
+    }
+
+    fn build_stream_cursor(
+        &self,
+        next: Position,
+        min_time_ms: u64,
+    ) -> Result<StreamCursor, QueryError> {
+        let chain = self.read_cursor_chain(next)?.ok_or(CursorError::Expired)?;
+        let time_ms = self.progress_marks.lock().find_complete_time_ms(next.get_record_number());
+        Ok(StreamCursor { next, chain, complete_time_ms: time_ms.max(min_time_ms) })
+    }
+
+    fn read_cursor_chain(&self, next: Position) -> Result<Option<[u8; 16]>> {
+        let chain = self.log.read_chain(next.count_preceding_records())?;
+        Ok(chain.map(|ChainHash(hash)| *hash.first_chunk().expect("a hash has 32 bytes")))
+    }
+}

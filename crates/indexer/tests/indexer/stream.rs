@@ -1,0 +1,219 @@
+//! The streaming feed: its order, its cursors at one indexer and at another, and its limits.
+
+use std::time::Duration;
+
+use itertools::Itertools;
+use quorumpay_indexer_client::{
+    ClientError, FeedReader, IndexerClient,
+    schema::{FeedEvent, MAX_STREAM_ADDRESSES, StreamRequest, StreamStart},
+};
+use quorumpay_protocol::{
+    Address, CertificateFile,
+    access::{AccountQuery, QueryScope},
+    testing::TestNetwork,
+};
+use quorumpay_service::read_unix_time;
+use tokio::time::{sleep, timeout};
+
+use crate::support::{Fixture, MERCHANT, TIMEOUT};
+
+/// Returns a request for the merchant and for `extra_count` addresses without payments.
+fn build_request(fixture: &Fixture, extra_count: usize) -> StreamRequest {
+    let extra = (0..extra_count).map(|index| {
+        let mut address = Address([7; 32]);
+        address.0[..8].copy_from_slice(&index.to_le_bytes());
+        fixture.keys.network.format_address(&address)
+    });
+    let addresses = extra.chain([fixture.format_address(MERCHANT)]).collect();
+    StreamRequest { addresses, ..StreamRequest::default() }
+}
+
+fn list_amounts(event: &FeedEvent) -> Vec<u64> {
+    event.payments.iter().map(|payment| payment.amount.0.0).collect()
+}
+
+/// Returns the amounts up to the event that has `last_amount`.
+async fn read_until(reader: &mut FeedReader, last_amount: u64) -> Vec<u64> {
+    let mut amounts = Vec::new();
+    let read_events = async {
+        while !amounts.contains(&last_amount) {
+            amounts.extend(list_amounts(&reader.read_event().await.unwrap()));
+        }
+    };
+    timeout(TIMEOUT, read_events).await.expect("the stream delivers `last_amount`");
+    amounts
+}
+
+async fn expect_problem(client: &IndexerClient, request: &StreamRequest) -> (u16, String) {
+    match client.open_stream(request).await.err() {
+        Some(ClientError::Problem { status, detail, .. }) => (status, detail),
+        error => panic!("expected a problem, got {error:?}"),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_cursor_continues_exactly_for_small_and_large_sets() {
+    let mut fixture = Fixture::start();
+    let outputs = (1..=2500).flat_map(|amount| [(MERCHANT, amount), (5, 9999)]).collect_vec();
+    let sign = |(sender, outputs)| fixture.keys.sign_transfer(sender, 0, outputs);
+    let payrolls = [1, 2].into_iter().zip(outputs.chunks(2600)).map(sign).collect_vec();
+    // The second record repeats a transfer of the first.
+    let entries = [&payrolls[..1], &payrolls].map(|transfers| fixture.certify_batch(transfers));
+    for entry in entries {
+        fixture.publish_entries(0, [entry]).await;
+    }
+    for (extra_count, certificates) in [(0, false), (3, true), (MAX_STREAM_ADDRESSES - 1, false)] {
+        let mut request = StreamRequest { certificates, ..build_request(&fixture, extra_count) };
+        let mut amounts = Vec::new();
+        while amounts.len() < 2500 {
+            let mut stream = fixture.create_client().open_stream(&request).await.unwrap();
+            let event = stream.read_event().await.unwrap();
+            let files = event.decode_certificates().unwrap();
+            assert_eq!(files.len(), if certificates { event.payments.len() } else { 0 });
+            for (file, payment) in files.iter().zip(&event.payments).step_by(97) {
+                let CertificateFile::Payment(certificate) = file else { panic!("{file:?}") };
+                assert_eq!(
+                    certificate.verify(&fixture.keys.network).unwrap().0,
+                    payment.transfer_id.0
+                );
+                assert_eq!(certificate.output.amount, payment.amount.0);
+            }
+            amounts.extend(list_amounts(&event));
+            request.cursor = Some(event.cursor);
+        }
+        assert_eq!(amounts, (1..=2500).collect_vec(), "extra_count = {extra_count}");
+        fixture.stop_indexer().await;
+        fixture.restart_indexer();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn open_stream_delivers_new_payments() {
+    let fixture = Fixture::start();
+    fixture.publish_entries(0, [fixture.certify_payments([1])]).await;
+    for (extra_count, sender) in [(0, 2), (100, 3)] {
+        let request =
+            StreamRequest { start: StreamStart::Latest, ..build_request(&fixture, extra_count) };
+        let mut stream = fixture.create_client().open_stream(&request).await.unwrap();
+        assert!(stream.read_event().await.unwrap().payments.is_empty());
+        fixture.publish_entries(0, [fixture.certify_payments([sender])]).await;
+        assert_eq!(list_amounts(&stream.read_event().await.unwrap()), [sender as u64]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reader_continues_at_another_indexer_and_misses_no_late_payment() {
+    let [mut first, second] = [Fixture::start(), Fixture::start()];
+    let certify_now = |sender: usize| {
+        let transfer = second.keys.sign_transfer(sender, 0, &[(MERCHANT, sender as u64)]);
+        second.certify_at(read_unix_time().as_millis() as u64, &[transfer])
+    };
+    let mut reader = FeedReader::new(
+        vec![first.create_client(), second.create_client()],
+        build_request(&first, 0),
+    );
+    // The two logs differ from their first records.
+    let old = [certify_now(1), certify_now(2)];
+    first.append_everywhere(&old);
+    second.append_everywhere(&[old[1].clone(), old[0].clone()]);
+    assert_eq!(read_until(&mut reader, 2).await, [1, 2]);
+    // Only the second indexer has this payment, whose date is 1970. No quorum confirms it.
+    sleep(Duration::from_secs(3)).await;
+    second.archives.iter().for_each(|archive| archive.lock().is_deferring = true);
+    second.publish_entries(0, [second.certify_payments([3])]).await;
+    // The cursor's time passes the confirmation of the old payments.
+    let mut sender = 10;
+    let is_portable = async |reader: &mut FeedReader| {
+        let request = reader.edit_request();
+        let mut stream = second.create_client().open_stream(request).await.unwrap();
+        !list_amounts(&stream.read_event().await.unwrap()).contains(&1)
+    };
+    while !is_portable(&mut reader).await {
+        sender += 1;
+        assert!(sender < 300, "the second indexer repeats the whole feed");
+        let entry = certify_now(sender);
+        first.append_everywhere(std::slice::from_ref(&entry));
+        second.append_everywhere(&[entry]);
+        assert_eq!(read_until(&mut reader, sender as u64).await, [sender as u64]);
+    }
+    first.stop_indexer().await;
+    second.append_everywhere(&[certify_now(500)]);
+    let amounts = read_until(&mut reader, 500).await;
+    assert!(amounts.contains(&3) && !amounts.contains(&1), "{amounts:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn account_route_sends_event_ids_that_only_its_account_accepts() {
+    let fixture = Fixture::start();
+    fixture.publish_entries(0, [fixture.certify_payments([1])]).await;
+    let open_stream = async |account, last_id: Option<&str>| {
+        let path = format!("/v1/accounts/{}/feed/stream", fixture.format_address(account));
+        let request = reqwest::Client::new().get(fixture.get_url(&path));
+        let request =
+            last_id.into_iter().fold(request, |request, id| request.header("last-event-id", id));
+        let mut response = request.send().await.unwrap();
+        let text = String::from_utf8(response.chunk().await.unwrap().unwrap().into()).unwrap();
+        (response.headers()["content-type"].to_str().unwrap().to_owned(), text)
+    };
+    let (content_type, text) = open_stream(MERCHANT, None).await;
+    assert_eq!(content_type, "text/event-stream");
+    assert!(text.starts_with("event: payments\ndata: {\"payments\":[{"), "{text}");
+    let id = text.lines().find_map(|line| line.strip_prefix("id: "));
+    assert!(open_stream(MERCHANT, id).await.1.contains("\"payments\":[]"));
+    assert!(open_stream(1, id).await.1.contains("unknown_cursor"));
+    assert!(open_stream(MERCHANT, Some("zz")).await.1.contains("invalid_request"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cursor_before_an_expired_credit_and_invalid_sets_are_refused() {
+    let mut fixture = Fixture::start();
+    let mut request = build_request(&fixture, 0);
+    let mut stream = fixture.create_client().open_stream(&request).await.unwrap();
+    request.cursor = Some(stream.read_event().await.unwrap().cursor);
+    drop(stream);
+    fixture.append_payments(0..2);
+    fixture.wait_for_credits(2, 0).await;
+    fixture.expire_payments().await;
+    let client = fixture.create_client();
+    assert_eq!(expect_problem(&client, &request).await.0, 410);
+    let (status, detail) =
+        expect_problem(&client, &build_request(&fixture, MAX_STREAM_ADDRESSES)).await;
+    assert!(status == 400 && detail.contains("100001 entries"), "{detail}");
+    request.addresses.push("qpt1".into());
+    assert!(expect_problem(&client, &request).await.1.starts_with("addresses[1]"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn private_stream_needs_a_query_of_each_address_and_ends_when_one_expires() {
+    let mut fixture = Fixture::start();
+    fixture.stop_indexer().await;
+    fixture.config.public = false;
+    fixture.restart_indexer();
+    let sign_query = |account, age| {
+        let (network_id, key) =
+            (fixture.keys.network.get_id(), TestNetwork::derive_account_key(account));
+        let query =
+            AccountQuery::sign(network_id, &key, QueryScope::History, read_unix_time() - age);
+        format!("{} {query}", AccountQuery::SCHEME)
+    };
+    let addresses = [1, MERCHANT].map(|account| fixture.format_address(account)).into();
+    let (client, mut request) =
+        (fixture.create_client(), StreamRequest { addresses, ..StreamRequest::default() });
+    assert_eq!(expect_problem(&client, &request).await.0, 401);
+    request.signed_queries = vec![sign_query(1, Duration::ZERO); 2];
+    let (status, detail) = expect_problem(&client, &request).await;
+    assert!(status == 401 && detail.starts_with("signed_queries[1]"), "{detail}");
+    request.signed_queries[1] =
+        sign_query(MERCHANT, AccountQuery::DEFAULT_LIFETIME - Duration::from_secs(4));
+    let mut stream = client.open_stream(&request).await.unwrap();
+    stream.read_event().await.unwrap();
+    let read_to_end = async {
+        loop {
+            if let Err(error) = stream.read_event().await {
+                return error;
+            }
+        }
+    };
+    let error = timeout(TIMEOUT, read_to_end).await.unwrap();
+    assert!(matches!(error, ClientError::Problem { status: 401, .. }), "{error}");
+}
