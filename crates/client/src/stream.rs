@@ -114,13 +114,16 @@ pub struct FrameBuilder {
 }
 
 impl FrameBuilder {
-    /// A gateway cannot find the end of an operation that it does not know, so only the operations
-    /// that every release knows are followed by another in their frame.
+    /// A gateway cannot find the end of an operation that it does not know, so a rare operation ends
+    /// its frame. Gateways upgrade before their clients, and so know the frequent ones.
     pub fn push_operation(&mut self, tag: u64, operation: &Operation) {
         self.push_message(&(tag, operation));
         if !matches!(
             operation,
-            Operation::Submit { .. } | Operation::Read { .. } | Operation::ReadSigned { .. }
+            Operation::Submit { .. }
+                | Operation::Read { .. }
+                | Operation::ReadSigned { .. }
+                | Operation::Preflight(_)
         ) {
             self.finish_frame();
         }
@@ -223,7 +226,7 @@ mod tests {
     use quorumpay_protocol::{Address, Sequence, preflight::Preflight};
 
     use super::*;
-    use crate::{Failure, PendingReason};
+    use crate::{Failure, PendingReason, driver::build_read_request};
 
     #[test]
     fn operation_that_a_gateway_may_not_know_ends_its_frame() {
@@ -231,12 +234,13 @@ mod tests {
         let read = Operation::Read { address, min_sequence: Sequence(3) };
         let recipients =
             Operation::Preflight(Preflight::for_recipients([0; 16], vec![address]).into());
-        for (tag, operation) in (0..).zip([&read, &recipients, &read]) {
+        let rare = Operation::ReadSignedBatch(build_read_request(address, [0; 16]));
+        for (tag, operation) in (0..).zip([&recipients, &rare, &read]) {
             builder.push_operation(tag, operation);
         }
         let frames = builder.take_frames();
         let actual = Vec::from_iter(frames.iter().map(|frame| decode_operations(frame).unwrap().0));
-        assert_eq!(actual, [vec![(0, read.clone()), (1, recipients)], vec![(2, read)]]);
+        assert_eq!(actual, [vec![(0, recipients), (1, rare)], vec![(2, read)]]);
     }
 
     /// A round trip alone would miss a change to both the encoder and the decoder.

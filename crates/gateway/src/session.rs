@@ -61,7 +61,8 @@ pub fn send_completions(
     mut completions: Vec<Completion<OpenOperation<ReplyAddress>>>,
     telemetry: &Telemetry,
 ) {
-    completions.sort_by_key(|completion| Arc::as_ptr(&completion.tag.tag.session));
+    // A completion is large, and this sort moves each only once.
+    completions.sort_by_cached_key(|completion| Arc::as_ptr(&completion.tag.tag.session));
     let mut completions = completions.into_iter().map(|each| (each.tag.tag, each.reply)).peekable();
     while let Some(session) = completions.peek().map(|(first, _)| first.session.clone()) {
         let replies = std::iter::from_fn(|| {

@@ -47,7 +47,7 @@ pub fn derive_public_keys(seeds: &[Seed]) -> Vec<[u8; 32]> {
     seeds.iter().map(|seed| SigningKey::from_seed(seed).get_public_key()).collect()
 }
 
-fn sign_digests(seeds: &[Seed], batch: &mut [SignedDigest]) {
+pub fn sign_digests(seeds: &[Seed], batch: &mut [SignedDigest]) {
     #[cfg(target_arch = "x86_64")]
     if let Some(kernel) = select_kernel(seeds.len()) {
         return kernel.sign_with_disposable_keys(seeds, batch);

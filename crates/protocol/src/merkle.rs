@@ -65,6 +65,14 @@ impl MerkleTree {
         find_node(self.levels.get(height)?, index)
     }
 
+    /// Returns the cover of one leaf.
+    pub fn get_path(&self, index: usize) -> Vec<Hash> {
+        let mut path = Vec::with_capacity(self.levels.len());
+        let levels = self.levels.iter().enumerate();
+        path.extend(levels.filter_map(|(height, level)| find_node(level, (index >> height) ^ 1)));
+        path
+    }
+
     /// Returns the cover of ascending `indexes`, which are among the leaves that built the tree.
     pub fn get_cover(&self, indexes: impl Iterator<Item = usize>) -> Vec<Hash> {
         let mut indexes: Vec<usize> = indexes.collect();
@@ -84,6 +92,29 @@ impl MerkleTree {
         }
         cover
     }
+}
+
+/// Returns the root of [`MerkleTree::build_partial`] for one leaf, without its allocations, or `None` if `path`
+/// does not fit `index`.
+pub fn compute_path_root(
+    domain: Domain,
+    leaf_count: usize,
+    (mut index, mut node): (usize, Hash),
+    path: &[Hash],
+) -> Option<Hash> {
+    if index >= leaf_count {
+        return None;
+    }
+    let (mut width, mut path) = (leaf_count, path.iter());
+    while width > 1 {
+        if index % 2 == 1 {
+            node = domain.hash(&[path.next()?, &node]);
+        } else if index + 1 < width {
+            node = domain.hash(&[&node, path.next()?]);
+        }
+        (index, width) = (index / 2, width.div_ceil(2));
+    }
+    (path.len() == 0).then_some(node)
 }
 
 fn find_node(level: &Level, index: usize) -> Option<Hash> {
@@ -123,4 +154,27 @@ fn hash_level(domain: Domain, level: &[(usize, Hash)]) -> Level {
     }
     let parents = pairs.iter().map(|[left, _]| left.0 / 2).zip(hashes.finish());
     parents.chain(unpaired.iter().map(|(index, hash)| (index / 2, *hash))).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn path_leads_to_the_root_only_from_its_index() {
+        for leaf_count in 1..=13 {
+            let leaves = (0..leaf_count).map(|index| [index as u8; 32]);
+            let tree = MerkleTree::build(Domain::BatchNode, leaves.clone());
+            for (index, leaf) in leaves.enumerate() {
+                let path = tree.get_path(index);
+                assert_eq!(path, tree.get_cover([index].into_iter()));
+                let is_valid = |index, path: &[Hash]| {
+                    compute_path_root(Domain::BatchNode, leaf_count, (index, leaf), path)
+                        == Some(tree.get_root())
+                };
+                assert!((0..32).all(|other| is_valid(other, &path) == (other == index)));
+                assert!(!is_valid(index, &[&path[..], &[leaf]].concat()));
+            }
+        }
+    }
 }

@@ -36,6 +36,7 @@ pub use pending_payment::PendingPayment;
 #[doc(hidden)]
 pub use request_window::join_with_slow_start;
 pub use signing::{
-    AccountKey, SIGNER_TIMEOUT, sign_account_query, sign_expiry_step, sign_preflight, sign_proposal,
+    AccountKey, SIGNER_TIMEOUT, check_signature, sign_account_query, sign_expiry_step,
+    sign_preflight, sign_proposal,
 };
 pub use store::{Fence, MemoryStore, Store, WriteBatch};

@@ -108,7 +108,8 @@ pub async fn sign_expiry_step<F: Future<Output = Result<Signature, String>>>(
 }
 
 /// Returns a signer's signature of `digest`, or `signer_failed` unless it is valid for `address`.
-pub(crate) fn check_signature(
+#[doc(hidden)]
+pub fn check_signature(
     address: &Address,
     digest: Hash,
     result: Result<Signature, String>,

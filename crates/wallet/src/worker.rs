@@ -12,8 +12,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::{
     Action, ActionResult, Dispatcher, RouteRotation, Store, history_client::search_indexers,
-    query_client::collect_replies, sign_expiry_step, sign_preflight, sign_proposal,
-    signer::AccountSigner,
+    query_client::collect_replies, sign_expiry_step, signer::AccountSigner,
 };
 
 /// Runs until the wallet's handle is dropped or its store fails. `start` is the origin of its time.
@@ -61,7 +60,8 @@ pub async fn perform_action_with_key(
     perform_action(network, &signer, client, action, signed_count).await
 }
 
-/// Like [`perform_action_with_key`], with any `signer`.
+/// Like [`perform_action_with_key`], with any `signer`. The large futures of rare actions are boxed, because a
+/// backend allocates this one for every request.
 pub async fn perform_action(
     network: Arc<Network>,
     signer: &AccountSigner,
@@ -72,39 +72,29 @@ pub async fn perform_action(
     match action {
         Action::Sign(id) => ActionResult::Sign(signer.sign_digest(id.0).await),
         Action::FetchCertificates(sequences) => {
-            let result = search_indexers(&network, signer, &Vec::from_iter(sequences)).await;
+            let sequences = Vec::from_iter(sequences);
+            let result = Box::pin(search_indexers(&network, signer, &sequences)).await;
             result.map_or_else(ActionResult::Failed, ActionResult::FetchCertificates)
         }
         Action::Submit(transfer) => ActionResult::Submit(client.submit_abortable(transfer).await),
-        Action::Propose { proposal, awaits_all } => {
-            match sign_proposal(network.get_id(), proposal, |digest| signer.sign_digest(digest))
-                .await
-            {
-                Ok(signed) => {
-                    ActionResult::Propose(client.submit_proposal(signed, awaits_all).await)
-                }
-                Err(error) => ActionResult::Failed(error),
-            }
-        }
+        Action::Propose { proposal, awaits_all } => match signer.sign_proposal(proposal).await {
+            Ok(signed) => ActionResult::Propose(client.submit_proposal(signed, awaits_all).await),
+            Err(error) => ActionResult::Failed(error),
+        },
         Action::SubmitExpiry(step) => {
-            match sign_expiry_step(network.get_id(), &step, |digest| signer.sign_digest(digest))
-                .await
-            {
+            let sign_digest = |digest| signer.sign_digest(digest);
+            match Box::pin(sign_expiry_step(network.get_id(), &step, sign_digest)).await {
                 Ok(request) => ActionResult::SubmitExpiry(client.submit_expiry(request).await),
                 Err(error) => ActionResult::Failed(error),
             }
         }
         Action::QueryState(state_query) => {
-            collect_replies(&network, signer, &client, &state_query, signed_count).await
+            Box::pin(collect_replies(&network, signer, &client, &state_query, signed_count)).await
         }
-        Action::Preflight(preflight) => {
-            match sign_preflight(network.get_id(), preflight, |digest| signer.sign_digest(digest))
-                .await
-            {
-                Ok(signed) => ActionResult::Preflight(client.run_preflight(signed).await),
-                Err(error) => ActionResult::Failed(error),
-            }
-        }
+        Action::Preflight(preflight) => match signer.sign_preflight(preflight).await {
+            Ok(signed) => ActionResult::Preflight(client.run_preflight(signed).await),
+            Err(error) => ActionResult::Failed(error),
+        },
         Action::Deliver { certificates, nonce } => {
             let deliveries =
                 certificates.into_iter().map(|each| deliver_certificate(&client, each, nonce));
@@ -127,8 +117,8 @@ async fn deliver_certificate(
         return Ok(proof);
     }
     match certificate {
-        CertificateFile::Transfer(certificate) => client.submit_certificate(certificate).await?,
-        CertificateFile::Payment(payment) => client.submit_payment_certificate(payment).await?,
+        CertificateFile::Transfer(each) => client.submit_certificate(each).boxed().await?,
+        CertificateFile::Payment(each) => client.submit_payment_certificate(each).boxed().await?,
     }
     client.run_preflight(preflight.into()).await
 }

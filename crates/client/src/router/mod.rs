@@ -23,7 +23,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use quorumpay_protocol::Network;
+use quorumpay_protocol::{Address, Network};
 use quorumpay_sansio::Timer;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -78,6 +78,8 @@ pub struct GatewayRouter {
     /// By the tag on the wire.
     operations: HashMap<u64, Box<OpenOperation>>,
     next_tag: u64,
+    /// The address of the latest operation about an account of the caller.
+    last_address: Option<Address>,
     timers: TimerQueue,
     next_timeout: Option<Duration>,
     rng: ChaCha8Rng,
@@ -99,6 +101,7 @@ impl GatewayRouter {
             verifier: Verifier::new(network),
             operations: HashMap::default(),
             next_tag: 0,
+            last_address: None,
             timers: TimerQueue::default(),
             next_timeout: None,
             rng: ChaCha8Rng::seed_from_u64(seed),
@@ -116,6 +119,13 @@ impl GatewayRouter {
                 let reply = open.take_timeout_reply();
                 self.completions.push(Completion { tag: caller_tag, reply });
                 continue;
+            }
+            // A recipient's gateway would cost a wallet another connection, and take all of a merchant's payers.
+            match &open.operation {
+                Operation::Preflight(signed) if signed.preflight.account.is_none() => {
+                    open.address = self.last_address.unwrap_or(open.address)
+                }
+                _ => self.last_address = Some(open.address),
             }
             open.route_first_attempt(now, &mut self.set);
             open.arm_timer(&mut self.timers);

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use quorumpay_protocol::AccountState;
+use quorumpay_protocol::{AccountState, Address};
 use quorumpay_sansio::Backoff;
 use rand::Rng;
 
@@ -67,6 +67,8 @@ pub struct OpenOperation {
     pub tag: u64,
     pub caller_tag: u64,
     pub operation: Operation,
+    /// It determines the order of the gateways.
+    pub address: Address,
     pub gateway: usize,
     pub state: State,
     /// Whether the caller has the certificate, and waits only until the transfer is spendable.
@@ -97,6 +99,7 @@ impl OpenOperation {
         Self {
             tag,
             caller_tag,
+            address: *operation.get_address(),
             operation,
             gateway: 0,
             state: State::Detached,
@@ -140,7 +143,7 @@ impl OpenOperation {
     }
 
     fn select_gateway(&self, set: &GatewaySet, previous: Option<usize>) -> usize {
-        let (address, class) = (self.operation.get_address(), get_class(&self.operation));
+        let (address, class) = (&self.address, get_class(&self.operation));
         set.select_gateway(address, class, previous, |_, _| true).unwrap_or(self.gateway)
     }
 
@@ -304,7 +307,7 @@ impl OpenOperation {
 
     /// Resends a backlogged operation, and returns false if no window admits it.
     pub fn try_resend(&mut self, now: Duration, set: &mut GatewaySet) -> bool {
-        let (address, class) = (self.operation.get_address(), get_class(&self.operation));
+        let (address, class) = (&self.address, get_class(&self.operation));
         let shed_duration = now.saturating_sub(self.shed_time.unwrap_or(now));
         let has_spare_capacity = |_, gateway: &Gateway| {
             let steps = if gateway.is_connected() { 0 } else { HANDSHAKE_BACKOFF_STEPS };

@@ -281,7 +281,7 @@ struct AnswerSelector<'a> {
     replies: &'a [PreflightReply],
     signers: ValidatorSet,
     has_one_fee: bool,
-    /// By their preferred signers.
+    /// By their signers.
     lists: Vec<(ValidatorSet, AnswerList)>,
 }
 
@@ -326,7 +326,13 @@ impl<'a> AnswerSelector<'a> {
 
     /// Returns a quorum with the most of `preferred`, or all answers if their fees differ.
     fn select_answers(&mut self, committee: &Committee, preferred: ValidatorSet) -> AnswerList {
-        if let Some((_, list)) = self.lists.iter().find(|(each, _)| *each == preferred) {
+        // Each further list costs a client a quorum of signature checks.
+        let is_optimal = |signers: ValidatorSet| {
+            (preferred - signers).is_empty()
+                || (signers - preferred).is_empty()
+                || !self.has_one_fee
+        };
+        if let Some((_, list)) = self.lists.iter().find(|(signers, _)| is_optimal(*signers)) {
             return list.clone();
         }
         let count = if self.has_one_fee { committee.get_quorum() } else { usize::MAX };
@@ -335,7 +341,7 @@ impl<'a> AnswerSelector<'a> {
         let answers = self.replies.iter().map(|reply| &reply.answer);
         let list =
             AnswerList::from_iter(answers.filter(|each| selected.contains(each.signer)).cloned());
-        self.lists.push((preferred, list.clone()));
+        self.lists.push((selected, list.clone()));
         list
     }
 }

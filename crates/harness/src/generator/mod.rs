@@ -121,6 +121,7 @@ fn choose_round_time(last_time: Duration, due_times: [Option<Duration>; 2]) -> D
 
 /// Generates the traffic of `plan`, and blocks until every slot that it signed for is resolved or deferred.
 pub fn generate_load(plan: &Arc<Plan>) -> Result<Measurements> {
+    plan.network.get_committee().get_prepared_keys().enable_cache();
     let replay_window = &ReplayWindow::new(plan);
     let wallet_limits = &WalletLimits::new(plan)?;
     thread::scope(|scope| {

@@ -25,10 +25,12 @@ const REPLAY_COST: f64 = 8.0;
 const EQUIVOCATION_COST: f64 = 20.0;
 /// A direct payment takes two requests to each validator.
 const DIRECT_COST: f64 = 100.0;
-/// A wallet's state query takes a TLS handshake with each validator, and a signature of each to verify.
-const WALLET_PAYMENT_COST: f64 = 200.0;
-/// A signed read has a quorum of signatures to verify.
-const SIGNED_READ_COST: f64 = 20.0;
+/// An emulated wallet adds two preflights, of which some are signed.
+const WALLET_PAYMENT_COST: f64 = 2.0;
+/// A real wallet derives its key, signs alone and encodes its store.
+const SDK_PAYMENT_COST: f64 = 10.0;
+/// A wallet's read is a preflight, with a Merkle path to verify.
+const WALLET_READ_COST: f64 = 0.4;
 
 /// Returns the number of threads that generate `sources` in `shard`, at most one for each core.
 pub fn choose_thread_count<'a>(
@@ -37,12 +39,13 @@ pub fn choose_thread_count<'a>(
 ) -> u32 {
     let get_cost = |traffic: &Traffic| match traffic.kind {
         TrafficKind::Equivocation { .. } => EQUIVOCATION_COST,
-        TrafficKind::Payment if traffic.client != ClientKind::Raw => WALLET_PAYMENT_COST,
         _ if traffic.interface == Interface::Http => HTTP_COST,
         _ if traffic.interface == Interface::Direct => DIRECT_COST,
         TrafficKind::Abandoned { .. } => DIRECT_COST,
         TrafficKind::Replay { .. } => REPLAY_COST,
-        TrafficKind::BalanceRead if traffic.client != ClientKind::Raw => SIGNED_READ_COST,
+        TrafficKind::Payment if traffic.client == ClientKind::Sdk => SDK_PAYMENT_COST,
+        TrafficKind::Payment if traffic.client == ClientKind::Wallet => WALLET_PAYMENT_COST,
+        TrafficKind::BalanceRead if traffic.client != ClientKind::Raw => WALLET_READ_COST,
         TrafficKind::BalanceRead => READ_COST,
         _ => 1.0,
     };

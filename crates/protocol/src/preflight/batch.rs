@@ -11,7 +11,7 @@ use crate::{
     Signed, Statement,
     codec::{self, build_decode_error, read_list, read_validator_list},
     limits::MAX_LIST_LENGTH,
-    merkle::MerkleTree,
+    merkle::{MerkleTree, compute_path_root},
 };
 
 /// Preflights with 1 to [`MAX_LIST_LENGTH`] predicates, which are numbered in order.
@@ -82,7 +82,7 @@ fn hash_leaves<'a>(
     leaf_count: usize,
     preflights: impl IntoIterator<Item = (usize, &'a Preflight)>,
 ) -> Vec<Hash> {
-    let (mut hashes, mut message) = (HashBatch::with_capacity(leaf_count), Vec::new());
+    let (mut hashes, mut message) = (HashBatch::with_capacity(leaf_count), Vec::with_capacity(128));
     for (first_index, preflight) in preflights {
         message.clear();
         let leaf = (Domain::Preflight as u8, first_index as u16, preflight);
@@ -95,20 +95,23 @@ fn hash_leaves<'a>(
 /// The Merkle tree of a batch.
 pub struct PreflightTree(MerkleTree);
 
-impl PreflightTree {
-    /// Returns `None` if the path of `leaf` does not fit its position.
-    pub(super) fn from_leaf(leaf: &PreflightLeaf, preflight: &Preflight) -> Option<Self> {
-        let hash = hash_leaves(1, [(leaf.first_index.into(), preflight)])[0];
-        let (leaf_count, leaves) = (leaf.leaf_count.into(), vec![(leaf.index.into(), hash)]);
-        MerkleTree::build_partial(Domain::PreflightNode, leaf_count, leaves, &leaf.path)
-            .ok()
-            .map(Self)
+impl PreflightLeaf {
+    /// Returns `None` if the path does not fit the position.
+    pub(super) fn compute_batch_id(&self, preflight: &Preflight) -> Option<Hash> {
+        let leaf = (self.index.into(), hash_leaves(1, [(self.first_index.into(), preflight)])[0]);
+        compute_path_root(Domain::PreflightNode, self.leaf_count.into(), leaf, &self.path)
+            .map(|root| compute_batch_id(self.leaf_count, &root))
     }
+}
 
+fn compute_batch_id(leaf_count: u16, root: &Hash) -> Hash {
+    Domain::PreflightBatch.hash(&[&leaf_count.to_le_bytes(), root])
+}
+
+impl PreflightTree {
     /// Returns the context of the answers' signatures.
     pub fn get_batch_id(&self) -> Hash {
-        let leaf_count = self.0.get_leaf_count() as u16;
-        Domain::PreflightBatch.hash(&[&leaf_count.to_le_bytes(), &self.0.get_root()])
+        compute_batch_id(self.0.get_leaf_count() as u16, &self.0.get_root())
     }
 
     /// Locates `preflight`, which is the leaf at `index` and has its first predicate at `first_index`.
@@ -123,7 +126,7 @@ impl PreflightTree {
             first_index: first_index as u16,
             leaf_count: self.0.get_leaf_count() as u16,
             index: index as u16,
-            path: self.0.get_cover([index].into_iter()),
+            path: self.0.get_path(index),
         }
     }
 }

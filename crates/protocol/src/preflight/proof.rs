@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{AnswerList, Predicate, Preflight, PreflightAnswer, PreflightTree};
+use super::{AnswerList, Predicate, Preflight, PreflightAnswer};
 use crate::{Address, Committee, Hash, OpeningFee, Signed, codec::read_list};
 
 /// The position of a preflight in its batch.
@@ -50,7 +50,7 @@ impl PreflightProof {
             _ => return None,
         };
         let preflight = Preflight { account, ..request.clone() };
-        let batch_id = PreflightTree::from_leaf(&self.leaf, &preflight)?.get_batch_id();
+        let batch_id = self.leaf.compute_batch_id(&preflight)?;
         self.answers.verify(committee, &batch_id).then(|| self.tally_answers(committee, request))?
     }
 

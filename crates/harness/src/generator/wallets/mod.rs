@@ -12,8 +12,9 @@
 mod emulation;
 mod sdk;
 mod session;
+mod signer;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use futures::{FutureExt, future::BoxFuture};
@@ -28,7 +29,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use self::session::Session;
+use self::{session::Session, signer::BatchSigner};
 use super::{
     Plan,
     job::{Job, Payment, Task},
@@ -73,6 +74,7 @@ impl WalletLimits {
 struct WalletSource {
     plan: Arc<Plan>,
     clients: Vec<Client>,
+    signer: BatchSigner,
     permits: Arc<Semaphore>,
     connection_permits: Arc<Semaphore>,
     statistics: Mutex<Statistics>,
@@ -116,28 +118,32 @@ pub struct Wallets {
 }
 
 impl Wallets {
-    /// `list_home_gateways` returns the home gateway of each connection of a source.
+    /// `list_connections` returns the index and the home gateway of each connection that a source has for its
+    /// submissions. Each gets a client, which the sources of that connection share.
     pub fn connect(
         plan: &Arc<Plan>,
         limits: &WalletLimits,
-        list_home_gateways: impl Fn(usize) -> Vec<Option<usize>>,
+        list_connections: impl Fn(usize) -> Vec<(usize, Option<usize>)>,
     ) -> Self {
+        let (signer, mut shared_clients) = (BatchSigner::start(plan), HashMap::new());
         let sources = plan.workload.traffic.iter().enumerate().map(|(index, traffic)| {
             let is_direct = traffic.interface == Interface::Direct;
             let route = if is_direct { Route::Direct } else { Route::Gateways };
-            let connect = |home_gateway| {
+            let connect = |(connection, home_gateway)| {
                 let config = ClientConfig { home_gateway, ..ClientConfig::new(route) };
-                Client::connect(plan.network.clone(), config)
+                let connect = || Client::connect(plan.network.clone(), config);
+                shared_clients.entry(connection).or_insert_with(connect).clone()
             };
             let clients = match traffic.client {
                 ClientKind::Raw => Vec::new(),
-                _ => list_home_gateways(index).into_iter().map(connect).collect(),
+                _ => list_connections(index).into_iter().map(connect).collect(),
             };
             let (plan, permits) = (plan.clone(), limits.permits[index].clone());
             let connection_permits = limits.connection_permits.clone();
             Arc::new(WalletSource {
                 plan,
                 clients,
+                signer: signer.clone(),
                 permits,
                 connection_permits,
                 statistics: Mutex::default(),

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use quorumpay_client::{Client, Failure};
-use quorumpay_protocol::{AccountState, Address, Sequence, SigningKey, Slot};
+use quorumpay_protocol::{AccountState, Address, Sequence, Slot};
 use quorumpay_wallet::{
-    Action, ActionResult, RouteRotation, benchmark::RETRY_BACKOFF, perform_action_with_key,
+    Action, ActionResult, RouteRotation, benchmark::RETRY_BACKOFF, perform_action,
 };
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -21,9 +21,8 @@ use crate::{
 pub struct Session {
     source: Arc<WalletSource>,
     pub arrival: Arrival,
-    /// Derived at the first use. Boxed like `routes`, because a million sessions can wait for a permit.
-    key: Option<Arc<SigningKey>>,
-    /// A state query and a fallback route open connections, which the permit covers.
+    /// A state query and a fallback route open connections, which the permit covers. Boxed, because a million
+    /// sessions can wait for a permit.
     routes: Option<Box<(RouteRotation, OwnedSemaphorePermit)>>,
     /// The changes of the route that precede the next action. It is `None` without fallback routes.
     due_route_changes: Option<u32>,
@@ -39,7 +38,6 @@ impl Session {
         Self {
             source,
             arrival,
-            key: None,
             routes: None,
             due_route_changes: None,
             failure_count: 0,
@@ -50,16 +48,11 @@ impl Session {
 
     /// Returns the session that follows the payment's certificate. It needs no permit.
     pub fn create_delivery_session(&self) -> Self {
-        Self { key: self.key.clone(), ..Self::new(self.source.clone(), self.arrival) }
+        Self::new(self.source.clone(), self.arrival)
     }
 
     pub fn get_plan(&self) -> &Plan {
         &self.source.plan
-    }
-
-    pub fn get_key(&mut self) -> &Arc<SigningKey> {
-        let accounts = &self.source.plan.accounts;
-        self.key.get_or_insert_with(|| accounts.derive_signing_key(self.arrival.sender).into())
     }
 
     pub fn get_failure_count(&self) -> u32 {
@@ -117,8 +110,10 @@ impl Session {
         let (kind, client) = (get_request_kind(&action), self.select_client(&action).await);
         self.has_sent_transfer |= matches!(kind, Some(RequestKind::Accept | RequestKind::Submit));
         kind.into_iter().for_each(|kind| self.source.count_request(&self.arrival, kind));
-        let (key, signed_count) = (self.get_key().clone(), self.has_sent_transfer.into());
-        let result = perform_action_with_key(client, key, action, signed_count).await;
+        let plan = self.get_plan();
+        let signer = self.source.signer.create_account_signer(plan, self.arrival.sender);
+        let (network, signed_count) = (plan.network.clone(), self.has_sent_transfer.into());
+        let result = perform_action(network, &signer, client, action, signed_count).await;
         self.is_shed = result.is_shed();
         result
     }

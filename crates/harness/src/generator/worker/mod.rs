@@ -102,7 +102,11 @@ impl<'a> Worker<'a> {
             sources.push(Source { outputs: OutputSampler::new(each, &plan.accounts), pool });
         }
         let wallets = Wallets::connect(plan, wallet_limits, |source| {
-            sources[source].pool.clone().map(|index| connections.get_home_gateway(index)).collect()
+            sources[source]
+                .pool
+                .clone()
+                .map(|index| (index, connections.get_home_gateway(index)))
+                .collect()
         });
         let scheduled = traffic.iter().enumerate().filter(|(_, each)| each.kind.is_honest());
         let scheduled = scheduled.map(|(index, each)| (index, each.senders.first));
