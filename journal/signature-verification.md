@@ -132,6 +132,8 @@ counts). The rest is carries, operands copied through memory, and dependency sta
 kernel's. Up to three signatures go to the library (one takes 43 µs there and 94 µs in the kernel). Generics could not replace
 the second compilation, because `#[target_feature]` cannot depend on a type parameter. AVX-512 without IFMA uses this kernel.
 
+[Double-precision multiplication](avx2-multiplication.md) has since replaced the ten limbs.
+
 ## Coordinate hints and a key cache
 
 A prototype, since removed, timed the decoding stage alone.

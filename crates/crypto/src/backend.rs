@@ -44,7 +44,7 @@ impl Backend {
             #[cfg(target_arch = "x86_64")]
             Self::Simd(kernel) if kernel.uses_avx512() => 2,
             #[cfg(target_arch = "x86_64")]
-            Self::Simd(_) => 10,
+            Self::Simd(_) => 7,
         })
     }
 

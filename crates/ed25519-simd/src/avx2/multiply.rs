@@ -1,114 +1,130 @@
-//! Schoolbook multiplication in radix `2^25.5`.
+//! Schoolbook multiplication in radix `2^51`, with double-precision fused multiply-adds.
 //!
-//! The term `a[i] * b[j]` belongs to column `(i + j) % 10`. It is multiplied by 19 if `i + j >= 10`,
-//! and by 2 if both indices are odd. For limbs below `2^w + 2^12`, each scaled factor fits 32 bits
-//! and each column is below `2^59`. Column 9 has no factor 19 and is below `2^55`, so its carry fits
-//! 32 bits. The carry chains end at limbs 1 and 5, and leave an excess below `2^9` there.
+//! A limb is below `2^51 + 2^18`, so it is a double, and a term `a * b` is below `2^103`. Three operations
+//! split that term exactly:
+//!
+//! 1. `high = a * b + 2^103` lies in `2^103..2^104`, where doubles are the multiples of `2^51`. Its mantissa is
+//!    therefore `h`, the integer nearest to `a * b / 2^51`.
+//! 2. `2^103 + 3 * 2^51 - high = (3 - h) * 2^51` is a double, so this subtraction is exact.
+//! 3. `low = a * b + (3 - h) * 2^51` is an integer within `2^50` of `3 * 2^51`, so it is exact too. It lies in
+//!    `2^52..2^53`, where the mantissa is the value less `2^52`.
+//!
+//! The bit patterns of `high` and `low` are added as integers, and their constant parts are removed from each
+//! sum. No value is subnormal. Rust guarantees the default rounding mode.
+#![allow(unsafe_code)]
 
-use std::arch::x86_64::*;
-use std::hint::black_box;
+use std::arch::{asm, x86_64::*};
 
-use crate::lanes::unroll;
+use bytemuck::cast;
 
-/// Builds the ten limbs of a value from an expression in the limb index.
-macro_rules! ten_limbs {
-    ($index:ident => $limb:expr) => { unroll!($index in [0, 1, 2, 3, 4, 5, 6, 7, 8, 9] => $limb) };
+use super::vector::Vector;
+use crate::lanes::{intrinsic, limbs, unroll};
+
+const HIGH_OFFSET: f64 = (1u128 << 103) as f64;
+const LOW_OFFSET: f64 = (3u64 << 51) as f64;
+/// An integer below `2^52` is the mantissa of its sum with this.
+const INTEGER_OFFSET: f64 = (1u64 << 52) as f64;
+
+/// For each limb of a product, the negated constant parts of its terms, plus that limb of `64 * p`.
+///
+/// A low half is at least `-2^50`, and limb 0 has the most: one, plus 19 times four. So the sum is positive.
+/// That limb also has 19 times five high halves, and is below `(39 + 96 + 64) * 2^51 < 2^59`.
+const CORRECTIONS: [u64; 5] = limbs!(limb => {
+    let low_count = (limb + 1 + 19 * (4 - limb)) as u64;
+    let high_count = (limb + 19 * (5 - limb)) as u64;
+    let modulus_limb: u64 = (1 << 51) - if limb == 0 { 19 } else { 1 };
+    (64 * modulus_limb)
+        .wrapping_sub(LOW_OFFSET.to_bits().wrapping_mul(low_count))
+        .wrapping_sub(HIGH_OFFSET.to_bits().wrapping_mul(high_count))
+});
+
+/// Returns the product of two elements' limbs.
+#[inline(always)]
+pub fn multiply(a: &[Vector; 5], b: &[Vector; 5]) -> [Vector; 5] {
+    join_halves(unroll!(half in [0, 1] => intrinsic!(
+        call_multiply(&convert_half(a, half), &convert_half(b, half))
+    )))
 }
-pub(super) use ten_limbs;
 
-pub type Limbs = [__m256i; 10];
-
-pub const fn get_limb_bits(index: usize) -> u32 {
-    26 - index as u32 % 2
+/// Computes each cross term once: 15 terms instead of 25.
+#[inline(always)]
+pub fn square(a: &[Vector; 5]) -> [Vector; 5] {
+    join_halves(unroll!(half in [0, 1] => intrinsic!(call_square(&convert_half(a, half)))))
 }
 
-pub const fn get_limb_mask(index: usize) -> u32 {
-    (1 << get_limb_bits(index)) - 1
+/// Returns lanes `4 * half..4 * half + 4` of each limb as doubles.
+#[inline(always)]
+fn convert_half(limbs: &[Vector; 5], half: usize) -> [__m256d; 5] {
+    let offset = cast([INTEGER_OFFSET; 4]);
+    limbs!(i => intrinsic!(_mm256_sub_pd(_mm256_or_pd(cast(limbs[i].get_half(half)), offset), offset)))
 }
 
-/// Shuffles that put the even or the odd 32-bit lanes in the even positions, which are those that
-/// a multiplication reads.
-const EVEN_LANES: i32 = 0b10_10_00_00;
-const ODD_LANES: i32 = 0b11_11_01_01;
-
-/// Returns `a * b`.
-#[target_feature(enable = "avx2")]
-pub fn multiply(a: &Limbs, b: &Limbs) -> Limbs {
-    interleave_lanes(&multiply_lanes::<EVEN_LANES>(a, b), &multiply_lanes::<ODD_LANES>(a, b))
+#[inline(always)]
+fn join_halves([low, high]: [[__m256i; 5]; 2]) -> [Vector; 5] {
+    limbs!(i => cast([low[i], high[i]]))
 }
 
-/// Returns `a^2`.
-#[target_feature(enable = "avx2")]
-pub fn square(a: &Limbs) -> Limbs {
-    interleave_lanes(&square_lanes::<EVEN_LANES>(a), &square_lanes::<ODD_LANES>(a))
+// `#[inline(never)]` binds only a caller that has the callee's target features. Inlined copies would overflow the
+// cache of decoded instructions.
+#[inline]
+#[target_feature(enable = "avx2,fma")]
+fn call_multiply(a: &[__m256d; 5], b: &[__m256d; 5]) -> [__m256i; 5] {
+    multiply_half(a, b)
 }
 
 #[inline]
-#[target_feature(enable = "avx2")]
-fn interleave_lanes(even: &Limbs, odd: &Limbs) -> Limbs {
-    ten_limbs!(i => _mm256_or_si256(even[i], _mm256_slli_epi64::<32>(odd[i])))
-}
-
-#[inline]
-#[target_feature(enable = "avx2")]
-fn multiply_by_19(limbs: &Limbs) -> Limbs {
-    // With `_mm256_mul_epu32`, LLVM would reassociate the products into 64-bit multiplications.
-    ten_limbs!(i => _mm256_mullo_epi32(limbs[i], _mm256_set1_epi32(19)))
+#[target_feature(enable = "avx2,fma")]
+fn call_square(a: &[__m256d; 5]) -> [__m256i; 5] {
+    square_half(a)
 }
 
 #[inline(never)]
-#[target_feature(enable = "avx2")]
-fn multiply_lanes<const LANES: i32>(a: &Limbs, b: &Limbs) -> Limbs {
-    let b = ten_limbs!(j => _mm256_shuffle_epi32::<LANES>(b[j]));
-    // Row `i` multiplies `a[i]` by the ten factors from index `10 - i`.
-    let factors = [multiply_by_19(&b), b];
+#[target_feature(enable = "avx2,fma")]
+fn multiply_half(a: &[__m256d; 5], b: &[__m256d; 5]) -> [__m256i; 5] {
     let mut columns = [_mm256_setzero_si256(); 10];
-    // Hiding the length keeps this a loop with the columns in registers. Unrolled, it spills.
-    let row_pairs = black_box(a.as_chunks::<2>().0);
-    for (&[even, odd], factors) in
-        row_pairs.iter().zip(factors.as_flattened().array_windows::<11>().rev().step_by(2))
-    {
-        let (even, odd) = (_mm256_shuffle_epi32::<LANES>(even), _mm256_shuffle_epi32::<LANES>(odd));
-        let doubled_odd = _mm256_add_epi32(odd, odd);
-        columns = ten_limbs!(k => {
-            let even_term = _mm256_mul_epu32(even, factors[k + 1]);
-            let odd_term = _mm256_mul_epu32([doubled_odd, odd][k % 2], factors[k]);
-            _mm256_add_epi64(columns[k], _mm256_add_epi64(even_term, odd_term))
-        });
-    }
-    carry_columns(columns)
+    limbs!(i => limbs!(j => add_term(&mut columns, i + j, a[i], b[j])));
+    fold_columns(&columns)
 }
 
-/// Computes each cross term once: 55 multiplications instead of 100.
 #[inline(never)]
-#[target_feature(enable = "avx2")]
-fn square_lanes<const LANES: i32>(a: &Limbs) -> Limbs {
-    let a = ten_limbs!(i => _mm256_shuffle_epi32::<LANES>(a[i]));
-    let doubled = ten_limbs!(i => _mm256_add_epi32(a[i], a[i]));
-    let a_19 = multiply_by_19(&a);
-    carry_columns(ten_limbs!(column => {
-        let mut sums = [_mm256_setzero_si256(); 2];
-        ten_limbs!(i => {
-            let j = (10 + column - i) % 10;
-            if i <= j {
-                let left = if i < j { doubled[i] } else { a[i] };
-                let term = _mm256_mul_epu32(left, if i > column { a_19[j] } else { a[j] });
-                sums[i & j & 1] = _mm256_add_epi64(sums[i & j & 1], term);
-            }
-        });
-        _mm256_add_epi64(sums[0], _mm256_add_epi64(sums[1], sums[1]))
-    }))
+#[target_feature(enable = "avx2,fma")]
+fn square_half(a: &[__m256d; 5]) -> [__m256i; 5] {
+    let mut columns = [_mm256_setzero_si256(); 10];
+    limbs!(i => limbs!(j => if i < j { add_term(&mut columns, i + j, a[i], a[j]) }));
+    columns = columns.map(|column| _mm256_add_epi64(column, column));
+    limbs!(i => add_term(&mut columns, 2 * i, a[i], a[i]));
+    fold_columns(&columns)
 }
 
-/// Reduces 64-bit columns to limbs, with two interleaved carry chains.
+/// Adds the low half of `a * b` to the column at `index`, and the high half to the next.
+#[inline]
+#[target_feature(enable = "avx2,fma")]
+fn add_term(columns: &mut [__m256i; 10], index: usize, a: __m256d, b: __m256d) {
+    let high = _mm256_fmadd_pd(a, b, _mm256_set1_pd(HIGH_OFFSET));
+    let low = _mm256_fmadd_pd(a, b, _mm256_sub_pd(_mm256_set1_pd(HIGH_OFFSET + LOW_OFFSET), high));
+    columns[index + 1] = hide_value(_mm256_add_epi64(columns[index + 1], cast(high)));
+    columns[index] = hide_value(_mm256_add_epi64(columns[index], cast(low)));
+}
+
+/// Folds columns 5..10 into columns 0..5 by `2^255 = 19`.
+#[inline]
+#[target_feature(enable = "avx2,fma")]
+fn fold_columns(columns: &[__m256i; 10]) -> [__m256i; 5] {
+    limbs!(i => {
+        let (low, high) = (columns[i], columns[i + 5]);
+        let low = _mm256_add_epi64(low, _mm256_set1_epi64x(CORRECTIONS[i] as i64));
+        let double = hide_value(_mm256_add_epi64(high, high));
+        let folded = _mm256_add_epi64(double, _mm256_slli_epi64::<4>(high));
+        _mm256_add_epi64(hide_value(_mm256_add_epi64(low, high)), folded)
+    })
+}
+
+/// Returns `value`. LLVM would otherwise postpone the additions and spill every term, and merge shifts into
+/// a 64-bit multiplication, which AVX2 lacks.
 #[inline]
 #[target_feature(enable = "avx2")]
-fn carry_columns(mut columns: Limbs) -> Limbs {
-    unroll!(i in [0, 4, 1, 5, 2, 6, 3, 7, 4, 8, 9, 0] => {
-        let carry = _mm256_srlv_epi64(columns[i], _mm256_set1_epi64x(get_limb_bits(i).into()));
-        let carry = if i == 9 { _mm256_mul_epu32(carry, _mm256_set1_epi64x(19)) } else { carry };
-        columns[i] = _mm256_and_si256(columns[i], _mm256_set1_epi64x(get_limb_mask(i).into()));
-        columns[(i + 1) % 10] = _mm256_add_epi64(columns[(i + 1) % 10], carry);
-    });
-    columns
+fn hide_value(mut value: __m256i) -> __m256i {
+    // SAFETY: the block has no instruction.
+    unsafe { asm!("/* {} */", inout(ymm_reg) value, options(nomem, nostack, preserves_flags)) };
+    value
 }

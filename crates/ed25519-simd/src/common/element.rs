@@ -1,8 +1,4 @@
-//! Field constants and operations that do not depend on the limb format.
-//!
-//! Every format has the same three kinds of value. An [`Element`] can be multiplied. A *product* is
-//! the [`Unreduced`] result of `*`, `square` or `widen`. Any other [`Unreduced`] is a sum of at most
-//! five products, some of them subtracted. A subtrahend must be a product.
+//! Field constants, encodings, and the operations that are built from those of [`super::field`].
 
 use macro_rules_attribute::apply;
 

@@ -1,5 +1,5 @@
 //! The verification algorithms. This module is compiled once per instruction set, on top of its
-//! parent's `vector` and `field` modules and `vectorized` macro.
+//! parent's `vector` and `multiply` modules and `vectorized` macro.
 //!
 //! It is not generic code because `#[target_feature]` cannot depend on a type parameter.
 
@@ -7,6 +7,7 @@ pub mod batch;
 mod challenge;
 pub mod decompress;
 mod element;
+mod field;
 pub mod individual;
 mod msm;
 mod point;
@@ -18,4 +19,4 @@ pub mod signing;
 pub mod tests;
 mod words;
 
-use super::{field, vector};
+use super::{multiply, vector};

@@ -16,7 +16,6 @@ use sha2::{Digest, Sha512};
 use super::decompress::{
     BASE_POINT_X, NEGATED_BASE_POINT, append_hinted_points, append_points, decompress_points,
 };
-use super::field::format::{LIMB_OFFSETS, Limb, MAX_ELEMENT_EXCESS, MAX_PRODUCT_EXCESS};
 use super::field::{Element, Unreduced};
 use super::msm::{self, Buckets};
 use super::scalar::Multiplier;
@@ -31,6 +30,7 @@ macro_rules! list_tests {
 
 pub const TESTS: &[Test] = list_tests![
     field_operations_match_big_integers_and_respect_limb_bounds,
+    product_limbs_stay_positive_when_every_low_half_is_most_negative,
     zero_and_parity_tests_canonicalize_values_around_the_modulus,
     scalar_multiplication_matches_big_integers,
     sha512_matches_the_library,
@@ -65,38 +65,35 @@ fn to_integer(words: &[Vector], lane: usize) -> BigUint {
     words.iter().rev().fold(BigUint::ZERO, |sum, word| (sum << 64) + word.as_lanes()[lane])
 }
 
-/// A field value in the limb format of the instruction set.
-type RawLimbs = [[Limb; LANE_COUNT]; LIMB_OFFSETS.len() - 1];
+type RawLimbs = [[u64; LANE_COUNT]; 5];
 
-fn get_limb_mask(index: usize) -> Limb {
-    (1 << (LIMB_OFFSETS[index + 1] - LIMB_OFFSETS[index])) - 1
-}
+const LIMB_MASK: u64 = (1 << 51) - 1;
+const MAX_ELEMENT_EXCESS: u64 = 1 << 18;
+const MAX_PRODUCT_EXCESS: u64 = (1 << 59) - (1 << 51);
 
 fn to_residue(value: Unreduced, lane: usize) -> BigUint {
     let limbs: RawLimbs = cast(value);
-    let terms =
-        limbs.iter().zip(LIMB_OFFSETS).map(|(limb, offset)| BigUint::from(limb[lane]) << offset);
-    terms.sum::<BigUint>() % get_field_modulus()
+    limbs.iter().rev().fold(BigUint::ZERO, |sum, limb| (sum << 51) + limb[lane])
+        % get_field_modulus()
 }
 
-/// The most by which a limb of `value` exceeds its mask.
-fn get_excess(value: Unreduced) -> Limb {
+/// The most by which a limb of `value` exceeds [`LIMB_MASK`].
+fn get_excess(value: Unreduced) -> u64 {
     let limbs: RawLimbs = cast(value);
-    let excesses = limbs
-        .iter()
-        .enumerate()
-        .flat_map(|(index, lanes)| lanes.map(|limb| limb.saturating_sub(get_limb_mask(index))));
-    excesses.max().unwrap()
+    limbs.as_flattened().iter().max().unwrap().saturating_sub(LIMB_MASK)
 }
 
-/// Limbs that exceed their masks by at most `excess`, most of them at a boundary.
-fn draw_limbs(rng: &mut StdRng, excess: Limb) -> RawLimbs {
-    from_fn(|index| {
-        let maximum = get_limb_mask(index).saturating_add(excess);
-        from_fn(|_| match rng.random_range(0..8) {
+/// Limbs that exceed [`LIMB_MASK`] by at most `excess`, most of them at a boundary. The product of 1 and a
+/// limb near `2^50` has a low half at either end of its range.
+fn draw_limbs(rng: &mut StdRng, excess: u64) -> RawLimbs {
+    let maximum = LIMB_MASK.saturating_add(excess);
+    from_fn(|_| {
+        from_fn(|_| match rng.random_range(0..12) {
             0 => 0,
-            1 => get_limb_mask(index),
-            2..7 => maximum,
+            1 => 1,
+            2 => LIMB_MASK,
+            3 => (1 << 50) - 1 + rng.random_range(0..3),
+            4..10 => maximum,
             _ => rng.random_range(0..=maximum),
         })
     })
@@ -113,7 +110,7 @@ kernel_test! {
         for _ in 0..2_000 {
             let [a, b]: [Element; 2] = from_fn(|_| cast(draw_limbs(rng, MAX_ELEMENT_EXCESS)));
             let [c, d]: [Unreduced; 2] = from_fn(|_| cast(draw_limbs(rng, MAX_PRODUCT_EXCESS)));
-            let wide: Unreduced = cast(draw_limbs(rng, Limb::MAX));
+            let wide: Unreduced = cast(draw_limbs(rng, u64::MAX));
             assert!(get_excess(a * b) <= MAX_PRODUCT_EXCESS);
             assert!(get_excess(a.square()) <= MAX_PRODUCT_EXCESS);
             assert!(get_excess(wide.reduce().widen()) <= MAX_ELEMENT_EXCESS);
@@ -128,6 +125,16 @@ kernel_test! {
                 assert_eq!(a.test_odd() >> lane & 1 == 1, evaluate(a.widen()).bit(0));
             }
         }
+    }
+}
+
+kernel_test! {
+    fn product_limbs_stay_positive_when_every_low_half_is_most_negative(_rng) {
+        // Each term is 2^50 + 1, which rounds up to 2^51.
+        let [a, b] = [1, (1 << 50) + 1].map(|limb| Element::from_radix_51([Vector::splat(limb); 5]));
+        let expected = to_residue(a.widen(), 0) * to_residue(b.widen(), 0) % get_field_modulus();
+        assert_eq!(to_residue(a * b, 0), expected);
+        assert!(get_excess(a * b) <= MAX_PRODUCT_EXCESS);
     }
 }
 

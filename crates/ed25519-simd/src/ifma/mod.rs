@@ -1,6 +1,6 @@
 //! The verifier for CPUs with AVX-512 IFMA (52-bit integer multiply-add).
 
-mod field;
+mod multiply;
 mod vector;
 
 /// Compiles a function for this instruction set.

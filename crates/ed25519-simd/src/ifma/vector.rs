@@ -84,6 +84,12 @@ impl Vector {
         Self(intrinsic!(_mm512_madd52hi_epu64(self.0, a.0, b.0)))
     }
 
+    /// Adds `a * factor`, for `a` below `2^20`.
+    #[inline(always)]
+    pub fn add_small_product(self, a: Self, factor: u32) -> Self {
+        self.add_low_product(a, Self::splat(factor.into()))
+    }
+
     #[inline(always)]
     pub fn rotate_right(self, bit_count: u64) -> Self {
         Self(intrinsic!(_mm512_rorv_epi64(self.0, Self::splat(bit_count).0)))

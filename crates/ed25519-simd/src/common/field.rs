@@ -1,7 +1,7 @@
 //! Arithmetic modulo `p = 2^255 - 19`, on eight independent values at once.
 //!
-//! A value is five limbs in radix `2^51`, least significant first. IFMA reads only 52 bits of each
-//! operand, but its accumulator has 64, so carries are deferred until just before a multiplication:
+//! A value is five limbs in radix `2^51`, least significant first. A multiplication takes barely more than
+//! 51 bits of each operand, but a lane has 64, so carries are deferred until just before a multiplication:
 //!
 //! | type | produced by | limb bound |
 //! | --- | --- | --- |
@@ -16,6 +16,7 @@ use std::ops::{Add, Mul, Sub};
 
 use bytemuck::{Pod, Zeroable};
 
+use super::multiply;
 use super::vector::{Vector, transpose_columns, transpose_rows, transpose_square};
 use crate::lanes::{LANE_COUNT, Mask, Row, limbs, unroll};
 
@@ -81,30 +82,9 @@ impl Element {
         }
     }
 
-    /// Computes each cross term once: 30 multiply-adds instead of 50.
     #[inline(always)]
     pub fn square(self) -> Unreduced {
-        let a = self.0;
-        // Horner's rule over the weights 4, 2 and 1: a term doubles if it is a cross term, and
-        // doubles again if it is a high half.
-        let mut columns = [Vector::ZERO; 10];
-        for i in 0..5 {
-            for j in i + 1..5 {
-                columns[i + j + 1] = columns[i + j + 1].add_high_product(a[i], a[j]);
-            }
-        }
-        columns = double_columns(columns);
-        for i in 0..5 {
-            columns[2 * i + 1] = columns[2 * i + 1].add_high_product(a[i], a[i]);
-            for j in i + 1..5 {
-                columns[i + j] = columns[i + j].add_low_product(a[i], a[j]);
-            }
-        }
-        columns = double_columns(columns);
-        for i in 0..5 {
-            columns[2 * i] = columns[2 * i].add_low_product(a[i], a[i]);
-        }
-        fold_columns(columns)
+        Unreduced(multiply::square(&self.0))
     }
 }
 
@@ -113,36 +93,8 @@ impl Mul for Element {
 
     #[inline(always)]
     fn mul(self, other: Self) -> Unreduced {
-        let (a, b) = (self.0, other.0);
-        // A high half has weight 2^52, which is twice the weight of the next column.
-        let mut columns = [Vector::ZERO; 10];
-        for i in 0..5 {
-            for j in 0..5 {
-                columns[i + j + 1] = columns[i + j + 1].add_high_product(a[i], b[j]);
-            }
-        }
-        columns = double_columns(columns);
-        for i in 0..5 {
-            for j in 0..5 {
-                columns[i + j] = columns[i + j].add_low_product(a[i], b[j]);
-            }
-        }
-        fold_columns(columns)
+        Unreduced(multiply::multiply(&self.0, &other.0))
     }
-}
-
-#[inline(always)]
-fn double_columns(columns: [Vector; 10]) -> [Vector; 10] {
-    unroll!(i in [0, 1, 2, 3, 4, 5, 6, 7, 8, 9] => columns[i] + columns[i])
-}
-
-/// Folds columns 5..10 into columns 0..5 by `2^255 = 19`.
-///
-/// A low half is below `2^52` and a doubled high half is below `0.51 * 2^52`. The largest result is
-/// limb 0: one low half, plus 19 times four low and five high halves, below `126 * 2^52 < 2^59`.
-#[inline(always)]
-fn fold_columns(columns: [Vector; 10]) -> Unreduced {
-    Unreduced(limbs!(i => columns[i] + columns[i + 5] * 19))
 }
 
 impl Unreduced {
@@ -152,7 +104,7 @@ impl Unreduced {
         let carries = limbs!(i => self.0[i] >> LIMB_BITS);
         let low = limbs!(i => self.0[i] & LIMB_MASK);
         Element([
-            low[0].add_low_product(carries[4], Vector::splat(19)),
+            low[0].add_small_product(carries[4], 19),
             low[1] + carries[0],
             low[2] + carries[1],
             low[3] + carries[2],
@@ -220,13 +172,4 @@ impl PackedPoint {
             points[indices[lane] as usize] = Self(unroll!(i in [0, 1, 2, 3, 4] => rows[i][lane]));
         });
     }
-}
-
-/// The limb format, for the tests in `common`.
-#[cfg(test)]
-pub mod format {
-    pub type Limb = u64;
-    pub const LIMB_OFFSETS: &[usize] = &[0, 51, 102, 153, 204, 255];
-    pub const MAX_ELEMENT_EXCESS: Limb = 1 << 18;
-    pub const MAX_PRODUCT_EXCESS: Limb = (1 << 59) - (1 << 51);
 }
