@@ -9,6 +9,7 @@ use std::{
 
 use quorumpay_client::driver::{CoordinateHints, DriverConfig, SpareVotes};
 use quorumpay_service::{AdminConfig, ConfigError, LogConfig, load_config, resolve_path};
+use quorumpay_transport::TrustedProxies;
 use serde::{Deserialize, Serialize};
 
 use crate::http::HttpConfig;
@@ -33,6 +34,12 @@ pub struct Config {
     pub key: PathBuf,
     /// The address of the binary interface.
     pub listen: SocketAddr,
+    /// The proxies in front of `listen`, which name each client in a PROXY protocol header: none.
+    #[serde(default, skip_serializing_if = "TrustedProxies::is_empty")]
+    pub trusted_proxies: TrustedProxies,
+    /// How long the gateway fails `/ready` and keeps serving after SIGINT or SIGTERM: 0. Set it to the
+    /// time that a load balancer takes to notice.
+    pub shutdown_delay_ms: Option<u32>,
     /// The validators beyond a quorum that are asked to vote on each batch: 3, or `"all"`.
     pub spare_votes: Option<SpareVotes>,
     /// Whether every voter or none gets coordinate hints. By default, those that lack CPU time do. Hints save
@@ -67,6 +74,8 @@ impl Config {
             network,
             key,
             listen,
+            trusted_proxies: TrustedProxies::default(),
+            shutdown_delay_ms: None,
             spare_votes: None,
             coordinate_hints: None,
             worker_threads: None,

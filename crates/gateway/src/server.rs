@@ -3,11 +3,12 @@
 use std::{
     hash::{BuildHasher, RandomState},
     net::SocketAddr,
-    sync::Arc,
+    sync::{Arc, LazyLock},
     time::Duration,
 };
 
 use anyhow::Context;
+use futures::future::{OptionFuture, join};
 use quorumpay_client::{
     Failure, Reply, ValidatorLinks,
     stream::{GATEWAY_OPTIONS, PROBE_FRAME, decode_operations},
@@ -16,13 +17,13 @@ use quorumpay_http::HttpListener;
 use quorumpay_protocol::{Network, SigningKey};
 use quorumpay_service::{
     AdminServer, Readiness, abort_on_panic, count_client_descriptors, init_logging, load_key_file,
-    raise_open_file_limit, start_runtime, wait_for_shutdown,
+    lower_thread_priority, raise_open_file_limit, start_runtime, wait_for_shutdown,
 };
 use quorumpay_transport::{
     AcceptedConnection, ConnectionPool, FrameBudget, Listener, ListenerOptions, identify_source,
 };
 use tokio::{
-    runtime::Handle,
+    runtime::{Builder, Handle, Runtime},
     sync::mpsc,
     task::JoinSet,
     time::{sleep, timeout},
@@ -48,6 +49,19 @@ const MAX_QUEUED_SUBMISSIONS: usize = 256;
 /// cannot each fill a whole send queue.
 const MAX_UNREAD_BYTES: usize = 512 << 10;
 
+/// Each thread completes about 5,000 handshakes per second.
+const HANDSHAKE_THREAD_COUNT: usize = 2;
+/// A handshake thread gets a quarter of a core that it shares with a worker.
+const HANDSHAKE_NICENESS: i32 = 5;
+
+/// On the workers, each vote would queue behind the handshakes of a burst (journal/reconnection-storms.md).
+static HANDSHAKE_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(HANDSHAKE_THREAD_COUNT).thread_name("handshakes").enable_time();
+    builder.on_thread_start(|| lower_thread_priority(HANDSHAKE_NICENESS));
+    builder.build().expect("the process can start threads")
+});
+
 /// Runs a gateway until SIGINT or SIGTERM. The paths in `config` must be resolved.
 pub fn run(config: Config) -> anyhow::Result<()> {
     init_logging(&config.log)?;
@@ -63,9 +77,14 @@ pub fn run(config: Config) -> anyhow::Result<()> {
         let _admin = AdminServer::start(&config.admin, readiness.clone()).await?;
         let http_runtime =
             http_runtime.as_ref().map_or_else(Handle::current, |own| own.handle().clone());
-        let mut gateway = Gateway::start(&config, network, &key, readiness, &http_runtime)?;
+        let mut gateway = Gateway::start(&config, network, &key, readiness.clone(), &http_runtime)?;
         let (address, http_address) = (gateway.get_address(), gateway.get_http_address());
         tracing::info!(%address, ?http_address, "gateway is listening");
+        let shutdown = async {
+            shutdown.await;
+            readiness.report_shutdown();
+            sleep(Duration::from_millis(config.shutdown_delay_ms.unwrap_or(0).into())).await;
+        };
         tokio::select! {
             () = shutdown => gateway.shut_down().await,
             result = &mut gateway.engine_task => result.context("the engine task failed")?,
@@ -85,7 +104,7 @@ pub struct Gateway {
     engine_task: AbortOnDropHandle<()>,
     _accept_task: AbortOnDropHandle<()>,
     http_address: Option<SocketAddr>,
-    _http_task: Option<AbortOnDropHandle<()>>,
+    http_task: Option<AbortOnDropHandle<()>>,
 }
 
 impl Gateway {
@@ -138,7 +157,7 @@ impl Gateway {
         }
         Ok(Self {
             http_address: http.as_ref().map(HttpListener::get_address),
-            _http_task: (http.map(|http| http_runtime.spawn(http.run(draining.clone()))))
+            http_task: (http.map(|http| http_runtime.spawn(http.run(draining.clone()))))
                 .map(AbortOnDropHandle::new),
             address,
             handle,
@@ -165,7 +184,8 @@ impl Gateway {
     /// Stops listening, sheds new operations so that clients fail over, and finishes admitted ones.
     pub async fn shut_down(self) {
         self.draining.cancel();
-        timeout(DRAIN_TIMEOUT, self.handle.drain_operations()).await.ok();
+        let responses = OptionFuture::from(self.http_task);
+        timeout(DRAIN_TIMEOUT, join(self.handle.drain_operations(), responses)).await.ok();
         sleep(FLUSH_DELAY).await;
     }
 }
@@ -186,7 +206,11 @@ fn bind_listener(
     let descriptor_count = count_client_descriptors(open_file_limit);
     let http_count = config.http.as_ref().map_or(0, HttpConfig::get_max_connections);
     let is_pool_shared = http_count > descriptor_count / 2;
-    let options = build_listener_options(open_file_limit);
+    let options = ListenerOptions {
+        handshake_runtime: Some(HANDSHAKE_RUNTIME.handle().clone()),
+        trusted_proxies: config.trusted_proxies.clone(),
+        ..build_listener_options(open_file_limit)
+    };
     let options = if is_pool_shared {
         ListenerOptions { max_connections: http_count, ..options }.fit_descriptors(descriptor_count)
     } else {

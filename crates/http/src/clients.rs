@@ -49,6 +49,9 @@ impl<H> ClientContext<H> {
     }
 }
 
+/// A client, and one of its `max_client_connections`.
+pub type AdmittedClient<H> = (Arc<ClientContext<H>>, OwnedSemaphorePermit);
+
 /// The clients that have a connection, or had one within the last two intervals of [`REFILL_TIME`].
 pub struct Clients<H> {
     create_handle: Box<dyn Fn() -> H + Send>,
@@ -69,10 +72,7 @@ impl<H> Clients<H> {
     }
 
     /// Returns the client at `address` and the permit for one more connection, if it may open one.
-    pub fn admit_connection(
-        &mut self,
-        address: IpAddr,
-    ) -> Option<(Arc<ClientContext<H>>, OwnedSemaphorePermit)> {
+    pub fn admit_connection(&mut self, address: IpAddr) -> Option<AdmittedClient<H>> {
         let (client, is_idle) = self.clients.entry(identify_source(address)).or_insert_with(|| {
             let client = ClientContext {
                 handle: (self.create_handle)(),

@@ -9,7 +9,7 @@ use std::{
 };
 
 use quorumpay_service::resolve_path;
-use quorumpay_transport::{ConnectionPool, DEFAULT_MAX_BUFFERED_BYTES, PoolLimits};
+use quorumpay_transport::{ConnectionPool, DEFAULT_MAX_BUFFERED_BYTES, PoolLimits, TrustedProxies};
 use serde::{Deserialize, Serialize};
 
 /// As many as the binary interface admits. An idle connection takes about 25 KB.
@@ -42,6 +42,12 @@ pub struct HttpConfig {
     /// Permits a `listen` address outside loopback without `tls`, as behind a proxy that terminates TLS.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allow_plaintext: bool,
+    /// The proxies that name their clients, to which the limits then apply: none.
+    #[serde(default, skip_serializing_if = "TrustedProxies::is_empty")]
+    pub trusted_proxies: TrustedProxies,
+    /// Whether those proxies send a PROXY protocol header, in place of `X-Forwarded-For`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub proxy_protocol: bool,
     /// Without it, the API is plain HTTP.
     pub tls: Option<TlsConfig>,
 }
@@ -66,6 +72,8 @@ impl HttpConfig {
             max_client_rate: None,
             timeout_ms: None,
             allow_plaintext: false,
+            trusted_proxies: TrustedProxies::default(),
+            proxy_protocol: false,
             tls: None,
         }
     }

@@ -10,6 +10,8 @@ mod config;
 #[cfg(feature = "server")]
 mod escape;
 #[cfg(feature = "server")]
+mod forwarding;
+#[cfg(feature = "server")]
 mod listener;
 #[cfg(feature = "server")]
 mod metering;
@@ -21,6 +23,8 @@ mod problem;
 mod router;
 pub mod schema;
 mod server_url;
+#[cfg(feature = "server")]
+mod tls;
 #[cfg(feature = "server")]
 mod version;
 

@@ -1,20 +1,22 @@
 //! Accepts connections within the limits, and serves HTTP/1.1 on them, over TLS if configured.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    net::{IpAddr, SocketAddr},
+    pin::pin,
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::Context;
-use axum::Router;
+use axum::{Router, response::IntoResponse};
 use hyper::{Request, body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use metrics::{counter, gauge};
-use quorumpay_service::{count_client_descriptors, raise_open_file_limit, read_file};
+use parking_lot::Mutex;
+use quorumpay_service::{ReloadSignal, count_client_descriptors, raise_open_file_limit};
 use quorumpay_transport::{
-    Buffer, ConnectionPool, Meter, SENT_BYTES_METRIC, accept_socket, bind_socket,
-};
-use rustls::{
-    ServerConfig,
-    crypto::aws_lc_rs,
-    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    Buffer, ConnectionPool, Meter, SENT_BYTES_METRIC, TrustedProxies, accept_socket, bind_socket,
+    read_proxy_header,
 };
 use tokio::{
     io::{AsyncRead, AsyncWrite},
@@ -27,41 +29,52 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::{
     io::{InspectReader, InspectWriter},
     sync::CancellationToken,
+    task::AbortOnDropHandle,
 };
 use tower::{Layer, ServiceExt};
 use tower_http::cors::CorsLayer;
 
 use crate::{
-    HttpConfig, TlsConfig,
-    clients::{ClientContext, Clients, REFILL_TIME},
+    HttpConfig, Problem, ProblemCode,
+    clients::{AdmittedClient, Clients, REFILL_TIME},
+    forwarding::find_client_address,
     metering::serve_metered_request,
     router::{add_version_header, build_cors_layer, route_request},
+    tls::ServerCertificate,
 };
 
 /// A connection's read buffer, and so the limit on a request's headers.
 const MAX_BUFFER_BYTES: usize = 16 << 10;
-/// A chain of RSA certificates has about 2 KiB for each, and a bundle of all public roots 250 KiB.
-const MAX_PEM_BYTES: usize = 1 << 20;
 
 /// A bound socket. Each request carries its `Arc<ClientContext<H>>` as an extension.
 pub struct HttpListener<H> {
     socket: TcpListener,
     address: SocketAddr,
     pool: Arc<ConnectionPool>,
-    clients: Clients<H>,
-    server: Arc<Server>,
+    server: Arc<Server<H>>,
+    _reload_task: Option<AbortOnDropHandle<()>>,
 }
 
 /// What a connection task needs.
-struct Server {
+struct Server<H> {
     router: Router,
     cors: CorsLayer,
     tls: Option<TlsAcceptor>,
     timeout: Duration,
+    clients: Mutex<Clients<H>>,
+    trusted_proxies: TrustedProxies,
+    has_proxy_protocol: bool,
+}
+
+/// Whose requests a connection carries.
+enum Peer<H> {
+    Client(AdmittedClient<H>),
+    /// A trusted proxy at this address, which has yet to name the client of the connection or of a request.
+    Proxy(IpAddr),
 }
 
 impl<H: Send + Sync + 'static> HttpListener<H> {
-    /// Calls `create_handle` once for each new client.
+    /// Calls `create_handle` once for each new client. From now on, SIGHUP reloads the files of `tls`.
     pub fn bind(
         config: &HttpConfig,
         router: Router,
@@ -76,16 +89,31 @@ impl<H: Send + Sync + 'static> HttpListener<H> {
              that terminates TLS",
             config.listen
         );
-        let tls = config.tls.as_ref().map(load_tls_acceptor).transpose()?;
-        let cors = build_cors_layer(config)?;
-        let server = Server { router, cors, tls, timeout: config.get_timeout() };
+        anyhow::ensure!(
+            !(config.proxy_protocol && config.trusted_proxies.is_empty()),
+            "`http.proxy_protocol` needs the addresses of the proxies in `http.trusted_proxies`"
+        );
+        let certificate = config.tls.as_ref().map(ServerCertificate::load).transpose()?;
+        let server = Server {
+            router,
+            cors: build_cors_layer(config)?,
+            tls: certificate.clone().map(ServerCertificate::build_acceptor).transpose()?,
+            timeout: config.get_timeout(),
+            clients: Clients::new(config, create_handle).into(),
+            trusted_proxies: config.trusted_proxies.clone(),
+            has_proxy_protocol: config.proxy_protocol,
+        };
         let (socket, address) = bind_socket(config.listen)
             .with_context(|| format!("cannot listen on {} (`http.listen`)", config.listen))?;
         let open_file_limit =
             raise_open_file_limit().context("cannot raise the open file limit")?;
         let pool = config.create_pool(count_client_descriptors(open_file_limit));
-        let clients = Clients::new(config, create_handle);
-        Ok(Self { socket, address, pool, clients, server: server.into() })
+        let _reload_task = certificate.map(|certificate| {
+            let reloads = ReloadSignal::install_handler()
+                .run_reloads("`http.tls`", move || certificate.reload_files());
+            AbortOnDropHandle::new(tokio::spawn(reloads))
+        });
+        Ok(Self { socket, address, pool, server: server.into(), _reload_task })
     }
 
     /// Admits connections to the `pool` of another port, in place of its own.
@@ -97,8 +125,9 @@ impl<H: Send + Sync + 'static> HttpListener<H> {
         self.address
     }
 
-    /// Accepts connections until `draining` is cancelled. It owns their tasks, which end with it.
-    pub async fn run(mut self, draining: CancellationToken) {
+    /// Accepts connections until `draining` is cancelled, and returns when their open requests are answered.
+    /// It owns their tasks, which end with it.
+    pub async fn run(self, draining: CancellationToken) {
         let open_gauge = gauge!("quorumpay_http_connections");
         let mut connections = JoinSet::new();
         let mut sweeps = interval(REFILL_TIME);
@@ -107,10 +136,10 @@ impl<H: Send + Sync + 'static> HttpListener<H> {
             tokio::select! {
                 biased;
                 () = draining.cancelled() => break,
-                _ = sweeps.tick() => self.clients.remove_idle(),
+                _ = sweeps.tick() => self.server.clients.lock().remove_idle(),
                 Some(_) = connections.join_next() => {}
                 (socket, peer) = accept_socket(&self.socket) => {
-                    if self.start_connection(socket, peer, &mut connections).await.is_none() {
+                    if self.start_connection(socket, peer, &draining, &mut connections).await.is_none() {
                         counter!("quorumpay_http_refused_connections_total").increment(1);
                     }
                 }
@@ -124,34 +153,47 @@ impl<H: Send + Sync + 'static> HttpListener<H> {
     /// Closes a connection that is not admitted at once, since answering it would cost a handshake, and
     /// then returns `None`.
     async fn start_connection(
-        &mut self,
+        &self,
         socket: TcpStream,
         peer: SocketAddr,
+        draining: &CancellationToken,
         tasks: &mut JoinSet<()>,
     ) -> Option<()> {
-        let (client, permit) = self.clients.admit_connection(peer.ip())?;
+        let client = match self.server.trusted_proxies.contains(peer.ip()) {
+            true => Peer::Proxy(peer.ip()),
+            false => Peer::Client(self.server.clients.lock().admit_connection(peer.ip())?),
+        };
+        // Each poll of a token takes its lock.
+        let draining = draining.child_token();
         let lease = self.pool.admit_connection(peer.ip()).await?;
         let (server, meter) = (self.server.clone(), lease.get_meter().clone());
         tasks.spawn(async move {
-            let connection = Box::pin(server.serve_socket(socket, client, meter.clone()));
+            let connection = Box::pin(server.serve_socket(socket, client, meter.clone(), draining));
             let connection = meter.run_within_budget(connection);
             if let Some(Err(error)) = lease.run_until_evicted(connection).await {
                 tracing::debug!(%peer, %error, "HTTP connection failed");
             }
-            drop(permit);
         });
         Some(())
     }
 }
 
-impl Server {
-    async fn serve_socket<H: Send + Sync + 'static>(
+impl<H: Send + Sync + 'static> Server<H> {
+    async fn serve_socket(
         &self,
-        socket: TcpStream,
-        client: Arc<ClientContext<H>>,
+        mut socket: TcpStream,
+        mut peer: Peer<H>,
         meter: Arc<Meter>,
+        draining: CancellationToken,
     ) -> anyhow::Result<()> {
         socket.set_nodelay(true)?;
+        if let Peer::Proxy(proxy) = peer
+            && self.has_proxy_protocol
+        {
+            let named = timeout(self.timeout, read_proxy_header(&mut socket)).await??;
+            let client = self.admit_named_client(named.map_or(proxy, |named| named.ip()), &meter);
+            peer = Peer::Client(client.context("the client has `max_client_connections`")?);
+        }
         let mut socket = TimeoutWriter::new(socket);
         socket.set_timeout(Some(self.timeout));
         let sent_bytes = counter!(SENT_BYTES_METRIC);
@@ -165,21 +207,42 @@ impl Server {
                 let stream = timeout(self.timeout, tls.accept(socket)).await??;
                 let stream =
                     InspectReader::new(stream, |_| meter.update_bytes(Buffer::Ciphertext, |_| 0));
-                self.serve_requests(stream, client, meter.clone()).await
+                self.serve_requests(stream, peer, meter.clone(), draining).await
             }
-            None => self.serve_requests(socket, client, meter).await,
+            None => self.serve_requests(socket, peer, meter, draining).await,
         }
     }
 
-    async fn serve_requests<H: Send + Sync + 'static>(
+    fn admit_named_client(&self, address: IpAddr, meter: &Meter) -> Option<AdmittedClient<H>> {
+        meter.set_source(address);
+        self.clients.lock().admit_connection(address)
+    }
+
+    async fn serve_requests(
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin,
-        client: Arc<ClientContext<H>>,
+        peer: Peer<H>,
         meter: Arc<Meter>,
+        draining: CancellationToken,
     ) -> anyhow::Result<()> {
-        let service = service_fn(|mut request: Request<Incoming>| {
-            request.extensions_mut().insert(client.clone());
-            let route = async |request| Ok(route_request(&self.router, request).await);
+        let route = async |mut request: axum::extract::Request| {
+            // A forwarded request counts as a connection of its client.
+            let (client, _permit) = match &peer {
+                Peer::Client((client, _)) => (client.clone(), None),
+                Peer::Proxy(proxy) => {
+                    let address =
+                        find_client_address(request.headers(), *proxy, &self.trusted_proxies);
+                    let Some((client, permit)) = self.admit_named_client(address, &meter) else {
+                        let detail = "the client has `max_client_connections` open requests";
+                        return Ok(Problem::new(ProblemCode::RateLimited, detail).into_response());
+                    };
+                    (client, Some(permit))
+                }
+            };
+            request.extensions_mut().insert(client);
+            Ok(route_request(&self.router, request).await)
+        };
+        let service = service_fn(|request: Request<Incoming>| {
             let service =
                 self.cors.layer(tower::service_fn(route)).map_response(add_version_header);
             serve_metered_request(service, request, meter.clone())
@@ -188,25 +251,12 @@ impl Server {
         builder.timer(TokioTimer::new()).header_read_timeout(self.timeout);
         // Without `writev`, hyper may copy a response into a buffer that no meter counts.
         builder.max_buf_size(MAX_BUFFER_BYTES).writev(true);
-        Ok(builder.serve_connection(TokioIo::new(stream), service).await?)
+        let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
+        if let Some(result) = draining.run_until_cancelled(connection.as_mut()).await {
+            return Ok(result?);
+        }
+        // An idle connection closes now, and another after its response, which has `Connection: close`.
+        connection.as_mut().graceful_shutdown();
+        Ok(connection.await?)
     }
-}
-
-fn load_tls_acceptor(TlsConfig { certificate, key }: &TlsConfig) -> anyhow::Result<TlsAcceptor> {
-    let read_pem = |path| anyhow::Ok(read_file(path, MAX_PEM_BYTES)?);
-    let chain = read_pem(certificate)
-        .and_then(|pem| Ok(CertificateDer::pem_slice_iter(&pem).collect::<Result<_, _>>()?))
-        .with_context(|| {
-            format!("cannot read {} (`http.tls.certificate`)", certificate.display())
-        })?;
-    let key = read_pem(key)
-        .and_then(|pem| Ok(PrivateKeyDer::from_pem_slice(&pem)?))
-        .with_context(|| format!("cannot read {} (`http.tls.key`)", key.display()))?;
-    let mut config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
-        .with_safe_default_protocol_versions()?
-        .with_no_client_auth()
-        .with_single_cert(chain, key)
-        .context("`http.tls.key` is not the key of `http.tls.certificate`")?;
-    config.alpn_protocols = vec![b"http/1.1".into()];
-    Ok(Arc::new(config).into())
 }

@@ -9,7 +9,10 @@
 use std::{
     io,
     net::{Ipv4Addr, SocketAddr},
-    sync::{Arc, LazyLock},
+    sync::{
+        Arc, LazyLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -26,6 +29,8 @@ use parking_lot::Mutex;
 use quorumpay_transport::{ConnectionPool, PoolLimits, accept_socket, bind_socket};
 use serde::{Deserialize, Serialize};
 use tokio::{net::TcpListener, task::JoinSet};
+
+use crate::ReloadSignal;
 
 /// Bucket bounds of histograms whose name ends in `_seconds`, finest around the latency targets.
 const DURATION_BUCKETS: &[f64] = &[
@@ -84,12 +89,16 @@ pub struct AdminError {
 #[derive(Clone, Debug)]
 pub struct Readiness {
     not_ready_reason: Arc<Mutex<Option<String>>>,
+    is_shutting_down: Arc<AtomicBool>,
 }
 
 impl Readiness {
     /// Starts as not ready, with the reason `starting`.
     pub fn new() -> Self {
-        Self { not_ready_reason: Arc::new(Mutex::new(Some("starting".into()))) }
+        Self {
+            not_ready_reason: Arc::new(Mutex::new(Some("starting".into()))),
+            is_shutting_down: Arc::default(),
+        }
     }
 
     /// Makes `/ready` answer 200.
@@ -102,8 +111,16 @@ impl Readiness {
         *self.not_ready_reason.lock() = Some(reason.into());
     }
 
+    /// Makes `/ready` answer 503 for good.
+    pub fn report_shutdown(&self) {
+        self.is_shutting_down.store(true, Relaxed);
+    }
+
     /// Returns `None` if the process is ready.
     pub fn get_not_ready_reason(&self) -> Option<String> {
+        if self.is_shutting_down.load(Relaxed) {
+            return Some("shutting down".into());
+        }
         self.not_ready_reason.lock().clone()
     }
 }
@@ -124,7 +141,10 @@ pub struct AdminServer {
 impl AdminServer {
     /// Installs the metrics recorder and starts serving. Call it before creating metric handles:
     /// one that is created earlier records nothing.
+    ///
+    /// From now on SIGHUP does not end the process, even if it has nothing to reload.
     pub async fn start(config: &AdminConfig, readiness: Readiness) -> Result<Self, AdminError> {
+        ReloadSignal::install_handler();
         let add_address = |error| AdminError { address: config.listen, error };
         let (listener, local_address) = bind_socket(config.listen).map_err(add_address)?;
         let recorder = LazyLock::force(&RECORDER);

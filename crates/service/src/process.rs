@@ -1,10 +1,10 @@
 //! Signals, panics, threads and resource limits.
 
-use std::time::Duration;
+use std::{fmt::Display, time::Duration};
 
 use tokio::{
     runtime::{Builder, Runtime},
-    signal::unix::{SignalKind, signal},
+    signal::unix::{Signal, SignalKind, signal},
 };
 
 /// Descriptors that clients cannot take: a link to each of 256 validators (or a validator's files, since
@@ -43,6 +43,36 @@ pub fn wait_for_shutdown() -> impl Future<Output = ()> + Send + 'static {
             _ = terminate.recv() => "SIGTERM",
         };
         tracing::info!(signal = signal_name, "shutting down");
+    }
+}
+
+/// SIGHUP, which asks a server to read files again.
+pub struct ReloadSignal(Signal);
+
+impl ReloadSignal {
+    /// From this call on, SIGHUP no longer ends the process, even if the result is dropped.
+    ///
+    /// # Panics
+    ///
+    /// Panics outside a Tokio runtime.
+    pub fn install_handler() -> Self {
+        Self(signal(SignalKind::hangup()).expect("SIGHUP can be handled"))
+    }
+
+    /// Calls `reload` after each signal, and logs its result. It must change nothing if it fails.
+    pub async fn run_reloads<E: Display>(
+        mut self,
+        subject: &str,
+        mut reload: impl FnMut() -> Result<(), E>,
+    ) {
+        while self.0.recv().await.is_some() {
+            match reload() {
+                Ok(()) => tracing::info!("reloaded {subject}"),
+                Err(error) => {
+                    tracing::error!("cannot reload {subject}; nothing changes: {error:#}")
+                }
+            }
+        }
     }
 }
 

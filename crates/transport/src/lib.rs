@@ -26,6 +26,7 @@ mod links;
 mod listener;
 mod options;
 mod pool;
+mod proxies;
 mod receiver;
 mod sender;
 mod shared_task;
@@ -43,6 +44,7 @@ pub use options::{ConnectionOptions, ListenerOptions, PoolSelector};
 pub use pool::{
     Buffer, ConnectionPool, DEFAULT_MAX_BUFFERED_BYTES, Lease, Meter, PoolLimits, identify_source,
 };
+pub use proxies::{TrustedProxies, read_proxy_header};
 pub use receiver::FrameReceiver;
 pub use sender::FrameSender;
 pub use socket::{accept_socket, bind_socket};

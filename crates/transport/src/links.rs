@@ -164,20 +164,30 @@ struct Link {
 
 impl Link {
     async fn run(self) {
-        let mut retry_count = 0;
+        let (mut retry_count, mut busy_delay) = (0, Duration::ZERO);
         while !self.events.is_closed() {
+            let start_time = Instant::now();
             match connect_with_config(&self.endpoint, self.config.clone(), self.options).await {
                 Ok((receiver, sender)) => {
                     let connect_time = Instant::now();
                     self.forward_frames(receiver, sender).await;
                     // A peer that closes each connection at once keeps its backoff.
                     if connect_time.elapsed() >= MIN_STABLE_DURATION {
-                        retry_count = 0;
+                        (retry_count, busy_delay) = (0, Duration::ZERO);
                     }
                 }
-                Err(error) => self.record_error(error),
+                Err(error) => {
+                    // A server that is down or full refuses at once, and an attempt costs it little.
+                    busy_delay = match error {
+                        TransportError::Connect { .. } => Duration::ZERO,
+                        _ => {
+                            busy_delay.max(start_time.elapsed()).min(self.options.max_busy_backoff)
+                        }
+                    };
+                    self.record_error(error);
+                }
             }
-            let delay = RECONNECT_BACKOFF.get_delay(retry_count);
+            let delay = RECONNECT_BACKOFF.get_delay(retry_count).max(busy_delay);
             sleep(rand::random_range(delay..=2 * delay)).await;
             retry_count = retry_count.saturating_add(1);
         }

@@ -7,6 +7,7 @@
 use std::{collections::HashMap, net::SocketAddr, sync::Arc, time::Duration};
 
 use futures::FutureExt;
+use parking_lot::RwLock;
 use quorumpay_crypto::SigningKey;
 use tokio::{
     io::AsyncWriteExt,
@@ -23,12 +24,14 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    ConnectionOptions, ConnectionPool, FrameReceiver, FrameSender, ListenerOptions, PoolLimits,
-    PoolSelector, PublicKey, TransportError, accept_socket, bind_socket,
-    connection::start_connection, frame::KEEPALIVE, tls, tls_session::Admission,
+    ConnectionOptions, ConnectionPool, FrameReceiver, FrameSender, ListenerOptions, Meter,
+    PoolLimits, PoolSelector, PublicKey, TransportError, TrustedProxies, accept_socket,
+    bind_socket, connection::start_connection, frame::KEEPALIVE, read_proxy_header, tls,
+    tls_session::Admission,
 };
 
-/// A handshake counts as stalled at this age: one intercontinental round trip, with headroom.
+/// A handshake counts as stalled at this age: one intercontinental round trip, with headroom. On a port
+/// without listed keys, only a silent one does.
 const MIN_EVICTION_AGE: Duration = Duration::from_millis(500);
 /// A burst waits in the kernel's backlog for at most this long. Then its excess is refused, so that a
 /// client behind it still has more than half of its `handshake_timeout`.
@@ -40,6 +43,7 @@ const ACCEPT_QUEUE_LENGTH: usize = 1024;
 pub struct AcceptedConnection {
     /// The key that the client proved, or `None` for an anonymous client.
     pub peer_key: Option<PublicKey>,
+    /// Behind a trusted proxy, the address that it has named.
     pub peer_address: SocketAddr,
     pub receiver: FrameReceiver,
     pub sender: FrameSender,
@@ -50,6 +54,9 @@ pub struct AcceptedConnection {
 pub struct Listener {
     local_address: SocketAddr,
     pool: Arc<ConnectionPool>,
+    reservations: Arc<RwLock<Reservations>>,
+    /// The connections of all listed keys together, and of one.
+    reserved_limits: (usize, usize),
     connections: mpsc::Receiver<AcceptedConnection>,
     accept_task: AbortOnDropHandle<()>,
 }
@@ -64,8 +71,9 @@ impl Listener {
         let (socket, local_address) = bind_socket(address)
             .map_err(|error| TransportError::Bind { address, error: Arc::new(error) })?;
         let (connection_sender, connections) = mpsc::channel(ACCEPT_QUEUE_LENGTH);
-        let create_reservation =
-            |key: &PublicKey| (*key, Arc::new(Semaphore::new(options.connections_per_listed_key)));
+        let key_limit = options.connections_per_listed_key;
+        let reservations = Reservations::new(&options.listed_keys, key_limit, options.runtimes);
+        let reservations = Arc::new(RwLock::new(reservations));
         let pool = ConnectionPool::new(PoolLimits {
             max_connections: options.max_connections,
             max_buffered_bytes: options.max_buffered_bytes,
@@ -75,15 +83,20 @@ impl Listener {
             tls: tls::build_server_config(identity, options.connection.protocol).into(),
             options: options.connection,
             pool: pool.clone(),
-            reserved_permits: options.listed_keys.iter().map(create_reservation).collect(),
+            reservations: reservations.clone(),
+            has_keyed_clients: !options.listed_keys.is_empty() || options.pool_selector.is_some(),
             pool_selector: options.pool_selector,
-            runtimes: options.runtimes,
+            runtime: Handle::current(),
+            handshake_runtime: options.handshake_runtime.unwrap_or_else(Handle::current),
+            trusted_proxies: options.trusted_proxies,
             connections: connection_sender,
         });
         let accept_task = tokio::spawn(acceptor.run(socket, options.max_pending_handshakes));
         Ok(Self {
             local_address,
             pool,
+            reservations,
+            reserved_limits: (key_limit * options.listed_keys.len(), key_limit),
             connections,
             accept_task: AbortOnDropHandle::new(accept_task),
         })
@@ -97,6 +110,14 @@ impl Listener {
     /// Returns the pool of the unlisted connections, which another port of the process may share.
     pub fn get_pool(&self) -> &Arc<ConnectionPool> {
         &self.pool
+    }
+
+    /// Replaces the options `listed_keys` and `runtimes` for later connections. The keys share the
+    /// connections that were reserved at the start, because the descriptors are budgeted.
+    pub fn set_listed_keys(&self, keys: &[PublicKey], runtimes: HashMap<PublicKey, Handle>) {
+        let (total_limit, key_limit) = self.reserved_limits;
+        let key_limit = (total_limit / keys.len().max(1)).min(key_limit).max(1);
+        *self.reservations.write() = Reservations::new(keys, key_limit, runtimes);
     }
 
     /// Returns the next admitted connection. Cancel-safe. Failed handshakes are only logged.
@@ -115,13 +136,29 @@ impl Listener {
     }
 }
 
+struct Reservations {
+    permits: HashMap<PublicKey, Arc<Semaphore>>,
+    runtimes: HashMap<PublicKey, Handle>,
+}
+
+impl Reservations {
+    fn new(keys: &[PublicKey], key_limit: usize, runtimes: HashMap<PublicKey, Handle>) -> Self {
+        let permits = keys.iter().map(|key| (*key, Arc::new(Semaphore::new(key_limit))));
+        Self { permits: permits.collect(), runtimes }
+    }
+}
+
 struct Acceptor {
     tls: TlsAcceptor,
     options: ConnectionOptions,
     pool: Arc<ConnectionPool>,
     pool_selector: Option<Arc<dyn PoolSelector>>,
-    reserved_permits: HashMap<PublicKey, Arc<Semaphore>>,
-    runtimes: HashMap<PublicKey, Handle>,
+    reservations: Arc<RwLock<Reservations>>,
+    /// Whether a client's key can get it a connection outside `pool`.
+    has_keyed_clients: bool,
+    runtime: Handle,
+    handshake_runtime: Handle,
+    trusted_proxies: TrustedProxies,
     connections: mpsc::Sender<AcceptedConnection>,
 }
 
@@ -142,25 +179,29 @@ impl Acceptor {
                 }
             };
             // Without listed keys the handshake cannot succeed now, and refused clients keep retrying.
-            if self.reserved_permits.is_empty()
-                && self.pool_selector.is_none()
-                && !self.pool.can_admit(peer_address.ip())
-            {
+            if !self.has_keyed_clients && !self.pool.can_admit(peer_address.ip()) {
                 continue;
             }
             while handshakes.try_join_next().is_some() {}
             let deadline = backlog_start_time + MAX_BACKLOG_DELAY;
             let lease = handshake_pool.admit_connection_until(peer_address.ip(), deadline).await;
             if let Some(lease) = lease {
-                let handshake = Box::pin(self.clone().admit_client(socket, peer_address));
-                handshakes.spawn(lease.run_until_evicted(handshake));
+                let meter = lease.get_meter().clone();
+                let handshake = Box::pin(self.clone().admit_client(socket, peer_address, meter));
+                handshakes.spawn_on(lease.run_until_evicted(handshake), &self.handshake_runtime);
             }
         }
     }
 
-    async fn admit_client(self: Arc<Self>, socket: TcpStream, peer_address: SocketAddr) {
+    async fn admit_client(
+        self: Arc<Self>,
+        socket: TcpStream,
+        peer_address: SocketAddr,
+        meter: Arc<Meter>,
+    ) {
         let handshake_timeout = self.options.handshake_timeout;
-        let result = timeout(handshake_timeout, self.perform_handshake(socket, peer_address)).await;
+        let handshake = self.perform_handshake(socket, peer_address, &meter);
+        let result = timeout(handshake_timeout, handshake).await;
         match result.unwrap_or(Err(TransportError::HandshakeTimeout(handshake_timeout))) {
             // A send fails only after the listener is dropped.
             Ok(connection) => drop(self.connections.send(connection).await),
@@ -170,11 +211,20 @@ impl Acceptor {
 
     async fn perform_handshake(
         &self,
-        socket: TcpStream,
-        peer_address: SocketAddr,
+        mut socket: TcpStream,
+        mut peer_address: SocketAddr,
+        meter: &Meter,
     ) -> Result<AcceptedConnection, TransportError> {
         let protocol = self.options.protocol;
         socket.set_nodelay(true)?;
+        if self.trusted_proxies.contains(peer_address.ip()) {
+            peer_address = read_proxy_header(&mut socket).await?.unwrap_or(peer_address);
+            meter.set_source(peer_address.ip());
+        }
+        // In a burst every handshake is slow, and evicting them for their age would let none finish. A port
+        // with listed keys has no such bursts, and must not let a flood hold its handshakes for longer.
+        socket.peek(&mut [0]).await?;
+        let _request = (!self.has_keyed_clients).then(|| meter.start_request());
         let handshake = self.tls.accept(socket).await;
         let mut stream =
             handshake.map_err(|error| tls::classify_handshake_error(error, protocol))?;
@@ -187,8 +237,8 @@ impl Acceptor {
         stream.write_all(&KEEPALIVE).await?;
         stream.flush().await?;
         let (mut socket, tls) = stream.into_inner();
-        let runtime = peer_key.and_then(|key| self.runtimes.get(&key));
-        let _context = runtime.map(Handle::enter);
+        let runtime = peer_key.and_then(|key| self.reservations.read().runtimes.get(&key).cloned());
+        let _context = runtime.as_ref().unwrap_or(&self.runtime).enter();
         if runtime.is_some() {
             socket = TcpStream::from_std(socket.into_std()?)?;
         }
@@ -201,10 +251,8 @@ impl Acceptor {
         peer_key: Option<PublicKey>,
         peer_address: SocketAddr,
     ) -> Option<Admission> {
-        let reserved_permits = peer_key.and_then(|key| self.reserved_permits.get(&key));
-        if let Some(permit) =
-            reserved_permits.and_then(|permits| permits.clone().try_acquire_owned().ok())
-        {
+        let permits = peer_key.and_then(|key| self.reservations.read().permits.get(&key).cloned());
+        if let Some(permit) = permits.and_then(|permits| permits.try_acquire_owned().ok()) {
             return Some(Admission::Listed { _permit: permit });
         }
         let pools = match self.pool_selector.as_ref().zip(peer_key) {

@@ -4,7 +4,7 @@ use std::{collections::HashMap, fmt, sync::Arc, time::Duration};
 
 use tokio::runtime::Handle;
 
-use crate::{ConnectionPool, DEFAULT_MAX_BUFFERED_BYTES, PublicKey};
+use crate::{ConnectionPool, DEFAULT_MAX_BUFFERED_BYTES, PublicKey, TrustedProxies};
 
 /// The settings of one end of a connection.
 #[derive(Clone, Copy, Debug)]
@@ -27,6 +27,9 @@ pub struct ConnectionOptions {
     pub send_timeout: Duration,
     /// The connection is closed when one frame takes this long to arrive, or to leave.
     pub frame_timeout: Duration,
+    /// Between its attempts, a link of [`Links`](crate::Links) waits at least as long as its slowest failed
+    /// handshake has taken, up to this.
+    pub max_busy_backoff: Duration,
 }
 
 impl ConnectionOptions {
@@ -46,6 +49,7 @@ impl ConnectionOptions {
             send_timeout: Duration::from_secs(10),
             // The longest frame, of 6 MiB, takes 50 s at 1 Mbit/s.
             frame_timeout: Duration::from_secs(60),
+            max_busy_backoff: Duration::ZERO,
         }
     }
 }
@@ -83,6 +87,10 @@ pub struct ListenerOptions {
     pub connections_per_listed_key: usize,
     /// The limit on concurrent handshakes. At the limit, a stalled one is evicted.
     pub max_pending_handshakes: usize,
+    /// Performs the handshakes, so that a burst of them does not delay established connections.
+    pub handshake_runtime: Option<Handle>,
+    /// Their connections start with a PROXY protocol header, and count for the client that it names.
+    pub trusted_proxies: TrustedProxies,
 }
 
 impl ListenerOptions {
@@ -100,6 +108,8 @@ impl ListenerOptions {
             connections_per_listed_key: 64,
             // At most 64 KiB of handshake messages each: 256 MiB.
             max_pending_handshakes: 4096,
+            handshake_runtime: None,
+            trusted_proxies: TrustedProxies::default(),
         }
     }
 

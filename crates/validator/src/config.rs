@@ -13,6 +13,7 @@ use quorumpay_protocol::{Network, SigningKey};
 use quorumpay_service::{
     AdminConfig, ConfigError, LogConfig, load_config, load_key_file, resolve_path,
 };
+use quorumpay_transport::TrustedProxies;
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
 use crate::Settings;
@@ -52,6 +53,9 @@ pub struct Config {
     /// Holds the archives. The default is `data_directory`.
     pub archive_directory: Option<PathBuf>,
     pub listen: SocketAddr,
+    /// The proxies in front of `listen`, which name each client in a PROXY protocol header.
+    #[serde(default, skip_serializing_if = "TrustedProxies::is_empty")]
+    pub trusted_proxies: TrustedProxies,
     /// The TLS identity of this validator's relay, which alone may drive its recovery.
     pub relay_key: PublicKey,
     /// The TLS identities of the gateways that are listed in addition to those of the network file.

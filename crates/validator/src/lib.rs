@@ -38,6 +38,6 @@ pub use quorumpay_ledger::MAX_RECENT_LOCK_AGE;
 pub use quorumpay_ledger::OpeningAllowance;
 pub use retention::{PruningWait, Retention};
 pub use scrub::{ScrubHost, Scrubber, Stopped};
-pub use server::run;
+pub use server::{run, run_from_file};
 pub use standby::Standby;
 pub use store::{Committed, LedgerStore, LoggedCommit, LossPolicy, ValidatorComponents};

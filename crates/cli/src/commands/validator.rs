@@ -62,7 +62,7 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
             let text = format!("Created the log in {}.", config.data_directory.display());
             Ok(console.print_result(&json!({ "data_directory": config.data_directory }), &text)?)
         }
-        Command::Run => Ok(quorumpay_validator::run(&config)?),
+        Command::Run => Ok(quorumpay_validator::run_from_file(&config, &arguments.config)?),
         Command::Backup { destination } => {
             print_summary("Copied", quorumpay_validator::create_backup(&config, &destination)?)
         }

@@ -4,7 +4,7 @@ use std::{collections::HashSet, future::poll_fn, pin::pin, sync::Arc, task::Poll
 
 use quorumpay_protocol::{Network, SigningKey};
 use quorumpay_service::Clock;
-use quorumpay_transport::{LinkEvent, LinkEvents, Links, Peer, SendError};
+use quorumpay_transport::{ConnectionOptions, LinkEvent, LinkEvents, Links, Peer, SendError};
 
 use super::backend::Backend;
 use crate::{
@@ -17,6 +17,9 @@ use crate::{
 const MAX_EVENTS_PER_POLL: usize = 64;
 /// How often a link's first attempt is checked, because its failure causes no event.
 const CONNECT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// With jitter, the 25,000 clients of a busy gateway then make 4,200 attempts per second.
+const LINK_OPTIONS: ConnectionOptions =
+    ConnectionOptions { max_busy_backoff: Duration::from_secs(4), ..CLIENT_OPTIONS };
 
 struct GatewayLink {
     links: Links,
@@ -51,7 +54,7 @@ impl GatewayBackend {
             RouterAction::Connect(index) => {
                 let entry = &self.network.get_file().gateways[index];
                 let peer = Peer { endpoint: entry.endpoint.clone(), key: entry.public_key };
-                let (links, events) = Links::start([peer], self.identity.as_ref(), CLIENT_OPTIONS);
+                let (links, events) = Links::start([peer], self.identity.as_ref(), LINK_OPTIONS);
                 self.links[index] = Some(GatewayLink { links, events, is_first_attempt: true });
             }
             RouterAction::Send(index, frame) => {

@@ -11,7 +11,7 @@ use std::{
 use parking_lot::Mutex;
 use tokio::{sync::SetOnce, time::Instant};
 
-use super::ConnectionPool;
+use super::{ConnectionPool, identify_source};
 
 /// The buffers of a connection that count against the memory budget.
 #[derive(Clone, Copy, Debug)]
@@ -27,7 +27,9 @@ pub enum Buffer {
 /// [`Lease`](super::Lease), and counts nothing afterwards.
 pub struct Meter {
     pub(super) pool: Arc<ConnectionPool>,
-    pub(super) source: IpAddr,
+    pub(super) id: u64,
+    /// Changed under the lock of the pool's table.
+    pub(super) source: Mutex<IpAddr>,
     usage: Mutex<Usage>,
     /// Set under the lock of `usage`.
     closed: SetOnce<()>,
@@ -63,11 +65,20 @@ impl Drop for OpenRequest<'_> {
 }
 
 impl Meter {
-    pub(super) fn new(pool: Arc<ConnectionPool>, source: IpAddr) -> Self {
+    pub(super) fn new(pool: Arc<ConnectionPool>, id: u64, source: IpAddr) -> Self {
         let now = Instant::now();
         let buffers = [BufferUsage { byte_count: 0, progress_time: now }; 3];
         let usage = Mutex::new(Usage { request_time: now, open_request_count: 0, buffers });
-        Self { pool, source, usage, closed: SetOnce::new() }
+        Self { pool, id, source: source.into(), usage, closed: SetOnce::new() }
+    }
+
+    /// Counts the connection for the client at `address`, which a proxy has named.
+    pub fn set_source(&self, address: IpAddr) {
+        let (mut table, source) = (self.pool.table.lock(), identify_source(address));
+        if let Some(meter) = table.remove_meter(self) {
+            *self.source.lock() = source;
+            table.sources.entry(source).or_default().insert(self.id, meter);
+        }
     }
 
     /// Restarts the connection's idle time.

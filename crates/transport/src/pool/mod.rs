@@ -146,12 +146,12 @@ impl ConnectionPool {
             permit = unconstrained(self.permits.clone().acquire_owned()) => permit.ok()?,
             () = self.evict_or_expire(source, deadline) => return None,
         };
-        let meter = Arc::new(Meter::new(self.clone(), source));
         let mut table = self.table.lock();
         let id = table.next_id;
         table.next_id += 1;
+        let meter = Arc::new(Meter::new(self.clone(), id, source));
         table.sources.entry(source).or_default().insert(id, meter.clone());
-        Some(Lease { id, meter, _permit: permit })
+        Some(Lease { meter, _permit: permit })
     }
 
     /// Returns whether [`Self::admit_connection`] would succeed now.
@@ -213,6 +213,17 @@ impl ConnectionPool {
 }
 
 impl Table {
+    fn remove_meter(&mut self, meter: &Meter) -> Option<Arc<Meter>> {
+        let Entry::Occupied(mut meters) = self.sources.entry(*meter.source.lock()) else {
+            return None;
+        };
+        let removed = meters.get_mut().remove(&meter.id);
+        if meters.get().is_empty() {
+            meters.remove();
+        }
+        removed
+    }
+
     /// Returns the open connections that hold a resource, the first to evict last. `measure` returns the
     /// amount that a connection holds, and its staleness.
     ///
@@ -260,8 +271,9 @@ impl Table {
             };
         }
         let victim = self.ranking.last()?.upgrade()?;
+        let sources = [*victim.source.lock(), source];
         let [victim_count, newcomer_count] =
-            [victim.source, source].map(|source| self.sources.get(&source).map_or(0, HashMap::len));
+            sources.map(|source| self.sources.get(&source).map_or(0, HashMap::len));
         // With a difference of one, two busy sources would evict each other in turn.
         let min_difference = if is_idle(&victim) { 0 } else { 2 };
         (victim_count >= newcomer_count + min_difference).then_some(victim)
@@ -270,7 +282,6 @@ impl Table {
 
 /// A connection's membership of a [`ConnectionPool`]. It is dropped with the socket.
 pub struct Lease {
-    id: u64,
     meter: Arc<Meter>,
     _permit: OwnedSemaphorePermit,
 }
@@ -293,12 +304,6 @@ impl Lease {
 impl Drop for Lease {
     fn drop(&mut self) {
         self.meter.release_bytes();
-        let mut table = self.meter.pool.table.lock();
-        if let Entry::Occupied(mut meters) = table.sources.entry(self.meter.source) {
-            meters.get_mut().remove(&self.id);
-            if meters.get().is_empty() {
-                meters.remove();
-            }
-        }
+        self.meter.pool.table.lock().remove_meter(&self.meter);
     }
 }

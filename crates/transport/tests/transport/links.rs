@@ -90,3 +90,19 @@ async fn dropping_links_closes_connections_and_ends_the_events() {
     let result = expect_completion(server.receiver.receive()).await;
     assert!(matches!(result, Err(TransportError::ClosedByPeer)));
 }
+
+#[tokio::test]
+async fn link_backs_off_further_after_a_slow_failed_handshake() {
+    let server = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let peer = Peer { endpoint: server.local_addr().unwrap().to_string(), key: get_server_key() };
+    let options = ConnectionOptions { max_busy_backoff: Duration::from_secs(4), ..OPTIONS };
+    let start_time = std::time::Instant::now();
+    let _links = Links::start([peer], None, options);
+    let first = expect_completion(server.accept()).await;
+    tokio::time::sleep(Duration::from_millis(400)).await;
+    drop(first);
+    for _ in 0..2 {
+        drop(expect_completion(server.accept()).await);
+    }
+    assert!(start_time.elapsed() >= Duration::from_millis(3 * 400));
+}

@@ -4,6 +4,7 @@ mod frames;
 mod handshake;
 mod limits;
 mod links;
+mod proxies;
 mod timeouts;
 
 use std::time::Duration;

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use futures::FutureExt;
 use quorumpay_protocol::{
     Network, SigningKey, codec,
@@ -16,6 +16,7 @@ use quorumpay_transport::{
 };
 use tokio::{
     runtime::{Handle, Runtime},
+    sync::watch,
     task::{unconstrained, yield_now},
 };
 
@@ -23,6 +24,7 @@ use super::{
     coalescing::WakeUpCoalescer,
     delegate_pools::DelegatePools,
     input::{Inbox, Inboxes, Input, ReceiptTimer},
+    listed_gateways::ListedGateways,
     monitoring,
     senders::Senders,
     session::Session,
@@ -66,6 +68,7 @@ impl Connections {
     pub async fn serve(
         self: &Arc<Self>,
         config: &Config,
+        mut gateway_keys: watch::Receiver<Vec<PublicKey>>,
         key: &SigningKey,
         inboxes: &Inboxes,
         gateway_threads: &[Runtime],
@@ -73,13 +76,12 @@ impl Connections {
         let mut options =
             ListenerOptions::new(ConnectionOptions::new(VALIDATOR_PROTOCOL, MAX_FRAME_BYTES));
         options.connection.max_queued_bytes = MAX_QUEUED_REPLY_BYTES;
-        let listed_keys = config.gateway_keys.iter().chain(&config.history_keys);
-        options.listed_keys = listed_keys.chain([&config.relay_key]).map(|key| key.0).collect();
+        let gateways = ListedGateways::new(&gateway_keys.borrow_and_update());
+        (options.listed_keys, options.runtimes) =
+            gateways.list_reservations(config, gateway_threads);
+        options.trusted_proxies = config.trusted_proxies.clone();
+        let gateways = watch::Sender::new(gateways);
         let find_thread = |index: usize| gateway_threads.iter().cycle().nth(index);
-        options.runtimes = (config.gateway_keys.iter().enumerate().rev())
-            .filter(|(_, key)| **key != config.relay_key)
-            .filter_map(|(index, key)| Some((key.0, find_thread(index)?.handle().clone())))
-            .collect();
         let open_file_limit =
             raise_open_file_limit().context("cannot raise the open file limit")?;
         let descriptor_count = count_client_descriptors(open_file_limit);
@@ -98,20 +100,29 @@ impl Connections {
             .find_index(&key.get_public_key())
             .context("the key is not in the committee of the network file")?;
         for connection in 0.. {
-            let AcceptedConnection { peer_key, peer_address, mut receiver, sender } =
-                listener.accept().await;
+            let AcceptedConnection { peer_key, peer_address, mut receiver, sender } = tokio::select! {
+                accepted = listener.accept() => accepted,
+                Ok(()) = gateway_keys.changed() => {
+                    gateways.send_modify(|gateways| {
+                        gateways.replace_keys(&gateway_keys.borrow_and_update());
+                        let (keys, runtimes) = gateways.list_reservations(config, gateway_threads);
+                        listener.set_listed_keys(&keys, runtimes);
+                    });
+                    continue;
+                }
+            };
             let key = peer_key.map(PublicKey);
-            let (role, client) =
-                match config.gateway_keys.iter().position(|listed| Some(*listed) == key) {
-                    _ if key == Some(config.relay_key) => {
-                        (Role::Relay, ClientId::Validator(own_index))
-                    }
-                    Some(index) => (Role::Gateway, ClientId::Gateway(index)),
-                    None if key.is_some_and(|key| config.history_keys.contains(&key)) => {
-                        (Role::Delegate, ClientId::Validator(own_index))
-                    }
-                    None => (Role::Public, ClientId::Address(identify_source(peer_address.ip()))),
-                };
+            let find_index = move |gateways: &ListedGateways| gateways.find_index(key?);
+            let (gateway_index, mut gateways) =
+                (find_index(&gateways.borrow()), gateways.subscribe());
+            let (role, client) = match gateway_index {
+                _ if key == Some(config.relay_key) => (Role::Relay, ClientId::Validator(own_index)),
+                Some(index) => (Role::Gateway, ClientId::Gateway(index)),
+                None if key.is_some_and(|key| config.history_keys.contains(&key)) => {
+                    (Role::Delegate, ClientId::Validator(own_index))
+                }
+                None => (Role::Public, ClientId::Address(identify_source(peer_address.ip()))),
+            };
             let client = RequestSource { connection, role, client };
             let slot_requests =
                 (role == Role::Gateway).then(|| Arc::new(SlotRequests::new(sender.clone())));
@@ -131,6 +142,10 @@ impl Connections {
                 let Err(reason) = tokio::select! {
                     result = connections.read_requests(session, &mut receiver, requests, verifies_certificates, &inbox) => result,
                     result = connections.repeat_requests(client, requests, &inbox) => result,
+                    // The client reconnects, and gets its new role.
+                    Ok(_) = gateways.wait_for(|gateways| find_index(gateways) != gateway_index) => {
+                        Err(anyhow!("its key was listed or withdrawn"))
+                    }
                 };
                 tracing::debug!(%peer_address, ?role, %reason, "closed a connection");
                 connections.senders.remove_sender(connection);

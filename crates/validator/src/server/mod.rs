@@ -16,6 +16,7 @@ mod delegate_pools;
 mod disk_health;
 mod input;
 mod job_queue;
+mod listed_gateways;
 mod monitoring;
 mod router;
 mod scrubbing;
@@ -28,20 +29,21 @@ mod state;
 mod threads;
 mod throttle;
 
-use std::{collections::BTreeSet, pin::pin, sync::Arc, thread};
+use std::{collections::BTreeSet, path::Path, pin::pin, sync::Arc, thread};
 
 use anyhow::{Context, Result};
 use quorumpay_service::{
-    AdminServer, Readiness, abort_on_panic, init_logging, lower_thread_priority, set_time_slice,
-    start_runtime, wait_for_shutdown,
+    AdminServer, Readiness, ReloadSignal, abort_on_panic, init_logging, lower_thread_priority,
+    set_time_slice, start_runtime, wait_for_shutdown,
 };
-use tokio::runtime::Builder;
+use tokio::{runtime::Builder, sync::watch};
 
 use self::{
     coalescing::WakeUpCoalescer,
     connections::Connections,
     disk_health::DiskHealth,
     input::Input,
+    listed_gateways::reload_gateway_keys,
     start_up::StartUp,
     threads::{BACKGROUND_NICENESS, TURN_TIME_SLICE, Threads},
 };
@@ -52,6 +54,15 @@ const WORKERS_PER_GATEWAY_THREAD: usize = 4;
 
 /// Runs the validator until SIGINT or SIGTERM.
 pub fn run(config: &Config) -> Result<()> {
+    run_server(config, None)
+}
+
+/// Like [`run`], for the `config` that was loaded from `config_path`. SIGHUP reloads its gateway keys.
+pub fn run_from_file(config: &Config, config_path: &Path) -> Result<()> {
+    run_server(config, Some(config_path))
+}
+
+fn run_server(config: &Config, config_path: Option<&Path>) -> Result<()> {
     init_logging(&config.log)?;
     abort_on_panic();
     let (network, key) = config.load_identity()?;
@@ -71,12 +82,18 @@ pub fn run(config: &Config) -> Result<()> {
         builder.on_thread_park(move || thread::sleep(coalescer.take_poll_delay()));
     }
     let runtime = builder.enable_all().build()?;
+    let (key_sender, gateway_keys) = watch::channel(config.gateway_keys.clone());
+    if let Some(path) = config_path {
+        let signal = runtime.block_on(async { ReloadSignal::install_handler() });
+        runtime.spawn(reload_gateway_keys(signal, path.into(), *network.get_id(), key_sender));
+    }
     let readiness = Readiness::new();
     let _admin = runtime.block_on(AdminServer::start(&config.admin, readiness.clone()))?;
     monitoring::register_counters();
 
     let start_up = Arc::new(StartUp {
         config: config.clone(),
+        gateway_keys: gateway_keys.clone(),
         network: Arc::new(network),
         settings: settings.clone(),
         readiness: readiness.clone(),
@@ -112,7 +129,7 @@ pub fn run(config: &Config) -> Result<()> {
     let state = state_runtime.as_ref().unwrap_or(&runtime).spawn(state.run());
     let serve = async {
         tokio::select! {
-            result = connections.serve(config, &settings.key, threads.get_inboxes(), &gateway_threads) => result?,
+            result = connections.serve(config, gateway_keys, &settings.key, threads.get_inboxes(), &gateway_threads) => result?,
             () = shutdown => {}
         }
         // The connections stay open for the replies to admitted requests.

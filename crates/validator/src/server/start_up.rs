@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result};
 use quorumpay_protocol::Network;
 use quorumpay_service::{Clock, Readiness, lower_thread_priority, start_runtime};
-use tokio::runtime::Runtime;
+use tokio::{runtime::Runtime, sync::watch};
 
 use super::{
     connections::Connections,
@@ -19,7 +19,7 @@ use super::{
     threads::BACKGROUND_NICENESS,
 };
 use crate::{
-    Config, Directory, Disks, LedgerStore, LossPolicy, OpenError, Settings, Standby,
+    Config, Directory, Disks, LedgerStore, LossPolicy, OpenError, PublicKey, Settings, Standby,
     ValidatorComponents, check_config,
     directories::{Directories, DirectoryLocks},
 };
@@ -29,6 +29,8 @@ const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 pub struct StartUp {
     pub config: Config,
+    /// Replaces `gateway_keys` of `config`.
+    pub gateway_keys: watch::Receiver<Vec<PublicKey>>,
     pub network: Arc<Network>,
     pub settings: Settings,
     pub readiness: Readiness,
@@ -153,7 +155,7 @@ impl StartUp {
             tracing::warn!("a quorum of others is active; starting a recovery");
         };
         tokio::select! {
-            result = connections.serve(&self.config, key, &inboxes, &[]) => result,
+            result = connections.serve(&self.config, self.gateway_keys.clone(), key, &inboxes, &[]) => result,
             () = answer_requests => Ok(()),
         }
     }

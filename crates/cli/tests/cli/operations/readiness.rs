@@ -1,6 +1,12 @@
 //! What an operator's processes report about the other validators and about its own disks.
 
-use super::{deployment::Deployment, payments::Payments};
+use quorumpay_harness::cluster::fetch_page;
+use rustix::process::Signal;
+
+use super::{
+    deployment::{Deployment, NETWORK},
+    payments::Payments,
+};
 use crate::network::wait_until;
 
 const ROLES: [&str; 2] = ["relay", "gateway"];
@@ -65,4 +71,25 @@ async fn relay_that_starts_while_its_validator_is_down_counts_the_other_validato
     deployment.stop_process(0, "validator");
     deployment.start_process(0, "relay");
     deployment.wait_for_metric(0, "relay", "quorum_margin", |margin| margin == 0.0).await;
+}
+
+#[tokio::test]
+async fn servers_survive_sighup_and_a_gateway_serves_during_its_shutdown_delay() {
+    let deployment = Deployment::install();
+    deployment.set_config_value(0, "gateway", "shutdown_delay_ms", 600_000);
+    let deployment = deployment.start().await;
+    for role in ["validator", "relay", "gateway"] {
+        let wait_until_ready =
+            || wait_until(async || deployment.fetch_page(0, role, "/ready").await.ok());
+        wait_until_ready().await;
+        deployment.send_signal(0, role, Signal::HUP);
+        wait_until_ready().await;
+    }
+    deployment.send_signal(0, "gateway", Signal::TERM);
+    deployment.wait_for_reason(0, "gateway", "shutting down").await;
+    let address = deployment.read_config(0, "gateway")["http"]["listen"].as_str().unwrap().parse();
+    let account =
+        deployment.shell.run_command(&format!("wallet address --wallet payer0 {NETWORK}"));
+    let path = format!("/v1/accounts/{}", account["address"].as_str().unwrap());
+    assert!(fetch_page(address.unwrap(), &path).await.unwrap().contains("1000000"));
 }
