@@ -1,7 +1,7 @@
 //! Explicit-state models of the protocol, checked with [`stateright`]. The crate root models voting
 //! and disk-loss recovery for one slot, [`checkpoint`] the signing of checkpoints, [`pruning`] their
-//! use, [`key_changes`] a seat with several keys, [`devices`] the agreement among one account's devices, and [`ownership`] the rules by which
-//! one of them skips it.
+//! use, [`key_changes`] a seat with several keys, [`freeze`] the issuer's orders, [`devices`] the agreement
+//! among one account's devices, and [`ownership`] the rules by which one of them skips it.
 //!
 //! An owner has signed the requests of a [`Scenario`] for one slot. The adversary controls every
 //! client and relay, f validators and, unless [`Scenario::has_honest_owner`] is set, the owner. It
@@ -49,6 +49,7 @@ mod checker;
 pub mod checkpoint;
 mod config;
 pub mod devices;
+pub mod freeze;
 mod index_set;
 pub mod invariant;
 pub mod key_changes;

@@ -10,6 +10,7 @@ mod duplicates;
 mod expiry;
 mod faulty_peers;
 mod full_disk;
+mod orders;
 mod pruning;
 mod recovery;
 mod repair;

@@ -15,6 +15,7 @@ mod full_disk;
 mod known_issues;
 mod lock_archive;
 mod lookups;
+mod orders;
 mod partial_votes;
 mod payments;
 mod prefixed_votes;

@@ -1,0 +1,66 @@
+//! A quorum of acknowledgments bounds what a frozen account can still spend, and each rule is needed for that.
+
+use std::num::NonZeroUsize;
+
+use quorumpay_model::freeze::{
+    APPLICABLE_CERTIFICATE, Action, FREEZE_PROMISE, FreezeModel, Order::*, Rule, STRANDED_BALANCE,
+    Transfer, check_freeze,
+};
+use quorumpay_model::{Outcome, Search};
+
+const fn build_transfer(sequence: u8, amount: u8) -> Transfer {
+    Transfer { sequence, amount }
+}
+
+const TWO_SLOTS: &[Transfer] = &[build_transfer(0, 1), build_transfer(1, 1)];
+const ONE_SLOT: &[Transfer] = &[build_transfer(0, 3), build_transfer(0, 1), build_transfer(0, 1)];
+const FREEZE: FreezeModel =
+    FreezeModel { transfers: TWO_SLOTS, orders: &[Freeze], losses: &[0], removed_rule: None };
+const SEIZURE: FreezeModel = FreezeModel { orders: &[Seize], ..FREEZE };
+const LATE_UNFREEZE: FreezeModel = FreezeModel { orders: &[Unfreeze, Freeze], ..FREEZE };
+const PERMIT: FreezeModel = FreezeModel { orders: &[Freeze, Permit], ..FREEZE };
+const UNFROZEN_SEIZURE: FreezeModel = FreezeModel { orders: &[Seize, Unfreeze], ..FREEZE };
+const NEW_CONFIG: FreezeModel = FreezeModel { orders: &[Seize, Reconfigure], ..FREEZE };
+const EQUIVOCATION: FreezeModel = FreezeModel { transfers: ONE_SLOT, ..SEIZURE };
+const TWO_LOSSES: FreezeModel = FreezeModel { losses: &[0, 1], ..SEIZURE };
+
+fn check_model(model: FreezeModel) -> Outcome<Action> {
+    let outcome = check_freeze(model, Search::BreadthFirst, NonZeroUsize::MIN);
+    println!("{model:?}: {} states", outcome.state_count);
+    outcome
+}
+
+#[test]
+fn promises_hold_with_a_liar_and_disk_losses() {
+    for model in
+        [FREEZE, LATE_UNFREEZE, PERMIT, UNFROZEN_SEIZURE, NEW_CONFIG, EQUIVOCATION, TWO_LOSSES]
+    {
+        let outcome = check_model(model);
+        assert!(outcome.is_success(), "{model:?}: {outcome:#?}");
+    }
+}
+
+#[test]
+fn each_rule_is_needed() {
+    for (rule, model, expected) in [
+        (Rule::HighestVersionWins, LATE_UNFREEZE, FREEZE_PROMISE),
+        (Rule::SeizureOutranksVersions, UNFROZEN_SEIZURE, STRANDED_BALANCE),
+        (Rule::InstallBaseline, NEW_CONFIG, STRANDED_BALANCE),
+        (Rule::RefuseLockedTransfer, FREEZE, FREEZE_PROMISE),
+        (Rule::RefuseEndorsedTransfer, FREEZE, FREEZE_PROMISE),
+        (Rule::KeepLocks, FREEZE, FREEZE_PROMISE),
+        (Rule::ApplyIgnoresOrders, FREEZE, APPLICABLE_CERTIFICATE),
+        (Rule::AdoptionIgnoresOrders, FREEZE, FREEZE_PROMISE),
+        (Rule::ReportOrders, FREEZE, FREEZE_PROMISE),
+        (Rule::InstallationKeepsOrders, FREEZE, FREEZE_PROMISE),
+        (Rule::QuorumOfAcknowledgments, FREEZE, FREEZE_PROMISE),
+        (Rule::CompatibleAcknowledgments, FREEZE, FREEZE_PROMISE),
+        (Rule::AcknowledgmentsAtOneSequence, SEIZURE, STRANDED_BALANCE),
+        (Rule::AbstentionIsUnbounded, EQUIVOCATION, STRANDED_BALANCE),
+        (Rule::DiscardHighestBalances, SEIZURE, STRANDED_BALANCE),
+        (Rule::SubtractPendingTotal, SEIZURE, STRANDED_BALANCE),
+    ] {
+        let outcome = check_model(FreezeModel { removed_rule: Some(rule), ..model });
+        assert_eq!(outcome.violated_invariant, Some(expected), "{rule:?}");
+    }
+}

@@ -1,0 +1,301 @@
+//! The issuer's orders at one validator: the vote rule, acknowledgments, restarts and recoveries.
+
+use std::sync::Arc;
+
+use quorumpay_protocol::{
+    Amount, Batch, BatchTree, NetworkEntry, PartialBatch, Sequence, Signed, SignedTransfer,
+    VoteBody,
+    issuer::{
+        AccountAcknowledgment, OrderAcknowledgment, OrderState,
+        OrderState::{Frozen, Permitted, Seized, Unfrozen},
+        PendingDebit, SeizureError, SeizureProof,
+    },
+    message::{ReadRequest, RefusalReason, Rejection, Request, Response},
+    recovery::ReportPage,
+    testing::TestNetwork,
+};
+use quorumpay_testkit::Role;
+
+use crate::support::{BALANCE, Cluster, build_vote_request};
+
+const FROZEN: [RefusalReason; 1] = [RefusalReason::Frozen];
+
+/// Starts three honest validators that have the first configuration.
+fn start_cluster() -> (Cluster, NetworkEntry) {
+    let mut cluster = Cluster::start(4, 2);
+    let config = cluster.test.sign_issuer_config(1, Vec::new());
+    cluster.submit_entry(&[0, 1, 2], &config);
+    (cluster, config)
+}
+
+fn build_query() -> ReadRequest {
+    ReadRequest { nonce: [1; 16], addresses: vec![TestNetwork::derive_address(0)] }
+}
+
+impl Cluster {
+    fn submit_entry(&mut self, validators: &[usize], entry: &NetworkEntry) {
+        for index in validators {
+            let request = Request::SubmitNetworkEntries(vec![entry.clone()]);
+            assert_eq!(self.send_request(*index, request), Response::Done);
+        }
+    }
+
+    /// Signs an order for account 0.
+    fn sign_order(&self, config: &NetworkEntry, version: u64, state: OrderState) -> NetworkEntry {
+        self.test.sign_orders(config, TestNetwork::build_order_list(version, state, [0]))
+    }
+
+    fn submit_order(&mut self, config: &NetworkEntry, version: u64, state: OrderState) {
+        self.submit_entry(&[0, 1, 2], &self.sign_order(config, version, state));
+    }
+
+    fn list_refusals(&mut self, index: usize, request: Request) -> Vec<RefusalReason> {
+        match self.send_request(index, request) {
+            Response::Vote(reply) => reply.reasons,
+            response => panic!("expected a vote, got {response:?}"),
+        }
+    }
+
+    fn offer_transfer(&mut self, index: usize, transfer: &SignedTransfer) -> Vec<RefusalReason> {
+        self.list_refusals(index, build_vote_request(vec![transfer.clone()]))
+    }
+
+    fn fetch_acknowledgment(&mut self, index: usize) -> Signed<OrderAcknowledgment> {
+        match self.send_request(index, Request::QueryOrders(build_query())) {
+            Response::Orders { acknowledgment, .. } => *acknowledgment,
+            response => panic!("expected an acknowledgment, got {response:?}"),
+        }
+    }
+
+    fn get_order_state(&mut self, index: usize) -> Option<OrderState> {
+        self.fetch_acknowledgment(index).body.accounts[0].order.map(|order| order.state)
+    }
+
+    fn verify_seizure(
+        &self,
+        acknowledgments: &[Signed<OrderAcknowledgment>],
+    ) -> Result<Amount, SeizureError> {
+        let (ReadRequest { nonce, addresses }, acknowledgments) =
+            (build_query(), acknowledgments.into());
+        SeizureProof { address: addresses[0], nonce, acknowledgments }.verify(&self.test.network)
+    }
+}
+
+#[test]
+fn freeze_refuses_new_locked_and_endorsed_transfers_until_the_unfreeze() {
+    let (mut cluster, config) = start_cluster();
+    let transfer = cluster.test.sign_transfer(0, 0, &[(1, 7)]);
+    cluster.collect_votes(&[0], &transfer);
+    cluster.submit_order(&config, 1, Frozen);
+    assert_eq!([0, 1].map(|index| cluster.offer_transfer(index, &transfer)), [FROZEN; 2]);
+    assert_eq!(cluster.offer_transfer(0, &cluster.sign_transfer(1, 1)), []);
+
+    let batch = Batch { transfers: vec![transfer.clone()] };
+    let tree = BatchTree::build(&batch.compute_ids(cluster.test.network.get_id()));
+    let mut partial = PartialBatch::new(&batch, &tree, [0].into_iter().collect());
+    let sign_vote =
+        |voter| cluster.test.sign_vote(voter, &tree.get_batch_id(), VoteBody::default());
+    partial.endorsements = [0, 3].map(sign_vote).into_iter().collect();
+    assert_eq!(cluster.list_refusals(1, Request::PartialVote(partial)), FROZEN);
+
+    let transfer_id = transfer.transfer.compute_id(cluster.test.network.get_id());
+    assert_eq!(
+        [0, 1].map(|index| cluster.fetch_acknowledgment(index).body.accounts[0].pending),
+        [PendingDebit::Locked { transfer_id, total: Amount(7) }, PendingDebit::None]
+    );
+    cluster.submit_order(&config, 2, Unfrozen);
+    cluster.submit_order(&config, 1, Frozen);
+    cluster.collect_votes(&[0, 1], &transfer);
+}
+
+#[test]
+fn permit_admits_only_its_transfer_and_the_confirmation() {
+    let (mut cluster, config) = start_cluster();
+    let [transfer, other] = cluster.sign_equivocation();
+    let test = &cluster.test;
+    let requests = [
+        test.sign_revocation(0, 0),
+        test.sign_cancellation(0, 0),
+        test.sign_confirmation(0, &other),
+        test.sign_confirmation(0, &transfer),
+    ];
+    let id = transfer.transfer.compute_id(test.network.get_id());
+    cluster.submit_order(&config, 1, Permitted(id));
+    assert_eq!(cluster.offer_transfer(0, &other), FROZEN);
+    let refusals =
+        requests.map(|each| cluster.list_refusals(0, Request::ExpiryVote(Arc::new(each.into()))));
+    assert_eq!(refusals, [&FROZEN[..], &FROZEN, &FROZEN, &[]]);
+    cluster.collect_votes(&[0, 1], &transfer);
+}
+
+#[test]
+fn order_covers_a_later_account_and_blocks_no_certificate() {
+    let (mut cluster, config) = start_cluster();
+    let orders =
+        cluster.test.sign_orders(&config, TestNetwork::build_order_list(1, Seized, [0, 5]));
+    cluster.submit_entry(&[0], &orders);
+    let record = cluster.test.certify_batch(&[cluster.test.sign_transfer(0, 0, &[(5, 10)])]);
+    cluster.apply_records(0..1, &[record]);
+    assert_eq!(cluster.read_account(0, 5).balance, Amount(10));
+    assert_eq!(cluster.offer_transfer(0, &cluster.test.sign_transfer(5, 0, &[(1, 1)])), FROZEN);
+    assert_eq!(cluster.offer_transfer(0, &cluster.sign_transfer(0, 1)), [RefusalReason::Applied]);
+}
+
+#[test]
+fn only_a_configuration_ends_a_seizure_and_it_keeps_only_its_baseline() {
+    let (mut cluster, config) = start_cluster();
+    cluster.submit_order(&config, 1, Seized);
+    cluster.submit_order(&config, 2, Unfrozen);
+    assert_eq!(cluster.get_order_state(0), Some(Seized));
+
+    let baseline = vec![TestNetwork::build_order_list(1, Frozen, [1])];
+    let next_config = cluster.test.sign_issuer_config(2, baseline);
+    cluster.submit_entry(&[0], &next_config);
+    cluster.submit_entry(&[0], &config);
+    cluster.submit_order(&config, 3, Seized);
+    assert_eq!(cluster.get_order_state(0), None);
+    assert_eq!(cluster.offer_transfer(0, &cluster.sign_transfer(1, 1)), FROZEN);
+    let listed = cluster.send_request(0, Request::ListNetworkEntries { start: 0 });
+    assert_eq!(listed, Response::NetworkEntries { entries: vec![(2, next_config)], next: None });
+}
+
+#[test]
+fn entry_without_enough_valid_signatures_is_rejected() {
+    let (mut cluster, config) = start_cluster();
+    let [
+        NetworkEntry::Orders(freeze),
+        NetworkEntry::Orders(seizure),
+        NetworkEntry::IssuerConfig(next),
+    ] = [
+        cluster.sign_order(&config, 1, Frozen),
+        cluster.sign_order(&config, 1, Seized),
+        cluster.test.sign_issuer_config(2, Vec::new()),
+    ]
+    else {
+        unreachable!()
+    };
+    let mut orders = [&freeze, &freeze, &seizure].map(|signed| (**signed).clone());
+    orders[0].signatures[1] = orders[0].signatures[0];
+    orders[1].list.addresses.push(TestNetwork::derive_address(1));
+    let (id, freezing_keys) = (seizure.compute_id(), [0, 1].map(TestNetwork::derive_issuer_key));
+    orders[2].signatures = freezing_keys
+        .iter()
+        .map(|key| quorumpay_protocol::issuer::KeySignature::sign(key, &id))
+        .collect();
+    let mut configs = [(*next).clone(), (*next).clone()];
+    configs[0].approvals = Default::default();
+    configs[1].signatures.pop();
+    let orders = orders.map(|signed| NetworkEntry::Orders(signed.into()));
+    for entry in
+        orders.into_iter().chain(configs.map(|each| NetworkEntry::IssuerConfig(each.into())))
+    {
+        let response = cluster.send_request(0, Request::SubmitNetworkEntries(vec![entry]));
+        assert_eq!(response, Response::Rejected(Rejection::InvalidSignature));
+    }
+    assert_eq!(cluster.get_order_state(0), None);
+    for request in [Request::ListNetworkEntries { start: 0 }, Request::QueryOrders(build_query())] {
+        let response = cluster.nodes[0].send_request(Role::Public, request);
+        assert_eq!(response, Response::Rejected(Rejection::Unauthorized));
+    }
+}
+
+#[test]
+fn orders_and_their_positions_outlast_a_restart_and_a_snapshot() {
+    let (mut cluster, config) = start_cluster();
+    for (version, state) in [(1, Frozen), (2, Unfrozen), (3, Frozen)] {
+        cluster.submit_order(&config, version, state);
+    }
+    let entries = vec![(0, config.clone()), (3, cluster.sign_order(&config, 3, Frozen))];
+    for has_snapshot in [false, true] {
+        if has_snapshot {
+            let (now, node) = (cluster.now, &mut cluster.nodes[0]);
+            node.get_components()
+                .validator
+                .handle_event(now, quorumpay_validator::Event::SnapshotDue);
+            cluster.send_request(0, Request::GetStatus);
+            let names = quorumpay_storage::Disk::list_files(&cluster.nodes[0].data).unwrap();
+            assert!(names.iter().any(|name| name.starts_with("snapshot.")), "{names:?}");
+        }
+        cluster.restart_node(0);
+        cluster.pass_start_up_check(0);
+        assert_eq!(cluster.offer_transfer(0, &cluster.sign_transfer(0, 1)), FROZEN);
+        let listed = cluster.send_request(0, Request::ListNetworkEntries { start: 0 });
+        assert_eq!(listed, Response::NetworkEntries { entries: entries.clone(), next: None });
+    }
+}
+
+#[test]
+fn recovery_adopts_the_orders_and_the_locks_of_a_frozen_account() {
+    let (mut cluster, config) = start_cluster();
+    let [transfer, rival] = cluster.sign_equivocation();
+    cluster.collect_votes(&[2], &transfer);
+    // 1.3 MB of orders take two pages.
+    for first in (0..10).map(|list| 2 + list * 4096) {
+        let mut list = TestNetwork::build_order_list(1, Frozen, []);
+        let build_address = |number: u32| {
+            quorumpay_protocol::Address(quorumpay_crypto::sha256(&[&number.to_le_bytes()]))
+        };
+        list.addresses.extend((first..first + 4096).map(build_address));
+        cluster.submit_entry(&[1], &cluster.test.sign_orders(&config, list));
+    }
+    cluster.submit_entry(&[1], &cluster.sign_order(&config, 1, Frozen));
+    cluster.wipe_and_announce(0, &[1, 2]);
+    let response = cluster.request_page(0, 1, ReportPage::REQUIRED_ENTRIES_START);
+    assert_eq!(response, Response::Rejected(Rejection::Unreadable));
+    let response = cluster.send_request(0, Request::QueryOrders(build_query()));
+    assert_eq!(response, Response::Rejected(Rejection::NotActive));
+
+    cluster.wipe_and_recover(0, &[1, 2]);
+    assert_eq!(cluster.offer_transfer(0, &transfer), FROZEN);
+    let pending = cluster.fetch_acknowledgment(0).body.accounts[0].pending;
+    assert_eq!(pending.get_total(), Amount(1));
+    let ledger = cluster.nodes[0].get_components().validator.get_ledger();
+    assert_eq!(ledger.get_network_entries().get_orders().count_orders(), 40_961);
+
+    cluster.submit_entry(&[1], &cluster.sign_order(&config, 2, Unfrozen));
+    cluster.collect_votes(&[1], &rival);
+    cluster.wipe_and_recover(0, &[1, 2]);
+    assert_eq!(cluster.fetch_acknowledgment(0).body.accounts[0].pending, PendingDebit::Unbounded);
+}
+
+#[test]
+fn seizure_proof_subtracts_the_highest_lock_and_resists_a_liar() {
+    let (mut cluster, config) = start_cluster();
+    cluster.collect_votes(&[0], &cluster.sign_transfer(0, 5));
+    cluster.collect_votes(&[1], &cluster.sign_transfer(0, 7));
+    cluster.submit_order(&config, 1, Frozen);
+    let frozen = [0, 1, 2].map(|index| cluster.fetch_acknowledgment(index));
+    assert_eq!(cluster.verify_seizure(&frozen), Err(SeizureError::NotSeized));
+    cluster.submit_order(&config, 2, Seized);
+    let [a, b, c] = [0, 1, 2].map(|index| cluster.fetch_acknowledgment(index));
+    let expected = Ok(Amount(BALANCE - 7));
+    assert_eq!(cluster.verify_seizure(&[a.clone(), b.clone(), c.clone()]), expected);
+
+    let forge = |change: fn(&mut AccountAcknowledgment)| {
+        let mut body = c.body.clone();
+        change(&mut body.accounts[0]);
+        cluster.forge_statement(3, &build_query().compute_hash(), body)
+    };
+    let high = forge(|account| account.balance = Amount(u64::MAX));
+    assert_eq!(cluster.verify_seizure(&[a.clone(), b.clone(), high]), expected);
+    let unbounded = forge(|account| account.pending = PendingDebit::Unbounded);
+    assert_eq!(cluster.verify_seizure(&[a.clone(), b.clone(), c.clone(), unbounded]), expected);
+    let later = forge(|account| account.next_sequence = Sequence(1));
+    assert_eq!(
+        cluster.verify_seizure(&[a.clone(), b.clone(), later]),
+        Err(SeizureError::NotSeized)
+    );
+
+    let mut altered = c.clone();
+    altered.body.accounts[0].balance = Amount(1);
+    cluster.wipe_and_recover(0, &[1, 2]);
+    let recent = cluster.fetch_acknowledgment(2);
+    for invalid in [
+        vec![a.clone(), b.clone()],
+        vec![a.clone(), b.clone(), b.clone()],
+        vec![a.clone(), b.clone(), altered],
+        vec![a, b, recent],
+    ] {
+        assert!(matches!(cluster.verify_seizure(&invalid), Err(SeizureError::InvalidQuorum(_))));
+    }
+}
