@@ -199,6 +199,17 @@ impl PreparedKeys {
         }
     }
 
+    /// Returns a copy with `public_key` at the next index.
+    #[must_use]
+    pub fn extend(&self, public_key: [u8; 32]) -> Self {
+        let keys =
+            Self::with_backend(self.backend, &[&self.public_keys[..], &[public_key]].concat());
+        if self.cache.get().is_some() {
+            keys.enable_cache();
+        }
+        keys
+    }
+
     /// Remembers recent valid batches, whose repeats then cost one hash. It is off by default, because it
     /// adds that hash to every verification. Turn it on where many wallets of one process verify the same
     /// votes. See `journal/wallet-service.md`.

@@ -140,6 +140,7 @@ pub fn build_network_file(
         opening_fee: opening_fee.amount,
         indexers: Vec::new(),
         allow_plaintext: false,
+        key_changes: Vec::new(),
         genesis,
         validators: validators.collect(),
         gateways: gateways.collect(),

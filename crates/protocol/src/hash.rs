@@ -54,6 +54,9 @@ pub enum Domain {
     OrderAcknowledgment = 44,
     RecoveryRequest = 45,
     ConfigApproval = 46,
+    Approval = 48,
+    KeyProposal = 49,
+    KeyContents = 50,
 }
 
 impl Domain {

@@ -5,11 +5,12 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Domain, Signed, Statement, ValidatorIndex,
+    Domain, KeyVersion, Signed, Statement, ValidatorIndex,
     codec::{build_decode_error, read_varint, write_varint},
 };
 
-/// Counts a validator's recoveries. It starts at 0, which needs no announcement.
+/// A key version in the high 32 bits, and a count of that key's recoveries in the low ones. So a new key
+/// fences every vote of its predecessors. It starts at 0, which needs no announcement.
 #[derive(
     Clone,
     Copy,
@@ -20,16 +21,85 @@ use crate::{
     PartialOrd,
     Ord,
     Hash,
-    BorshSerialize,
-    BorshDeserialize,
     serde::Serialize,
     serde::Deserialize,
 )]
-pub struct Incarnation(pub u32);
+pub struct Incarnation(pub u64);
+
+impl Incarnation {
+    pub fn new(key_version: KeyVersion, count: u32) -> Self {
+        Self(u64::from(key_version.0) << 32 | u64::from(count))
+    }
+
+    pub fn get_key_version(self) -> KeyVersion {
+        KeyVersion((self.0 >> 32) as u32)
+    }
+
+    pub fn get_count(self) -> u32 {
+        self.0 as u32
+    }
+
+    /// Encodes a field in which 0 is a common value.
+    pub(crate) fn write_field(&self, writer: &mut impl io::Write) -> io::Result<()> {
+        self.write_with_escape(u32::MAX, writer)
+    }
+
+    pub(crate) fn read_field(reader: &mut impl io::Read) -> io::Result<Self> {
+        Self::read_with_escape(u32::MAX, reader)
+    }
+
+    pub(crate) fn serialize_count<S: serde::Serializer>(
+        &self,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        serializer.serialize_u32(self.get_count())
+    }
+
+    fn needs_escape(self, escape: u32) -> bool {
+        self.get_key_version() != KeyVersion::GENESIS || self.get_count() == escape
+    }
+
+    /// Writes the count alone for a genesis key, and otherwise `escape`, the key version and the count.
+    fn write_with_escape(self, escape: u32, writer: &mut impl io::Write) -> io::Result<()> {
+        if self.needs_escape(escape) {
+            escape.serialize(writer)?;
+            write_varint(&self.get_key_version().0, writer)?;
+        }
+        self.get_count().serialize(writer)
+    }
+
+    fn read_with_escape(escape: u32, reader: &mut impl io::Read) -> io::Result<Self> {
+        let count = u32::deserialize_reader(reader)?;
+        if count != escape {
+            return Ok(Self(count.into()));
+        }
+        let key_version = KeyVersion(read_varint(reader)?);
+        Some(Self::new(key_version, u32::deserialize_reader(reader)?))
+            .filter(|incarnation| incarnation.needs_escape(escape))
+            .ok_or_else(|| build_decode_error("an incarnation has a needless escape"))
+    }
+}
+
+/// The escape of views and announcements is 0, because a faulty validator may have announced any other count.
+impl BorshSerialize for Incarnation {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.write_with_escape(0, writer)
+    }
+}
+
+impl BorshDeserialize for Incarnation {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Self::read_with_escape(0, reader)
+    }
+}
 
 impl Statement for Incarnation {
     const DOMAIN: Domain = Domain::Announcement;
     type Context = ();
+
+    fn get_key_version(&self, _: ValidatorIndex) -> Option<KeyVersion> {
+        Some(Self::get_key_version(*self))
+    }
 }
 
 /// A validator's own statement that it has started a new incarnation.

@@ -9,6 +9,7 @@ pub mod access;
 mod account;
 mod acknowledgment;
 mod amount;
+mod approval;
 mod batch;
 mod certificate;
 mod certificate_error;
@@ -24,6 +25,7 @@ mod hash;
 mod incarnation;
 mod index_set;
 pub mod issuer;
+mod key_change;
 pub mod limits;
 mod merkle;
 pub mod message;
@@ -53,6 +55,7 @@ mod vote_list;
 pub use account::{AccountState, Address, AddressError, AddressPrefix};
 pub use acknowledgment::{Acknowledgment, StoreId, StoreVersion};
 pub use amount::{Amount, AmountError};
+pub use approval::{Approval, ApprovalError, Approvals};
 pub use batch::{Batch, BatchTree, CONFIRMATION_FLAG, HintedBatch, PartialBatch, count_leaves};
 pub use certificate::{Certificate, CertificateFile, FinalityProof, PaymentCertificate};
 pub use certificate_error::CertificateError;
@@ -63,6 +66,7 @@ pub use hash::{
 };
 pub use incarnation::{Announcement, Incarnation, IncarnationVector};
 pub use index_set::IndexSet;
+pub use key_change::{KeyChange, KeyChangeError, KeyId, KeyProposal, KeyVersion};
 pub use network::{
     GatewayEntry, Network, NetworkError, NetworkFile, ValidatorEntry, deserialize_urls,
 };

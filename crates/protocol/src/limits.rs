@@ -6,6 +6,12 @@ use crate::{Address, Amount, OpeningFee};
 pub const MIN_VALIDATORS: usize = 4;
 /// A validator index is one byte.
 pub const MAX_VALIDATORS: usize = 256;
+/// Key changes in the life of a network, so that one list can name them all.
+pub const MAX_KEY_CHANGES: usize = MAX_LIST_LENGTH;
+/// Key changes in one response to an unknown client: 31 KB with 40 validators.
+pub const KEY_CHANGE_PAGE_LENGTH: usize = 16;
+/// A validator's name or endpoint: the longest DNS name, with a scheme and a port.
+pub const MAX_NAME_BYTES: usize = 300;
 /// Outputs of one transfer: a payroll of 100,000 rows takes 25 round trips.
 pub const MAX_OUTPUTS: usize = 4096;
 /// Bytes of one memo: enough for an invoice reference or a hash in hexadecimal.

@@ -530,6 +530,12 @@ pub struct RecordIds {
 )]
 pub struct Status {
     pub phase: Phase,
+    /// JSON has only its count.
+    #[borsh(
+        serialize_with = "Incarnation::write_field",
+        deserialize_with = "Incarnation::read_field"
+    )]
+    #[serde(serialize_with = "Incarnation::serialize_count")]
     pub incarnation: Incarnation,
     pub is_disk_full: bool,
     /// Whether the validator is applying a backlog after an absence.

@@ -3,13 +3,15 @@
 use std::{
     fmt,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use quorumpay_input::{ConfigError, TomlError, load_toml, parse_toml};
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::{
-    Address, AddressError, AddressPrefix, Amount, Committee, Domain, NetworkId, OpeningFee, codec,
+    Address, AddressError, AddressPrefix, Amount, Committee, Domain, KeyChange, KeyChangeError,
+    KeyVersion, NetworkId, OpeningFee, ValidatorIndex, codec,
     genesis::GenesisSummary,
     limits::{MAX_VALIDATORS, MIN_VALIDATORS},
 };
@@ -35,10 +37,13 @@ pub struct NetworkFile {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allow_plaintext: bool,
     pub genesis: GenesisSummary,
-    /// The committee, in index order.
+    /// The seats in index order, each with its genesis key, and its name and endpoint after `key_changes`.
     pub validators: Vec<ValidatorEntry>,
     #[serde(default)]
     pub gateways: Vec<GatewayEntry>,
+    /// Each follows those whose keys have approved it. Programs fetch the later ones.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub key_changes: Vec<KeyChange>,
 }
 
 /// Unlike the error of `Vec`, its error quotes no URL, which may hold a secret.
@@ -107,6 +112,8 @@ pub enum NetworkError {
     MalformedFeeAccount(AddressError),
     #[error("fee_account is not a valid Ed25519 key")]
     InvalidFeeAccount,
+    #[error("key_changes[{0}]: {1}")]
+    InvalidKeyChange(usize, KeyChangeError),
 }
 
 /// A validated network file with its id and committee. Share it with an `Arc`.
@@ -114,6 +121,8 @@ pub struct Network {
     file: NetworkFile,
     id: NetworkId,
     committee: Committee,
+    /// The highest key version of each seat in `file`.
+    file_versions: Vec<KeyVersion>,
     opening_fee: OpeningFee,
 }
 
@@ -142,7 +151,13 @@ impl Network {
         let opening_fee = OpeningFee { amount: file.opening_fee, account };
         let identity = (&file.name, file.address_prefix.as_str(), &file.genesis, &keys);
         let id = NetworkId(Domain::Network.hash(&[&codec::encode(&identity)]));
-        Ok(Self { committee: Committee::new(&id, file.epoch, keys), id, file, opening_fee })
+        let committee = Committee::new(&id, file.epoch, keys);
+        for (index, change) in file.key_changes.iter().enumerate() {
+            let result = committee.add_key_change(change);
+            result.map_err(|error| NetworkError::InvalidKeyChange(index, error))?;
+        }
+        let file_versions = committee.iter_indexes().map(|seat| committee.get_key_version(seat));
+        Ok(Self { file_versions: file_versions.collect(), committee, id, file, opening_fee })
     }
 
     pub fn from_toml(text: &str) -> Result<Self, NetworkError> {
@@ -158,6 +173,35 @@ impl Network {
 
     pub fn get_file(&self) -> &NetworkFile {
         &self.file
+    }
+
+    /// Returns the current name, key and endpoint of `seat`.
+    pub fn get_validator(&self, seat: ValidatorIndex) -> Option<ValidatorEntry> {
+        let mut entry = self.file.validators.get(usize::from(seat))?.clone();
+        for change in self.committee.list_seat_changes(seat).iter().rev() {
+            let proposal = &change.proposal;
+            entry.public_key = proposal.public_key;
+            if proposal.compute_key_id().version > self.file_versions[usize::from(seat)] {
+                entry.name = proposal.name.clone().unwrap_or(entry.name);
+                entry.endpoint = proposal.endpoint.clone().unwrap_or(entry.endpoint);
+            }
+        }
+        Some(entry)
+    }
+
+    /// Returns [`Self::get_validator`] for each seat.
+    pub fn list_validators(&self) -> Vec<ValidatorEntry> {
+        self.committee.iter_indexes().filter_map(|seat| self.get_validator(seat)).collect()
+    }
+
+    /// Returns the file with the key changes that were added since it was read.
+    pub fn build_current_file(&self) -> NetworkFile {
+        let changes = self.committee.list_key_changes();
+        let key_changes = changes.into_iter().map(Arc::unwrap_or_clone).collect();
+        let entries = self.list_validators().into_iter().zip(&self.file.validators);
+        let validators = entries
+            .map(|(current, genesis)| ValidatorEntry { public_key: genesis.public_key, ..current });
+        NetworkFile { key_changes, validators: validators.collect(), ..self.file.clone() }
     }
 
     pub fn get_id(&self) -> &NetworkId {

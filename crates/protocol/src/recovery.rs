@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Announcement, ArchivePosition, BatchId, ChainHash, CheckpointRank, Domain, Incarnation,
-    IncarnationVector, IndexSet, NetworkEntry, RecordId, Signed, SignedTransfer, Slot, Statement,
-    Transfer, TransferId, ValidatorIndex, Vote,
+    IncarnationVector, IndexSet, KeyVersion, NetworkEntry, RecordId, Signed, SignedTransfer, Slot,
+    Statement, Transfer, TransferId, ValidatorIndex, Vote,
     codec::{read_list, read_position, read_validator_list},
     expiry::SlotExpiry,
 };
@@ -119,6 +119,10 @@ impl Statement for ReportPage {
 /// certificate. It entitles the transfer to storage at recovering validators, one for each signer and slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LockVote {
+    #[borsh(
+        serialize_with = "Incarnation::write_field",
+        deserialize_with = "Incarnation::read_field"
+    )]
     pub incarnation: Incarnation,
 }
 
@@ -133,6 +137,10 @@ impl LockVote {
 impl Statement for LockVote {
     const DOMAIN: Domain = Domain::LockVote;
     type Context = TransferId;
+
+    fn get_key_version(&self, _: ValidatorIndex) -> Option<KeyVersion> {
+        Some(self.incarnation.get_key_version())
+    }
 }
 
 /// The kinds of facts that an open slot stores about a signed transfer, apart from its lock and its proof.

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_crypto::{PreparedSignature, SigningKey};
 
-use crate::{Committee, Domain, Hash, ValidatorIndex, codec};
+use crate::{Committee, Domain, Hash, KeyId, KeyVersion, ValidatorIndex, codec};
 
 /// An Ed25519 signature over a 32-byte digest, valid by the rules of ZIP 215.
 pub type Signature = [u8; 64];
@@ -13,6 +13,12 @@ pub trait Statement: BorshSerialize {
     const DOMAIN: Domain;
     /// What the signature also covers although the message omits it, because the verifier has it.
     type Context: BorshSerialize;
+
+    /// Returns the version of the key that has signed, if the body names it. Such a statement stays valid
+    /// after a key change. Any other is valid only while its key is the current one of `signer`.
+    fn get_key_version(&self, _signer: ValidatorIndex) -> Option<KeyVersion> {
+        None
+    }
 }
 
 /// A statement, its signer and the signature.
@@ -35,14 +41,17 @@ impl<T: Statement> Signed<T> {
         Self { signer, body, signature }
     }
 
-    /// Returns the input of batch verification, or `None` if the signer is not in the committee.
+    /// Returns the input of batch verification, or `None` if the committee lacks the signer's key.
     pub fn prepare_signature(
         &self,
         committee: &Committee,
         context: &T::Context,
     ) -> Option<PreparedSignature> {
-        committee.contains(self.signer).then(|| PreparedSignature {
-            key_index: self.signer.into(),
+        let seat = self.signer;
+        let version = self.body.get_key_version(seat);
+        let version = version.unwrap_or_else(|| committee.get_key_version(seat));
+        Some(PreparedSignature {
+            key_index: committee.find_key_index(KeyId { seat, version })?,
             digest: compute_digest(committee, self.signer, context, &self.body),
             signature: self.signature,
         })

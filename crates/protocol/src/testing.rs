@@ -5,9 +5,10 @@ use std::sync::Arc;
 use quorumpay_crypto::{SigningKey, sha256};
 
 use crate::{
-    Address, AddressPrefix, Amount, BatchId, BatchTree, Certificate, Memo, Network, NetworkFile,
-    Output, PaymentBody, Record, Sequence, Signed, SignedTransfer, Slot, SlotOperation, Transfer,
-    ValidatorEntry, ValidatorIndex, Vote, VoteBody,
+    Address, AddressPrefix, Amount, Approval, Approvals, BatchId, BatchTree, Certificate, Hash,
+    KeyChange, KeyProposal, Memo, Network, NetworkFile, Output, PaymentBody, Record, Sequence,
+    Signed, SignedTransfer, Slot, SlotOperation, Transfer, ValidatorEntry, ValidatorIndex, Vote,
+    VoteBody,
     checkpoint::{
         CHUNK_ROWS, Checkpoint, CheckpointCertificate, CheckpointVersion, ChunkTree, EncodedRows,
         Row,
@@ -62,6 +63,7 @@ impl TestNetwork {
             genesis: summary,
             validators: validators.collect(),
             gateways: Vec::new(),
+            key_changes: Vec::new(),
         };
         let network = Arc::new(Network::new(file).expect("validator_count is within the limits"));
         Self { network, validator_keys, genesis }
@@ -74,6 +76,23 @@ impl TestNetwork {
         let file =
             NetworkFile { fee_account, opening_fee: amount, ..self.network.get_file().clone() };
         Self { network: Arc::new(Network::new(file).expect("the address is a valid key")), ..self }
+    }
+
+    /// Approves `digest` with the first quorum of those `validator_keys` that are current.
+    pub fn approve(&self, digest: &Hash) -> Approvals {
+        let committee = self.network.get_committee();
+        let sign_approval = |key| Approval::sign(committee, key, digest);
+        self.validator_keys.iter().filter_map(sign_approval).take(committee.get_quorum()).collect()
+    }
+
+    /// Returns an approved change that gives `seat` the returned key. It adds it to no committee.
+    pub fn certify_key_change(&self, seat: usize, counter: u16) -> (KeyChange, SigningKey) {
+        let (committee, key) =
+            (self.network.get_committee(), derive_key(&format!("key {counter} of seat"), seat));
+        let proposal =
+            KeyProposal::sign(committee, ValidatorIndex(seat as u8), counter, &key, None, None);
+        let approvals = self.approve(&proposal.compute_digest(committee));
+        (KeyChange { proposal, approvals }, key)
     }
 
     pub fn derive_account_key(account: usize) -> SigningKey {

@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_crypto::PreparedSignature;
 
 use crate::{
-    BatchId, CertificateError, Committee, Domain, Incarnation, IncarnationVector, IndexSet,
-    LogPosition, Signed, Statement,
+    BatchId, CertificateError, Committee, Domain, Incarnation, IncarnationVector, IndexSet, KeyId,
+    KeyVersion, LogPosition, Signed, Statement, ValidatorIndex,
     codec::{read_log_position, read_varint, write_log_position, write_varint},
     count_leaves,
 };
@@ -28,6 +28,10 @@ pub struct VoteBody {
 impl Statement for VoteBody {
     const DOMAIN: Domain = Domain::Vote;
     type Context = BatchId;
+
+    fn get_key_version(&self, signer: ValidatorIndex) -> Option<KeyVersion> {
+        Some(self.view.get_incarnation(signer).get_key_version())
+    }
 }
 
 /// A signed vote body for one batch id.
@@ -37,6 +41,10 @@ impl Vote {
     /// Returns the incarnation in which the signer voted.
     pub fn get_incarnation(&self) -> Incarnation {
         self.body.view.get_incarnation(self.signer)
+    }
+
+    pub fn get_key_id(&self) -> KeyId {
+        KeyId { seat: self.signer, version: self.get_incarnation().get_key_version() }
     }
 
     /// Returns the incarnation and log position, which order the votes of one validator.
@@ -111,7 +119,12 @@ pub(crate) fn prepare_quorum<T: Statement>(
             return Err(CertificateError::SupersededVote(vote.signer));
         }
         let signature = vote.prepare_signature(committee, context);
-        signatures.push(signature.ok_or(CertificateError::UnknownSigner(vote.signer))?);
+        signatures.push(signature.ok_or_else(|| match vote.body.get_key_version(vote.signer) {
+            Some(version) if committee.contains(vote.signer) => {
+                CertificateError::UnknownKey(KeyId { seat: vote.signer, version })
+            }
+            _ => CertificateError::UnknownSigner(vote.signer),
+        })?);
     }
     Ok(signatures)
 }

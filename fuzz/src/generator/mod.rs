@@ -173,7 +173,7 @@ impl<'a> Generator<'a> {
     }
 
     fn generate_announcement(&mut self) -> Announcement {
-        let incarnation = Incarnation(self.generate_integer() as u32);
+        let incarnation = Incarnation((self.generate_integer() as u32).into());
         Self::sign_statement(self.generate_validator(), &(), incarnation)
     }
 

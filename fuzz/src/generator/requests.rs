@@ -295,7 +295,8 @@ impl Generator<'_> {
             }
             let transfer_id = signed.transfer.compute_id(TEST.network.get_id());
             let entries = this.generate_list(|this| {
-                let vote = LockVote { incarnation: Incarnation(this.generate_integer() as u32) };
+                let vote =
+                    LockVote { incarnation: Incarnation((this.generate_integer() as u32).into()) };
                 SlotEntry::LockVote(Self::sign_statement(
                     this.generate_validator(),
                     &transfer_id,

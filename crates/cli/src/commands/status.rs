@@ -89,7 +89,7 @@ fn format_table(status: &NetworkStatus) -> String {
                     status.deferred_count,
                     status.lock_count,
                     status.proof_count,
-                    status.incarnation.0.into(),
+                    status.incarnation.get_count().into(),
                 ]);
                 format_row(name, state, &cells)
             }

@@ -137,16 +137,23 @@ impl Tally {
         peers: &mut Peers,
     ) -> Option<VoteList> {
         let signers = self.choose_signers(indexes, min_vote_count);
-        let mut signatures = Vec::with_capacity(signers.len());
+        let (mut signatures, mut unverified) = (Vec::with_capacity(signers.len()), Vec::new());
+        let mut forgers = ValidatorSet::default();
         for ballot in self.ballots.iter_mut().filter(|ballot| signers.contains(ballot.vote.signer))
         {
             if !std::mem::replace(&mut ballot.is_verified, true) {
-                signatures.extend(ballot.vote.prepare_signature(committee, &self.batch_id));
+                match ballot.vote.prepare_signature(committee, &self.batch_id) {
+                    Some(signature) => {
+                        signatures.push(signature);
+                        unverified.push(ballot.vote.signer);
+                    }
+                    None => forgers.insert(ballot.vote.signer),
+                }
             }
         }
-        let invalid = committee.get_prepared_keys().find_invalid(&signatures).into_iter();
-        let forgers: ValidatorSet =
-            invalid.map(|index| ValidatorIndex(signatures[index].key_index as u8)).collect();
+        for index in committee.get_prepared_keys().find_invalid(&signatures) {
+            forgers.insert(unverified[index]);
+        }
         forgers.iter().for_each(|signer| peers.record_forgery(signer));
         self.retain_votes(|vote| !forgers.contains(vote.signer));
         self.first_refusals.retain(|(signer, _)| !forgers.contains(*signer));

@@ -89,8 +89,11 @@ impl VoteClient {
             let vote = vote.filter(|vote| {
                 usize::from(vote.signer) == index && vote.body.refused.get_end() <= 1
             });
-            if let Some(vote) = &vote {
-                signatures.extend(vote.prepare_signature(committee, batch_id));
+            let signature =
+                vote.as_ref().and_then(|vote| vote.prepare_signature(committee, batch_id));
+            let vote = vote.filter(|_| signature.is_some());
+            if let Some(signature) = signature {
+                signatures.push(signature);
                 positions.push(results.len());
             }
             results.push(VoteResult {

@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Amount, CertificateError, Committee, Domain, IncarnationVector, Signed, StateRoot, Statement,
-    codec::read_validator_list, vote::prepare_quorum,
+    Amount, CertificateError, Committee, Domain, IncarnationVector, KeyVersion, Signed, StateRoot,
+    Statement, ValidatorIndex, codec::read_validator_list, vote::prepare_quorum,
 };
 
 /// The format of a [`Checkpoint`] and of its rows. The signatures cover it, so a later version can
@@ -44,6 +44,10 @@ pub struct SignerView(pub IncarnationVector);
 impl Statement for SignerView {
     const DOMAIN: Domain = Domain::Checkpoint;
     type Context = Checkpoint;
+
+    fn get_key_version(&self, signer: ValidatorIndex) -> Option<KeyVersion> {
+        Some(self.0.get_incarnation(signer).get_key_version())
+    }
 }
 
 pub type CheckpointSignature = Signed<SignerView>;

@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::{Order, OrderState};
 use crate::{
     Address, Amount, CertificateError, Committee, Domain, EntryId, Hash, IncarnationVector,
-    Network, Sequence, Signed, Statement, TransferId, ValidatorIndex,
+    KeyVersion, Network, Sequence, Signed, Statement, TransferId, ValidatorIndex,
     codec::{read_list, read_validator_list},
     message::ReadRequest,
     vote::prepare_quorum,
@@ -54,6 +54,10 @@ impl Statement for OrderAcknowledgment {
     const DOMAIN: Domain = Domain::OrderAcknowledgment;
     /// [`ReadRequest::compute_hash`].
     type Context = Hash;
+
+    fn get_key_version(&self, signer: ValidatorIndex) -> Option<KeyVersion> {
+        Some(self.view.get_incarnation(signer).get_key_version())
+    }
 }
 
 /// Exactly q acknowledgments of one order at one sequence, by ascending pending total. If the order freezes,

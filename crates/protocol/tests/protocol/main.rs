@@ -5,5 +5,6 @@ mod balance_changes;
 mod certificates;
 mod encodings;
 mod expiry;
+mod key_changes;
 mod kinds;
 mod vote_lists;

@@ -156,8 +156,8 @@ fn has_compatible_subset(votes: &[&Acceptance], count: usize) -> bool {
 mod tests {
     use super::*;
 
-    fn has_subset(views: &[(u8, [u32; 3])], count: usize) -> bool {
-        let build_vote = |(signer, view): &(u8, [u32; 3])| Acceptance {
+    fn has_subset(views: &[(u8, [u64; 3])], count: usize) -> bool {
+        let build_vote = |(signer, view): &(u8, [u64; 3])| Acceptance {
             transfer: TransferId::default(),
             signer: ValidatorIndex(*signer),
             view: (0..).map(ValidatorIndex).zip(view.map(Incarnation)).collect(),

@@ -64,7 +64,7 @@ pub struct Log {
     frame_start: Option<CommitPosition>,
     nonce: u64,
     buffer: AlignedBuffer,
-    incarnation: Option<u32>,
+    incarnation: Option<u64>,
     is_complete: bool,
     /// Whether the next commit only advances the watermark along this log.
     is_watermark_settled: bool,
@@ -175,12 +175,12 @@ impl Log {
 
     /// Returns the last value of [`Self::set_incarnation`]. It is 0 for a created log, and `None` if the
     /// watermark is lost.
-    pub fn get_incarnation(&self) -> Option<u32> {
+    pub fn get_incarnation(&self) -> Option<u64> {
         self.incarnation
     }
 
     /// Sets a number that the next commit stores in the watermark, where it survives a loss of the log.
-    pub fn set_incarnation(&mut self, incarnation: Option<u32>) {
+    pub fn set_incarnation(&mut self, incarnation: Option<u64>) {
         self.is_watermark_settled &= incarnation == self.incarnation;
         self.incarnation = incarnation;
     }

@@ -4,7 +4,7 @@
 //! previous generation intact. Only an advance along one log is written that way. Any other change
 //! replaces the whole file, so a damaged copy never brings back another log or incarnation.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -21,7 +21,31 @@ const COPY_COUNT: usize = 2;
 pub(super) struct Watermark {
     pub(super) position: CommitPosition,
     /// See [`Log::set_incarnation`](super::Log::set_incarnation).
-    pub(super) incarnation: Option<u32>,
+    #[borsh(serialize_with = "write_incarnation", deserialize_with = "read_incarnation")]
+    pub(super) incarnation: Option<u64>,
+}
+
+/// An incarnation that fits in 32 bits keeps the encoding of an `Option<u32>`.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum EncodedIncarnation {
+    Absent,
+    Short(u32),
+    Long(u64),
+}
+
+fn write_incarnation(incarnation: &Option<u64>, writer: &mut impl io::Write) -> io::Result<()> {
+    use EncodedIncarnation::{Absent, Long, Short};
+    incarnation
+        .map_or(Absent, |value| value.try_into().map_or(Long(value), Short))
+        .serialize(writer)
+}
+
+fn read_incarnation(reader: &mut impl io::Read) -> io::Result<Option<u64>> {
+    Ok(match EncodedIncarnation::deserialize_reader(reader)? {
+        EncodedIncarnation::Absent => None,
+        EncodedIncarnation::Short(value) => Some(value.into()),
+        EncodedIncarnation::Long(value) => Some(value),
+    })
 }
 
 /// The newest intact copy in the file.

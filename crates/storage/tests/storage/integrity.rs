@@ -168,11 +168,11 @@ fn watermark_names_the_lost_log_and_records_the_incarnation_during_a_recovery() 
     fixture.create_log(3);
     let original = fixture.data.save_image();
     let mut log = Log::reset(&fixture.disks, CONFIG, fixture.draw_nonce()).unwrap();
-    log.set_incarnation(Some(7));
+    log.set_incarnation(Some(7 << 48));
     commit_payloads(&mut log, 5..6);
     fixture.data.load_image(&original);
     assert_eq!(fixture.restart(), (make_payloads(0..3), Intact));
-    assert_eq!(fixture.open_log().unwrap().0.get_incarnation(), Some(7));
+    assert_eq!(fixture.open_log().unwrap().0.get_incarnation(), Some(7 << 48));
 }
 
 #[test]

@@ -40,7 +40,7 @@ impl Mutation for AttestationMutation {
             latest_vote: is_forged
                 .then(|| (batch_id, mutator.sign_statement_as(subject, &batch_id, body))),
             latest_announcement: is_forged
-                .then(|| mutator.sign_statement_as(subject, &(), Incarnation(u32::MAX))),
+                .then(|| mutator.sign_statement_as(subject, &(), Incarnation(u32::MAX.into()))),
         };
     }
 }

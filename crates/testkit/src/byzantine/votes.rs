@@ -36,7 +36,7 @@ pub enum VoteMutation {
     /// their votes. With `is_announced` it adds announcements, of which only its own is valid.
     RaiseIncarnations {
         validators: Vec<ValidatorIndex>,
-        increment: u32,
+        increment: u64,
         is_announced: bool,
     },
 }

@@ -194,7 +194,7 @@ pub fn record_status(
             .set(UNIX_EPOCH.elapsed().unwrap_or_default()),
         Phase::Checking | Phase::Active | Phase::Duplicate => {}
     }
-    gauge!("quorumpay_validator_incarnation").set(status.incarnation.0);
+    gauge!("quorumpay_validator_incarnation").set(status.incarnation.get_count());
     gauge!("quorumpay_validator_accounts").set(status.account_count as f64);
     gauge!("quorumpay_validator_deferred_transfers").set(status.deferred_count as f64);
     gauge!("quorumpay_validator_locks").set(status.lock_count as f64);

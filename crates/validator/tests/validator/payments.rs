@@ -171,7 +171,7 @@ fn report_lock_votes(
     for includes_transfers in [false, true] {
         let entries = votes.iter().map(|&(signer, incarnation, signed)| {
             let transfer_id = signed.transfer.compute_id(cluster.test.network.get_id());
-            let body = LockVote { incarnation: Incarnation(incarnation) };
+            let body = LockVote { incarnation: Incarnation(incarnation.into()) };
             let mut vote = cluster.forge_statement(reporter, &transfer_id, body);
             vote.signer.0 = signer as u8;
             ReportEntry::Slot(TransferEntries {

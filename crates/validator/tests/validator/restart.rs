@@ -154,7 +154,7 @@ fn old_copy_of_the_lock_archive_starts_a_recovery() {
 #[test]
 fn validator_whose_key_signed_the_highest_incarnation_keeps_recovering() {
     let mut cluster = Cluster::start(4, 1);
-    let announcement = cluster.forge_statement(0, &(), Incarnation(u32::MAX));
+    let announcement = cluster.forge_statement(0, &(), Incarnation(u32::MAX.into()));
     assert_eq!(cluster.send_request(0, Request::Announce(vec![announcement])), Response::Done);
     cluster.deliver_attestations(0, &[1, 2]);
 

@@ -121,6 +121,7 @@ pub fn build_network(arguments: BuildArguments, console: Console) -> CommandResu
         opening_fee: arguments.opening_fee,
         indexers: arguments.indexers,
         allow_plaintext: false,
+        key_changes: Vec::new(),
         genesis: Default::default(),
         validators: descriptors.iter().map(|descriptor| descriptor.validator.clone()).collect(),
         gateways: (descriptors.into_iter().enumerate())

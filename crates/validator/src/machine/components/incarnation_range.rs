@@ -24,7 +24,8 @@ impl IncarnationRange {
     /// That is its successor only within the watermark's range. The start of a new range is not recorded,
     /// because it may hide the announcement of a replacement host that has voted.
     pub fn choose_incarnation(&mut self, confirmed: Incarnation) -> Option<Incarnation> {
-        let next = Incarnation(confirmed.0.checked_add(1)?);
+        let next =
+            Incarnation::new(confirmed.get_key_version(), confirmed.get_count().checked_add(1)?);
         if self.recorded != Some(confirmed) || is_range_start(next) {
             return compute_next_range_start(confirmed);
         }
@@ -34,12 +35,13 @@ impl IncarnationRange {
 }
 
 pub(super) fn is_range_start(incarnation: Incarnation) -> bool {
-    incarnation.0.is_multiple_of(RANGE_LENGTH)
+    incarnation.get_count().is_multiple_of(RANGE_LENGTH)
 }
 
 /// Returns the start of the range after that of `incarnation`, unless none is left.
 fn compute_next_range_start(incarnation: Incarnation) -> Option<Incarnation> {
-    incarnation.0.checked_add(1)?.checked_next_multiple_of(RANGE_LENGTH).map(Incarnation)
+    let count = incarnation.get_count().checked_add(1)?.checked_next_multiple_of(RANGE_LENGTH)?;
+    Some(Incarnation::new(incarnation.get_key_version(), count))
 }
 
 #[cfg(test)]
@@ -49,7 +51,7 @@ mod tests {
     #[test]
     fn next_range_starts_above_the_incarnation() {
         for (incarnation, expected) in [(1, Some(1000)), (1000, Some(2000)), (u32::MAX - 1, None)] {
-            let start = compute_next_range_start(Incarnation(incarnation));
+            let start = compute_next_range_start(Incarnation(incarnation.into()));
             assert_eq!(start, expected.map(Incarnation));
         }
     }
@@ -63,7 +65,7 @@ mod tests {
             (Some(1), 1000, Some(2000), Some(1)),
             (Some(999), 999, Some(1000), Some(999)),
             (None, 0, Some(1000), None),
-            (None, u32::MAX, None, None),
+            (None, u32::MAX.into(), None, None),
         ] {
             let mut range = IncarnationRange { recorded: recorded.map(Incarnation) };
             let choice = range.choose_incarnation(Incarnation(confirmed));

@@ -161,8 +161,11 @@ impl Recovery {
         announcements: Vec<Announcement>,
     ) -> Result<(), Rejection> {
         for announcement in announcements {
-            let key =
-                (announcement.signer, is_range_start(announcement.body), announcement.body.0 % 2);
+            let key = (
+                announcement.signer,
+                is_range_start(announcement.body),
+                announcement.body.get_count() % 2,
+            );
             let last_time = self.announcement_times.get(&key);
             let is_allowed = announcement.signer == context.signer.index
                 || last_time.is_none_or(|time| *time + MIN_ANNOUNCEMENT_INTERVAL <= context.now);
