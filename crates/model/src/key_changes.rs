@@ -130,8 +130,12 @@ impl Model for KeyChangeModel {
                 continue;
             }
             for (transfer, votes) in state.votes.iter().enumerate() {
-                if !(state.is_certified(transfer) || state.voters[transfer][process])
-                    && !(votes.signers[seat] && self.has_rule(Rule::SeatCountsOnce))
+                let has_voted = match self.has_rule(Rule::SeatCountsOnce) {
+                    true => votes.signers[seat],
+                    false => state.voters[transfer][process],
+                };
+                if !has_voted
+                    && !state.is_certified(transfer)
                     && !own.locks[1 - transfer]
                     && votes.is_compatible(seat, own.view)
                 {

@@ -67,7 +67,8 @@ impl Fixture {
 }
 
 fn build_vote_body(refused: &[usize], view: &[(u8, u32)]) -> VoteBody {
-    let view = view.iter().map(|(index, number)| (ValidatorIndex(*index), Incarnation(*number)));
+    let view =
+        view.iter().map(|(index, number)| (ValidatorIndex(*index), Incarnation((*number).into())));
     let refused = refused.iter().copied().collect();
     VoteBody {
         refused,
