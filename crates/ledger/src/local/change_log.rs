@@ -12,6 +12,9 @@ use crate::{
     replicated::AccountStore,
 };
 
+/// The payload of about 8,000 payments.
+const MAX_RESERVED_LOG_BYTES: usize = 1 << 20;
+
 /// An entry of the record archive or of the lock archive.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ArchiveEntry {
@@ -112,7 +115,9 @@ impl ChangeLog {
                 .zip(payloads)
                 .for_each(|(entry, payload)| entry.payload = payload);
         }
-        std::mem::take(&mut self.changes)
+        // The next payload is about as long, and growing it would copy it twice on average.
+        let log = Vec::with_capacity((self.changes.log.len() / 2 * 3).min(MAX_RESERVED_LOG_BYTES));
+        std::mem::replace(&mut self.changes, Changes { log, ..Changes::default() })
     }
 
     pub(crate) fn append_entry(&mut self, entry: &LogEntry) {

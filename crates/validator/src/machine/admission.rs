@@ -36,7 +36,7 @@ const PENALTY_DURATION: Duration = Duration::from_secs(1);
 
 /// Votes queue if one has waited this long for its locks: three batching delays, or twice the verification of
 /// the largest job.
-const VOTE_BACKLOG_DELAY: Duration = Duration::from_millis(30);
+pub(crate) const VOTE_BACKLOG_DELAY: Duration = Duration::from_millis(30);
 
 /// What admission needs to know about a request.
 pub(crate) struct RequestCost {

@@ -11,7 +11,7 @@ use quorumpay_protocol::{
 use super::{
     admission::RequestCost,
     client::{RequestSource, Role},
-    work::certificates::PendingCertificate,
+    work::certificates::{CertificateGroup, PendingCertificate},
 };
 
 pub struct IncomingRequest {
@@ -50,12 +50,18 @@ impl IncomingRequest {
         Self { client, id, cost, body }
     }
 
-    /// Verifies the votes of a listed gateway's `Certify`, which are at most one for each validator. Returns false
-    /// for any other request.
-    pub fn verify_certificate(&self, network: &Network) -> bool {
-        let IncomingBody::Certificate(pending) = &self.body else { return false };
-        pending.verify_votes(network.get_committee());
+    /// Adds a listed gateway's `Certify` to `group`. Returns false for any other request.
+    pub(crate) fn join_group(&mut self, group: &CertificateGroup) -> bool {
+        let IncomingBody::Certificate(pending) = &mut self.body else { return false };
+        group.insert_certificate(pending);
         true
+    }
+
+    /// Verifies the votes of a listed gateway's `Certify`, which are at most one for each validator.
+    pub(crate) fn verify_certificate(&self, network: &Network) {
+        if let IncomingBody::Certificate(pending) = &self.body {
+            pending.verify_votes(network.get_committee());
+        }
     }
 
     /// Returns the client and its request. The body is `None` if [`Self::new`] has converted it.

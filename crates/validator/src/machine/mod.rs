@@ -37,15 +37,8 @@ mod stage_times;
 mod validator;
 mod work;
 
-pub use self::{
-    client::{ClientId, ConnectionId, RequestSource, Role, TrafficClass},
-    effect::{Action, Commit, Effect, Event, Load, RoutedResponse},
-    incoming::IncomingRequest,
-    job::{Completion, Job},
-    settings::Settings,
-    validator::Validator,
-};
 pub(crate) use self::{
+    admission::VOTE_BACKLOG_DELAY,
     components::vote_pipeline::compute_public_interval,
     components::{
         attestations::AttestationRound,
@@ -56,5 +49,13 @@ pub(crate) use self::{
     signer::Signer,
     stage_times::Stage,
     validator::StoredComponents,
-    work::{archives::Archives, damage::DamageSet},
+    work::{archives::Archives, certificates::CertificateGroup, damage::DamageSet},
+};
+pub use self::{
+    client::{ClientId, ConnectionId, RequestSource, Role, TrafficClass},
+    effect::{Action, Commit, Effect, Event, Load, RoutedResponse},
+    incoming::IncomingRequest,
+    job::{Completion, Job},
+    settings::Settings,
+    validator::Validator,
 };

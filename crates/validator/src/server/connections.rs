@@ -34,11 +34,16 @@ use super::{
 };
 use crate::{
     ClientId, Config, ConnectionId, Consumer, Event, IncomingRequest, PublicKey, RequestSource,
-    Role, RoutedResponse,
+    Role, RoutedResponse, machine::CertificateGroup,
 };
 
 /// A relay keeps several full record lists in flight. A client further behind is disconnected.
 const MAX_QUEUED_REPLY_BYTES: usize = 16 << 20;
+
+thread_local! {
+    /// The certificates of the listed gateways that this thread serves.
+    static CERTIFICATES: CertificateGroup = CertificateGroup::default();
+}
 
 pub struct Connections {
     network: Arc<Network>,
@@ -223,17 +228,17 @@ impl Connections {
             let timer = monitoring::find_receipt_histogram(request.body.get_class())
                 .filter(|_| role == Role::Gateway)
                 .map(|histogram| ReceiptTimer { received_at, histogram });
-            let request = IncomingRequest::new(source, request, frame.len());
-            let has_verified = verifies_certificates && request.verify_certificate(&self.network);
+            let mut request = IncomingRequest::new(source, request, frame.len());
+            if CERTIFICATES.with(|group| request.join_group(group)) && verifies_certificates {
+                // The thread's other gateways add theirs, and wait for at most one of each connection.
+                yield_now().await;
+                request.verify_certificate(&self.network);
+            }
             inbox
                 .send(Input::Request(request, timer, permit))
                 .await
                 .ok()
                 .context("the validator has stopped")?;
-            if has_verified {
-                // The thread's other gateways wait for at most one verification of each connection.
-                yield_now().await;
-            }
         }
     }
 

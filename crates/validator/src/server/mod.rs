@@ -24,19 +24,23 @@ mod senders;
 mod session;
 mod side_budget;
 mod slot_requests;
+mod socket_load;
 mod start_up;
 mod state;
 mod threads;
 mod throttle;
 
-use std::{collections::BTreeSet, path::Path, pin::pin, sync::Arc, thread};
+use std::{collections::BTreeSet, path::Path, pin::pin, sync::Arc, thread, time::Instant};
 
 use anyhow::{Context, Result};
 use quorumpay_service::{
     AdminServer, Readiness, ReloadSignal, abort_on_panic, init_logging, lower_thread_priority,
-    set_time_slice, start_runtime, wait_for_shutdown,
+    set_time_slice, wait_for_shutdown,
 };
-use tokio::{runtime::Builder, sync::watch};
+use tokio::{
+    runtime::{Builder, Runtime},
+    sync::watch,
+};
 
 use self::{
     coalescing::WakeUpCoalescer,
@@ -44,6 +48,7 @@ use self::{
     disk_health::DiskHealth,
     input::Input,
     listed_gateways::reload_gateway_keys,
+    socket_load::SocketLoad,
     start_up::StartUp,
     threads::{BACKGROUND_NICENESS, TURN_TIME_SLICE, Threads},
 };
@@ -104,6 +109,8 @@ fn run_server(config: &Config, config_path: Option<&Path>) -> Result<()> {
         return Ok(());
     };
 
+    let gateway_thread_count = settings.worker_count.div_ceil(WORKERS_PER_GATEWAY_THREAD);
+    let socket_load = Arc::new(SocketLoad::new(gateway_thread_count));
     let mut connections = Connections::new(start_up.network.clone(), coalescer);
     for key in BTreeSet::from_iter(config.history_keys.iter().map(|key| key.0)) {
         let consumer = components.maintenance.get_retention().add_consumer(&hex::encode(key));
@@ -112,17 +119,25 @@ fn run_server(config: &Config, config_path: Option<&Path>) -> Result<()> {
     let connections = Arc::new(connections);
     // The locks outlive every thread.
     let disk_health = Arc::new(DiskHealth::new(locks));
-    let (threads, state) =
-        Threads::start(components, &settings, connections.clone(), readiness, disk_health.clone())?;
-    let start_thread = |name| {
-        let runtime = start_runtime(name, 1)?;
-        runtime.spawn(async { set_time_slice(TURN_TIME_SLICE) });
-        anyhow::Ok(runtime)
+    let (threads, state) = Threads::start(
+        components,
+        &settings,
+        connections.clone(),
+        readiness,
+        disk_health.clone(),
+        socket_load.clone(),
+    )?;
+    let start_gateway_thread = |index| {
+        let (load, idle_load) = (socket_load.clone(), socket_load.clone());
+        let mut builder = Builder::new_multi_thread();
+        builder.on_thread_unpark(move || load.record_wake_up(index, Instant::now()));
+        builder.on_thread_park(move || idle_load.record_idle(index));
+        start_thread("gateways", builder)
     };
-    let gateway_thread_count = settings.worker_count.div_ceil(WORKERS_PER_GATEWAY_THREAD);
     let gateway_threads =
-        (0..gateway_thread_count).map(|_| start_thread("gateways")).collect::<Result<Vec<_>>>()?;
-    let state_runtime = (settings.worker_count > 0).then(|| start_thread("state")).transpose()?;
+        (0..gateway_thread_count).map(start_gateway_thread).collect::<Result<Vec<_>>>()?;
+    let start_state_thread = || start_thread("state", Builder::new_multi_thread());
+    let state_runtime = (settings.worker_count > 0).then(start_state_thread).transpose()?;
     if state_runtime.is_some() {
         lower_thread_priority(BACKGROUND_NICENESS);
     }
@@ -139,4 +154,11 @@ fn run_server(config: &Config, config_path: Option<&Path>) -> Result<()> {
     let run_state = async { state.await.context("the state machine failed") };
     runtime.block_on(async { tokio::try_join!(serve, run_state) })?;
     Ok(runtime.block_on(runtime.spawn_blocking(|| threads.join()))?)
+}
+
+/// Starts a runtime with one thread, which preempts the workers.
+fn start_thread(name: &str, mut builder: Builder) -> Result<Runtime> {
+    let runtime = builder.worker_threads(1).thread_name(name).enable_all().build()?;
+    runtime.spawn(async { set_time_slice(TURN_TIME_SLICE) });
+    Ok(runtime)
 }

@@ -1,6 +1,10 @@
 //! The task that owns the state machine. No other thread waits for it.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::VecDeque,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use flume::Sender;
 use quorumpay_service::{Clock, read_unix_time};
@@ -11,6 +15,7 @@ use super::{
     monitoring::StatusReporter,
     router::Router,
     side_budget::SideClass,
+    socket_load::SocketLoad,
 };
 use crate::{Commit, Effect, Event, Job, TrafficClass, Validator};
 
@@ -27,6 +32,7 @@ pub struct StateTask {
     pub commits: Sender<Commit>,
     pub chunks: Sender<Option<Vec<u8>>>,
     pub status_reporter: StatusReporter,
+    pub socket_load: Arc<SocketLoad>,
     /// Whether it shares its thread with the connections, and verifies the listed gateways' batches.
     pub is_single_threaded: bool,
     pub clock: Clock,
@@ -49,7 +55,9 @@ impl StateTask {
             first_input = own_jobs.pop_front().map(|job| Input::Event(Event::Completed(job.run())));
 
             let now = self.clock.now();
-            self.router.connections.side_budget.set_load(self.validator.get_load(now));
+            let mut load = self.validator.get_load(now);
+            load.has_vote_backlog |= self.socket_load.has_backlog(Instant::now());
+            self.router.connections.side_budget.set_load(load);
             self.status_reporter.report_if_due(now, &self.validator);
             if self.stop_deadline.is_some_and(|time| self.validator.is_idle() || now >= time) {
                 return;

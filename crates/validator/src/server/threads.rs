@@ -21,6 +21,7 @@ use super::{
     router::Router,
     scrubbing::run_scrub,
     side_budget::{SideBudget, SideClass},
+    socket_load::SocketLoad,
     state::StateTask,
 };
 use crate::{
@@ -58,6 +59,7 @@ impl Threads {
         connections: Arc<Connections>,
         readiness: Readiness,
         disk_health: Arc<DiskHealth>,
+        socket_load: Arc<SocketLoad>,
     ) -> Result<(Self, StateTask)> {
         let (inboxes, inputs) = create_queues();
         let ((running, running_receiver), scrub_interval) = (bounded(0), settings.scrub_interval);
@@ -95,6 +97,7 @@ impl Threads {
             commits,
             chunks,
             status_reporter: StatusReporter::new(readiness, disk_health),
+            socket_load,
             is_single_threaded: settings.worker_count == 0,
             clock: Clock::new(),
             stop_deadline: None,

@@ -8,12 +8,12 @@ use std::{collections::VecDeque, mem, sync::Arc};
 
 use quorumpay_ledger::{AccountView, SharedAccountFinder};
 use quorumpay_protocol::{
-    AccountState, Address, Announcement, Hash, IncarnationVector, Sequence,
+    AccountState, Address, Announcement, Hash, IncarnationVector,
     message::{ReadReply, Rejection, Request, Response},
     recovery::Phase,
 };
 
-use super::reported_sequences::{Generation, ReportedSequences};
+use super::reported_sequences::{Generation, HashedSequence, ReportedSequences, SequenceHasher};
 use crate::machine::{
     admission::AdmissionPermit,
     client::TrafficClass,
@@ -36,17 +36,19 @@ pub(crate) struct ReadState {
     pub view: IncarnationVector,
     pub announcements: Vec<Announcement>,
     finder: SharedAccountFinder,
+    hasher: SequenceHasher,
     /// The next sequence of each address that the present read has read.
-    sequences: Vec<(Address, Sequence)>,
+    sequences: Vec<HashedSequence>,
 }
 
 impl ReadState {
-    fn new(Context { ledger, signer, .. }: &Context) -> Self {
+    fn new(Context { ledger, signer, .. }: &Context, reported: &ReportedSequences) -> Self {
         Self {
             signer: signer.clone(),
             view: ledger.get_incarnations().get_view(),
             announcements: ledger.get_incarnations().get_announcements(),
             finder: ledger.get_accounts().get_shared_finder().clone(),
+            hasher: reported.hasher.clone(),
             sequences: Vec::new(),
         }
     }
@@ -55,8 +57,10 @@ impl ReadState {
     pub fn read_accounts(&mut self, addresses: &[Address]) -> Vec<AccountView> {
         let views = self.finder.get_latest().read_accounts(addresses).into_iter();
         let views = Vec::from_iter(views.map(Option::unwrap_or_default));
-        let sequences = views.iter().map(|view| view.state.next_sequence);
-        self.sequences.extend(addresses.iter().copied().zip(sequences));
+        let hash_address = |(address, view): (_, &AccountView)| {
+            self.hasher.hash_address(address, view.state.next_sequence)
+        };
+        self.sequences.extend(addresses.iter().zip(&views).map(hash_address));
         views
     }
 
@@ -84,7 +88,7 @@ pub(crate) struct EvaluatedRead {
     read: PendingRead,
     response: Response,
     view: IncarnationVector,
-    sequences: Vec<(Address, Sequence)>,
+    sequences: Vec<HashedSequence>,
 }
 
 #[derive(Default)]
@@ -118,7 +122,8 @@ impl AccountReads {
                     cost += read.permit.cost;
                     reads.push(read);
                 }
-                let (mut state, generation) = (ReadState::new(context), self.reported.start_job());
+                let (mut state, generation) =
+                    (ReadState::new(context, &self.reported), self.reported.start_job());
                 context.outbox.start_job(Job::new(class, move || {
                     let results = reads.into_iter().map(|read| state.evaluate_read(read));
                     JobResult::Reads(generation, results.collect())
@@ -137,7 +142,14 @@ impl AccountReads {
         results: Vec<EvaluatedRead>,
     ) {
         let view = context.ledger.get_incarnations().get_view();
-        for mut result in results {
+        let is_current = |result: &EvaluatedRead| {
+            result.view == view && !self.reported.exceeds_any(&result.sequences)
+        };
+        let (current, outdated): (Vec<_>, Vec<_>) = results.into_iter().partition(is_current);
+        // The job has read in order, and the repeated reads follow, so only other jobs need its sequences.
+        self.reported.finish_job(generation);
+        let current_count = current.len();
+        for (index, mut result) in current.into_iter().chain(outdated).enumerate() {
             if phase != Phase::Active {
                 context.outbox.reject_request(
                     context.now,
@@ -146,12 +158,11 @@ impl AccountReads {
                 );
                 continue;
             }
-            if result.view != view || self.reported.exceeds_any(&result.sequences) {
-                result = ReadState::new(context).evaluate_read(result.read);
+            if index >= current_count {
+                result = ReadState::new(context, &self.reported).evaluate_read(result.read);
             }
             self.queue_reply(context, result);
         }
-        self.reported.finish_job(generation);
         self.release_replies(&mut context.outbox);
     }
 
@@ -165,7 +176,7 @@ impl AccountReads {
     ) {
         let read =
             PendingRead { permit, evaluate: Box::new(move |state| answer_read(state, &request)) };
-        let result = ReadState::new(context).evaluate_read(read);
+        let result = ReadState::new(context, &self.reported).evaluate_read(read);
         self.queue_reply(context, result);
         self.release_replies(&mut context.outbox);
     }

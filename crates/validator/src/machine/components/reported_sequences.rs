@@ -1,10 +1,25 @@
 //! The sequences in recent replies to reads, so that a job that another has overtaken reports no lower one.
 
-use foldhash::HashMap;
+use std::hash::BuildHasher;
+
+use foldhash::{HashMap, fast::RandomState};
 use quorumpay_protocol::{Address, Sequence};
 
-/// Clearing a map takes time in proportion to its capacity.
-const MAX_IDLE_CAPACITY: usize = 4096;
+/// Clearing a map takes time in proportion to its capacity, and growing one takes far longer.
+const MAX_IDLE_CAPACITY: usize = 1 << 14;
+
+/// A keyed hash of an address, which a worker computes, and that account's next sequence. A collision only
+/// repeats a read.
+pub(super) type HashedSequence = (u64, Sequence);
+
+#[derive(Clone, Default)]
+pub(super) struct SequenceHasher(RandomState);
+
+impl SequenceHasher {
+    pub fn hash_address(&self, address: &Address, sequence: Sequence) -> HashedSequence {
+        (self.0.hash_one(address), sequence)
+    }
+}
 
 /// The index of the half of [`ReportedSequences`] that was current when a job started.
 #[derive(Clone, Copy)]
@@ -16,11 +31,12 @@ pub(crate) struct Generation(usize);
 pub(super) struct ReportedSequences {
     halves: [Half; 2],
     current_index: usize,
+    pub hasher: SequenceHasher,
 }
 
 #[derive(Default)]
 struct Half {
-    sequences: HashMap<Address, Sequence>,
+    sequences: HashMap<u64, Sequence>,
     running_count: usize,
 }
 
@@ -31,20 +47,19 @@ impl ReportedSequences {
     }
 
     /// Returns whether a recorded sequence exceeds that of the same address in `sequences`.
-    pub fn exceeds_any(&self, sequences: &[(Address, Sequence)]) -> bool {
+    pub fn exceeds_any(&self, sequences: &[HashedSequence]) -> bool {
         self.halves.iter().filter(|half| !half.sequences.is_empty()).any(|half| {
-            sequences.iter().any(|(address, sequence)| half.sequences.get(address) > Some(sequence))
+            sequences.iter().any(|(hash, sequence)| half.sequences.get(hash) > Some(sequence))
         })
     }
 
-    pub fn record_sequences(&mut self, sequences: &[(Address, Sequence)]) {
+    pub fn record_sequences(&mut self, sequences: &[HashedSequence]) {
         if self.halves.iter().all(|half| half.running_count == 0) {
             return;
         }
-        for (address, sequence) in
-            sequences.iter().filter(|(_, sequence)| *sequence > Sequence::ZERO)
+        for (hash, sequence) in sequences.iter().filter(|(_, sequence)| *sequence > Sequence::ZERO)
         {
-            let recorded = self.halves[self.current_index].sequences.entry(*address);
+            let recorded = self.halves[self.current_index].sequences.entry(*hash);
             recorded
                 .and_modify(|recorded| *recorded = *sequence.max(recorded))
                 .or_insert(*sequence);

@@ -1,7 +1,12 @@
 //! Verifies batch certificates and records.
 
-use std::cell::OnceCell;
+use std::{
+    collections::VecDeque,
+    iter,
+    sync::{Arc, OnceLock},
+};
 
+use parking_lot::Mutex;
 use quorumpay_ledger::{AccountFinder, ImportError, PreparedTransfers, RecordImporter};
 use quorumpay_protocol::{
     BatchCertificate, Committee, EncodedRecord, HashedRecord, Network, PreparedSignature, Record,
@@ -21,23 +26,75 @@ impl VerifiedRecord {
     }
 }
 
+/// The most certificates in one verification. Beyond this, each further one costs the same.
+const MAX_GROUP_LENGTH: usize = 16;
+
 /// A `Certify` request, whose votes are verified at most once, and before or after its batch is found.
+#[derive(Clone)]
 pub(crate) struct PendingCertificate {
     pub certificate: BatchCertificate,
-    min_leaf_count: OnceCell<Option<u16>>,
+    min_leaf_count: Arc<OnceLock<Option<u16>>>,
+    group: Option<CertificateGroup>,
+}
+
+/// Certificates that await their verification, which the first to need it performs for all. Their votes have the
+/// same keys, so two cost 1.4 times as much as one, and sixteen 6 times.
+#[derive(Clone, Default)]
+pub(crate) struct CertificateGroup(Arc<Mutex<VecDeque<PendingCertificate>>>);
+
+impl CertificateGroup {
+    pub fn insert_certificate(&self, pending: &mut PendingCertificate) {
+        let mut members = self.0.lock();
+        while members.pop_front_if(|member| !member.is_awaited()).is_some() {}
+        members.push_back(pending.clone());
+        pending.group = Some(self.clone());
+    }
+
+    /// Sets the result of the oldest members if all are valid. Otherwise each is verified alone when it is needed.
+    fn verify_members(&self, committee: &Committee) {
+        let members = {
+            let mut members = self.0.lock();
+            let awaited =
+                iter::from_fn(|| members.pop_front()).filter(PendingCertificate::is_awaited);
+            Vec::from_iter(awaited.take(MAX_GROUP_LENGTH))
+        };
+        if members.len() < 2 {
+            return;
+        }
+        let (mut signatures, mut leaf_counts) = (Vec::new(), Vec::new());
+        for member in &members {
+            if let Some((leaf_count, prepared)) = member.prepare_votes(committee) {
+                signatures.extend(prepared);
+                leaf_counts.push((member, leaf_count));
+            }
+        }
+        if committee.get_prepared_keys().verify_batch(&signatures) {
+            for (member, leaf_count) in leaf_counts {
+                member.min_leaf_count.get_or_init(|| Some(leaf_count));
+            }
+        }
+    }
 }
 
 impl PendingCertificate {
     pub fn new(certificate: BatchCertificate) -> Self {
-        Self { certificate, min_leaf_count: OnceCell::new() }
+        Self { certificate, min_leaf_count: Arc::default(), group: None }
     }
 
     /// Returns the least leaf count for which the votes are valid, if there is one.
     pub fn verify_votes(&self, committee: &Committee) -> Option<u16> {
+        if let Some(group) = self.group.as_ref().filter(|_| self.min_leaf_count.get().is_none()) {
+            group.verify_members(committee);
+        }
         *self.min_leaf_count.get_or_init(|| {
             let (leaf_count, signatures) = self.prepare_votes(committee)?;
             committee.get_prepared_keys().verify_batch(&signatures).then_some(leaf_count)
         })
+    }
+
+    /// Returns whether the request of this member of a group still exists, and has no result.
+    fn is_awaited(&self) -> bool {
+        Arc::strong_count(&self.min_leaf_count) > 1 && self.min_leaf_count.get().is_none()
     }
 
     /// Returns the least leaf count and the signatures, if the votes obey every other rule.
@@ -110,19 +167,54 @@ mod tests {
 
     use super::*;
 
+    fn create_certificate(
+        test: &TestNetwork,
+        vote_count: usize,
+        signed_id: u8,
+    ) -> PendingCertificate {
+        let body = VoteBody { refused: [4].into_iter().collect(), ..VoteBody::default() };
+        let sign_vote = |signer| test.sign_vote(signer, &BatchId([signed_id; 32]), body.clone());
+        let votes = Vec::from_iter((0..vote_count).map(sign_vote)).into();
+        PendingCertificate::new(BatchCertificate { batch_id: BatchId([0; 32]), votes })
+    }
+
+    /// The vote count, the signed batch id, and the expected leaf count.
+    const CASES: [(usize, u8, Option<u16>); 4] =
+        [(4, 0, Some(5)), (2, 0, None), (3, 0, Some(5)), (3, 1, None)];
+
     #[test]
     fn certificate_needs_a_quorum_of_valid_votes() {
         let test = TestNetwork::new(4, &[1]);
-        let create_certificate = |vote_count, signed_id| {
-            let body = VoteBody { refused: [4].into_iter().collect(), ..VoteBody::default() };
-            let sign_vote =
-                |signer| test.sign_vote(signer, &BatchId([signed_id; 32]), body.clone());
-            let votes = Vec::from_iter((0..vote_count).map(sign_vote)).into();
-            PendingCertificate::new(BatchCertificate { batch_id: BatchId([0; 32]), votes })
-        };
-        for (vote_count, signed_id, expected) in [(4, 0, Some(5)), (2, 0, None), (3, 1, None)] {
-            let pending = create_certificate(vote_count, signed_id);
+        for (vote_count, signed_id, expected) in CASES {
+            let pending = create_certificate(&test, vote_count, signed_id);
             assert_eq!(pending.verify_votes(test.network.get_committee()), expected);
         }
+    }
+
+    #[test]
+    fn group_shares_one_verification_unless_a_signature_is_invalid() {
+        let test = TestNetwork::new(4, &[1]);
+        for (cases, is_shared) in [(&CASES[..3], true), (&CASES[..], false)] {
+            let group = CertificateGroup::default();
+            let members = Vec::from_iter(cases.iter().map(|&(vote_count, signed_id, _)| {
+                let mut pending = create_certificate(&test, vote_count, signed_id);
+                group.insert_certificate(&mut pending);
+                pending
+            }));
+            members[0].verify_votes(test.network.get_committee());
+            assert_eq!(members[2].min_leaf_count.get().is_some(), is_shared);
+            for (member, (.., expected)) in members.iter().zip(cases) {
+                assert_eq!(member.verify_votes(test.network.get_committee()), *expected);
+            }
+        }
+    }
+
+    #[test]
+    fn group_forgets_the_certificates_that_were_dropped_unverified() {
+        let (test, group) = (TestNetwork::new(4, &[1]), CertificateGroup::default());
+        for _ in 0..3 {
+            group.insert_certificate(&mut create_certificate(&test, 3, 0));
+        }
+        assert_eq!(group.0.lock().len(), 1);
     }
 }
