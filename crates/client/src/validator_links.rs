@@ -41,7 +41,11 @@ pub struct ValidatorLinks {
 impl ValidatorLinks {
     /// Starts connecting to every validator. Must be called within a Tokio runtime.
     pub fn start(network: &Network, identity: Option<&SigningKey>) -> Self {
-        Self::start_with_options(network, identity, LINK_OPTIONS)
+        Self::start_with_options(
+            network,
+            identity,
+            ConnectionOptions { selects_bbr: true, ..LINK_OPTIONS },
+        )
     }
 
     /// Like [`Self::start`], for connections that may share a slow link.

@@ -10,6 +10,7 @@ use tokio::net::TcpStream;
 
 use crate::{
     ConnectionOptions, FrameReceiver, FrameSender,
+    congestion_control::Bbr,
     sender::SendQueue,
     shared_task::SharedTask,
     tls_session::{Admission, TlsSession},
@@ -27,11 +28,13 @@ pub(crate) fn start_connection(
         Admission::Pooled(lease) => Some(lease.get_meter().clone()),
         Admission::Outgoing | Admission::Listed { .. } => None,
     };
+    let selects_bbr = options.selects_bbr || matches!(admission, Admission::Listed { .. });
+    let bbr = selects_bbr.then(|| Bbr::select(&socket)).flatten();
     let session = Arc::new(TlsSession::new(tls, admission));
     let queue = Arc::new(SendQueue::new(options.max_queued_bytes, meter));
     let (read_half, write_half) = socket.into_split();
     let writer =
-        Writer { socket: write_half, session: session.clone(), queue: queue.clone(), options };
+        Writer { socket: write_half, bbr, session: session.clone(), queue: queue.clone(), options };
     let writer = SharedTask::spawn(writer.run());
     (
         FrameReceiver::new(read_half, session, queue.clone(), &options),

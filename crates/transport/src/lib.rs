@@ -16,6 +16,7 @@
 //! or retransmitted across connections.
 
 mod client;
+mod congestion_control;
 mod connection;
 mod error;
 mod frame;

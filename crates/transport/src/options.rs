@@ -27,6 +27,9 @@ pub struct ConnectionOptions {
     pub send_timeout: Duration,
     /// The connection is closed when one frame takes this long to arrive, or to leave.
     pub frame_timeout: Duration,
+    /// Whether this end sends with BBR, whatever the system's congestion control is. A listener always does
+    /// for its `listed_keys`.
+    pub selects_bbr: bool,
     /// Between its attempts, a link of [`Links`](crate::Links) waits at least as long as its slowest failed
     /// handshake has taken, up to this.
     pub max_busy_backoff: Duration,
@@ -49,6 +52,9 @@ impl ConnectionOptions {
             send_timeout: Duration::from_secs(10),
             // The longest frame, of 6 MiB, takes 50 s at 1 Mbit/s.
             frame_timeout: Duration::from_secs(60),
+            // For gateways, whose rate survives packet loss with it. Other clients send little, and may lack the
+            // kernel module (journal/lossy-routes.md).
+            selects_bbr: false,
             max_busy_backoff: Duration::ZERO,
         }
     }

@@ -12,6 +12,7 @@ use tokio::{
 
 use crate::{
     Buffer, ConnectionOptions, Meter, TransportError,
+    congestion_control::Bbr,
     frame::{KEEPALIVE, encode_header},
     sender::SendQueue,
     tls_session::TlsSession,
@@ -24,6 +25,7 @@ const MAX_COALESCED_BYTES: usize = 64 << 10;
 
 pub(crate) struct Writer {
     pub(crate) socket: OwnedWriteHalf,
+    pub(crate) bbr: Option<Bbr>,
     pub(crate) session: Arc<TlsSession>,
     pub(crate) queue: Arc<SendQueue>,
     pub(crate) options: ConnectionOptions,
@@ -93,6 +95,9 @@ impl Writer {
     }
 
     async fn write_records(&mut self, mut records: &[u8]) -> Result<(), TransportError> {
+        if let Some(bbr) = &mut self.bbr {
+            bbr.poll_restart(Instant::now(), self.socket.as_ref());
+        }
         let send_timeout = self.options.send_timeout;
         while !records.is_empty() {
             let write = timeout(send_timeout, self.socket.write_buf(&mut records));
