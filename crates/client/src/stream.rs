@@ -4,6 +4,8 @@
 //! [`GatewayMessage`]s from the gateway. Replies come in any order. The final transfers that a
 //! connection has in one batch share one copy of the votes and one Merkle cover.
 
+mod voter_statistics;
+
 use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -16,6 +18,7 @@ use quorumpay_protocol::{
 };
 use quorumpay_transport::ConnectionOptions;
 
+pub use self::voter_statistics::{STATISTICS_FRAME, VoterEntry, VoterStatistics};
 use crate::{Operation, Outcome, Reply};
 
 /// The protocol name and version that the TLS handshake negotiates.

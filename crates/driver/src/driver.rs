@@ -311,6 +311,15 @@ impl<T: Clone> Driver<T> {
         self.context.peers.get_active(now)
     }
 
+    /// Returns how long the votes of `validator` take, if it has been asked within a second.
+    pub fn estimate_vote_latency(
+        &self,
+        now: Duration,
+        validator: ValidatorIndex,
+    ) -> Option<Duration> {
+        self.context.peers.estimate_vote_latency(now, validator)
+    }
+
     /// Returns the connected validators whose votes have recently been prompt and useful.
     pub fn get_healthy_validators(&self, now: Duration) -> ValidatorSet {
         self.context.peers.get_healthy(now)

@@ -106,11 +106,12 @@ impl Engine {
         send_completions(output.completions, &self.telemetry);
     }
 
-    fn update_status(&self) {
+    fn update_status(&mut self) {
         let Self { machine, telemetry, .. } = self;
         let (driver, now) = (machine.get_driver(), self.links.get_time());
         let (committee, active) = (self.network.get_committee(), driver.get_active_validators(now));
         let (quorum, healthy) = (committee.get_quorum(), driver.get_healthy_validators(now));
+        telemetry.sample_validators(now, driver);
         telemetry.window.set((machine.get_window(now) / PAYMENT_BYTES) as f64);
         telemetry
             .in_flight

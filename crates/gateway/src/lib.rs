@@ -17,6 +17,7 @@ mod machine;
 mod server;
 mod session;
 mod telemetry;
+mod voter_monitor;
 
 pub use config::Config;
 pub use handle::GatewayHandle;

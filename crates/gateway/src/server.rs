@@ -8,10 +8,11 @@ use std::{
 };
 
 use anyhow::Context;
+use bytes::Bytes;
 use futures::future::{OptionFuture, join};
 use quorumpay_client::{
     Failure, Reply, ValidatorLinks,
-    stream::{GATEWAY_OPTIONS, PROBE_FRAME, decode_operations},
+    stream::{GATEWAY_OPTIONS, PROBE_FRAME, STATISTICS_FRAME, decode_operations},
 };
 use quorumpay_http::HttpListener;
 use quorumpay_protocol::{Network, SigningKey};
@@ -24,7 +25,7 @@ use quorumpay_transport::{
 };
 use tokio::{
     runtime::{Builder, Handle, Runtime},
-    sync::mpsc,
+    sync::{mpsc, watch},
     task::JoinSet,
     time::{sleep, timeout},
 };
@@ -146,7 +147,9 @@ impl Gateway {
         };
         let handle = GatewayHandle::new(network, submission_sender);
         let address = listener.local_address();
-        let accept = accept_connections(listener, handle.clone(), draining.clone());
+        let voter_statistics = engine.telemetry.voter_statistics.subscribe();
+        let accept =
+            accept_connections(listener, handle.clone(), voter_statistics, draining.clone());
         let http = config.http.as_ref().map(|config| {
             let (handle, _context) = (handle.clone(), http_runtime.enter());
             HttpListener::bind(config, build_router(config), move || handle.create_client())
@@ -232,6 +235,7 @@ fn bind_listener(
 async fn accept_connections(
     mut listener: Listener,
     handle: GatewayHandle,
+    voter_statistics: watch::Receiver<Bytes>,
     draining: CancellationToken,
 ) {
     let (mut connections, budget, hasher) =
@@ -242,7 +246,7 @@ async fn accept_connections(
             connection = listener.accept() => {
                 let source_hash = hasher.hash_one(identify_source(connection.peer_address.ip()));
                 let client = handle.create_source_client(source_hash);
-                connections.spawn(serve_connection(connection, client, budget.clone()));
+                connections.spawn(serve_connection(connection, client, voter_statistics.clone(), budget.clone()));
             }
             Some(_) = connections.join_next() => {}
             () = draining.cancelled() => break,
@@ -256,6 +260,7 @@ async fn accept_connections(
 async fn serve_connection(
     connection: AcceptedConnection,
     handle: GatewayHandle,
+    voter_statistics: watch::Receiver<Bytes>,
     budget: FrameBudget,
 ) {
     let AcceptedConnection { mut receiver, sender, peer_address, .. } = connection;
@@ -265,8 +270,13 @@ async fn serve_connection(
             Ok(frame) => frame,
             Err(error) => break error.to_string(),
         };
-        if frame == PROBE_FRAME {
-            match sender.try_send(PROBE_FRAME.into()) {
+        let immediate_reply = match &frame[..] {
+            PROBE_FRAME => Some(PROBE_FRAME.into()),
+            STATISTICS_FRAME => Some(voter_statistics.borrow().clone()),
+            _ => None,
+        };
+        if let Some(reply) = immediate_reply {
+            match sender.try_send(reply) {
                 Ok(()) => continue,
                 Err(error) => break error.to_string(),
             }

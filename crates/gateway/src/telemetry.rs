@@ -2,12 +2,22 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use metrics::{Counter, Gauge, Histogram, counter, gauge, histogram};
-use quorumpay_client::{Completion, Failure, Outcome, Reply, driver::DriverOutput};
-use quorumpay_protocol::{Committee, ValidatorIndex};
+use quorumpay_client::{
+    Completion, Failure, Outcome, Reply,
+    driver::{Driver, DriverOutput},
+};
+use quorumpay_protocol::{Committee, ValidatorIndex, codec};
+use tokio::sync::watch;
 
-use crate::machine::{OpenOperation, PaymentDelays};
+use crate::{
+    machine::{OpenOperation, PaymentDelays},
+    voter_monitor::VoterMonitor,
+};
 
+/// How often the statistics of the validators are computed.
+const VOTER_STATISTICS_INTERVAL: Duration = Duration::from_secs(1);
 /// One latency sample for this many replies: a sample costs as much as the rest of a reply.
 const LATENCY_SAMPLE_INTERVAL: usize = 16;
 /// The values of the `result` label, indexed by [`classify_reply`].
@@ -36,6 +46,23 @@ fn classify_reply(reply: &Reply) -> usize {
     }
 }
 
+struct ValidatorMetrics {
+    completed_quorums: Counter,
+    vote_latency: Gauge,
+    tail_share: Gauge,
+}
+
+impl ValidatorMetrics {
+    fn new(index: ValidatorIndex) -> Self {
+        let labels = [("validator", index.to_string())];
+        Self {
+            completed_quorums: counter!("quorumpay_gateway_completed_quorums_total", &labels),
+            vote_latency: gauge!("quorumpay_gateway_vote_latency_seconds", &labels),
+            tail_share: gauge!("quorumpay_gateway_tail_share", &labels),
+        }
+    }
+}
+
 pub struct Telemetry {
     replies: [Counter; RESULT_LABELS.len()],
     reply_count: usize,
@@ -47,8 +74,11 @@ pub struct Telemetry {
     voting: Histogram,
     delivery: Histogram,
     base_latency: Gauge,
-    /// By validator.
-    completed_quorums: Vec<Counter>,
+    validators: Vec<ValidatorMetrics>,
+    voter_monitor: VoterMonitor,
+    voter_statistics_time: Duration,
+    /// The latest encoded statistics of `voter_monitor`.
+    pub voter_statistics: watch::Sender<Bytes>,
     batch_size: Histogram,
     hedged_batches: Counter,
     admitted_transfers: Counter,
@@ -65,7 +95,8 @@ pub struct Telemetry {
 impl Telemetry {
     pub fn new(committee: &Committee) -> Self {
         let create_stage = |stage| histogram!("quorumpay_gateway_stage_seconds", "stage" => stage);
-        let create_quorum_counter = |index: ValidatorIndex| counter!("quorumpay_gateway_completed_quorums_total", "validator" => index.to_string());
+        let mut voter_monitor = VoterMonitor::new(committee.get_size());
+        let statistics = codec::encode(&voter_monitor.compute_statistics(Duration::ZERO));
         Self {
             replies: RESULT_LABELS
                 .map(|label| counter!("quorumpay_gateway_replies_total", "result" => label)),
@@ -76,7 +107,10 @@ impl Telemetry {
             voting: create_stage("voting"),
             delivery: create_stage("delivery"),
             base_latency: gauge!("quorumpay_gateway_base_latency_seconds"),
-            completed_quorums: committee.iter_indexes().map(create_quorum_counter).collect(),
+            validators: committee.iter_indexes().map(ValidatorMetrics::new).collect(),
+            voter_monitor,
+            voter_statistics_time: Duration::ZERO,
+            voter_statistics: watch::Sender::new(statistics.into()),
             batch_size: histogram!("quorumpay_gateway_batch_transfers"),
             hedged_batches: counter!("quorumpay_gateway_hedged_batches_total"),
             admitted_transfers: counter!("quorumpay_gateway_admitted_transfers_total"),
@@ -95,6 +129,27 @@ impl Telemetry {
         self.verification.record(delays.verification);
     }
 
+    /// Must be called at a fixed interval.
+    pub fn sample_validators<T: Clone>(&mut self, now: Duration, driver: &Driver<T>) {
+        for validator in driver.get_connected_validators().iter() {
+            if let Some(latency) = driver.estimate_vote_latency(now, validator) {
+                self.voter_monitor.record_vote_latency(now, validator, latency);
+            }
+        }
+        if now < self.voter_statistics_time {
+            return;
+        }
+        self.voter_statistics_time = now + VOTER_STATISTICS_INTERVAL;
+        let statistics = self.voter_monitor.compute_statistics(now);
+        let shares = statistics.compute_tail_shares();
+        for (index, metrics) in self.validators.iter().enumerate() {
+            let latency_us = statistics.voters[index].latency_us.unwrap_or(0);
+            metrics.vote_latency.set(Duration::from_micros(latency_us.into()));
+            metrics.tail_share.set(shares.as_ref().map_or(0.0, |shares| shares[index]));
+        }
+        self.voter_statistics.send_replace(codec::encode(&statistics).into());
+    }
+
     pub fn record_output<T>(&mut self, now: Duration, output: &DriverOutput<OpenOperation<T>>) {
         self.admitted_transfers.increment(output.new_transfer_count as u64);
         self.unproductive_transfers.increment(output.unproductive.len() as u64);
@@ -105,7 +160,8 @@ impl Telemetry {
         for record in &output.records {
             self.voting.record(record.latency);
             self.base_latency.set(record.base_latency);
-            self.completed_quorums[usize::from(record.last_voter)].increment(1);
+            self.validators[usize::from(record.last_voter)].completed_quorums.increment(1);
+            self.voter_monitor.record_quorum(now, record);
         }
         output.delivery_latencies.iter().for_each(|latency| self.delivery.record(*latency));
         self.record_replies(now, &output.completions);

@@ -4,4 +4,5 @@ pub mod audit;
 pub mod checkpoints;
 pub mod double_signing;
 pub mod expectation;
+pub mod latency;
 pub mod status;

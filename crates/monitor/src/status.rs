@@ -99,6 +99,20 @@ pub struct ValidatorStatus {
     pub has_other_version: bool,
     /// Transfers behind [`NetworkStatus::applied_count`].
     pub lag: Option<u64>,
+    /// The duration of the status request, which waits for the validator's running commit.
+    pub round_trip_us: Option<u32>,
+}
+
+struct Probe {
+    status: Status,
+    round_trip: Duration,
+}
+
+async fn probe_validator(connection: &ValidatorConnection) -> Result<Probe> {
+    let start_time = Instant::now();
+    let status = request_status(connection).await?;
+    let round_trip = start_time.elapsed();
+    Ok(Probe { status, round_trip })
 }
 
 /// Asks all validators at once.
@@ -108,12 +122,13 @@ pub async fn fetch_network_status(network: &Network) -> NetworkStatus {
     let connect = |validator| ValidatorConnection::connect(network, validator, None);
     let connections = join_all(committee.iter_indexes().map(connect)).await;
     let requests =
-        connections.into_iter().map(async |connection| request_status(&connection?).await);
-    let results: Vec<Result<Status>> = join_all(requests).await;
+        connections.into_iter().map(async |connection| probe_validator(&connection?).await);
+    let results: Vec<Result<Probe>> = join_all(requests).await;
 
-    let counts = results.iter().flatten().map(|status| status.applied_count).collect();
+    let statuses = results.iter().flatten().map(|probe| &probe.status);
+    let counts = statuses.clone().map(|status| status.applied_count).collect();
     let applied_count = find_honest_maximum(counts, committee.get_max_faulty());
-    let voting_count = results.iter().flatten().filter(|status| is_voting(status)).count();
+    let voting_count = statuses.filter(|status| is_voting(status)).count();
     let entries = committee.iter_indexes().zip(&network.get_file().validators);
     let validators = entries.zip(results).map(|((index, entry), result)| ValidatorStatus {
         index,
@@ -123,8 +138,12 @@ pub async fn fetch_network_status(network: &Network) -> NetworkStatus {
         has_other_version: result.as_ref().is_err_and(|error| {
             error.downcast_ref().is_some_and(ConnectionError::is_version_mismatch)
         }),
-        lag: result.as_ref().ok().map(|status| applied_count.saturating_sub(status.applied_count)),
-        status: result.ok(),
+        lag: result
+            .as_ref()
+            .ok()
+            .map(|probe| applied_count.saturating_sub(probe.status.applied_count)),
+        round_trip_us: result.as_ref().ok().map(|probe| probe.round_trip.as_micros() as u32),
+        status: result.ok().map(|probe| probe.status),
     });
     NetworkStatus {
         quorum: committee.get_quorum(),

@@ -374,14 +374,8 @@ impl Peers {
     /// spares them, because their votes may set the rate and the tail. They are under half of the connected ones.
     pub fn find_lagging(&self, now: Duration) -> ValidatorSet {
         let get_delay = |index| {
-            let Peer { windows, status, .. } = self.get_peer(index);
-            let votes = &windows[RequestClass::Vote as usize];
-            let round_trip = status.get_round_trip().unwrap_or_default();
-            // Without traffic, an old latency says nothing.
-            match votes.get_idle_duration(now) > FAILURE_SCORE {
-                true => Duration::ZERO,
-                false => votes.estimate_latency(now).saturating_sub(round_trip),
-            }
+            let round_trip = self.get_peer(index).status.get_round_trip().unwrap_or_default();
+            self.estimate_vote_latency(now, index).unwrap_or_default().saturating_sub(round_trip)
         };
         let mut delays = Vec::from_iter(self.connected.iter().map(get_delay));
         delays.sort_unstable();
@@ -400,6 +394,16 @@ impl Peers {
                 || peer.compute_score(now, RequestClass::Vote) <= max_score
         };
         self.connected.iter().filter(is_healthy).collect()
+    }
+
+    /// Returns `None` without recent traffic, because an old latency says nothing.
+    pub fn estimate_vote_latency(
+        &self,
+        now: Duration,
+        validator: ValidatorIndex,
+    ) -> Option<Duration> {
+        let votes = &self.get_peer(validator).windows[RequestClass::Vote as usize];
+        (votes.get_idle_duration(now) <= FAILURE_SCORE).then(|| votes.estimate_latency(now))
     }
 
     pub fn estimate_latency(
