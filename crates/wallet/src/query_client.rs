@@ -5,15 +5,13 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, future::try_join, stream::FuturesUnordered};
-use quorumpay_client::{
-    Client, Failure, Route, SlotReport, VALIDATOR_OPTIONS, ValidatorConnection,
-};
+use futures::{FutureExt, StreamExt, future::try_join, stream::FuturesUnordered};
+use quorumpay_client::{Client, Failure, Route, VALIDATOR_OPTIONS, ValidatorConnection};
 use quorumpay_protocol::{
-    Certificate, Network, Sequence, Signed, Slot, ValidatorIndex,
+    Certificate, Network, Sequence, Slot, ValidatorIndex,
     access::{QueryScope, SlotProof, SlotQuery},
     expiry::SlotDetails,
-    message::{ReadReply, ReadRequest, Rejection, Request, Response, SlotStatus},
+    message::{ReadRequest, Rejection, Request, Response, SlotStatus},
 };
 use quorumpay_service::Clock;
 use tokio::{
@@ -77,7 +75,8 @@ pub(crate) async fn collect_replies(
     let replies = query_validators(network, &proofs, &download, state_query, query_timeout).await;
     if replies.len() < network.get_committee().get_quorum()
         && !is_direct
-        && let Ok((reads, mut report)) = forward_query(client, &proofs, state_query, proof).await
+        && let Ok(ActionResult::QueryGateway { reads, mut report }) =
+            forward_query(client, &proofs, state_query, proof).await
     {
         report.transfers.extend(replies.into_values().filter_map(|reply| match reply.status {
             SlotStatus::Open { lock, .. } => Some(*lock?),
@@ -99,10 +98,7 @@ pub async fn query_state_through_client(
         Ok(proof) => forward_query(client, &proofs, state_query, proof).await,
         Err(error) => return ActionResult::Failed(error),
     };
-    match result {
-        Ok((reads, report)) => ActionResult::QueryGateway { reads, report },
-        Err(failure) => ActionResult::Failed(RequestError::new("no_quorum", failure)),
-    }
+    result.unwrap_or_else(|failure| ActionResult::Failed(RequestError::new("no_quorum", failure)))
 }
 
 async fn forward_query(
@@ -110,8 +106,9 @@ async fn forward_query(
     proofs: &SlotProofs<'_>,
     StateQuery { read, slot, .. }: &StateQuery,
     proof: SlotProof,
-) -> Result<(Vec<Signed<ReadReply>>, SlotReport), Failure> {
-    try_join(client.read_signed_accounts(slot.sender, slot.sequence, read.nonce), async {
+) -> Result<ActionResult, Failure> {
+    let reads = client.read_signed_accounts(slot.sender, slot.sequence, read.nonce);
+    let (reads, report) = try_join(reads.map(Ok), async {
         let mut report = client.query_signed_slot(*slot, proof, read.nonce).await;
         // The gateway and each validator may need a query for its own clock.
         for _ in 0..=client.get_network().get_committee().get_size() {
@@ -122,7 +119,8 @@ async fn forward_query(
         }
         report
     })
-    .await
+    .await?;
+    ActionResult::from_gateway_answers(reads, report)
 }
 
 /// Returns the verified certificate of the account's last transfer, if it has `sequence` and a validator
@@ -197,11 +195,15 @@ async fn query_validator(
         connection.send_request(Request::Read(state_query.read.clone())),
         query_slot(state_query.slot.sequence, |query| Request::QuerySlotDetails(vec![query])),
     );
-    let (Ok(Response::Read(read)), Some(Response::SlotDetails(mut details))) = responses else {
-        return None;
+    let (Ok(read), Some(Response::SlotDetails(mut details))) = responses else { return None };
+    let read = match read {
+        Response::Read(read) => Some(read),
+        Response::Rejected(Rejection::Unreadable) => None,
+        _ => return None,
     };
     let mut certificate = None;
-    if let Some(slot) = state_query.get_certificate_slot(&read.body) {
+    if let Some(slot) = read.as_ref().and_then(|read| state_query.get_certificate_slot(&read.body))
+    {
         let request = query_slot(slot.sequence, Request::GetCertificate);
         let take_progress = || connection.take_response_progress();
         let response = download.fetch_certificate(slot, request, take_progress).await?;

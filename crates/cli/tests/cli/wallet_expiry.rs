@@ -3,11 +3,17 @@
 use std::{sync::Arc, time::Duration};
 
 use quorumpay_client::{Client, ClientConfig, Route};
+use quorumpay_harness::faults::disk::wipe_data;
+use quorumpay_monitor::status::is_voting;
 use quorumpay_protocol::{
-    Amount, CertificateFile, Memo, Output, SignedTransfer, testing::TestNetwork,
+    Amount, CertificateFile, Memo, Output, SignedTransfer,
+    expiry::{ExpiryBatch, ExpiryRequest, Revocation},
+    message::Request,
+    testing::TestNetwork,
 };
 use quorumpay_wallet::{
-    Action, KeyOrigin, Payment, PaymentRequest, WalletDirectory, perform_action_with_key,
+    AccountSigner, Action, KeyOrigin, Payment, PaymentRequest, WalletDirectory,
+    perform_action_with_key, query_state_through_client,
 };
 use rustix::process::Signal;
 
@@ -126,6 +132,56 @@ async fn signed_payment_is_cancelled_unless_too_many_validators_have_locked_it()
     }
     assert!(shell.expect_error(3, &cancel(1)).contains("cannot be cancelled"));
     assert_eq!(shell.run_command(&build_payment(1, "--idempotency-key order"))["sequence"], 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn payment_is_confirmed_beside_recovered_validators_and_a_stopped_one() {
+    let (test, shell, build_payment) = start_network().await;
+    test.kill_relays().await;
+    let (network, client) = (test.get_network(), test.connect_client(Route::Gateways));
+    for account in 0..2 {
+        let signed = sign_order(&test, &shell, account, Some(Duration::from_hours(1))).await;
+        for validator in 0..2 {
+            test.request_vote(validator, &signed).await;
+        }
+        let key = TestNetwork::derive_account_key(account);
+        let revocation = Revocation::sign(network.get_id(), *signed.transfer.get_slot(), &key);
+        let batch = Arc::new(ExpiryBatch::from(ExpiryRequest::Revocation(revocation)));
+        for validator in 2..4 {
+            test.send_request(validator, Request::ExpiryVote(batch.clone())).await;
+        }
+    }
+    for index in 1..3 {
+        let validator = test.get_validator(index);
+        validator.kill().await.unwrap();
+        wipe_data(validator.get_setup()).await.unwrap();
+        validator.start().unwrap();
+        test.get_relay(index).start().unwrap();
+        test.wait_for_status(index, is_voting).await;
+    }
+    test.get_validator(3).kill().await.unwrap();
+    let repeat = build_payment(0, "--direct --idempotency-key order");
+    assert_eq!(shell.run_command(&repeat)["sequence"], 0);
+
+    // The wallet service and the SDKs query only through a gateway.
+    let directory = WalletDirectory::open(&shell.get_path("wallet-1")).unwrap();
+    let mut machine = directory.open_machine(network.clone(), None).unwrap();
+    let key = Arc::new(TestNetwork::derive_account_key(1));
+    let (network_id, address) = (*network.get_id(), machine.get_address());
+    let signer = AccountSigner { network_id, address, signer: key.clone() };
+    let now = Duration::from_hours(1);
+    for elapsed_s in (0..60).step_by(5) {
+        let effects = machine.poll(now + Duration::from_secs(elapsed_s)).unwrap();
+        if let [(_, result)] = &effects.results[..] {
+            return assert!(result.is_ok(), "{result:?}");
+        }
+        let result = match effects.action.unwrap() {
+            Action::QueryState(query) => query_state_through_client(&signer, &client, &query).await,
+            action => perform_action_with_key(client.clone(), key.clone(), action, 1).await,
+        };
+        machine.handle_result(now + Duration::from_secs(elapsed_s), result);
+    }
+    panic!("the payment is unfinished: {:?}", machine.get_progress());
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use futures::{
-    StreamExt, TryFutureExt,
+    FutureExt, StreamExt, TryFutureExt,
     future::{join_all, try_join},
     stream::FuturesUnordered,
 };
@@ -132,9 +132,9 @@ async fn query_state(
     let result = client.try_gateways(slot.sender, |gateway| async move {
         let reads = gateway.read_signed_accounts(slot.sender, slot.sequence, nonce);
         let (reads, report) =
-            try_join(reads, gateway.query_slot(signer, slot.sequence, nonce)).await?;
+            try_join(reads.map(Ok), gateway.query_slot(signer, slot.sequence, nonce)).await?;
         let is_partial = report.states.len() < client.network.get_committee().get_size();
-        let result = ActionResult::QueryGateway { reads, report };
+        let result = ActionResult::from_gateway_answers(reads, report)?;
         if is_partial && query.awaits_all() {
             *partial.lock() = Some(result);
             return Err(RequestError::new("incomplete", "a validator's state is missing"));

@@ -64,7 +64,8 @@ impl Store for FailingStore {
 struct PartialReply {
     /// The validator's clock, if it has rejected a query for its expiry time.
     validator_time: Option<Duration>,
-    read: Option<Signed<ReadReply>>,
+    /// The answer to `Read`, which is `None` if the account is withheld.
+    read: Option<Option<Signed<ReadReply>>>,
     details: Option<SlotDetails>,
     /// The answer to `GetCertificate`, which is `None` if the certificate is pruned.
     certificate: Option<Option<Box<Certificate>>>,
@@ -75,6 +76,8 @@ struct OpenAction {
     result: ActionResult,
     deadline: Duration,
     state_query: Option<(StateQuery, BTreeMap<ValidatorIndex, PartialReply>)>,
+    /// The replies that a state query through a gateway still awaits.
+    missing_reply_count: usize,
     /// The slots of the certificates, and the nonce of their preflights.
     delivery: Option<(Vec<Slot>, [u8; 16])>,
 }
@@ -530,11 +533,13 @@ impl WalletNode {
             0 => environment.scheduler.random.draw_ms(0..50),
             _ => OPERATION_TIMEOUT,
         };
+        let missing_reply_count = operations.len();
         for (item, operation) in operations.into_iter().enumerate() {
             self.send_operation(environment, item, operation);
         }
         let deadline = environment.scheduler.now + timeout;
-        self.action = Some(OpenAction { result, deadline, state_query: None, delivery });
+        self.action =
+            Some(OpenAction { result, deadline, state_query: None, missing_reply_count, delivery });
         Ok(())
     }
 
@@ -605,21 +610,6 @@ impl WalletNode {
             (ActionResult::Submit(result), Reply::Outcome(outcome)) => *result = outcome,
             (ActionResult::SubmitExpiry(result), Reply::Expiry(outcome)) => *result = Ok(outcome),
             (ActionResult::Propose(result), Reply::Acceptors(report)) => *result = Ok(report),
-            (ActionResult::QueryGateway { reads, report }, Reply::SignedAccounts(replies)) => {
-                *reads = replies;
-                if report.states.is_empty() {
-                    return Ok(());
-                }
-            }
-            (
-                ActionResult::QueryGateway { reads, report },
-                reply @ (Reply::Slot(_) | Reply::RevokedSlot(_)),
-            ) => {
-                *report = reply.into_slot_report().unwrap_or_default();
-                if reads.is_empty() {
-                    return Ok(());
-                }
-            }
             (ActionResult::QueryGateway { .. }, Reply::Failed(Failure::InvalidProof(error))) => {
                 action.deadline = environment.scheduler.now + OPERATION_TIMEOUT;
                 let (_, slot, nonce) = self.slot_query.expect("the action has a slot query");
@@ -628,6 +618,19 @@ impl WalletNode {
                 let operation = Operation::QuerySlot { slot, proof, nonce };
                 self.send_operation(environment, REPEATED_QUERY_ITEM, operation);
                 return Ok(());
+            }
+            (ActionResult::QueryGateway { reads, report }, reply) => {
+                match reply {
+                    Reply::SignedAccounts(replies) => *reads = replies,
+                    Reply::Slot(_) | Reply::RevokedSlot(_) => {
+                        *report = reply.into_slot_report().unwrap_or_default()
+                    }
+                    _ => {}
+                }
+                action.missing_reply_count = action.missing_reply_count.saturating_sub(1);
+                if action.missing_reply_count > 0 {
+                    return Ok(());
+                }
             }
             (ActionResult::Preflight(result), Reply::Preflight(proof)) => *result = Ok(proof),
             (ActionResult::Preflight(result), Reply::Failed(failure)) => *result = Err(failure),
@@ -654,6 +657,7 @@ impl WalletNode {
             result: ActionResult::QueryState(BTreeMap::new()),
             deadline: environment.scheduler.now + QUERY_TIMEOUT,
             state_query: Some((state_query, BTreeMap::new())),
+            missing_reply_count: 0,
             delivery: None,
         });
     }
@@ -703,7 +707,8 @@ impl WalletNode {
         let is_read = matches!(body, Response::Read(_));
         let was_clock_wrong = partial.validator_time.is_some();
         match body {
-            Response::Read(read) => partial.read = Some(read),
+            Response::Read(read) => partial.read = Some(Some(read)),
+            Response::Rejected(Rejection::Unreadable) => _ = partial.read.get_or_insert(None),
             Response::SlotDetails(mut details) => partial.details = details.pop(),
             Response::Certificate(certificate) => partial.certificate = Some(certificate),
             Response::Rejected(Rejection::InvalidProof(error)) => {
@@ -711,8 +716,11 @@ impl WalletNode {
             }
             _ => {}
         }
-        let last_slot =
-            partial.read.as_ref().and_then(|read| state_query.get_certificate_slot(&read.body));
+        let last_slot = partial
+            .read
+            .iter()
+            .flatten()
+            .find_map(|read| state_query.get_certificate_slot(&read.body));
         if let PartialReply { read: Some(read), details: Some(details), certificate, .. } = partial
             && last_slot.is_some() == certificate.is_some()
         {

@@ -86,6 +86,17 @@ pub enum ActionResult {
 }
 
 impl ActionResult {
+    /// Combines a gateway's answers to [`Action::QueryState`]. Recovered validators sign no read of an account
+    /// whose slot was open, so the evidence in `report` counts even if `reads` has failed.
+    pub fn from_gateway_answers<E>(
+        reads: Result<Vec<Signed<ReadReply>>, E>,
+        report: SlotReport,
+    ) -> Result<Self, E> {
+        let has_evidence = !report.transfers.is_empty() || report.revocation.is_some();
+        let reads = if has_evidence { reads.unwrap_or_default() } else { reads? };
+        Ok(Self::QueryGateway { reads, report })
+    }
+
     /// Returns whether a gateway has shed the action under load.
     pub fn is_shed(&self) -> bool {
         match self {

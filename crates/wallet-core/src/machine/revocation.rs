@@ -263,11 +263,7 @@ impl<S: Store> WalletMachine<S> {
             (self.network.get_committee(), verified.transfers.first()?);
         let is_endorsed = verified.max_lock_count > Some(committee.get_max_faulty());
         let is_possible = is_endorsed || !transfer.has_invalid_recipient();
-        // A validator that withholds the account signs no read, so a direct query may not reach a quorum.
-        let is_refused = verified.locked_count >= committee.get_quorum()
-            || (!verified.lock_counts.is_empty()
-                && verified.unlocked_count == 0
-                && verified.locked_count > committee.get_max_faulty());
+        let is_refused = verified.locked_count >= committee.get_quorum();
         (is_refused && is_possible).then(|| Step::Promise {
             candidate: ProposedTransfer::new_payment(transfer.clone()),
             needs_fee_check: !is_endorsed,

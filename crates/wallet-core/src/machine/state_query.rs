@@ -30,7 +30,8 @@ pub struct StateQuery {
 /// One validator's unverified answers to a [`StateQuery`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StateReply {
-    pub read: Signed<ReadReply>,
+    /// It is `None` if the validator withholds the account after a recovery.
+    pub read: Option<Signed<ReadReply>>,
     pub status: SlotStatus,
     /// The signature of the slot's stored revocation.
     pub revocation: Option<Signature>,
@@ -144,17 +145,18 @@ impl StateQuery {
                 SlotState::Unlocked if revocation.is_some() => SlotState::Locked,
                 state => state,
             };
+            verified.unlocked_count += usize::from(state == SlotState::Unlocked);
+            verified.locked_count += usize::from(state == SlotState::Locked);
             if let Some(certificate) = certificate {
                 self.add_certificate(network, *certificate, &mut verified);
             }
-            if let [account] = read.body.accounts[..]
+            if let Some(read) = read
+                && let [account] = read.body.accounts[..]
                 && read.signer == validator
                 && read.verify(network.get_committee(), &read_hash)
             {
                 sequences.push(account.next_sequence);
                 verified.read_count += 1;
-                verified.unlocked_count += usize::from(state == SlotState::Unlocked);
-                verified.locked_count += usize::from(state == SlotState::Locked);
                 if account.next_sequence <= self.slot.sequence && status != SlotStatus::Applied {
                     verified.reply_count += 1;
                     if account.next_sequence == self.slot.sequence {

@@ -277,3 +277,16 @@ fn call_stops_waiting_for_a_revocation_without_a_quorum() {
     model.set_down_count(0);
     assert!(matches!(model.run_machine(&mut machine)[..], [(_, Err(WalletError::Cancelled(_)))]));
 }
+
+#[test]
+fn payment_is_confirmed_although_recovered_validators_withhold_its_account() {
+    let mut model = Model::new(100);
+    let (_, mut machine) = open_device(&model, 1);
+    sign_and_expire(&mut model, &mut machine, &[build_expiring("a")], 0..1);
+    model.set_down_count(2);
+    model.run_actions(&mut machine, 1).unwrap();
+    // Each inherits the lock and the revocation, so only f validators sign a read.
+    (2..QUORUM).for_each(|index| model.cluster.replace_disks(index, &[]));
+    let results = model.run_machine(&mut machine);
+    assert!(matches!(results[..], [(_, Ok(_))]), "{results:?}");
+}

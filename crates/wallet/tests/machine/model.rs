@@ -8,12 +8,12 @@ use quorumpay_protocol::{
     Address, Amount, Certificate, CertificateFile, Memo, Output, Signed, SignedTransfer, Slot,
     Transfer, ValidatorIndex,
     expiry::{Certified, ExpiryBatch, SlotDetails},
-    message::{ReadReply, ReadRequest, Request, Response},
+    message::{ReadReply, ReadRequest, Rejection, Request, Response},
     preflight::{AccountHint, Predicate, Preflight, PreflightBatch, PreflightProof},
     proposal::{AcceptorReport, Proposal},
     testing::TestNetwork,
 };
-use quorumpay_testkit::{Cluster, build_vote_request};
+use quorumpay_testkit::{Cluster, Role, build_vote_request};
 use quorumpay_wallet::*;
 
 pub const VALIDATOR_COUNT: usize = 7;
@@ -427,8 +427,10 @@ impl Model {
     /// Brings every reachable validator up to date.
     pub fn apply_certificates(&mut self) {
         for index in self.reachable.clone() {
-            let next_sequence = self.cluster.read_account(index, 0).next_sequence;
-            let missing = self.certified.range(next_sequence.0..);
+            let request = Request::ReadAccounts(vec![TestNetwork::derive_address(0)]);
+            let response = self.cluster.send_request(index, Role::Public, request);
+            let Response::Accounts(accounts) = response else { panic!("{response:?}") };
+            let missing = self.certified.range(accounts[0].next_sequence.0..);
             let records = Vec::from_iter(missing.map(|(_, each)| each.to_record().unwrap()));
             self.cluster.apply_records(index..index + 1, &records);
         }
@@ -450,11 +452,15 @@ impl Model {
             Request::QuerySlotDetails(vec![state_query.slot.into()]),
         ];
         let responses = requests.map(|each| self.cluster.send_intercepted_request(index, each));
-        let [Some(Response::Read(read)), Some(Response::SlotDetails(mut details))] = responses
-        else {
+        let [Some(read), Some(Response::SlotDetails(mut details))] = responses else {
             panic!("validator {index} did not answer the state_query: {responses:?}");
         };
-        let slot = state_query.get_certificate_slot(&read.body);
+        let read = match read {
+            Response::Read(read) => Some(read),
+            Response::Rejected(Rejection::Unreadable) => None,
+            response => panic!("expected a read from validator {index}, got {response:?}"),
+        };
+        let slot = read.as_ref().and_then(|read| state_query.get_certificate_slot(&read.body));
         let certificate = slot.and_then(|slot| self.fetch_certificate(index, slot));
         let SlotDetails { status, expiry } = details.remove(0);
         StateReply { read, status, revocation: expiry.revocation, certificate }
