@@ -1,4 +1,4 @@
-//! An explicit-state model of slot ownership: claims, copies of a store, and the fence.
+//! An explicit-state model of slot ownership: claims, copies of a store, the fence, and a backup's check.
 //!
 //! A state describes an account's open slot at four validators. A certificate starts the next slot, so the model
 //! covers any number of slots. Each store then either verifies that certificate or finds it pruned. A store that
@@ -18,7 +18,7 @@ use crate::search::{Outcome, Search, search_model};
 const VALIDATOR_COUNT: usize = 4;
 const QUORUM: usize = 3;
 
-/// A rule without which the stores can lock the account, or wait for each other.
+/// A rule without which the stores can lock the account, wait for each other, or report a paid payment as unpaid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
     /// A claim gives the next slot to the transfer's author, not to a store that has only signed it.
@@ -45,6 +45,12 @@ pub enum Rule {
     FencerAgreesOnDecision,
     /// A store finishes any revocation that it sees.
     FinishSeenRevocation,
+    /// A store closes its own slot before it reports a payment as unpaid, although a quorum shows no lock.
+    CloseSlotAfterQuorum,
+    /// It does so even if every validator shows none.
+    CloseSlotAfterAllValidators,
+    /// An undetected backup signs no transfer. The product cannot ensure this, even if every validator shows no lock.
+    BackupSignsNothing,
 }
 
 /// The bounds of one check.
@@ -54,6 +60,8 @@ pub struct OwnershipModel {
     pub store_count: u8,
     /// Whether one more store can start as a copy of any other, at any time.
     pub has_copy: bool,
+    /// Whether that copy is an undetected backup until the slot closes. It keeps its access, and cancels payments.
+    pub is_copy_undetected: bool,
     pub liar_count: usize,
     pub removed_rule: Option<Rule>,
 }
@@ -88,6 +96,10 @@ pub enum Action {
     },
     Revoke {
         store: u8,
+    },
+    /// The backup ends a payment as cancelled or expired.
+    ReportUnpaid {
+        original: u8,
     },
     Decide {
         store: u8,
@@ -126,6 +138,8 @@ struct Store {
     signed: Option<Transfer>,
     has_revoked: bool,
     decision: Option<Decision>,
+    /// The store of which this is an undetected backup.
+    original: Option<u8>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -148,6 +162,8 @@ pub struct State {
     chosen_decision: Option<Decision>,
     /// Signed for the slot after the open one.
     early_transfer: Option<Transfer>,
+    /// The original's transfer whose payments the backup has reported as unpaid.
+    unpaid_transfer: Option<Transfer>,
 }
 
 /// Visits every reachable state of `model`, or stops at a counterexample.
@@ -219,6 +235,19 @@ impl OwnershipModel {
         }
     }
 
+    /// Returns whether the check of the undetected `backup` can find no transfer of its `original`. A liar shows
+    /// no lock, and a quorum shows a chosen proposal.
+    fn can_pass_check(&self, state: &State, backup: &Store, original: u8) -> bool {
+        let unlocked_count = state.count_validators(|each| each.lock.is_none()) + self.liar_count;
+        let required_count = match (backup.access, self.removed_rule) {
+            (Access::Owned, Some(Rule::CloseSlotAfterAllValidators)) => VALIDATOR_COUNT,
+            (Access::Owned, rule) if rule != Some(Rule::CloseSlotAfterQuorum) => return false,
+            _ => QUORUM,
+        };
+        unlocked_count >= required_count
+            && state.chosen_transfer.is_none_or(|chosen| chosen.author != original)
+    }
+
     /// Lists the steps within the slot. With a `survivor`, the liars and the other stores are silent, and the
     /// requests of those stores that no validator has are lost.
     fn list_slot_actions(&self, state: &State, survivor: Option<u8>) -> Vec<Action> {
@@ -252,7 +281,10 @@ impl OwnershipModel {
             if !state.is_funded {
                 continue;
             }
-            if !is_foreign && store.signed.is_none() && !store.has_revoked {
+            let may_sign = store.original.is_none()
+                || (self.lacks_rule(Rule::BackupSignsNothing)
+                    && state.count_validators(|each| each.lock.is_some()) == 0);
+            if may_sign && !is_foreign && store.signed.is_none() && !store.has_revoked {
                 let own = state.iter_transfers().filter(|each| each.author == index);
                 for transfer in own {
                     actions.push(Action::SignAfterAgreement(transfer));
@@ -269,7 +301,9 @@ impl OwnershipModel {
             // The payment of an own signed transfer can expire.
             let can_expire = store.signed.is_some() && store.signed == store.built;
             let is_finishing = revocation_count > 0 && !self.lacks_rule(Rule::FinishSeenRevocation);
-            if is_foreign || can_expire || is_finishing {
+            // Any owner may be a backup, so each closes its slot for the check.
+            let is_checking = store.access == Access::Owned;
+            if is_foreign || can_expire || is_finishing || is_checking {
                 actions.push(Action::Revoke { store: index });
             }
             if store.has_revoked && store.decision.is_none() {
@@ -337,6 +371,11 @@ impl Model for OwnershipModel {
         if self.has_copy && state.stores.len() == usize::from(self.store_count) {
             actions.extend((0..self.store_count).map(|source| Action::CopyStore { source }));
         }
+        if let Some(backup @ &Store { original: Some(original), .. }) = state.stores.last()
+            && self.can_pass_check(state, backup, original)
+        {
+            actions.push(Action::ReportUnpaid { original });
+        }
         for decision in state.iter_certified(self.liar_count) {
             let masks = 0..1 << state.stores.len();
             actions.extend(masks.map(|pruned_mask| Action::CloseSlot { decision, pruned_mask }));
@@ -349,7 +388,13 @@ impl Model for OwnershipModel {
             Action::Fund => next.is_funded = true,
             Action::CopyStore { source } => {
                 let mut copy = state.stores[usize::from(source)];
-                if !self.lacks_rule(Rule::DetectCopies) {
+                if self.is_copy_undetected {
+                    // A backup with a built transfer knows the only one of its original.
+                    if copy.built.is_some() {
+                        return None;
+                    }
+                    copy.original = Some(source);
+                } else if !self.lacks_rule(Rule::DetectCopies) {
                     copy.built.take_if(|_| !self.lacks_rule(Rule::CopyLosesClaim));
                     if copy.access == Access::Owned {
                         copy.access = Access::Foreign;
@@ -370,6 +415,10 @@ impl Model for OwnershipModel {
             }
             Action::SkipFence { store } => next.stores[usize::from(store)].access = Access::Shared,
             Action::Revoke { store } => next.stores[usize::from(store)].has_revoked = true,
+            Action::ReportUnpaid { original } => {
+                let Store { built, signed, .. } = state.stores[usize::from(original)];
+                next.unpaid_transfer = signed.filter(|_| signed == built);
+            }
             Action::Decide { store, decision } => {
                 let store = &mut next.stores[usize::from(store)];
                 store.decision = Some(decision);
@@ -419,13 +468,20 @@ impl Model for OwnershipModel {
                 state.iter_certified(model.liar_count).count() <= 1
             }),
             Property::always(invariant::ONE_OWNER, |_, state: &State| {
-                state.stores.iter().filter(|each| each.access == Access::Owned).count() <= 1
+                let owners = state.stores.iter().filter(|each| each.access == Access::Owned);
+                owners.filter(|each| each.original.is_none()).count() <= 1
+            }),
+            Property::always(invariant::UNPAID_REPORT, |model: &Self, state: &State| {
+                let unpaid = state.unpaid_transfer.map(Decision::Pay);
+                state.iter_certified(model.liar_count).all(|each| Some(each) != unpaid)
             }),
             Property::always(invariant::NO_ACCOUNT_LOCK, |model: &Self, state| {
                 model.iter_closability(state).any(|can_close| can_close)
             }),
             Property::always(invariant::INDEPENDENT_STORES, |model: &Self, state| {
-                model.iter_closability(state).all(|can_close| can_close)
+                // The model's backup signs nothing, and so leaves a shared slot open.
+                (model.iter_closability(state).zip(&state.stores))
+                    .all(|(can_close, store)| can_close || store.original.is_some())
             }),
             Property::sometimes("the last store owns a slot", |model: &Self, state: &State| {
                 let index = model.store_count - u8::from(!model.has_copy);

@@ -2,15 +2,22 @@
 
 use std::num::NonZeroUsize;
 
-use quorumpay_model::invariant::{INDEPENDENT_STORES, NO_ACCOUNT_LOCK, ONE_OWNER};
+use quorumpay_model::invariant::{INDEPENDENT_STORES, NO_ACCOUNT_LOCK, ONE_OWNER, UNPAID_REPORT};
 use quorumpay_model::ownership::{Action, OwnershipModel, Rule, check_ownership};
 use quorumpay_model::{Outcome, Search};
 
-const TWO_STORES: OwnershipModel =
-    OwnershipModel { store_count: 2, has_copy: false, liar_count: 1, removed_rule: None };
+const TWO_STORES: OwnershipModel = OwnershipModel {
+    store_count: 2,
+    has_copy: false,
+    is_copy_undetected: false,
+    liar_count: 1,
+    removed_rule: None,
+};
 const THREE_STORES: OwnershipModel = OwnershipModel { store_count: 3, ..TWO_STORES };
 const STORE_AND_COPY: OwnershipModel =
     OwnershipModel { store_count: 1, has_copy: true, ..TWO_STORES };
+const STORE_AND_BACKUP: OwnershipModel =
+    OwnershipModel { is_copy_undetected: true, ..STORE_AND_COPY };
 
 fn check_model(model: OwnershipModel) -> Outcome<Action> {
     let outcome = check_ownership(model, Search::BreadthFirst, NonZeroUsize::MIN);
@@ -19,11 +26,12 @@ fn check_model(model: OwnershipModel) -> Outcome<Action> {
 }
 
 #[test]
-fn ownership_holds_for_several_stores_and_a_detected_copy() {
+fn ownership_holds_for_several_stores_a_detected_copy_and_a_backup_that_cancels() {
     for model in [
         OwnershipModel { liar_count: 0, ..TWO_STORES },
         THREE_STORES,
         OwnershipModel { has_copy: true, ..TWO_STORES },
+        OwnershipModel { store_count: 2, ..STORE_AND_BACKUP },
     ] {
         assert!(check_model(model).is_success(), "{model:?}");
     }
@@ -44,6 +52,9 @@ fn each_rule_is_needed() {
         (Rule::OwnerAgreesOnDecision, TWO_STORES, NO_ACCOUNT_LOCK),
         (Rule::FencerAgreesOnDecision, TWO_STORES, NO_ACCOUNT_LOCK),
         (Rule::FinishSeenRevocation, TWO_STORES, INDEPENDENT_STORES),
+        (Rule::CloseSlotAfterQuorum, STORE_AND_BACKUP, UNPAID_REPORT),
+        (Rule::CloseSlotAfterAllValidators, STORE_AND_BACKUP, UNPAID_REPORT),
+        (Rule::BackupSignsNothing, STORE_AND_BACKUP, NO_ACCOUNT_LOCK),
     ] {
         let outcome = check_model(OwnershipModel { removed_rule: Some(rule), ..model });
         assert_eq!(outcome.violated_invariant, Some(expected), "{rule:?}");

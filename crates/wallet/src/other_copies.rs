@@ -11,22 +11,30 @@ use crate::{
     worker::perform_action,
 };
 
-/// Completes the check that [`WalletMachine::prepare_cancellation`] has started. Before that it closes the slot
-/// of a cancelled payment that is signed, which can make its transfer final. It finishes no other payment of a
-/// current wallet, and needs a local key.
+/// Completes the check that [`WalletMachine::prepare_cancellation`] has started. It closes the slot if a cancelled
+/// payment is signed or the check needs that, which can make the slot's transfer final. It finishes no other
+/// payment of a current wallet, and needs a local key.
 pub async fn run_copy_check<S: Store>(
     mut machine: WalletMachine<S>,
     client: Client,
 ) -> Result<WalletMachine<S>, WalletError> {
-    run_actions(
-        &mut machine,
-        client.clone(),
-        WalletMachine::poll_revocation,
-        WalletMachine::is_revoking,
-    )
-    .await?;
-    complete_copy_check(&mut machine, client).await?;
-    machine.discard_uncommitted_changes()
+    loop {
+        let poll_revocation = WalletMachine::poll_revocation;
+        run_actions(&mut machine, client.clone(), poll_revocation, WalletMachine::is_revoking)
+            .await?;
+        let was_revoking = machine.is_revoking();
+        let has_new_revocation =
+            |machine: &WalletMachine<S>| machine.is_revoking() && !was_revoking;
+        let poll_check = |machine: &mut WalletMachine<S>, now| match has_new_revocation(machine) {
+            true => Ok(None),
+            false => machine.poll_copy_check(now),
+        };
+        run_actions(&mut machine, client.clone(), poll_check, WalletMachine::is_checking_copies)
+            .await?;
+        if !has_new_revocation(&machine) {
+            return machine.discard_uncommitted_changes();
+        }
+    }
 }
 
 /// Completes a started check and commits nothing, so `machine` has the findings only in memory.
@@ -42,7 +50,7 @@ pub async fn complete_copy_check<S: Store>(
 async fn run_actions<S: Store>(
     machine: &mut WalletMachine<S>,
     client: Client,
-    poll_machine: fn(&mut WalletMachine<S>, Duration) -> Result<Option<Action>, WalletError>,
+    poll_machine: impl Fn(&mut WalletMachine<S>, Duration) -> Result<Option<Action>, WalletError>,
     is_running: fn(&WalletMachine<S>) -> bool,
 ) -> Result<(), WalletError> {
     let (network, address) = (machine.get_network().clone(), machine.get_address());

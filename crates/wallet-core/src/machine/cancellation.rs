@@ -300,6 +300,11 @@ impl<S: Store> WalletMachine<S> {
             self.revoke_next_slot();
             return Err(RetryReason::CompetingDevice);
         }
+        if is_verified && self.may_have_owning_copy() {
+            self.revoke_next_slot();
+            self.revoker.start_attempts();
+            return Ok(());
+        }
         self.copy_check.set_status(if is_verified {
             CopyStatus::Verified
         } else {

@@ -8,7 +8,8 @@
 //!
 //! A store that neither owns the slot nor has the proof that it is shared builds no transfer for it. It fences the
 //! slot: its [revocation](super::revocation) ends in a certificate, and a cancellation leaves the next slot shared.
-//! `quorumpay_model::ownership` checks these rules.
+//! An owner closes its slot in the same way before it reports a payment as unpaid, unless it knows that it has no
+//! newer copy. `quorumpay_model::ownership` checks these rules.
 
 use super::{WalletMachine, devices::has_claim};
 use crate::Store;
@@ -61,6 +62,17 @@ impl<S: Store> WalletMachine<S> {
 
     pub(super) fn can_skip_agreement(&self) -> bool {
         self.is_claiming() && self.get_slot_access() == SlotAccess::Owned
+    }
+
+    /// Returns whether the check for a newer copy must close the next slot. An owner's transfer is in no ballot,
+    /// and a silent validator, a liar or a gateway can hold it, so no replies prove its absence. A wallet that
+    /// always agrees closes no slot just to read the status, as a dry run does.
+    pub(super) fn may_have_owning_copy(&self) -> bool {
+        self.get_slot_access() == SlotAccess::Owned
+            && self.requested_device.is_none()
+            && self.state.is_number_automatic()
+            && !self.restore.is_stopped()
+            && !(self.is_agreement_required && self.state.queue.get_cancelling_keys().is_empty())
     }
 
     /// Returns whether the ballot that is due would propose a new transfer for a foreign slot. Any store may

@@ -312,16 +312,6 @@ impl<S: Store> WalletMachine<S> {
         (self.preflights.is_suspended, self.preflights.needs_exact_balance) =
             (false, self.preflights.needs_exact_balance && self.needs_state_query);
         let is_cancelling = self.is_checking_copies();
-        // A copy of an owner proposes nothing, and a relay completes its transfer from one silent validator's lock.
-        if is_cancelling
-            && !self.needs_agreement()
-            && !self.restore.is_stopped()
-            && verified.disclosed_count < validator_count
-            && balances[0] > Amount::ZERO
-        {
-            self.revoke_next_slot();
-            return Err(RetryReason::CompetingDevice);
-        }
         self.copy_check.record_open_slot(self.describe_next_slot(), balances[0]);
         self.is_slot_unlocked |= self.is_checking_copies();
         if self.state.get_pending().is_some() {

@@ -76,14 +76,15 @@ fn fail_action(_: &mut Model, _: Action) -> ActionResult {
 fn run_cancellation(
     model: &mut Model,
     machine: &mut Machine,
-    mut perform_action: impl FnMut(&mut Model, Action) -> ActionResult,
+    perform_action: impl FnMut(&mut Model, Action) -> ActionResult,
 ) -> Result<(), WalletError> {
     machine.prepare_cancellation(&["a".parse().unwrap()]).unwrap();
-    let certified_count = model.certified.len();
-    while let Some(action) = machine.poll_copy_check(model.now).unwrap() {
-        machine.handle_result(model.now, perform_action(model, action));
-    }
-    assert_eq!(model.certified.len(), certified_count);
+    // An owner closes its slot, which can confirm its signed payments.
+    let is_owner = machine.get_slot_access() == SlotAccess::Owned;
+    let max_paid_count =
+        model.get_paid_memos().len() + if is_owner { machine.count_signed_payments() } else { 0 };
+    model.complete_copy_check(machine, perform_action);
+    assert!(model.get_paid_memos().len() <= max_paid_count);
     let result = cancel_keys(machine, &["a"]);
     machine.commit_changes().unwrap();
     result
@@ -133,34 +134,46 @@ fn cancel_after_opening(model: &mut Model, store: MemoryStore) -> bool {
     is_cancelled
 }
 
+/// Cancels "a" in a backup after `step_count` steps of its newer copy, of which a transfer of "a" takes two: to one
+/// validator, and to all. Returns whether the newer copy has a further step.
+fn cancel_after_steps(is_device: bool, has_signed: bool, step_count: usize) -> bool {
+    let mut model = Model::new(100);
+    let (mut newer, backup) = back_up_payment(&mut model, is_device, has_signed);
+    let (mut expected, mut partial_action) = (true, None);
+    for _ in 0..step_count {
+        if let Some(action) = partial_action.take() {
+            newer.handle_result(model.now, model.perform_action(action));
+            continue;
+        }
+        model.now = model.now.max(newer.get_next_timeout().unwrap());
+        let action = newer.poll(model.now).unwrap().action.unwrap();
+        let transfer = match &action {
+            Action::Submit(signed) => Some(&signed.transfer),
+            Action::Propose { proposal, .. } => proposal.transfer.as_ref().map(|each| &***each),
+            _ => None,
+        };
+        if transfer.is_some_and(|each| each.get_outputs()[0] == build_payment("a", 1).output) {
+            (expected, model.reachable) = (false, 0..1);
+            model.perform_action(partial_action.insert(action).clone());
+            model.set_down_count(0);
+        } else {
+            newer.handle_result(model.now, model.perform_action(action));
+        }
+    }
+    assert_eq!(cancel_after_opening(&mut model, backup.copy_contents()), expected, "{step_count}");
+    let is_finished = partial_action.is_none() && newer.get_next_timeout().is_none();
+    model.is_pruned = true;
+    assert!(!is_finished || !cancel_after_opening(&mut model, backup));
+    !is_finished
+}
+
 #[test]
 fn cancellation_is_indeterminate_once_a_newer_copy_has_sent_the_payment() {
     for (is_device, has_signed) in [(false, false), (false, true), (true, false), (true, true)] {
-        let mut model = Model::new(100);
-        let (mut newer, backup) = back_up_payment(&mut model, is_device, has_signed);
-        let mut expected = true;
-        while let Some(time) = newer.get_next_timeout() {
-            assert_eq!(cancel_after_opening(&mut model, backup.copy_contents()), expected);
-            model.now = model.now.max(time);
-            let action = newer.poll(model.now).unwrap().action.unwrap();
-            let transfer = match &action {
-                Action::Submit(signed) => Some(&signed.transfer),
-                Action::Propose { proposal, .. } => proposal.transfer.as_ref().map(|each| &***each),
-                _ => None,
-            };
-            if transfer.is_some_and(|each| {
-                each.expect_payment().get_outputs()[0] == build_payment("a", 1).output
-            }) {
-                expected = false;
-                model.reachable = 0..1;
-                model.perform_action(action.clone());
-                model.set_down_count(0);
-                assert_eq!(cancel_after_opening(&mut model, backup.copy_contents()), expected);
-            }
-            newer.handle_result(model.now, model.perform_action(action));
+        let mut step_count = 0;
+        while cancel_after_steps(is_device, has_signed, step_count) {
+            step_count += 1;
         }
-        model.is_pruned = true;
-        assert!(!cancel_after_opening(&mut model, backup));
     }
 }
 
@@ -407,7 +420,7 @@ fn back_up_before_payment(model: &mut Model, is_device: bool) -> MemoryStore {
         false => model.open_machine(store.clone()).unwrap(),
     };
     let backup = store.copy_contents();
-    assert!(cancel_after_opening(model, backup.copy_contents()));
+    assert!(cancel_after_opening(&mut Model::new(100), backup.copy_contents()));
     pay_key(model, &mut newer, "a").unwrap();
     backup
 }
@@ -624,7 +637,7 @@ fn wallet_with_a_signed_transfer_cancels_and_queries_again_before_its_submission
         assert!(cancel_after_check(&mut model, &mut machine, Model::perform_action));
         model.now = model.now.max(machine.get_next_timeout().unwrap());
         let action = machine.poll(model.now).unwrap().action.unwrap();
-        assert!(matches!(action, Action::QueryState(_)), "{action:?}");
+        assert!(!matches!(action, Action::Submit(_)), "{action:?}");
         machine.handle_result(model.now, model.perform_action(action));
         model.run_machine(&mut machine);
         assert_eq!(model.get_paid_memos(), ["signed"]);

@@ -2,6 +2,7 @@
 
 mod account_lock;
 mod agreement;
+mod backups;
 mod cancellation;
 mod crashes;
 mod deadlines;

@@ -163,8 +163,22 @@ impl Model {
     /// Runs the check for a newer copy, after which a cancellation has its result at once.
     pub fn check_copies(&mut self, machine: &mut WalletMachine<impl Store>) {
         machine.start_copy_check();
-        while let Some(action) = machine.poll_copy_check(self.now).unwrap() {
-            machine.handle_result(self.now, self.perform_action(action));
+        self.complete_copy_check(machine, Self::perform_action);
+    }
+
+    /// Runs a started check with `perform_action`, and closes the slot if the check needs that.
+    pub fn complete_copy_check(
+        &mut self,
+        machine: &mut WalletMachine<impl Store>,
+        mut perform_action: impl FnMut(&mut Self, Action) -> ActionResult,
+    ) {
+        loop {
+            let poll_machine = match machine.is_revoking() {
+                true => WalletMachine::poll_revocation,
+                false => WalletMachine::poll_copy_check,
+            };
+            let Some(action) = poll_machine(machine, self.now).unwrap() else { return };
+            machine.handle_result(self.now, perform_action(self, action));
         }
     }
 

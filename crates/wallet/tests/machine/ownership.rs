@@ -208,33 +208,6 @@ fn three_phones_pay_each_key_once_in_any_interleaving() {
 }
 
 #[test]
-fn backup_that_misses_a_validator_closes_the_slot_before_it_reports_an_unpaid_payment() {
-    for is_expiry in [false, true] {
-        let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
-        let (mut backup, payment) =
-            (model.open_default(store.copy_contents()), build_payment("a", 1));
-        let signed =
-            model.sign_payments(&mut model.open_default(store), std::slice::from_ref(&payment));
-        model.cluster.lock_transfers(QUORUM..QUORUM + 1, std::slice::from_ref(&signed));
-        model.reachable = 0..QUORUM;
-        let (keys, expires_at) = ([payment.key.clone()], is_expiry.then_some(model.now));
-        backup.enqueue_requests(&[PaymentRequest { payment, expires_at }]).unwrap();
-        if !is_expiry {
-            backup.prepare_cancellation(&keys).unwrap();
-        }
-        let results = model.run_actions(&mut backup, 20).unwrap();
-        assert!(
-            matches!(results[..], [(_, Err(WalletError::Cancelled(_) | WalletError::Expired(_)))]),
-            "{results:?}"
-        );
-        // A relay submits the transfer when its validator returns.
-        model.set_down_count(0);
-        model.submit_transfer(signed);
-        assert!(model.get_paid_memos().is_empty(), "is_expiry={is_expiry}");
-    }
-}
-
-#[test]
 #[should_panic(expected = "two transfers for one slot")]
 fn known_issue_undetected_copy_of_an_owner_signs_a_second_transfer() {
     let (mut model, [store, _]) = create_phones();
