@@ -12,7 +12,7 @@ confirmation can lock the account. Wallets also have queues, outdated copies and
 | How do stores agree on the decision? | A second Paxos instance per slot, selected by a bit of `ProposalTerms` | It needs no new message or log entry. In the first instance, a chosen transfer could never be replaced. |
 | Who checks the revocation's proof in a proposal? | The wallet that adopts it. The owner's signature covers it. | Acceptors verify no more than for a transfer, and cannot replace the proof. |
 | Does an exclusive wallet skip Paxos? | No | Any store finishes a revocation that it sees. |
-| When does a wallet confirm? | A validator shows the lock, and a quorum is locked or revoked, or more than f and all that answer directly | A gateway's `refused` is unsigned, so it only starts the query. |
+| When does a wallet confirm? | A validator shows the lock, and a quorum is locked or revoked | A gateway's `refused` is unsigned, so it only starts the query. |
 | Does an unsigned payment still need the check for a newer copy? | Yes | We meant to delete that check. But the newer copy may have made the payment in a later slot, which no revocation covers. |
 | Where is an expired key? | In the key index, with a reserved payment number | A new payment costs no further read. |
 | When does a store get version 4? | At its first expiry time or revocation | Others can still go back to 0.4.0. |
@@ -40,5 +40,9 @@ store finished. No expired or cancelled payment was paid.
   the test with 12 devices failed.
 - On 22 cores with a load average of 120, the same workload paid nothing: 4,990 payments expired and 8,554 were unfinished. The audit passed. We did not find out
   how much of that is the generator, where a wallet that queries its state waits for one of about 1,100 sets of connections.
-- Seeds 590 and 1853: f validators were silent, and a recovered one withheld the account, so no quorum of signed reads showed locks and the wallet never confirmed. It
-  now also confirms if a direct query shows the lock, more than f validators that are locked or revoked, and none that is neither.
+- Seeds 590 and 1853: f validators were silent, and a recovered one withheld the account, so no quorum of signed reads showed locks and the wallet never confirmed. Our
+  first fix let more than f direct replies suffice, which treated a symptom.
+- Seven of 20,000 seeds then failed in the same way, with more recovered validators, a liar that showed no lock, or a gateway in between. The errors about the
+  queries' lifetimes in their traces were harmless retries. The cause was that every client dropped a validator's answer about the slot, or a gateway's whole report, if the
+  signed read beside it failed. A confirmation needs no balance. The answers now count on their own, and the first fix is deleted. A partial read would have worked
+  too, but needs a new gateway operation.

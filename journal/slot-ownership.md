@@ -10,7 +10,7 @@ The store keeps one number: how many of the last transfers it has built, up to 3
 
 ## The rules
 
-`crates/model/src/ownership.rs` checks them with four validators, a liar, and three stores (109,139 states) or two and a copy (143,948). Removing any of its twelve rules gives a counterexample.
+`crates/model/src/ownership.rs` checks them with four validators, a liar, and three stores (109,190 states), two and a detected copy (144,029), or two and an undetected backup that only cancels (171,122). Removing any of its fifteen rules gives a counterexample.
 The model has no disk losses. The simulator has them, with a generator and an importer of one key: without the fence, seed 129 signs two transfers.
 
 | tempting shortcut | counterexample |
@@ -56,6 +56,48 @@ and one submission, and no proposal. Their p99 was 196, 173 and 48 ms, against 1
 - A store that joins needs nine round trips for its first payment, and uses a sequence number for the cancellation.
 - An owner that never pauses can starve another store: a refused revocation leaves no trace.
 - An open owner signs at once, so during an outage `pay_with_timeout` ends as `Timeout` rather than `NotSent`, as in 0.4.0.
+
+## Backups
+
+A backup of an owner is an owner. `crates/wallet/tests/machine/backups.rs` has each case below.
+
+### It reports a payment as unpaid
+
+The newer copy's transfer is in no ballot, so the check for a newer copy cannot find it there.
+
+| the check closes an owned slot | result |
+| --- | --- |
+| Never | The lock of a silent validator is completed by its relay, after `cancelled`. |
+| If a validator is silent, and the wallet skips the agreement | Our first fix. The model refutes it in 2,277 states: a liar or a gateway holds the transfer, and all validators show no lock. The command line also skipped it for an SDK's store. |
+| Always (chosen) | The first cancellation or expiry after an opening takes six requests instead of two, and a sequence number, unless the wallet has paid since. |
+
+The slot is closed last, so that a visible lock or proposal still gives `indeterminate`. `not_sent` needs the same evidence, and a preflight never supplied it for a funded account.
+
+### It signs a second transfer
+
+**No rule of the wallet prevents this and keeps two round trips.** Take a reopened owner B, and two executions:
+
+1. B has no copy, and every validator is honest and answers.
+2. B is a backup. Its newer copy has signed T, sent it to f faulty validators, and stopped. They answer as in 1.
+
+B has the same store and gets the same n answers in both. To pay in two round trips in 1, it must sign T' after the first, so it does in 2. A preflight changes no
+validator's state, so the faulty ones can now deliver T to one honest validator ahead of T', and fall silent. With q = n − f, T' then lacks a vote, and no revocation
+or confirmation gets a quorum. The model's rule `BackupSignsNothing` has this counterexample. Without a liar, a relay that forwards T while T' is in transit splits the validators too.
+In any other order, one transfer is certified and the other copy stops.
+
+| rejected option | why |
+| --- | --- |
+| Fence unless all n validators answer the preflight | It covers only silent validators. While one of 40 is down, every reopened owner would take nine round trips instead of two. |
+| Agree after each opening | T is in no ballot. Only a fence finds it. |
+| Make the preflight a durable promise, whose certificate lets a validator replace its lock | This escapes the proof, but is Byzantine Paxos for every transfer: a sync for each preflight, a ballot in the frozen transfer format, and validators that vote twice in a slot, which today convicts them. Not modelled. |
+
+A store with a device number, which always agrees, is safe.
+
+### It makes a cancelled payment
+
+The cancellation of an unsigned payment may send nothing, so no backup can learn of it. That of a signed one leaves a certificate, but the same one as a fence by another
+store, after which an owner must sign its payments again. Ending them as `indeterminate` instead would fail a phone's payment whenever a second phone pays while it is closed.
+An author in the cancellation would give a slot several cancellations, which can split the validators, and still leave the unsigned case. So both remain limits of a backup.
 
 ## Wrong guess
 

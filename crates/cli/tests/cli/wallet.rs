@@ -746,7 +746,8 @@ fn next_command_completes_an_offline_cancellation() {
     shell.run_devnet();
     let report = shell.run_command("wallet resume --wallet alice");
     assert!(report["resumed"][0]["reason"].as_str().unwrap().contains("was cancelled"), "{report}");
-    assert_eq!(report["next_sequence"], 0);
+    // The key's generator owns slot 0, which the check closes.
+    assert_eq!(report["next_sequence"], 1);
 }
 
 #[test]

@@ -79,7 +79,8 @@ fn checkout_during_an_outage_expires_and_the_account_pays_again() {
             shell.expect_error(16, &format!("{pay} 40 --idempotency-key order --expires-in 60"));
         assert!(message.contains("has expired"), "{message}");
     }
-    assert_eq!(shell.run_command(&format!("{pay} 2 --expires-in 60"))["sequence"], 0);
+    // The key's generator owns slot 0, which the check for a newer copy has closed.
+    assert_eq!(shell.run_command(&format!("{pay} 2 --expires-in 60"))["sequence"], 1);
     shell.wait_for_balance("shop", 3);
 }
 
@@ -138,7 +139,7 @@ async fn signed_payment_is_cancelled_unless_too_many_validators_have_locked_it()
 async fn payment_is_confirmed_beside_recovered_validators_and_a_stopped_one() {
     let (test, shell, build_payment) = start_network().await;
     test.kill_relays().await;
-    let (network, client) = (test.get_network(), test.connect_client(Route::Gateways));
+    let network = test.get_network();
     for account in 0..2 {
         let signed = sign_order(&test, &shell, account, Some(Duration::from_hours(1))).await;
         for validator in 0..2 {
@@ -164,13 +165,18 @@ async fn payment_is_confirmed_beside_recovered_validators_and_a_stopped_one() {
     assert_eq!(shell.run_command(&repeat)["sequence"], 0);
 
     // The wallet service and the SDKs query only through a gateway.
+    let timeout = Duration::from_secs(3);
+    let client = Client::connect(
+        network.clone(),
+        ClientConfig { timeout, ..ClientConfig::new(Route::Gateways) },
+    );
     let directory = WalletDirectory::open(&shell.get_path("wallet-1")).unwrap();
     let mut machine = directory.open_machine(network.clone(), None).unwrap();
     let key = Arc::new(TestNetwork::derive_account_key(1));
     let (network_id, address) = (*network.get_id(), machine.get_address());
     let signer = AccountSigner { network_id, address, signer: key.clone() };
     let now = Duration::from_hours(1);
-    for elapsed_s in (0..60).step_by(5) {
+    for elapsed_s in (0..200).step_by(5) {
         let effects = machine.poll(now + Duration::from_secs(elapsed_s)).unwrap();
         if let [(_, result)] = &effects.results[..] {
             return assert!(result.is_ok(), "{result:?}");

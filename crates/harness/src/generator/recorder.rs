@@ -102,6 +102,12 @@ impl<'a> Recorder<'a> {
         }
     }
 
+    pub fn record_confirmation(&mut self, arrival: &Arrival) {
+        if let Some(second) = self.get_measured_second(arrival.time) {
+            self.measurements.sources[arrival.source].seconds[second].confirmed += 1;
+        }
+    }
+
     /// Records the one result of `arrival`. A completion after the drain counts as unfinished.
     pub fn record_result(&mut self, arrival: &Arrival, mut result: ArrivalResult, now: Duration) {
         let drain_end = self.plan.get_drain_end();

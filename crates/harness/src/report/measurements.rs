@@ -92,6 +92,8 @@ impl RequestCounts {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SecondMeasurements {
     pub completed: u64,
+    /// The payments whose certificate is that of a confirmation, which follows their expiry time.
+    pub confirmed: u64,
     pub refused: u64,
     pub expired: u64,
     /// Those of `expired` that were signed, and have the certificate of a cancellation.
@@ -232,6 +234,7 @@ impl SecondMeasurements {
         self.refused += other.refused;
         self.expired += other.expired;
         self.cancelled += other.cancelled;
+        self.confirmed += other.confirmed;
         self.unfinished += other.unfinished;
         self.shed += other.shed;
         self.goodput += other.goodput;

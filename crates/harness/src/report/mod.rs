@@ -96,6 +96,9 @@ pub struct SourceReport {
     /// Those of `expired` that were signed, and have the certificate of a cancellation.
     #[serde(default)]
     pub cancelled: u64,
+    /// The payments whose certificate is that of a confirmation, which follows their expiry time.
+    #[serde(default)]
+    pub confirmed: u64,
     pub unfinished: u64,
     /// Those of `unfinished` whose last reply was `overloaded`.
     #[serde(default)]
@@ -250,6 +253,7 @@ impl From<&SourceMeasurements> for SourceReport {
             refused: total.refused,
             expired: total.expired,
             cancelled: total.cancelled,
+            confirmed: total.confirmed,
             unfinished: total.unfinished,
             shed: total.shed,
             latency_ms: source.latency.get_quantiles(),

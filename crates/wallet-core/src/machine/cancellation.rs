@@ -303,6 +303,7 @@ impl<S: Store> WalletMachine<S> {
         if is_verified && self.may_have_owning_copy() {
             self.revoke_next_slot();
             self.revoker.start_attempts();
+            self.copy_check.record_revocation(proposal.slot.sequence);
             return Ok(());
         }
         self.copy_check.set_status(if is_verified {

@@ -31,6 +31,8 @@ pub(super) struct CopyCheck {
     first_sequence: Option<Sequence>,
     /// The last slot that a quorum showed without an unknown lock while the wallet had a pending transfer.
     pending_sequence: Option<Sequence>,
+    /// The owned slot that the check has found unused, and then revoked.
+    revoked_sequence: Option<Sequence>,
     /// Present while the check runs.
     attempts: Option<Attempts>,
 }
@@ -118,6 +120,18 @@ impl CopyCheck {
     pub fn record_open_slot(&mut self, slot: NextSlot, balance: Amount) {
         self.pending_sequence = slot.has_pending.then_some(slot.sequence);
         if balance == Amount::ZERO || (slot.has_pending && slot.has_proposal) {
+            self.status = CopyStatus::Verified;
+        }
+    }
+
+    pub fn record_revocation(&mut self, sequence: Sequence) {
+        self.revoked_sequence = Some(sequence);
+    }
+
+    /// Takes the certificate of a cancellation. If the check has revoked that slot, a copy can only have paid
+    /// after the check.
+    pub fn record_cancellation(&mut self, sequence: Sequence) {
+        if self.revoked_sequence == Some(sequence) {
             self.status = CopyStatus::Verified;
         }
     }

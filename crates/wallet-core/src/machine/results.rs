@@ -384,6 +384,9 @@ impl<S: Store> WalletMachine<S> {
         {
             self.copy_check.set_status(CopyStatus::Verified);
         }
+        if transfer.is_cancellation() {
+            self.copy_check.record_cancellation(transfer.get_slot().sequence);
+        }
         if self.is_from_other_copy(transfer) {
             // The slot proves that no payment of the open transfer is made, except by the other copy.
             self.state.apply_to_signed(&PaymentEvent::Outdate);

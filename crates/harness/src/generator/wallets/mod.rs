@@ -101,8 +101,12 @@ pub enum WalletResult {
     Prepared,
     /// A real wallet has returned a receipt. The future is its delivery.
     Final(Arc<Certificate>, BoxFuture<'static, ()>),
-    /// A real wallet has ended the payment as expired, with the cancellation if it was signed.
-    NeverPaid(Option<Arc<Certificate>>, BoxFuture<'static, ()>),
+    /// A real wallet has ended the payment as expired, with the cancellation if it has closed the slot.
+    NeverPaid {
+        cancellation: Option<Arc<Certificate>>,
+        is_signed: bool,
+        delivery: BoxFuture<'static, ()>,
+    },
     /// The drain has ended, and no transfer has left the generator.
     Expired,
     Failed(WalletError),

@@ -30,11 +30,13 @@ pub async fn make_payment(
     let result = async {
         let mut wallet = SdkWallet::open(session, &signed.transfer, is_reopened)?;
         let result = wallet.wait_for_receipt(session, signed).await;
+        let last_certificate = wallet.machine.read_last_certificate()?;
         let delivery = wallet
             .deliver_certificate(session.create_delivery_session(), *signed.transfer.get_slot());
         match result {
             Err(WalletError::Expired(expiry)) => {
-                Ok(WalletResult::NeverPaid(expiry.certificate, delivery.boxed()))
+                let (is_signed, delivery) = (expiry.certificate.is_some(), delivery.boxed());
+                Ok(WalletResult::NeverPaid { cancellation: last_certificate, is_signed, delivery })
             }
             result => Ok(WalletResult::Final(result?.certificate, delivery.boxed())),
         }

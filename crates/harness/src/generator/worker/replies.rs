@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
 use quorumpay_client::{CertifiedTransfer, Completion, Failure, Outcome, Reply};
-use quorumpay_protocol::{Certificate, HashedRecord};
+use quorumpay_protocol::{CONFIRMATION_FLAG, Certificate, HashedRecord};
 
 use super::Worker;
 use crate::{
@@ -89,11 +89,14 @@ impl Worker<'_> {
                 }
                 WalletResult::Final(certificate, delivery) => {
                     self.record_wallet_certificate(&certificate)?;
+                    if certificate.proof.leaf_count & CONFIRMATION_FLAG != 0 {
+                        self.recorder.record_confirmation(&arrival);
+                    }
                     self.open_payment_count += 1;
                     self.handle_final(tag, job, now);
                     self.wallets.start_delivery(delivery);
                 }
-                WalletResult::NeverPaid(cancellation, delivery) => {
+                WalletResult::NeverPaid { cancellation, is_signed, delivery } => {
                     let Task::Payment(payment) = job.task else { continue };
                     if let Some(certificate) = &cancellation {
                         self.record_wallet_certificate(certificate)?;
@@ -104,7 +107,7 @@ impl Worker<'_> {
                     self.plan.sender_states.refund_debit(arrival.sender, total, is_cancelled);
                     self.recorder.record_result(
                         &arrival,
-                        ArrivalResult::Expired { is_cancelled },
+                        ArrivalResult::Expired { is_cancelled: is_signed },
                         now,
                     );
                     self.release_sender(arrival.sender, now);
