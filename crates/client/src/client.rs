@@ -27,10 +27,10 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     ClientConfig, ExpiryOutcome, Failure, Operation, Outcome, PendingReason, Pipeline, Reply,
-    SlotReport, driver::compute_medians,
+    SlotReport,
 };
 
-/// The pause between signed reads while validators have yet to apply the previous transfer.
+/// The pause between reads while validators have yet to apply the previous transfer.
 const PROOF_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// Clones share the connections, which close when the last clone is dropped. Each call returns
@@ -107,26 +107,22 @@ impl Client {
 
     /// Returns a state of the account with a next sequence of at least `min_sequence`, which f + 1 validators
     /// have signed in a preflight. If they do not agree on one, as while credits keep arriving, it returns the
-    /// median of each field over a quorum's signed reads, which lies between two honest validators' values.
+    /// median of each field over a quorum's reports, which lies between two honest validators' values.
     pub async fn read_account(
         &self,
         address: Address,
         min_sequence: impl IntoSequence,
     ) -> Result<AccountState, Failure> {
         let min_sequence = min_sequence.into_sequence();
-        let quorum = self.0.network.get_committee().get_quorum();
         let deadline = Instant::now() + self.0.config.timeout;
-        let preflight = Preflight::for_state(rand::random(), address, min_sequence);
-        if let Some(Predicate::State(state)) = self.check_preflight(preflight).await?.predicate {
-            return Ok(state);
-        }
+        let mut preflight = Preflight::for_state(rand::random(), address, min_sequence);
         loop {
-            let replies = self.read_signed_accounts(address, min_sequence, rand::random()).await?;
-            let mut states: Vec<_> = replies.iter().map(|reply| reply.body.accounts[0]).collect();
-            states.retain(|state| state.next_sequence >= min_sequence);
-            if states.len() >= quorum {
-                return Ok(compute_medians(&mut states));
+            if let Some(Predicate::State(state)) = self.check_preflight(preflight).await?.predicate
+            {
+                return Ok(state);
             }
+            preflight =
+                Preflight::for_account(rand::random(), address, Predicate::Report(min_sequence));
             if Instant::now() >= deadline {
                 return Err(Failure::SequenceNotReached);
             }

@@ -53,8 +53,8 @@ pub use operation::{
     Operation, VerifiedOperation, build_read_request, check_address_count, verify_operations,
 };
 pub use output::{BatchStatistics, DriverOutput, FrameKind, RecordStatistics, RequestFrame};
+pub use quorumpay_protocol::preflight::compute_medians;
 pub use rate_window::RateWindow;
-pub use reads::compute_medians;
 pub use reply::{
     CertifiedTransfer, Completion, ExpiryOutcome, Failure, Outcome, PendingReason, Refusal, Reply,
     SlotReport,

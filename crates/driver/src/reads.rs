@@ -9,6 +9,7 @@ use quorumpay_protocol::{
     AccountState, Address, Sequence, ValidatorIndex,
     cost::RequestClass,
     message::{Request, Response},
+    preflight::compute_medians,
 };
 use quorumpay_sansio::Budget;
 
@@ -220,22 +221,6 @@ fn find_bounded_medians(states: &mut [AccountState], max_faulty: usize) -> Optio
         && is_bounded(|state| state.next_sequence.0)
         && is_bounded(|state| state.credit_count))
     .then_some(medians)
-}
-
-/// Returns the median of each field of `states`, which is not empty.
-pub fn compute_medians(states: &mut [AccountState]) -> AccountState {
-    if states.iter().all(|state| *state == states[0]) {
-        return states[0];
-    }
-    let middle = states.len() / 2;
-    let mut find_median = |get_field: fn(&AccountState) -> u64| {
-        *states.select_nth_unstable_by_key(middle, get_field).1
-    };
-    AccountState {
-        balance: find_median(|state| state.balance.0).balance,
-        next_sequence: find_median(|state| state.next_sequence.0).next_sequence,
-        credit_count: find_median(|state| state.credit_count).credit_count,
-    }
 }
 
 pub struct Reads<T> {

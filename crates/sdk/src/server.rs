@@ -1,8 +1,6 @@
 //! The routes of one gateway or indexer. Each returns only what validators or the sender have signed.
 
-use quorumpay_driver::{
-    ExpiryOutcome, SlotReport, build_read_request, compute_medians, remove_forged_reads,
-};
+use quorumpay_driver::{ExpiryOutcome, SlotReport, build_read_request, remove_forged_reads};
 use quorumpay_http::schema::{self, FieldError};
 use quorumpay_protocol::{
     AccountState, Address, Certificate, CertificateFile, Network, Sequence, Signed, SignedTransfer,
@@ -93,19 +91,23 @@ impl Server<'_> {
         })
     }
 
-    /// Validators sign singly only if f + 1 do not agree on a state, as while credits keep arriving.
+    /// A gateway that is late may have run out of corrections, so a second preflight asks for reports at once.
     pub async fn read_account(
         self,
         address: Address,
         min_sequence: Sequence,
     ) -> Result<AccountState, RequestError> {
-        let preflight = Preflight::for_state(rand::random(), address, min_sequence).into();
-        if let Some(Predicate::State(state)) = self.run_preflight(&preflight).await?.1.predicate {
-            return Ok(state);
+        for preflight in [
+            Preflight::for_state(rand::random(), address, min_sequence),
+            Preflight::for_account(rand::random(), address, Predicate::Report(min_sequence)),
+        ] {
+            let (_, verified) = self.run_preflight(&preflight.into()).await?;
+            if let Some(Predicate::State(state)) = verified.predicate {
+                return Ok(state);
+            }
         }
-        let replies = self.read_signed_accounts(address, min_sequence, rand::random()).await?;
-        let replies = self.require_sequence(replies, min_sequence)?;
-        Ok(compute_medians(&mut Vec::from_iter(replies.iter().map(|reply| reply.body.accounts[0]))))
+        let cause = format!("no quorum has reached sequence {min_sequence}");
+        Err(RequestError::new("sequence_not_reached", cause))
     }
 
     pub async fn read_signed_accounts(
@@ -202,21 +204,6 @@ impl Server<'_> {
             return Err(self.0.report_invalid(cause));
         }
         Ok(())
-    }
-
-    /// Returns the replies at `sequence` or beyond, if they are a quorum.
-    fn require_sequence(
-        self,
-        mut replies: SignedReads,
-        sequence: Sequence,
-    ) -> Result<SignedReads, RequestError> {
-        replies.retain(|reply| reply.body.accounts[0].next_sequence >= sequence);
-        if replies.len() < self.0.network.get_committee().get_quorum() {
-            let cause =
-                format!("only {} validators have reached sequence {sequence}", replies.len());
-            return Err(RequestError::new("sequence_not_reached", cause));
-        }
-        Ok(replies)
     }
 }
 

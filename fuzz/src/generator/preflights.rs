@@ -43,17 +43,19 @@ impl Generator<'_> {
             amount: Amount(self.generate_integer()),
             account: self.generate_option(Self::generate_address),
         };
-        let body = PreflightAnswer { refused, view: IncarnationVector::default(), opening_fee };
+        let (view, report_root) = (IncarnationVector::default(), batch.compute_report_root(&hints));
+        let body = PreflightAnswer { refused, view, opening_fee, report_root };
         let answer = Self::sign_statement(signer, &batch.build_tree().get_batch_id(), body);
         Response::Preflight(PreflightReply { answer, hints, announcements: Vec::new() }.into())
     }
 
     fn generate_preflight(&mut self) -> Preflight {
         let slot = self.generate_slot();
-        let predicate = match self.choose_index(4) {
+        let predicate = match self.choose_index(5) {
             0 => return Preflight::for_recipients([0; 16], vec![slot.sender]),
             1 => Predicate::MinSequence(slot.sequence),
             2 => Predicate::State(self.generate_state()),
+            3 => Predicate::Report(slot.sequence),
             _ => Predicate::Unlocked {
                 sequence: slot.sequence,
                 balance: Amount(self.generate_integer()),

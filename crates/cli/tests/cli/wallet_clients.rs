@@ -78,12 +78,11 @@ fn wallets_without_a_quorum_are_unfinished_and_the_ledger_is_exact() {
 }
 
 #[test]
-fn arrivals_beyond_the_limit_of_concurrent_wallets_send_nothing() {
+fn every_emulated_wallet_sends_its_request_while_the_gateways_are_paused() {
     let traffic = "{ name = 'reads', kind = 'balance_read', client = 'wallet', rate = 80_000 }";
     let faults = "{ kind = 'pause', at_s = 0, role = 'gateway', count = 2 }";
     let report = run_workload(4, 1, &[traffic], faults);
     let source = &report["sources"]["reads"];
     assert!(source["unfinished"].as_u64() > Some(70_000), "{source}");
-    assert!(source["requests"]["read_signed"].as_u64() <= Some(1 << 16), "{source}");
-    assert!(report["warnings"].to_string().contains("limit of concurrent wallets"), "{report}");
+    assert_eq!(source["requests"]["read_signed"], source["offered"], "{source}");
 }

@@ -1,14 +1,15 @@
 //! One batch of preflights, from its request to the last proof.
 
-use std::{mem::take, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem::take, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
     Committee, Sequence, ValidatorIndex,
+    codec::get_encoded_length,
     cost::RequestClass,
     message::{Request, Response},
     preflight::{
         AccountHint, AnswerList, Predicate, Preflight, PreflightBatch, PreflightProof,
-        PreflightReply, PreflightTree,
+        PreflightReply, PreflightTree, ReportRequests, ReportTree,
     },
 };
 use quorumpay_sansio::Budget;
@@ -31,9 +32,18 @@ const SLOW_REPLY_TIMEOUT: Duration = Duration::from_millis(500);
 pub struct Entry<T> {
     pub tag: T,
     pub preflight: Preflight,
+    /// The lowest sequence of a [`Predicate::State`] that the client accepts.
+    pub min_sequence: Sequence,
     pub correction_count: u8,
     /// After this time it enters no further batch.
     pub correction_deadline: Duration,
+}
+
+/// What limits the cost of the replies of all batches.
+pub struct ReplyBudgets {
+    /// By validator.
+    pub locks: Vec<Budget>,
+    pub report_bytes: Budget,
 }
 
 /// An unanswered entry with its position in the batch.
@@ -57,6 +67,9 @@ pub struct OpenBatch<T> {
     pub round: Round,
     request: EncodedRequest,
     tree: PreflightTree,
+    report_requests: ReportRequests,
+    /// That of each valid reply, if the batch asks for reports.
+    report_trees: BTreeMap<ValidatorIndex, ReportTree>,
     leaves: Vec<Leaf<T>>,
     start_time: Duration,
     deadline: Duration,
@@ -90,6 +103,8 @@ impl<T: Clone> OpenBatch<T> {
         Self {
             round: Round::new(RequestClass::Preflight),
             tree: batch.build_tree(),
+            report_requests: ReportRequests::new(&batch),
+            report_trees: BTreeMap::new(),
             request: context
                 .encode_request(Component::Preflights, Request::Preflight(Arc::new(batch))),
             leaves,
@@ -152,16 +167,16 @@ impl<T: Clone> OpenBatch<T> {
         &mut self,
         context: &mut Context<T>,
         announcements: &Announcements,
-        lock_budgets: &mut [Budget],
+        budgets: &mut ReplyBudgets,
         corrected: &mut Vec<Entry<T>>,
     ) {
         let quorum = context.get_quorum();
         if !self.unverified.is_empty() && self.replies.len() + self.unverified.len() >= quorum {
             self.verify_replies(context, announcements);
-            self.evaluate_leaves(context, Stage::Collecting, lock_budgets, corrected);
+            self.evaluate_leaves(context, Stage::Collecting, budgets, corrected);
         }
         if self.has_entries() && context.timer.poll_deadline(self.deadline) {
-            self.evaluate_leaves(context, Stage::Closed, lock_budgets, corrected);
+            self.evaluate_leaves(context, Stage::Closed, budgets, corrected);
             for leaf in take(&mut self.leaves) {
                 context.send_reply(leaf.entry.tag, Reply::Failed(Failure::NoQuorum));
             }
@@ -182,7 +197,7 @@ impl<T: Clone> OpenBatch<T> {
                 || context.timer.poll_deadline(self.start_time + SLOW_REPLY_TIMEOUT);
             let stage = if is_closed { Stage::Closed } else { Stage::Overdue };
             if stage > last_stage {
-                self.evaluate_leaves(context, stage, lock_budgets, corrected);
+                self.evaluate_leaves(context, stage, budgets, corrected);
             }
         }
     }
@@ -192,7 +207,7 @@ impl<T: Clone> OpenBatch<T> {
         remove_forged_statements(&context.network, &self.tree.get_batch_id(), &mut valid);
         let valid_signers = ValidatorSet::from_iter(valid.iter().map(|answer| answer.signer));
         for reply in take(&mut self.unverified) {
-            match valid_signers.contains(reply.answer.signer) {
+            match valid_signers.contains(reply.answer.signer) && self.add_report_tree(&reply) {
                 true => self.replies.push(reply),
                 false => context.peers.record_forgery(reply.answer.signer),
             }
@@ -204,12 +219,21 @@ impl<T: Clone> OpenBatch<T> {
         self.replies.sort_by_key(|reply| reply.answer.signer);
     }
 
+    /// Returns whether the hints of `reply` have the reports that it has signed.
+    fn add_report_tree(&mut self, reply: &PreflightReply) -> bool {
+        let tree = self.report_requests.build_tree(&reply.hints);
+        let is_valid = tree.is_none() == self.report_requests.is_empty()
+            && tree.as_ref().map(ReportTree::get_root) == reply.answer.body.report_root;
+        self.report_trees.extend(tree.map(|tree| (reply.answer.signer, tree)));
+        is_valid
+    }
+
     /// Answers or corrects each leaf that waits for no further answer at `stage`.
     fn evaluate_leaves(
         &mut self,
         context: &mut Context<T>,
         stage: Stage,
-        lock_budgets: &mut [Budget],
+        budgets: &mut ReplyBudgets,
         corrected: &mut Vec<Entry<T>>,
     ) {
         let network = context.network.clone();
@@ -220,14 +244,15 @@ impl<T: Clone> OpenBatch<T> {
         }
         let (mut selector, mut max_missing_count) = (AnswerSelector::new(&self.replies), 0);
         for mut leaf in take(&mut self.leaves) {
-            let Entry { preflight, correction_count, correction_deadline, .. } = &mut leaf.entry;
+            let Entry { preflight, min_sequence, correction_count, correction_deadline, .. } =
+                &mut leaf.entry;
             let (acceptors, mut missing_count) =
                 (selector.find_acceptors(preflight, leaf.first_index), 0);
             let shown_lock = preflight.get_private_slot().and_then(|slot| {
                 let mut holders =
                     selector.iter_lock_holders(acceptors, leaf.first_index, slot.sequence);
                 holders.find(|each| {
-                    lock_budgets[usize::from(*each)].try_withdraw_cost(context.get_time(), 1)
+                    budgets.locks[usize::from(*each)].try_withdraw_cost(context.get_time(), 1)
                 })
             });
             if shown_lock.is_none()
@@ -244,6 +269,7 @@ impl<T: Clone> OpenBatch<T> {
                 } else if may_correct
                     && let Some(correction) = correct_predicate(
                         *predicate,
+                        *min_sequence,
                         &selector.list_hints(acceptors, leaf.first_index),
                         acceptors.len(),
                         committee.get_max_faulty(),
@@ -256,13 +282,25 @@ impl<T: Clone> OpenBatch<T> {
                 }
             }
             if missing_count == 0 {
-                let proof = PreflightProof {
+                let mut proof = PreflightProof {
                     leaf: self.tree.build_leaf(leaf.index, leaf.first_index, preflight),
                     answers: selector.select_answers(
                         committee,
                         shown_lock.map_or(acceptors, |each| ValidatorSet::from_iter([each])),
                     ),
                 };
+                if let Some(Predicate::Report(_)) = proof.leaf.predicate
+                    && !proof.is_refused(committee)
+                {
+                    let trees = proof.answers.iter().map(|each| &self.report_trees[&each.signer]);
+                    let reports = self.report_requests.collect_reports(leaf.first_index, trees);
+                    let byte_count = get_encoded_length(&reports);
+                    if !budgets.report_bytes.try_withdraw_cost(context.get_time(), byte_count) {
+                        context.send_reply(leaf.entry.tag, Reply::Failed(Failure::Overloaded));
+                        continue;
+                    }
+                    proof.leaf.reports = reports.map(Box::new);
+                }
                 // While validators change their fee, a quorum may not have f + 1 equal ones.
                 if selector.has_one_fee || proof.tally_answers(committee, preflight).is_some() {
                     context.send_reply(leaf.entry.tag, Reply::Preflight(proof));

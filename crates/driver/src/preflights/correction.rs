@@ -3,15 +3,17 @@
 //! A false hint can only waste a batch: the client relies on nothing but the signed answers to the correction.
 
 use quorumpay_protocol::{
-    AccountState,
+    AccountState, Sequence,
     preflight::{AccountHint, Predicate},
 };
 
 /// Returns the predicate for the next batch, or `None` if more than `max_faulty` validators can accept none. It
 /// is unchanged if they only lag. `hints` are those of the validators that refused `predicate`, and
-/// `acceptance_count` others accepted it. The last correction must also hold while credits arrive.
+/// `acceptance_count` others accepted it. The last correction must also hold while credits arrive. A displayed
+/// state needs the client's `min_sequence`.
 pub fn correct_predicate(
     predicate: Predicate,
+    min_sequence: Sequence,
     hints: &[AccountHint],
     acceptance_count: usize,
     max_faulty: usize,
@@ -19,7 +21,7 @@ pub fn correct_predicate(
 ) -> Option<Predicate> {
     let states = hints.iter().map(|hint| hint.state).filter(|state| !state.is_withheld());
     match predicate {
-        Predicate::MinSequence(_) => Some(predicate),
+        Predicate::MinSequence(_) | Predicate::Report(_) => Some(predicate),
         Predicate::Unlocked { sequence, balance, .. } => {
             let is_closed = |AccountHint { state, is_locked }: &&AccountHint| {
                 state.is_withheld()
@@ -41,12 +43,13 @@ pub fn correct_predicate(
                 Predicate::Unlocked { sequence, balance, is_exact }
             }))
         }
-        Predicate::State(guess) => {
-            let states = states.filter(|state| state.next_sequence >= guess.next_sequence);
+        Predicate::State(_) => {
+            let states = states.filter(|state| state.next_sequence >= min_sequence);
             let is_honest = |state: &AccountState| {
                 states.clone().filter(|other| other == state).nth(max_faulty).is_some()
             };
-            Some(states.clone().find(is_honest).map_or(predicate, Predicate::State))
+            let state = states.clone().find(is_honest).filter(|_| !is_last);
+            Some(state.map_or(Predicate::Report(min_sequence), Predicate::State))
         }
     }
 }

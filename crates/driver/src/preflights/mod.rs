@@ -5,16 +5,18 @@
 
 mod batch;
 mod correction;
+mod guesses;
 
 use std::time::Duration;
 
-use batch::{Entry, OpenBatch};
+use batch::{Entry, OpenBatch, ReplyBudgets};
+use guesses::Guesses;
 use quorumpay_protocol::{
-    ValidatorIndex,
+    Sequence, ValidatorIndex,
     cost::RequestClass,
     limits::{MAX_BATCH_OUTPUTS, MAX_VALIDATORS},
     message::Response,
-    preflight::Preflight,
+    preflight::{Predicate, Preflight},
 };
 use quorumpay_sansio::Budget;
 
@@ -27,6 +29,8 @@ const MAX_SHARED_PREDICATES: usize = 1024;
 /// client then fetches that transfer instead of signing a second one. The hint may be false, and each costs
 /// every validator two signatures.
 const LOCK_BUDGET: Budget = Budget::new(1, 16);
+/// The reports of about 10,000 reads per second, with 40 validators. Further ones are shed.
+const REPORT_BUDGET: Budget = Budget::new(48 << 20, 8 << 20);
 
 pub struct Preflights<T> {
     config: DriverConfig,
@@ -35,8 +39,8 @@ pub struct Preflights<T> {
     /// Ascending by request id.
     batches: Vec<OpenBatch<T>>,
     announcements: Announcements,
-    /// By validator.
-    lock_budgets: Vec<Budget>,
+    budgets: ReplyBudgets,
+    guesses: Guesses<T>,
 }
 
 impl<T: Clone> Preflights<T> {
@@ -47,7 +51,11 @@ impl<T: Clone> Preflights<T> {
             is_batch_held: false,
             batches: Vec::new(),
             announcements: Announcements::default(),
-            lock_budgets: vec![LOCK_BUDGET; MAX_VALIDATORS],
+            budgets: ReplyBudgets {
+                locks: vec![LOCK_BUDGET; MAX_VALIDATORS],
+                report_bytes: REPORT_BUDGET,
+            },
+            guesses: Guesses::new(config.batch_delay),
         }
     }
 
@@ -58,7 +66,15 @@ impl<T: Clone> Preflights<T> {
 
     pub fn submit_preflight(&mut self, now: Duration, tag: T, preflight: Preflight) {
         let correction_deadline = now + self.config.timeout / 2;
-        self.push_entry(Entry { tag, preflight, correction_count: 0, correction_deadline });
+        let (predicate, min_sequence) = (preflight.get_predicate(), Sequence::ZERO);
+        let entry =
+            Entry { tag, preflight, min_sequence, correction_count: 0, correction_deadline };
+        match predicate {
+            Some(Predicate::State(guess)) => {
+                self.guesses.push_entry(Entry { min_sequence: guess.next_sequence, ..entry })
+            }
+            _ => self.push_entry(entry),
+        }
     }
 
     pub fn handle_response(
@@ -71,6 +87,8 @@ impl<T: Clone> Preflights<T> {
         if let Ok(position) = self.batches.binary_search_by_key(&request_id, OpenBatch::get_id) {
             let announcements = &mut self.announcements;
             self.batches[position].handle_response(context, announcements, validator, response);
+        } else {
+            self.guesses.handle_response(validator, request_id, response);
         }
     }
 
@@ -83,14 +101,16 @@ impl<T: Clone> Preflights<T> {
 
     pub fn handle_disconnected(&mut self, validator: ValidatorIndex) {
         self.batches.iter_mut().for_each(|batch| batch.round.handle_disconnected(validator));
+        self.guesses.handle_disconnected(validator);
     }
 
     pub fn poll(&mut self, context: &mut Context<T>) {
+        self.guesses.poll(context).into_iter().for_each(|entry| self.push_entry(entry));
         let mut polled_count = 0;
         loop {
             let mut corrected = Vec::new();
             for batch in &mut self.batches[polled_count..] {
-                batch.poll(context, &self.announcements, &mut self.lock_budgets, &mut corrected);
+                batch.poll(context, &self.announcements, &mut self.budgets, &mut corrected);
             }
             corrected.into_iter().for_each(|entry| self.push_entry(entry));
             polled_count = self.batches.len();

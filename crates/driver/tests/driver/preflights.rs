@@ -5,8 +5,10 @@ use quorumpay_protocol::{
     AccountState, Amount, OpeningFee, Sequence,
     access::AccessError,
     codec,
-    message::Request,
-    preflight::{Predicate, Preflight, SignedPreflight, VerifiedPreflight},
+    message::{Request, Response},
+    preflight::{
+        Predicate, Preflight, PreflightLeaf, PreflightProof, SignedPreflight, VerifiedPreflight,
+    },
     testing::TestNetwork,
 };
 use quorumpay_testkit::{Cluster, byzantine::PreflightMutation};
@@ -96,6 +98,81 @@ fn account_that_keeps_receiving_credits_gets_a_lower_bound() {
         matches!(predicate, Some(Predicate::Unlocked { balance, is_exact: false, .. }) if balance.0 > INITIAL_BALANCE),
         "{predicate:?}"
     );
+}
+
+#[test]
+fn displayed_state_costs_most_validators_one_request() {
+    let mut simulation = Simulation::new(40);
+    let state = AccountState { balance: Amount(INITIAL_BALANCE), ..AccountState::default() };
+    let (predicate, _) = simulation.prove_predicate(Predicate::State(AccountState::default()));
+    assert_eq!(predicate, Some(Predicate::State(state)));
+    assert_eq!(simulation.count_requests(|each| matches!(each, Request::Preflight(_))), 30);
+    assert_eq!(simulation.count_requests(|_| true), 34);
+}
+
+/// Reads account 0 for `read_count` clients while its balance differs between the validators, and keeps growing.
+fn read_changing_account(simulation: &mut Simulation, read_count: u8) -> Vec<(usize, Preflight)> {
+    for sender in 1..7 {
+        simulation.apply_transfer(sender..7, &simulation.sign_transfer(sender, 0, &[(0, 1)]));
+    }
+    let reads = Vec::from_iter((0..read_count).map(|index| {
+        let address = TestNetwork::derive_address(0);
+        let preflight = Preflight::for_state([index; 16], address, Sequence::ZERO);
+        (simulation.submit_preflight(0, &preflight), preflight)
+    }));
+    for sender in 7..50 {
+        simulation.run_for(1);
+        simulation.apply_transfer(0..7, &simulation.sign_transfer(sender, 0, &[(0, 1)]));
+    }
+    reads
+}
+
+#[test]
+fn changing_state_is_a_median_of_reports_that_liars_cannot_move() {
+    let mut simulation = Simulation::new(7);
+    (0..2).for_each(|liar| simulation.cluster.set_mutation(liar, PreflightMutation::AcceptAll));
+    for (tag, preflight) in read_changing_account(&mut simulation, 5) {
+        let predicate = simulation.verify_preflight(tag, &preflight).predicate;
+        let Some(Predicate::State(state)) = predicate else { panic!("{predicate:?}") };
+        assert!((INITIAL_BALANCE..INITIAL_BALANCE + 50).contains(&state.balance.0), "{state:?}");
+    }
+    assert_eq!(simulation.count_requests(|each| matches!(each, Request::Read(_))), 0);
+}
+
+#[test]
+fn gateway_can_neither_change_nor_omit_a_report() {
+    let mut simulation = Simulation::new(7);
+    let reads = read_changing_account(&mut simulation, 3);
+    let committee = simulation.cluster.test.network.get_committee();
+    let [proof, other] = [0, 1].map(|index| match simulation.get_reply(reads[index].0) {
+        Reply::Preflight(proof) => proof,
+        reply => panic!("unexpected {reply:?}"),
+    });
+    let is_valid = |change: &dyn Fn(&mut PreflightLeaf)| {
+        let mut changed: PreflightProof = codec::decode(&codec::encode(&proof)).unwrap();
+        change(&mut changed.leaf);
+        changed.verify(committee, &reads[0].1).is_some()
+    };
+    assert!(is_valid(&|_| {}));
+    assert!(!is_valid(&|leaf| leaf.reports = None));
+    assert!(!is_valid(&|leaf| leaf.reports.clone_from(&other.leaf.reports)));
+    assert!(!is_valid(&|leaf| drop(leaf.reports.as_mut().unwrap().reports.pop())));
+    assert!(!is_valid(&|leaf| leaf.reports.as_mut().unwrap().reports[2].state.balance.0 += 1));
+}
+
+#[test]
+fn hints_that_differ_from_the_signed_reports_are_left_out() {
+    let mut simulation = Simulation::new(7);
+    simulation.cluster.get_node(0).interceptor = Some(Box::new(|_, mut response| {
+        if let Response::Preflight(reply) = &mut response {
+            reply.hints[0].1.state.balance.0 += 1;
+        }
+        Some(response)
+    }));
+    let state = AccountState { balance: Amount(INITIAL_BALANCE), ..AccountState::default() };
+    let result = simulation.prove_predicate(Predicate::Report(Sequence::ZERO));
+    assert_eq!(result, (Some(Predicate::State(state)), 1));
+    assert_eq!(simulation.prove_predicate(Predicate::Report(Sequence(1))).0, None);
 }
 
 #[test]

@@ -84,7 +84,7 @@ impl Class {
             Operation::SubmitExpiry(_) => (Self::Expiry, 0),
             Operation::Read { .. } => (Self::Read, 0),
             Operation::Preflight(signed) => match signed.preflight.get_predicate() {
-                Some(Predicate::State(_)) => (Self::Read, 0),
+                Some(Predicate::State(_) | Predicate::Report(_)) => (Self::Read, 0),
                 _ => (Self::Preflight, 0),
             },
             Operation::ReadSigned { .. }

@@ -387,7 +387,7 @@ fn shed_operation<T>(
 }
 
 /// Returns the unproductive cost that only a reply shows: a failure that the client caused, or transfers
-/// that it had validators send.
+/// and reports that it had validators send.
 fn measure_unproductive_cost<T>(
     network: &Network,
     open: &OpenOperation<T>,
@@ -397,7 +397,11 @@ fn measure_unproductive_cost<T>(
     match reply {
         Reply::Outcome(Outcome::Invalid) => FORGERY_WEIGHT * cost,
         Reply::Failed(Failure::SequenceNotReached | Failure::InvalidProof(_)) => cost,
-        Reply::Preflight(proof) if proof.is_refused(network.get_committee()) => cost,
+        Reply::Preflight(proof)
+            if proof.leaf.reports.is_some() || proof.is_refused(network.get_committee()) =>
+        {
+            cost
+        }
         _ => count_fetched_bytes(open, reply),
     }
 }

@@ -53,6 +53,7 @@ fn build_proof(
                 amount: Amount(10_000),
                 account: Some(TestNetwork::derive_address(0)),
             },
+            report_root: None,
         };
         change(signer, &mut body);
         let key = &test.validator_keys[usize::from(signer)];

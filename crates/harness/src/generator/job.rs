@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
-use quorumpay_client::Operation;
-use quorumpay_protocol::{Address, Sequence, SignedTransfer, SigningKey};
+use quorumpay_client::{CertifiedTransfer, Operation};
+use quorumpay_protocol::{
+    Address, Sequence, SignedTransfer, SigningKey, preflight::SignedPreflight,
+};
 use smallvec::SmallVec;
 
 use super::{recorder::ArrivalResult, schedule::Arrival};
+use crate::report::RequestKind;
 
 /// The current request of one arrival.
 pub struct Job {
@@ -27,6 +30,24 @@ pub enum Task {
         address: Address,
         min_sequence: Sequence,
     },
+    Preflight(Box<PreflightTask>),
+}
+
+/// The first attempt of a step of a `"wallet"` arrival.
+pub struct PreflightTask {
+    pub signed: SignedPreflight,
+    pub purpose: PreflightPurpose,
+}
+
+pub enum PreflightPurpose {
+    /// Its transfer is debited and unsigned.
+    Payment(Box<Payment>),
+    Read {
+        address: Address,
+        min_sequence: Sequence,
+    },
+    /// The arrival has its result already.
+    Delivery(CertifiedTransfer),
 }
 
 /// An honest, funded transfer. It is resent until it is final, because it stays valid.
@@ -60,7 +81,7 @@ impl Task {
     pub fn get_transfer(&self) -> Option<&SignedTransfer> {
         match self {
             Self::Payment(payment) => Some(&payment.signed),
-            Self::Read { .. } | Self::Spendable => None,
+            Self::Read { .. } | Self::Spendable | Self::Preflight(_) => None,
         }
     }
 
@@ -69,7 +90,7 @@ impl Task {
         match self {
             Self::Payment(payment) => Some(&payment.signed.transfer.get_slot().sender),
             Self::Read { address, .. } => Some(address),
-            Self::Spendable => None,
+            Self::Spendable | Self::Preflight(_) => None,
         }
     }
 
@@ -79,6 +100,24 @@ impl Task {
             Self::Payment(payment) => payment.notify_spendable,
             Self::Spendable => true,
             Self::Read { .. } => false,
+            Self::Preflight(task) => {
+                matches!(&task.purpose, PreflightPurpose::Payment(payment) if payment.notify_spendable)
+            }
+        }
+    }
+
+    /// Returns whether its arrival has a result before the task starts.
+    pub fn follows_result(&self) -> bool {
+        matches!(self, Self::Spendable) || self.get_request_kind() == RequestKind::Deliver
+    }
+
+    /// Returns what the task counts as for a wallet.
+    pub fn get_request_kind(&self) -> RequestKind {
+        let Self::Preflight(task) = self else { return RequestKind::Submit };
+        match task.purpose {
+            PreflightPurpose::Payment(_) => RequestKind::Preflight,
+            PreflightPurpose::Read { .. } => RequestKind::ReadSigned,
+            PreflightPurpose::Delivery(_) => RequestKind::Deliver,
         }
     }
 
@@ -86,6 +125,9 @@ impl Task {
     pub fn to_operation(&self) -> Option<Operation> {
         if let &Self::Read { address, min_sequence } = self {
             return Some(Operation::Read { address, min_sequence });
+        }
+        if let Self::Preflight(task) = self {
+            return Some(Operation::Preflight(task.signed.clone()));
         }
         let notify_spendable = self.is_spendable_sample();
         Some(Operation::Submit { transfer: self.get_transfer()?.clone(), notify_spendable })

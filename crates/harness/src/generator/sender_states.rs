@@ -70,6 +70,11 @@ impl SenderStates {
         }
     }
 
+    /// Returns whether `sender` has a certificate after that of `slot`, which then needs no delivery.
+    pub fn has_later_certificate(&self, sender: u32, slot: &Slot) -> bool {
+        self.get_next_sequence(sender) > slot.sequence + 1
+    }
+
     /// Returns a sender's balance and next sequence before the run.
     pub fn get_initial_state(&self, sender: u32) -> (u64, u64) {
         match &self.initial_senders {

@@ -81,6 +81,9 @@ struct AnswerTables {
     /// The signer, the index into each table, and the signature.
     #[borsh(deserialize_with = "read_validator_list")]
     rows: Vec<(ValidatorIndex, u8, u8, Signature)>,
+    /// That of each row, up to the last that has one.
+    #[borsh(deserialize_with = "read_validator_list")]
+    report_roots: Vec<Option<Hash>>,
 }
 
 impl AnswerTables {
@@ -92,15 +95,21 @@ impl AnswerTables {
             let terms_index = find_or_insert(&mut tables.terms, terms);
             tables.rows.push((*signer, set_index, terms_index, *signature));
         }
+        let end = answers.iter().rposition(|answer| answer.body.report_root.is_some());
+        let reporting = &answers[..end.map_or(0, |index| index + 1)];
+        tables.report_roots = reporting.iter().map(|answer| answer.body.report_root).collect();
         tables
     }
 
     /// Returns `None` if an index is outside its table.
     fn expand_rows(&self) -> Option<AnswerList> {
+        let mut report_roots = self.report_roots.iter().copied();
         let expand_row = |&(signer, set_index, terms_index, signature): &(_, u8, u8, _)| {
             let refused = self.refused_sets.get(usize::from(set_index))?.clone();
             let (view, opening_fee) = self.terms.get(usize::from(terms_index))?.clone();
-            Some(Signed { signer, body: PreflightAnswer { refused, view, opening_fee }, signature })
+            let report_root = report_roots.next().flatten();
+            let body = PreflightAnswer { refused, view, opening_fee, report_root };
+            Some(Signed { signer, body, signature })
         };
         self.rows.iter().map(expand_row).collect()
     }

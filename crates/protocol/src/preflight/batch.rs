@@ -5,7 +5,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_crypto::HashBatch;
 
-use super::{Preflight, PreflightLeaf};
+use super::{Predicate, Preflight, PreflightLeaf, ReportRequests};
 use crate::{
     AccountState, Address, Announcement, Domain, Hash, IncarnationVector, IndexSet, OpeningFee,
     Signed, Statement,
@@ -64,8 +64,12 @@ impl PreflightBatch {
         let (mut refused, mut hints) = (IndexSet::default(), Vec::new());
         for (first_index, preflight) in self.iter_indexed() {
             let account = &accounts[first_index];
-            if preflight.get_predicate().is_some_and(|predicate| !predicate.is_met_by(account)) {
+            let predicate = preflight.get_predicate();
+            let is_refused = predicate.is_some_and(|each| !each.is_met_by(account));
+            if is_refused {
                 refused.push(first_index);
+            }
+            if is_refused || matches!(predicate, Some(Predicate::Report(_))) {
                 hints.push((first_index as u16, *account));
             }
             let end = first_index + preflight.count_predicates();
@@ -74,6 +78,11 @@ impl PreflightBatch {
                 .for_each(|index| refused.push(index));
         }
         (refused, hints)
+    }
+
+    /// Returns the [`PreflightAnswer::report_root`] that belongs to `hints`.
+    pub fn compute_report_root(&self, hints: &[(u16, AccountHint)]) -> Option<Hash> {
+        ReportRequests::new(self).build_tree(hints).map(|tree| tree.get_root())
     }
 }
 
@@ -127,6 +136,7 @@ impl PreflightTree {
             leaf_count: self.0.get_leaf_count() as u16,
             index: index as u16,
             path: self.0.get_path(index),
+            reports: None,
         }
     }
 }
@@ -148,6 +158,8 @@ pub struct PreflightAnswer {
     pub view: IncarnationVector,
     /// What the validator charges for a recipient without an account.
     pub opening_fee: OpeningFee,
+    /// The root of its states for the batch's [`Predicate::Report`]s, if there are any.
+    pub report_root: Option<Hash>,
 }
 
 impl Statement for PreflightAnswer {
@@ -159,7 +171,7 @@ impl Statement for PreflightAnswer {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PreflightReply {
     pub answer: Signed<PreflightAnswer>,
-    /// The unsigned state of the account of each refused [`super::Predicate`], ascending by its index.
+    /// The state of the account of each [`Predicate`] that is refused or asks for a report, ascending by its index.
     #[borsh(deserialize_with = "read_list")]
     pub hints: Vec<(u16, AccountHint)>,
     /// The signature that proves each entry of the answer's view.

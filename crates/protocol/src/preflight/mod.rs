@@ -7,6 +7,7 @@
 mod answer_list;
 mod batch;
 mod proof;
+mod reports;
 
 use std::io;
 
@@ -15,6 +16,7 @@ pub use batch::{AccountHint, PreflightAnswer, PreflightBatch, PreflightReply, Pr
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use proof::{PreflightLeaf, PreflightProof, VerifiedPreflight};
 use quorumpay_crypto::{SignedDigest, SigningKey};
+pub use reports::{ReportRequests, ReportTree, StateReport, StateReports, compute_medians};
 
 use crate::{
     AccountState, Address, Amount, Committee, Domain, Hash, NetworkId, Sequence, Signature, Slot,
@@ -39,6 +41,10 @@ pub enum Predicate {
     },
     /// The account has exactly this state.
     State(AccountState),
+    /// Every slot before this sequence is applied, and the validator reports the account's state.
+    Report(
+        #[borsh(serialize_with = "write_sequence", deserialize_with = "read_sequence")] Sequence,
+    ),
 }
 
 impl Predicate {
@@ -52,13 +58,16 @@ impl Predicate {
                     && (state.balance == balance || (!is_exact && state.balance > balance))
             }
             Self::State(expected) => *state == expected,
+            Self::Report(sequence) => state.next_sequence >= sequence,
         }
     }
 
     /// Returns the number of acceptances that prove the predicate. A displayed state needs one honest validator.
     pub fn get_threshold(&self, committee: &Committee) -> usize {
         match self {
-            Self::MinSequence(_) | Self::Unlocked { .. } => committee.get_quorum(),
+            Self::MinSequence(_) | Self::Unlocked { .. } | Self::Report(_) => {
+                committee.get_quorum()
+            }
             Self::State(_) => committee.get_max_faulty() + 1,
         }
     }
@@ -71,6 +80,7 @@ impl Predicate {
                 sequence == other
             }
             (Self::State(guess), Self::State(state)) => state.next_sequence >= guess.next_sequence,
+            (Self::State(guess), Self::Report(sequence)) => *sequence == guess.next_sequence,
             _ => self == corrected,
         }
     }
@@ -123,7 +133,7 @@ impl Preflight {
     pub fn get_private_slot(&self) -> Option<Slot> {
         match self.account? {
             (sender, Predicate::Unlocked { sequence, .. }) => Some(Slot { sender, sequence }),
-            (_, Predicate::MinSequence(_) | Predicate::State(_)) => None,
+            (_, Predicate::MinSequence(_) | Predicate::State(_) | Predicate::Report(_)) => None,
         }
     }
 

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{AnswerList, Predicate, Preflight, PreflightAnswer};
+use super::{AnswerList, Predicate, Preflight, PreflightAnswer, StateReports, compute_medians};
 use crate::{Address, Committee, Hash, OpeningFee, Signed, codec::read_list};
 
 /// The position of a preflight in its batch.
@@ -16,6 +16,8 @@ pub struct PreflightLeaf {
     pub index: u16,
     #[borsh(deserialize_with = "read_list")]
     pub path: Vec<Hash>,
+    /// The validators' states, if `predicate` is a [`Predicate::Report`] that a quorum accepts.
+    pub reports: Option<Box<StateReports>>,
 }
 
 /// A quorum's signed decision on each predicate of a preflight. It may refuse some.
@@ -30,7 +32,8 @@ pub struct PreflightProof {
 #[non_exhaustive]
 pub struct VerifiedPreflight {
     /// The account's predicate or its correction, if [`Predicate::get_threshold`] validators accept it. `None`
-    /// proves nothing, because a gateway chooses the answers.
+    /// proves nothing, because a gateway chooses the answers. A [`Predicate::Report`] becomes the
+    /// [`Predicate::State`] with the median of each field, which lies between two honest validators' values.
     pub predicate: Option<Predicate>,
     /// For each recipient, whether f + 1 validators, and so an honest one, have its account.
     pub existence: Vec<(Address, bool)>,
@@ -51,7 +54,10 @@ impl PreflightProof {
         };
         let preflight = Preflight { account, ..request.clone() };
         let batch_id = self.leaf.compute_batch_id(&preflight)?;
-        self.answers.verify(committee, &batch_id).then(|| self.tally_answers(committee, request))?
+        let is_valid = self.answers.verify(committee, &batch_id)
+            && (self.leaf.reports.iter())
+                .all(|reports| reports.verify(self.leaf.first_index, request, &self.answers));
+        is_valid.then(|| self.tally_answers(committee, request))?
     }
 
     /// The last step of [`Self::verify`], for a caller that has verified the proof or built it from valid answers.
@@ -61,7 +67,13 @@ impl PreflightProof {
         request: &Preflight,
     ) -> Option<VerifiedPreflight> {
         let first_index = usize::from(self.leaf.first_index);
-        let predicate = self.leaf.predicate.filter(|_| !self.is_refused(committee));
+        let mut predicate = self.leaf.predicate.filter(|_| !self.is_refused(committee));
+        if let Some(Predicate::Report(_)) = predicate {
+            let pairs = self.leaf.reports.as_ref()?.reports.iter().zip(&*self.answers);
+            let accepting = pairs.filter(|(_, answer)| !answer.body.refused.contains(first_index));
+            let mut states = Vec::from_iter(accepting.map(|(report, _)| report.state));
+            predicate = Some(Predicate::State(compute_medians(&mut states)));
+        }
         let flags = (first_index + usize::from(request.account.is_some())..)
             .map(|index| self.count_acceptances(index) > committee.get_max_faulty());
         let existence = Vec::from_iter(request.recipients.iter().copied().zip(flags));

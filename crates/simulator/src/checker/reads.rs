@@ -70,7 +70,9 @@ impl Checker {
                 );
                 let is_stored = match predicate {
                     None => maxima != AccountState::default(),
-                    Some(Predicate::MinSequence(sequence)) => maxima.next_sequence >= sequence,
+                    Some(Predicate::MinSequence(sequence) | Predicate::Report(sequence)) => {
+                        maxima.next_sequence >= sequence
+                    }
                     Some(Predicate::Unlocked { sequence, balance, .. }) => {
                         maxima.next_sequence >= sequence && maxima.balance >= balance
                     }

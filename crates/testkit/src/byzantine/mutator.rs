@@ -174,8 +174,12 @@ impl ResponseMutator {
             }
             (_, SigningContext::Preflight(id, _)) => {
                 let (refused, view) = Default::default();
-                let body =
-                    PreflightAnswer { refused, view, opening_fee: *self.network.get_opening_fee() };
+                let body = PreflightAnswer {
+                    refused,
+                    view,
+                    opening_fee: *self.network.get_opening_fee(),
+                    report_root: None,
+                };
                 let (answer, hints, announcements) =
                     (self.sign_statement(&id, body), vec![], vec![]);
                 Response::Preflight(PreflightReply { answer, hints, announcements }.into())

@@ -11,7 +11,7 @@ use super::mutator::{Context, Mutation, SigningContext};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum PreflightMutation {
-    /// Accepts every predicate.
+    /// Accepts every predicate, and reports the highest balance.
     AcceptAll,
     /// Refuses the predicate of every account, with the requested sequence and this balance as its hint.
     RefuseAccounts(Amount),
@@ -39,7 +39,7 @@ impl Mutation for PreflightMutation {
                 let index = first_index + offset;
                 let predicate = preflight.get_predicate().filter(|_| offset == 0);
                 let (is_refused, balance) = match (self, predicate) {
-                    (Self::AcceptAll, _) => (false, None),
+                    (Self::AcceptAll, _) => (false, Some(Amount(u64::MAX))),
                     (Self::RefuseAccounts(balance), Some(_)) => (true, Some(*balance)),
                     (Self::ReplaceRecipients(exists, _), None) => (!exists, None),
                     (Self::Randomize, _) => (random.random(), Some(Amount(random.random()))),
@@ -47,12 +47,15 @@ impl Mutation for PreflightMutation {
                 };
                 if is_refused {
                     refused.push(index);
+                }
+                if is_refused || matches!(predicate, Some(Predicate::Report(_))) {
                     let hint = predicate.zip(balance).map(build_hint);
                     reply.hints.extend(hint.map(|hint| (index as u16, hint)));
                 }
             }
         }
         reply.answer.body.refused = refused;
+        reply.answer.body.report_root = batch.compute_report_root(&reply.hints);
     }
 }
 
@@ -60,6 +63,7 @@ fn build_hint((predicate, balance): (Predicate, Amount)) -> AccountHint {
     let next_sequence = match predicate {
         Predicate::MinSequence(_) => Sequence::ZERO,
         Predicate::Unlocked { sequence, .. } => sequence,
+        Predicate::Report(sequence) => sequence,
         Predicate::State(state) => state.next_sequence,
     };
     AccountHint {

@@ -15,12 +15,17 @@ use quorumpay_wallet::{
 };
 use tokio::time::sleep;
 
-use super::session::Session;
+use super::{draw_reopening, session::Session};
+use crate::generator::{Plan, schedule::Arrival};
 
-/// Sends what precedes the signature of `transfer`, which has one payment. The store owns the slot, and has
-/// proven its funds unless it `is_reopened`.
-pub async fn prepare_transfer(session: &mut Session, transfer: &Transfer, is_reopened: bool) {
-    let (slot, fee) = (*transfer.get_slot(), *session.get_plan().network.get_opening_fee());
+/// Returns what precedes the signature of `transfer`, which has one payment. The store owns the slot, and has
+/// proven its funds unless it is reopened.
+pub fn build_payment_preflight(
+    plan: &Plan,
+    arrival: &Arrival,
+    transfer: &Transfer,
+) -> Option<Preflight> {
+    let (slot, fee) = (transfer.get_slot(), plan.network.get_opening_fee());
     let mut recipients = vec![transfer.split_opening_fee().0[0].recipient];
     recipients.retain(|recipient| !fee.is_exempt(&slot.sender) && fee.account != Some(*recipient));
     let predicate = Predicate::Unlocked {
@@ -28,17 +33,24 @@ pub async fn prepare_transfer(session: &mut Session, transfer: &Transfer, is_reo
         balance: transfer.get_total(),
         is_exact: false,
     };
-    let account = is_reopened.then_some((slot.sender, predicate));
-    if account.is_none() && recipients.is_empty() {
-        return;
-    }
-    loop {
-        let preflight =
-            Preflight { nonce: rand::random(), account, recipients: recipients.clone() };
+    let account = draw_reopening(plan, arrival).then_some((slot.sender, predicate));
+    let preflight = Preflight { nonce: rand::random(), account, recipients };
+    (preflight.count_predicates() > 0).then_some(preflight)
+}
+
+pub fn is_payment_prepared(preflight: &Preflight, verified: &VerifiedPreflight) -> bool {
+    preflight.account.is_none() || verified.predicate.is_some()
+}
+
+/// Repeats a `failed` preflight. Once a preflight is refused, it queries the state of `slot`.
+pub async fn recover_payment(session: &mut Session, slot: Slot, failed: Option<Preflight>) {
+    while let Some(failed) = &failed {
+        session.handle_failure().await;
+        let preflight = Preflight { nonce: rand::random(), ..failed.clone() };
         match run_preflight(session, preflight).await {
-            Some(verified) if account.is_none() || verified.predicate.is_some() => return,
+            Some(verified) if is_payment_prepared(failed, &verified) => return,
             Some(_) => break,
-            None => session.handle_failure().await,
+            None => {}
         }
     }
     while !query_state(session, slot).await {
@@ -46,14 +58,18 @@ pub async fn prepare_transfer(session: &mut Session, transfer: &Transfer, is_reo
     }
 }
 
-/// Sends what follows the certificate, unless the sender's next certificate makes that unnecessary.
-pub async fn deliver_certificate(mut session: Session, certified: CertifiedTransfer) {
+/// Continues a delivery whose preflight was refused or `has_failed`, until the sender's next certificate
+/// makes that unnecessary.
+pub async fn recover_delivery(
+    mut session: Session,
+    certified: CertifiedTransfer,
+    has_failed: bool,
+) {
     let slot = *certified.get_transfer().get_slot();
-    loop {
+    if has_failed {
         sleep(DELIVERY_DELAY).await;
-        if session.has_later_certificate(&slot) {
-            return;
-        }
+    }
+    while !session.has_later_certificate(&slot) {
         let certificates = vec![certified.to_certificate().into()];
         let nonce = rand::random();
         if let ActionResult::Deliver(results) =
@@ -64,6 +80,7 @@ pub async fn deliver_certificate(mut session: Session, certified: CertifiedTrans
         {
             return;
         }
+        sleep(DELIVERY_DELAY).await;
     }
 }
 

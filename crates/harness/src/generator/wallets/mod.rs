@@ -1,9 +1,8 @@
-//! The arrivals of `"wallet"` and `"sdk"` sources. Each runs as a task of its worker's thread, and sends
-//! its requests with the wallet's own code.
+//! The wallets that run as tasks of their worker's thread, and send their requests with the wallet's own code.
 //!
 //! | module | decides the requests of |
 //! | --- | --- |
-//! | [`emulation`] | a `"wallet"` payment, whose submission is left to the worker |
+//! | [`emulation`] | a `"wallet"` arrival. It becomes a task only if the worker's first preflight proves too little |
 //! | [`sdk`] | an `"sdk"` payment |
 //!
 //! Every task ends with the drain. A transfer that has left the generator by then goes to the worker, which
@@ -12,15 +11,14 @@
 mod emulation;
 mod sdk;
 mod session;
-mod signer;
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{collections::HashMap, sync::Arc};
 
 use anyhow::{Context, Result};
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
-use quorumpay_client::{CertifiedTransfer, Client, ClientConfig, Route};
-use quorumpay_protocol::{AccountState, Address, Certificate, Sequence};
+use quorumpay_client::{Client, ClientConfig, Failure, Route};
+use quorumpay_protocol::{AccountState, Certificate, preflight::Preflight};
 use quorumpay_wallet::WalletError;
 use rand::{Rng, SeedableRng};
 use tokio::{
@@ -29,10 +27,11 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use self::{session::Session, signer::BatchSigner};
+pub use self::emulation::{build_payment_preflight, is_payment_prepared};
+use self::session::Session;
 use super::{
     Plan,
-    job::{Job, Payment, Task},
+    job::{Job, Payment, PreflightPurpose, Task},
     recorder::ArrivalResult,
     schedule::{Arrival, Random},
 };
@@ -45,7 +44,7 @@ use crate::{
 const DESCRIPTOR_SHARE: f64 = 0.4;
 /// Each takes one of the 28,000 ephemeral ports for a validator, and a closed one keeps it for a while.
 const MAX_CONNECTED_WALLETS: usize = 4096;
-/// The wallets of one source and shard: 260,000 per second at a latency of 250 ms.
+/// The tasks of one source and shard.
 const MAX_WALLETS: usize = 1 << 16;
 
 /// The permits of concurrent wallets in all threads. Further ones wait.
@@ -74,7 +73,6 @@ impl WalletLimits {
 struct WalletSource {
     plan: Arc<Plan>,
     clients: Vec<Client>,
-    signer: BatchSigner,
     permits: Arc<Semaphore>,
     connection_permits: Arc<Semaphore>,
     statistics: Mutex<Statistics>,
@@ -112,6 +110,12 @@ pub enum WalletResult {
     Failed(WalletError),
 }
 
+enum PaymentStep {
+    RunSdk,
+    /// The worker's preflight was refused, or this one has failed.
+    Recover(Option<Preflight>),
+}
+
 /// The wallets of one thread.
 pub struct Wallets {
     /// By the index of the source. A raw one has no client.
@@ -129,7 +133,7 @@ impl Wallets {
         limits: &WalletLimits,
         list_connections: impl Fn(usize) -> Vec<(usize, Option<usize>)>,
     ) -> Self {
-        let (signer, mut shared_clients) = (BatchSigner::start(plan), HashMap::new());
+        let mut shared_clients = HashMap::new();
         let sources = plan.workload.traffic.iter().enumerate().map(|(index, traffic)| {
             let is_direct = traffic.interface == Interface::Direct;
             let route = if is_direct { Route::Direct } else { Route::Gateways };
@@ -147,7 +151,6 @@ impl Wallets {
             Arc::new(WalletSource {
                 plan,
                 clients,
-                signer: signer.clone(),
                 permits,
                 connection_permits,
                 statistics: Mutex::default(),
@@ -161,38 +164,58 @@ impl Wallets {
         self.tasks.len()
     }
 
-    pub fn start_read(&mut self, arrival: Arrival, address: Address, min_sequence: Sequence) {
-        let (mut session, deadline) = (self.create_session(arrival), self.deadline);
-        self.tasks.spawn(async move {
-            let read = async {
-                let _permit = session.acquire_permit().await;
-                // Boxed, so that an arrival that waits for its permit is small.
-                Box::pin(session.read_account(address, min_sequence)).await
-            };
-            let result =
-                run_until(deadline, read).await.map_or(WalletResult::Expired, WalletResult::Read);
-            Some((build_job(&session, Task::Read { address, min_sequence }), result))
-        });
+    /// Continues the arrival of `job`, whose preflight has `failure` or else a proof that is not enough.
+    pub fn recover_preflight(&mut self, job: Job, failure: Option<Failure>) {
+        let Task::Preflight(task) = job.task else { return };
+        let (mut session, deadline) = (self.create_session(job.arrival), self.deadline);
+        session.is_shed = failure == Some(Failure::Overloaded);
+        match task.purpose {
+            PreflightPurpose::Payment(payment) => {
+                let failed = failure.is_some().then_some(task.signed.preflight);
+                self.spawn_payment(session, payment, PaymentStep::Recover(failed));
+            }
+            PreflightPurpose::Read { address, min_sequence } => {
+                self.tasks.spawn(async move {
+                    let read = async {
+                        let _permit = session.acquire_permit().await;
+                        session.handle_failure().await;
+                        // Boxed, so that an arrival that waits for its permit is small.
+                        Box::pin(session.read_account(address, min_sequence)).await
+                    };
+                    let state = run_until(deadline, read).await;
+                    let result = state.map_or(WalletResult::Expired, WalletResult::Read);
+                    Some((build_job(&session, Task::Read { address, min_sequence }), result))
+                });
+            }
+            PreflightPurpose::Delivery(certified) => self.start_delivery(
+                emulation::recover_delivery(session, certified, failure.is_some()).boxed(),
+            ),
+        }
     }
 
     /// Starts `payment`, whose transfer is debited and unsigned. A real wallet replaces that with its own.
-    pub fn start_payment(&mut self, arrival: Arrival, mut payment: Box<Payment>) {
-        let (mut session, deadline) = (self.create_session(arrival), self.deadline);
-        let plan = &self.sources[arrival.source].plan;
-        let traffic = &plan.workload.traffic[arrival.source];
-        let client = traffic.client;
-        let is_reopened = draw_reopening(plan.traffic_seed, arrival.time, traffic.reopen_ratio);
+    pub fn start_sdk_payment(&mut self, arrival: Arrival, payment: Box<Payment>) {
+        self.spawn_payment(self.create_session(arrival), payment, PaymentStep::RunSdk);
+    }
+
+    fn spawn_payment(
+        &mut self,
+        mut session: Session,
+        mut payment: Box<Payment>,
+        step: PaymentStep,
+    ) {
+        let deadline = self.deadline;
         self.tasks.spawn(async move {
             let signed = &mut payment.signed;
             let pay = async {
                 let _permit = session.acquire_permit().await;
                 session.enable_fallback_routes();
-                if client == ClientKind::Sdk {
+                let PaymentStep::Recover(failed) = step else {
+                    let is_reopened = draw_reopening(session.get_plan(), &session.arrival);
                     return sdk::make_payment(&mut session, signed, is_reopened).boxed().await;
-                }
-                emulation::prepare_transfer(&mut session, &signed.transfer, is_reopened)
-                    .boxed()
-                    .await;
+                };
+                let slot = *signed.transfer.get_slot();
+                emulation::recover_payment(&mut session, slot, failed).boxed().await;
                 WalletResult::Prepared
             };
             let result = match run_until(deadline, pay).await {
@@ -204,19 +227,12 @@ impl Wallets {
         });
     }
 
-    /// Counts a submission of the worker, unless `arrival` has a raw client.
-    pub fn count_submission(&self, arrival: &Arrival) {
+    /// Counts a request of the worker, unless `arrival` has a raw client.
+    pub fn count_request(&self, arrival: &Arrival, kind: RequestKind) {
         let source = &self.sources[arrival.source];
         if !source.clients.is_empty() {
-            source.count_request(arrival, RequestKind::Submit);
+            source.count_request(arrival, kind);
         }
-    }
-
-    /// Starts the requests that follow the certificate of a `"wallet"` payment.
-    pub fn start_emulated_delivery(&mut self, arrival: Arrival, certified: CertifiedTransfer) {
-        self.start_delivery(
-            emulation::deliver_certificate(self.create_session(arrival), certified).boxed(),
-        );
     }
 
     pub fn start_delivery(&mut self, delivery: BoxFuture<'static, ()>) {
@@ -269,6 +285,7 @@ fn build_job(session: &Session, task: Task) -> Job {
 }
 
 /// The result depends neither on the client nor on the thread, so equal arrivals make equal requests.
-fn draw_reopening(seed: u64, arrival_time: Duration, reopen_ratio: f64) -> bool {
-    Random::seed_from_u64(seed ^ arrival_time.as_nanos() as u64).random_bool(reopen_ratio)
+fn draw_reopening(plan: &Plan, arrival: &Arrival) -> bool {
+    Random::seed_from_u64(plan.traffic_seed ^ arrival.time.as_nanos() as u64)
+        .random_bool(plan.workload.traffic[arrival.source].reopen_ratio)
 }

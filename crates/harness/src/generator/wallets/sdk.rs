@@ -47,12 +47,11 @@ pub async fn make_payment(
 impl SdkWallet {
     /// Opens the wallet in the state before `transfer`, and queues the payment.
     fn open(
-        session: &Session,
+        session: &mut Session,
         transfer: &Transfer,
         is_reopened: bool,
     ) -> Result<Self, WalletError> {
-        let plan = session.get_plan();
-        let key = plan.accounts.derive_signing_key(session.arrival.sender);
+        let (key, plan) = ((**session.get_key()).clone(), session.get_plan());
         let mut proven_balance = plan.sender_states.get_remaining_funds(session.arrival.sender);
         proven_balance.0 += transfer.get_total().0;
         let next_sequence = transfer.get_slot().sequence;

@@ -1,11 +1,11 @@
-//! The network I/O of one wallet. Every request of a `"wallet"` or `"sdk"` task is sent and counted here.
+//! The network I/O of one wallet. Every request of a task is sent and counted here.
 
 use std::sync::Arc;
 
 use quorumpay_client::{Client, Failure};
-use quorumpay_protocol::{AccountState, Address, Sequence, Slot};
+use quorumpay_protocol::{AccountState, Address, Sequence, SigningKey, Slot};
 use quorumpay_wallet::{
-    Action, ActionResult, RouteRotation, benchmark::RETRY_BACKOFF, perform_action,
+    Action, ActionResult, RouteRotation, benchmark::RETRY_BACKOFF, perform_action_with_key,
 };
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -21,8 +21,9 @@ use crate::{
 pub struct Session {
     source: Arc<WalletSource>,
     pub arrival: Arrival,
-    /// A state query and a fallback route open connections, which the permit covers. Boxed, because a million
-    /// sessions can wait for a permit.
+    /// Derived at the first use. Boxed like `routes`, because a million sessions can wait for a permit.
+    key: Option<Arc<SigningKey>>,
+    /// A state query and a fallback route open connections, which the permit covers.
     routes: Option<Box<(RouteRotation, OwnedSemaphorePermit)>>,
     /// The changes of the route that precede the next action. It is `None` without fallback routes.
     due_route_changes: Option<u32>,
@@ -38,6 +39,7 @@ impl Session {
         Self {
             source,
             arrival,
+            key: None,
             routes: None,
             due_route_changes: None,
             failure_count: 0,
@@ -48,20 +50,24 @@ impl Session {
 
     /// Returns the session that follows the payment's certificate. It needs no permit.
     pub fn create_delivery_session(&self) -> Self {
-        Self::new(self.source.clone(), self.arrival)
+        Self { key: self.key.clone(), ..Self::new(self.source.clone(), self.arrival) }
     }
 
     pub fn get_plan(&self) -> &Plan {
         &self.source.plan
     }
 
+    pub fn get_key(&mut self) -> &Arc<SigningKey> {
+        let accounts = &self.source.plan.accounts;
+        self.key.get_or_insert_with(|| accounts.derive_signing_key(self.arrival.sender).into())
+    }
+
     pub fn get_failure_count(&self) -> u32 {
         self.failure_count
     }
 
-    /// Returns whether the sender has a certificate after that of `slot`, which then needs no delivery.
     pub fn has_later_certificate(&self, slot: &Slot) -> bool {
-        self.get_plan().sender_states.get_next_sequence(self.arrival.sender) > slot.sequence + 1
+        self.get_plan().sender_states.has_later_certificate(self.arrival.sender, slot)
     }
 
     pub async fn acquire_permit(&self) -> OwnedSemaphorePermit {
@@ -110,10 +116,8 @@ impl Session {
         let (kind, client) = (get_request_kind(&action), self.select_client(&action).await);
         self.has_sent_transfer |= matches!(kind, Some(RequestKind::Accept | RequestKind::Submit));
         kind.into_iter().for_each(|kind| self.source.count_request(&self.arrival, kind));
-        let plan = self.get_plan();
-        let signer = self.source.signer.create_account_signer(plan, self.arrival.sender);
-        let (network, signed_count) = (plan.network.clone(), self.has_sent_transfer.into());
-        let result = perform_action(network, &signer, client, action, signed_count).await;
+        let (key, signed_count) = (self.get_key().clone(), self.has_sent_transfer.into());
+        let result = perform_action_with_key(client, key, action, signed_count).await;
         self.is_shed = result.is_shed();
         result
     }

@@ -4,6 +4,7 @@ use std::{collections::hash_map::Entry, time::Duration};
 
 use quorumpay_protocol::{
     Address, Amount, Outputs, Sequence, SignedTransfer, SigningKey, Slot, limits::MAX_OUTPUTS,
+    preflight::Preflight,
 };
 use rand::Rng;
 use smallvec::SmallVec;
@@ -13,10 +14,11 @@ use crate::{
     disposable_key::sign_transfers,
     generator::{
         MAX_BACKLOG,
-        job::{Payment, Task},
+        job::{Payment, PreflightPurpose, Task},
         outputs::build_transfer,
         recorder::ArrivalResult,
         schedule::Arrival,
+        wallets::build_payment_preflight,
     },
     history::Event,
     workload::{ClientKind, Interface, Recipients, TrafficKind},
@@ -48,7 +50,13 @@ impl Worker<'_> {
             );
         }
         self.deliver_withheld_certificate(&sender);
-        self.wallets.start_read(arrival, sender, sequence);
+        let purpose = PreflightPurpose::Read { address: sender, min_sequence: sequence };
+        self.start_preflight(
+            arrival,
+            Preflight::for_state(rand::random(), sender, sequence),
+            purpose,
+            now,
+        );
     }
 
     /// A wallet's requests need the sender's previous transfer at a quorum.
@@ -164,11 +172,18 @@ impl Worker<'_> {
             recipient_key,
             notify_spendable: self.draw_spendable_sample(&arrival),
         });
-        if traffic.client == ClientKind::Raw {
-            self.queue_submission(arrival, payment);
-        } else {
+        if traffic.client != ClientKind::Raw {
             self.deliver_withheld_certificate(&slot.sender);
-            self.wallets.start_payment(arrival, payment);
+        }
+        if traffic.client == ClientKind::Sdk {
+            self.wallets.start_sdk_payment(arrival, payment);
+        } else if traffic.client == ClientKind::Wallet
+            && let Some(preflight) =
+                build_payment_preflight(self.plan, &arrival, &payment.signed.transfer)
+        {
+            self.start_preflight(arrival, preflight, PreflightPurpose::Payment(payment), now);
+        } else {
+            self.queue_submission(arrival, payment);
         }
         true
     }

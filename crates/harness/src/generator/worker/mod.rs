@@ -7,12 +7,15 @@
 //! Relays could complete them at any later time, so the ledger is exact only when none is open.
 
 mod arrivals;
+mod preflights;
 mod replies;
 
 use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use foldhash::HashMap;
+use quorumpay_client::CertifiedTransfer;
+use quorumpay_crypto::SignedDigest;
 use quorumpay_protocol::HashedRecord;
 use tokio::sync::mpsc;
 
@@ -21,7 +24,7 @@ use super::{
     abandoned::AbandonedTransferGenerator,
     choose_round_time,
     connections::Connections,
-    job::{Job, Payment, Task},
+    job::{Job, Payment, PreflightTask, Task},
     outputs::OutputSampler,
     recorder::Recorder,
     replay::{ReplayWindow, SettledTransfer},
@@ -60,6 +63,10 @@ pub struct Worker<'a> {
     abandoned_generator: Option<AbandonedTransferGenerator>,
     /// The payments of this iteration of the event loop, which lack their signatures.
     unsigned: Vec<(Seed, Arrival, Box<Payment>)>,
+    /// The same for its preflights.
+    unsigned_preflights: Vec<(SignedDigest, (Arrival, Box<PreflightTask>))>,
+    /// The certificates of `"wallet"` payments, ascending by the time of their delivery.
+    deliveries: VecDeque<(Duration, Arrival, CertifiedTransfer)>,
     jobs: HashMap<u64, Job>,
     next_tag: u64,
     retries: RetryQueue,
@@ -125,6 +132,8 @@ impl<'a> Worker<'a> {
             abandoned_generator: abandons
                 .then(|| AbandonedTransferGenerator::connect(plan.network.clone())),
             unsigned: Vec::new(),
+            unsigned_preflights: Vec::new(),
+            deliveries: VecDeque::new(),
             jobs: HashMap::default(),
             next_tag: 0,
             retries: RetryQueue::default(),
@@ -163,15 +172,18 @@ impl<'a> Worker<'a> {
                 self.recorder.sample_connections(now, &self.connections);
                 self.recorder.publish_if_due(now)?;
             }
+            self.submit_preflights(now);
             self.submit_payments(now);
             self.connections.flush();
-            let times = [self.schedule.get_next_time(), self.retries.get_next_time()];
+            let delivery_time = self.deliveries.front().map(|(time, ..)| *time);
+            let resend_time = self.retries.get_next_time().into_iter().chain(delivery_time).min();
+            let times = [self.schedule.get_next_time(), resend_time];
             deadline = choose_round_time(round_time, times);
         }
         self.finish()
     }
 
-    /// Starts the arrivals and resends that are due. Returns whether more arrivals are due.
+    /// Starts the arrivals, resends and deliveries that are due. Returns whether more are due.
     fn run_round(&mut self, now: Duration) -> bool {
         self.replay_window.try_append(&mut self.settled);
         while let Some(tag) = self.retries.pop_due(now) {
@@ -181,14 +193,16 @@ impl<'a> Worker<'a> {
         let arrivals = Vec::from_iter(due.take(MAX_ARRIVALS_PER_ROUND));
         arrivals.iter().for_each(|arrival| self.plan.sender_states.preload_sender(arrival.sender));
         arrivals.iter().for_each(|arrival| self.handle_arrival(*arrival, now));
-        arrivals.len() == MAX_ARRIVALS_PER_ROUND
+        self.start_deliveries(now) || arrivals.len() == MAX_ARRIVALS_PER_ROUND
     }
 
     fn is_finished(&self, now: Duration) -> bool {
         let drain_end = self.plan.get_drain_end();
         let is_stalled = now > drain_end.max(self.last_certificate_time) + SETTLEMENT_TIMEOUT;
         let is_settled = now > drain_end && (self.open_payment_count == 0 || is_stalled);
-        let is_idle = now >= self.plan.get_arrivals_end() && self.jobs.is_empty();
+        let is_idle = now >= self.plan.get_arrivals_end()
+            && self.jobs.is_empty()
+            && self.deliveries.is_empty();
         (is_idle || is_settled)
             && self.wallets.get_task_count() == 0
             && self.schedule.get_next_time().is_none()
@@ -215,7 +229,7 @@ impl<'a> Worker<'a> {
 
     /// Records the result of a job that did not end within the drain.
     fn record_expired(&mut self, job: &Job, now: Duration) {
-        if !matches!(job.task, Task::Spendable) {
+        if !job.task.follows_result() {
             self.recorder.record_result(&job.arrival, job.expiry_result, now);
         }
         if job.task.is_spendable_sample() {
@@ -225,7 +239,8 @@ impl<'a> Worker<'a> {
 
     fn start_job(&mut self, arrival: Arrival, task: Task, now: Duration) {
         let tag = self.allocate_tag();
-        self.jobs.insert(tag, Job::new(arrival, task, Some(now)));
+        let start_time = (!task.follows_result()).then_some(now);
+        self.jobs.insert(tag, Job::new(arrival, task, start_time));
         self.send_job(tag, now);
     }
 
@@ -255,7 +270,7 @@ impl<'a> Worker<'a> {
             abandoned_generator.cancel_request(tag);
         }
         if let Some(operation) = job.task.to_operation() {
-            self.wallets.count_submission(&arrival);
+            self.wallets.count_request(&arrival, job.task.get_request_kind());
             self.connections.queue_operation(self.select_connection(&arrival), tag, operation);
         }
     }

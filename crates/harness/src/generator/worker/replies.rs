@@ -135,7 +135,7 @@ impl Worker<'_> {
         Ok(())
     }
 
-    fn handle_reply(&mut self, tag: u64, job: Job, reply: Reply, now: Duration) {
+    pub(super) fn handle_reply(&mut self, tag: u64, job: Job, reply: Reply, now: Duration) {
         use Outcome::{Final, Invalid, Superseded};
         let arrival = job.arrival;
         let (result, violation) = match (&job.task, &reply) {
@@ -143,7 +143,7 @@ impl Worker<'_> {
                 if *certified.get_transfer() == payment.signed.transfer =>
             {
                 if self.plan.workload.traffic[arrival.source].client == ClientKind::Wallet {
-                    self.wallets.start_emulated_delivery(arrival, certified.clone());
+                    self.queue_delivery(arrival, certified.clone(), now);
                 }
                 return self.handle_final(tag, job, now);
             }
@@ -155,6 +155,7 @@ impl Worker<'_> {
                     format!("the only transfer signed for {slot:?} is invalid or superseded");
                 (ArrivalResult::Unfinished, Some(violation))
             }
+            (Task::Preflight(_), _) => return self.handle_preflight_reply(tag, job, reply, now),
             (Task::Spendable, reply) => {
                 // A payment that no quorum acknowledges counts with its age at the end.
                 let time = if let Reply::Spendable = reply { now } else { Duration::MAX };

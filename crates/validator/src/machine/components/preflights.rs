@@ -24,7 +24,8 @@ pub(crate) fn answer_preflights(
     let accounts = Vec::from_iter(views.into_iter().map(build_hint));
     let (refused, hints) = batch.evaluate_predicates(&accounts);
     let opening_fee = *state.signer.network.get_opening_fee();
-    let body = PreflightAnswer { refused, view: state.view.clone(), opening_fee };
+    let report_root = batch.compute_report_root(&hints);
+    let body = PreflightAnswer { refused, view: state.view.clone(), opening_fee, report_root };
     let answer = state.signer.sign_statement(&batch.build_tree().get_batch_id(), body);
     Response::Preflight(
         PreflightReply { answer, hints, announcements: state.announcements.clone() }.into(),
