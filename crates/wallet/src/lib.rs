@@ -29,6 +29,7 @@
 //! # }
 //! ```
 
+mod checked_file;
 mod directory;
 mod file_store;
 mod history_client;
