@@ -92,6 +92,11 @@ impl Client {
         &self.0.config
     }
 
+    /// Returns whether a gateway is reached through its HTTP API, as behind a proxy or a firewall.
+    pub fn is_using_http(&self) -> bool {
+        self.0.pipeline.is_using_http()
+    }
+
     /// Submits `transfer`. Submitting the same transfer again is always safe.
     pub async fn submit(&self, transfer: SignedTransfer) -> Outcome {
         get_outcome(self.execute(Operation::Submit { transfer, notify_spendable: false }).await)

@@ -28,6 +28,7 @@ mod client;
 mod config;
 mod credential;
 mod pipeline;
+mod providers;
 mod route;
 mod router;
 pub mod stream;
@@ -42,6 +43,7 @@ pub use credential::{
     sign_delegation, write_delegation_file,
 };
 pub use pipeline::Pipeline;
+pub use providers::{find_access_failure, replace_gateways};
 pub use quorumpay_driver::{
     self as driver, CertifiedTransfer, Completion, ExpiryOutcome, Failure, Operation, Outcome,
     PendingReason, Refusal, Reply, SlotReport, VerifiedOperation, Verifier, verify_operations,

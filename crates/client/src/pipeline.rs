@@ -30,7 +30,13 @@ pub struct Pipeline {
     operations: mpsc::Sender<Vec<TaggedOperation>>,
     aborted_tags: mpsc::UnboundedSender<u64>,
     completions: mpsc::UnboundedSender<Vec<Completion>>,
-    is_connected: Arc<AtomicBool>,
+    status: Arc<RouteStatus>,
+}
+
+#[derive(Default)]
+struct RouteStatus {
+    is_connected: AtomicBool,
+    is_using_http: AtomicBool,
 }
 
 impl Pipeline {
@@ -43,22 +49,35 @@ impl Pipeline {
         let (operations, input) = mpsc::channel(MAX_QUEUED_SENDS);
         let (aborted_tags, aborts) = mpsc::unbounded_channel();
         let (completions, receiver) = mpsc::unbounded_channel();
-        let is_connected = Arc::new(AtomicBool::new(false));
-        let (output, flag) = (completions.clone(), is_connected.clone());
+        let status = Arc::<RouteStatus>::default();
+        let (output, shared) = (completions.clone(), status.clone());
         match config.route {
-            Route::Gateways => {
-                tokio::spawn(run(GatewayBackend::new(network, config), input, aborts, output, flag))
-            }
-            Route::Direct => {
-                tokio::spawn(run(DirectBackend::new(network, &config), input, aborts, output, flag))
-            }
+            Route::Gateways => tokio::spawn(run(
+                GatewayBackend::new(network, config),
+                input,
+                aborts,
+                output,
+                shared,
+            )),
+            Route::Direct => tokio::spawn(run(
+                DirectBackend::new(network, &config),
+                input,
+                aborts,
+                output,
+                shared,
+            )),
         };
-        (Self { operations, aborted_tags, completions, is_connected }, receiver)
+        (Self { operations, aborted_tags, completions, status }, receiver)
     }
 
     /// Returns whether a gateway, or on the direct route a quorum of validators, is connected.
     pub fn is_connected(&self) -> bool {
-        self.is_connected.load(Relaxed)
+        self.status.is_connected.load(Relaxed)
+    }
+
+    /// Returns whether a gateway is reached through its HTTP API, as behind a proxy or a firewall.
+    pub fn is_using_http(&self) -> bool {
+        self.status.is_using_http.load(Relaxed)
     }
 
     /// Queues `operations` without blocking, from any thread. Beyond the pipeline's bounds they
@@ -85,7 +104,7 @@ async fn run(
     mut input: mpsc::Receiver<Vec<TaggedOperation>>,
     mut aborts: mpsc::UnboundedReceiver<u64>,
     output: mpsc::UnboundedSender<Vec<Completion>>,
-    is_connected: Arc<AtomicBool>,
+    status: Arc<RouteStatus>,
 ) {
     let (mut sends, mut aborted_tags) = (Vec::new(), HashSet::new());
     let mut is_input_open = true;
@@ -112,7 +131,8 @@ async fn run(
             backend.submit_operations(operations);
         }
         let mut completions = backend.poll();
-        is_connected.store(backend.is_connected(), Relaxed);
+        status.is_connected.store(backend.is_connected(), Relaxed);
+        status.is_using_http.store(backend.is_using_http(), Relaxed);
         completions.append(&mut shed);
         if !completions.is_empty() {
             output.send(completions).ok();

@@ -6,7 +6,7 @@ use std::sync::{
 };
 
 use parking_lot::Mutex;
-use quorumpay_client::{Operation, Reply, stream::TaggedOperation};
+use quorumpay_client::{Operation, Outcome, Reply, stream::TaggedOperation};
 use quorumpay_protocol::Network;
 use quorumpay_transport::FramePermit;
 use tokio::sync::{mpsc, oneshot};
@@ -56,6 +56,22 @@ impl GatewayHandle {
         self.submit_operations(session, vec![(0, operation)], FramePermit::default()).await;
         // The sender is dropped without a reply only when the gateway has stopped, which sheds like a draining one.
         reply.await.unwrap_or(shed_reply)
+    }
+
+    /// Like [`Self::execute`], but also returns the reply that `notify_spendable` adds to a certificate.
+    pub(crate) async fn collect_replies(&self, operation: Operation) -> Vec<Reply> {
+        if !operation.is_spendable_requested() {
+            return vec![self.execute(operation).await];
+        }
+        let (caller, mut receiver) = mpsc::unbounded_channel();
+        let (session, shed_reply) =
+            (self.open_session(Sink::Channel(caller)), operation.to_overloaded_reply());
+        self.submit_operations(session, vec![(0, operation)], FramePermit::default()).await;
+        let mut replies = vec![receiver.recv().await.unwrap_or(shed_reply)];
+        if let [Reply::Outcome(Outcome::Final(_))] = replies[..] {
+            replies.extend(receiver.recv().await);
+        }
+        replies
     }
 
     pub(crate) fn open_session(&self, sink: Sink) -> Arc<Session> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use quorumpay_client::{Completion, Reply, stream::FrameBuilder};
 use quorumpay_transport::{FrameSender, SendError};
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 
 use crate::{
     machine::{ClientId, OpenOperation},
@@ -17,6 +17,8 @@ pub enum Sink {
     Stream(FrameSender),
     /// One in-process call, which takes the first reply.
     Call(Mutex<Option<oneshot::Sender<Reply>>>),
+    /// One in-process call, which takes both replies of a submission with `notify_spendable`.
+    Channel(mpsc::UnboundedSender<Reply>),
 }
 
 /// One connection, or one in-process call.
@@ -46,6 +48,7 @@ impl Session {
                     }
                 }
             }
+            Sink::Channel(caller) => replies.for_each(|(_, reply)| _ = caller.send(reply)),
             Sink::Call(caller) => replies.for_each(|(_, reply)| {
                 if let Some(caller) = caller.lock().take() {
                     caller.send(reply).ok();

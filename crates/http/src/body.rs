@@ -44,7 +44,7 @@ impl BodyReader {
     }
 
     /// Allocates for bytes as they arrive, so that a declared length reserves nothing.
-    async fn read_bytes(&self, request: Request) -> Result<Vec<u8>, Problem> {
+    pub async fn read_bytes(&self, request: Request) -> Result<Vec<u8>, Problem> {
         let (head, mut body) = request.into_parts();
         let meter: &Arc<Meter> = head.extensions.get().expect("the listener attaches a meter");
         let (start_time, mut bytes) = (Instant::now(), Vec::new());

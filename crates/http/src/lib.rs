@@ -1,6 +1,7 @@
 //! What the HTTP APIs of gateways and indexers share: the listener and its limits, problem documents,
 //! the JSON form of the protocol's types, and the URLs that clients accept.
 
+mod access_failure;
 #[cfg(feature = "server")]
 mod body;
 #[cfg(feature = "server")]
@@ -28,6 +29,7 @@ mod tls;
 #[cfg(feature = "server")]
 mod version;
 
+pub use access_failure::AccessFailure;
 #[cfg(feature = "server")]
 pub use body::BodyReader;
 #[cfg(feature = "server")]
@@ -47,3 +49,5 @@ pub use server_url::{CREDENTIAL_HEADER, ServerUrl, UrlError, redact_url};
 pub use version::PROTOCOL_HEADER;
 
 pub const PROTOCOL_VERSION: &str = "3";
+/// Every response of a gateway or an indexer has it, with the value [`PROTOCOL_VERSION`].
+pub const VERSION_HEADER: &str = "quorumpay-protocol";

@@ -56,6 +56,15 @@ impl ServerUrl {
         has_loopback_host(&self.url)
     }
 
+    /// Returns the settings of a client for this URL. It follows no redirect, which would take the credentials along.
+    #[cfg(feature = "client")]
+    pub fn configure_client(&self) -> reqwest::ClientBuilder {
+        let builder = reqwest::Client::builder().redirect(reqwest::redirect::Policy::none());
+        let builder = if self.is_loopback() { builder.no_proxy() } else { builder };
+        // Loading the system's root certificates fails on a machine that has none.
+        if self.is_plaintext() { builder.tls_certs_only([]) } else { builder }
+    }
+
     /// Removes this URL's path and query from `text`, in which a server may have quoted the request.
     pub fn redact_text(&self, text: &str) -> String {
         let text = match self.url.query() {

@@ -3,12 +3,12 @@
 use axum::http::{HeaderMap, HeaderName};
 
 use crate::{
-    PROTOCOL_VERSION,
+    PROTOCOL_VERSION, VERSION_HEADER,
     problem::{Problem, ProblemCode},
     schema::VoteEncoding,
 };
 
-pub const PROTOCOL_HEADER: HeaderName = HeaderName::from_static("quorumpay-protocol");
+pub const PROTOCOL_HEADER: HeaderName = HeaderName::from_static(VERSION_HEADER);
 
 /// Returns the form of votes that a request's client decodes, or refuses another version.
 pub(crate) fn negotiate_version(headers: &HeaderMap) -> Result<VoteEncoding, Problem> {

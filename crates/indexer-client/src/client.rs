@@ -12,9 +12,9 @@ use std::{
     time::Duration,
 };
 
-use quorumpay_http::{ServerUrl, UrlError};
+use quorumpay_http::{AccessFailure, ServerUrl, UrlError};
 use quorumpay_protocol::Network;
-use reqwest::{RequestBuilder, StatusCode, redirect::Policy};
+use reqwest::{RequestBuilder, StatusCode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::{sleep, timeout};
 
@@ -28,8 +28,6 @@ use crate::{
 const MAX_RESPONSE_BYTES: usize = 2 << 20;
 /// 32 kbit/s. A lower rate is no progress, so that an indexer cannot hold a call with single bytes.
 const MIN_BYTES_PER_SECOND: u64 = 4000;
-/// The time in which the rate limit of an indexer refills.
-const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Behind a load balancer, another attempt can reach the indexer that has issued the cursor.
 const MAX_CURSOR_ATTEMPTS: usize = 16;
 
@@ -39,6 +37,8 @@ pub enum ClientError {
     Url(#[from] UrlError),
     #[error(transparent)]
     Request(reqwest::Error),
+    #[error(transparent)]
+    Access(#[from] AccessFailure),
     #[error("no answer within {0:?}")]
     Timeout(Duration),
     #[error("the indexer answered {status} with code {code:?}: {detail:?}")]
@@ -101,11 +101,7 @@ impl IndexerClient {
     }
 
     fn from_url(base_url: ServerUrl, timeout: Duration) -> Result<Self, ClientError> {
-        let builder = reqwest::Client::builder().redirect(Policy::none());
-        let builder = if base_url.is_loopback() { builder.no_proxy() } else { builder };
-        // Loading the system's root certificates fails on a machine that has none.
-        let is_plain = base_url.is_plaintext();
-        let http = if is_plain { builder.tls_certs_only([]) } else { builder }.build()?;
+        let http = base_url.configure_client().build()?;
         Ok(Self { http, base_url, timeout, credential: None, received_bytes: Arc::default() })
     }
 
@@ -216,10 +212,10 @@ impl IndexerClient {
                 request = request.header(name, value);
             }
             let response = request.send().await?;
-            if response.status() != StatusCode::TOO_MANY_REQUESTS {
-                return Ok(response);
+            match find_access_failure(&response) {
+                Some(AccessFailure::RateLimited { retry_delay }) => sleep(retry_delay).await,
+                _ => return Ok(response),
             }
-            sleep(RETRY_DELAY).await;
         }
     }
 
@@ -236,7 +232,12 @@ impl IndexerClient {
             return Ok(body);
         }
         let ProblemDocument { code, detail, .. } =
-            serde_json::from_slice(&body).map_err(|error| self.report_malformed(status, error))?;
+            serde_json::from_slice(&body).map_err(|error| {
+                match find_access_failure(&response) {
+                    Some(failure) => failure.into(),
+                    None => self.report_malformed(status, error),
+                }
+            })?;
         let detail = self.base_url.redact_text(&detail);
         Err(ClientError::Problem { status: status.as_u16(), code, detail })
     }
@@ -245,4 +246,9 @@ impl IndexerClient {
         let cause = self.base_url.redact_text(&cause.to_string());
         ClientError::Malformed { status: status.as_u16(), cause }
     }
+}
+
+fn find_access_failure(response: &reqwest::Response) -> Option<AccessFailure> {
+    let get_header = |name: &str| response.headers().get(name)?.to_str().ok();
+    AccessFailure::from_response(response.status().as_u16(), get_header)
 }

@@ -180,14 +180,38 @@ impl Client {
         candidates.find(is_eligible).filter(|_| is_diverted).unwrap_or(preferred)
     }
 
-    /// Also returns the index of the gateway that gave the result.
+    /// Also returns the index of the gateway that gave the result. If no gateway has answered, it repeats
+    /// the operation after each pause that a provider or a proxy asks for, within the timeout.
     async fn try_in_order<'a, T, F: Future<Output = Result<T, RequestError>>>(
         &'a self,
-        indexes: Vec<usize>,
+        mut indexes: Vec<usize>,
+        operation: impl Fn(Server<'a>) -> F,
+    ) -> Result<(usize, T), RequestError> {
+        let deadline = self.host.get_time() + self.timeout;
+        loop {
+            let error = match self.try_each_once(&indexes, &operation).await {
+                Err(error) if is_unanswered(&error) => error,
+                result => return result,
+            };
+            let now = self.host.get_time();
+            let get_end_time =
+                |index: &usize| Some(self.links[&self.urls[*index]].get_pause(now)?.0);
+            indexes
+                .retain(|index| get_end_time(index).is_some_and(|end_time| end_time <= deadline));
+            let Some(end_time) = indexes.iter().filter_map(get_end_time).min() else {
+                return Err(error);
+            };
+            self.host.sleep_until(end_time).await;
+        }
+    }
+
+    async fn try_each_once<'a, T, F: Future<Output = Result<T, RequestError>>>(
+        &'a self,
+        indexes: &[usize],
         operation: impl Fn(Server<'a>) -> F,
     ) -> Result<(usize, T), RequestError> {
         let mut attempts: VecDeque<_> =
-            indexes.into_iter().map(|index| (index, USUAL_RESPONSE_BYTES)).collect();
+            indexes.iter().map(|index| (*index, USUAL_RESPONSE_BYTES)).collect();
         let mut errors = Vec::new();
         while let Some((index, limit)) = attempts.pop_front() {
             // The last gateway would be asked again at once, and may shed a second large reply.
@@ -207,8 +231,9 @@ impl Client {
             self.demote_gateway(index);
         }
         // A wallet must learn of `outcome_unknown`, and any answer says more than a failed connection.
-        let rank_error =
-            |error: &RequestError| (!error.is_outcome_unknown(), error.code == "unreachable");
+        let rank_error = |error: &RequestError| {
+            (!error.is_outcome_unknown(), is_unanswered(error), error.code == "unreachable")
+        };
         Err(errors.into_iter().min_by_key(rank_error).expect("a client has a gateway"))
     }
 
@@ -320,6 +345,10 @@ impl Client {
             protocol_version,
         })
     }
+}
+
+fn is_unanswered(error: &RequestError) -> bool {
+    ["rate_limited", "unreachable"].contains(&&*error.code)
 }
 
 /// An unusable URL is an error. One from the network file is skipped while another gateway remains, so

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use quorumpay_wallet_core::RequestError;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// More requests would spend their timeouts waiting for the host's thread.
@@ -18,6 +19,8 @@ const MAX_SHARED_UPLOAD_BYTES: u64 = 256 << 10;
 pub struct Link {
     permits: Semaphore,
     traffic: Mutex<Traffic>,
+    /// The end of the latest `Retry-After` of a provider or a proxy, and its error.
+    pause: Mutex<Option<(Duration, RequestError)>>,
 }
 
 #[derive(Default)]
@@ -30,7 +33,23 @@ struct Traffic {
 
 impl Link {
     pub fn new() -> Self {
-        Self { permits: Semaphore::new(MAX_OPEN_REQUESTS), traffic: Mutex::default() }
+        Self {
+            permits: Semaphore::new(MAX_OPEN_REQUESTS),
+            traffic: Mutex::default(),
+            pause: Mutex::default(),
+        }
+    }
+
+    pub fn start_pause(&self, end_time: Duration, error: RequestError) {
+        let mut pause = self.pause.lock();
+        if pause.as_ref().is_none_or(|(earlier_end, _)| *earlier_end < end_time) {
+            *pause = Some((end_time, error));
+        }
+    }
+
+    /// Returns until when the server must get no request, and why.
+    pub fn get_pause(&self, now: Duration) -> Option<(Duration, RequestError)> {
+        self.pause.lock().clone().filter(|(end_time, _)| now < *end_time)
     }
 
     /// Waits until the server has fewer than [`MAX_OPEN_REQUESTS`].

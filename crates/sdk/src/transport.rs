@@ -5,7 +5,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use quorumpay_http::{ServerUrl, redact_url, schema::Integer};
+use quorumpay_http::{AccessFailure, ServerUrl, VERSION_HEADER, redact_url, schema::Integer};
 use quorumpay_protocol::{
     Address, Hash, Network, Sequence, Signature, SigningKey,
     access::{AccountQuery, QueryScope},
@@ -18,7 +18,6 @@ use crate::{
     link::Link,
 };
 
-const VERSION_HEADER: &str = "quorumpay-protocol";
 const UNAUTHORIZED: u16 = 401;
 /// Bounds the delay by a gateway that keeps asking for queries for other times.
 const CLOCK_RETRY_TIMEOUT: Duration = Duration::from_secs(15);
@@ -192,6 +191,21 @@ impl Transport<'_> {
         }
     }
 
+    /// Fails if a provider or a proxy has answered in place of the server, which always states its version.
+    fn check_access(&self, response: HttpResponse) -> Result<HttpResponse, RequestError> {
+        let failure =
+            AccessFailure::from_response(response.status, |name| response.get_header(name));
+        let Some(failure) = failure.filter(|_| response.get_header(VERSION_HEADER).is_none())
+        else {
+            return Ok(response);
+        };
+        let error = self.report_error(failure.get_code(), failure);
+        if let Some(delay) = failure.get_retry_delay() {
+            self.link.start_pause(self.host.get_time() + delay, error.clone());
+        }
+        Err(error)
+    }
+
     async fn exchange_bytes(
         &self,
         path: &str,
@@ -212,6 +226,9 @@ impl Transport<'_> {
         let mut request = (self.host.run_until(self.host.get_time() + self.timeout, request).await)
             .ok_or_else(|| self.report_error("unreachable", "earlier requests are unanswered"))?;
         let start_time = self.host.get_time();
+        if let Some((_, error)) = self.link.get_pause(start_time) {
+            return Err(error);
+        }
         let mut responses =
             self.host.start_request(Request::Http { url, is_loopback, headers, body });
         let (mut response, max_length) =
@@ -228,7 +245,7 @@ impl Transport<'_> {
                     request.record_download(chunk.len() as u64);
                     response.body.extend_from_slice(&chunk);
                 }
-                Some(Response::Done) => return Ok(response),
+                Some(Response::Done) => return self.check_access(response),
                 Some(other) => {
                     return Err(self.report_error("unreachable", other.describe_failure()));
                 }

@@ -69,6 +69,12 @@ pub(crate) async fn collect_replies(
         Ok(proof) => proof,
         Err(error) => return ActionResult::Failed(error),
     };
+    // A network that permits only HTTP may drop every connection to a validator, which then takes its timeout.
+    if client.is_using_http()
+        && let Ok(result) = forward_query(client, &proofs, state_query, proof).await
+    {
+        return result;
+    }
     let is_direct = client.get_config().route == Route::Direct;
     let query_timeout = if is_direct { DIRECT_QUERY_TIMEOUT } else { QUERY_TIMEOUT };
     let download = SharedDownload::new(network, if is_direct { signed_count } else { 0 });

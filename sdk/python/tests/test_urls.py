@@ -1,7 +1,8 @@
-"""Gateway and indexer URLs with secrets, or without TLS."""
+"""Gateway and indexer URLs with secrets, without TLS, or behind a provider's proxy."""
 
 import base64
 import logging
+import time
 import traceback
 
 import httpx
@@ -116,3 +117,46 @@ def test_url_in_place_of_a_list_is_not_quoted(devnet, proxy):
         with pytest.raises(qp.FormatError, match="list of URLs") as info:
             build_network(indexers=add_secrets(proxy.url))
         assert SECRET not in str(info.value)
+
+
+def refuse_requests(proxy, status: int, count: int, **headers: str) -> list[float]:
+    """Answers `count` requests as a provider's proxy does. Returns the times of all requests."""
+    times = []
+
+    def intercept(_, forward):
+        times.append(time.monotonic())
+        is_refused = len(times) <= count
+        proxy.status, proxy.protocol_version = (status, None) if is_refused else (None, "3")
+        proxy.response_headers = headers if is_refused else {}
+        return b"<html>refused</html>" if is_refused else forward()
+
+    proxy.intercept = intercept
+    return times
+
+
+def test_call_waits_for_retry_after_and_for_a_restart(devnet, proxy):
+    client = qp.Client(devnet.network, [proxy.url], timeout_s=TIMEOUT_S)
+    times = refuse_requests(proxy, 429, 1, **{"retry-after": "2"})
+    assert client.read_account(devnet.create_address()).balance == 0
+    assert times[1] - times[0] > 1.9
+    times = refuse_requests(proxy, 502, 2)
+    assert client.read_account(devnet.create_address()).balance == 0
+    assert len(times) == 3
+
+
+def test_long_rate_limit_gets_no_further_request(devnet, key, proxy, urls):
+    times = refuse_requests(proxy, 429, 9, **{"retry-after": "60"})
+    client = qp.Client(devnet.network, [proxy.url])
+    for _ in range(3):
+        with pytest.raises(qp.GatewayError, match=r"^rate_limited: .* for 60s"):
+            client.query_slot(key, 0)
+    assert len(times) == 1
+    qp.Client(devnet.network, urls).query_slot(key, 0)
+
+
+def test_refused_password_is_named(devnet, key, proxy):
+    times = refuse_requests(proxy, 401, 9)
+    with pytest.raises(qp.GatewayError, match=r"^unauthorized: .* check the credentials") as info:
+        qp.Client(devnet.network, [add_secrets(proxy.url)]).query_slot(key, 0)
+    assert SECRET not in str(info.value)
+    assert len(times) == 1

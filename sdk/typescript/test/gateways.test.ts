@@ -321,3 +321,17 @@ test("URL with a password and an API key pays, and no error quotes them", async 
   const plainUrl = proxy.url.replace("127.0.0.1", "0.0.0.0");
   assert.throws(() => createClient([plainUrl]), /allow_plaintext/);
 });
+
+test("call waits for a provider's rate limit and restart, and names a refused password", async (context) => {
+  const [statuses, times] = [[429, 502, 401], [] as number[]];
+  const url = await startServer(context, (_, response) => {
+    times.push(performance.now());
+    response.writeHead(statuses.shift() ?? 500, { "retry-after": "1" }).end("<html>refused</html>");
+  });
+  await assert.rejects(createClient([url], WAIT.timeoutMs).readAccount(devnet.createAddress()), {
+    code: "unauthorized",
+    message: /check the credentials/,
+  });
+  assert.equal(times.length, 3);
+  assert(Math.max(...times) - Math.min(...times) > 1900);
+});

@@ -24,6 +24,7 @@ mod outages;
 mod output_files;
 mod payroll;
 mod payroll_runs;
+mod providers;
 mod pruned_certificate;
 mod scrub;
 mod shell;

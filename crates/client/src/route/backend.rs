@@ -21,4 +21,9 @@ pub trait Backend: Send + 'static {
 
     /// Returns whether a gateway, or on the direct route a quorum of validators, is connected.
     fn is_connected(&self) -> bool;
+
+    /// Returns whether a gateway is reached through its HTTP API.
+    fn is_using_http(&self) -> bool {
+        false
+    }
 }

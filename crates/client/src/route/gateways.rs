@@ -1,15 +1,20 @@
 //! The route through gateways: the connections and the clock of a [`GatewayRouter`].
 
-use std::{collections::HashSet, future::poll_fn, pin::pin, sync::Arc, task::Poll, time::Duration};
+use std::{
+    collections::HashSet,
+    future::poll_fn,
+    sync::Arc,
+    task::{Context, Poll, Waker},
+    time::Duration,
+};
 
 use quorumpay_protocol::{Network, SigningKey};
 use quorumpay_service::Clock;
-use quorumpay_transport::{ConnectionOptions, LinkEvent, LinkEvents, Links, Peer, SendError};
+use quorumpay_transport::LinkEvent;
 
-use super::backend::Backend;
+use super::{backend::Backend, gateway_link::GatewayLink};
 use crate::{
-    ClientConfig, Completion, GatewayRouter, RouterAction, RouterEvent,
-    stream::{CLIENT_OPTIONS, TaggedOperation},
+    ClientConfig, Completion, GatewayRouter, RouterAction, RouterEvent, stream::TaggedOperation,
     validator_links::sleep_until,
 };
 
@@ -17,15 +22,6 @@ use crate::{
 const MAX_EVENTS_PER_POLL: usize = 64;
 /// How often a link's first attempt is checked, because its failure causes no event.
 const CONNECT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
-/// With jitter, the 25,000 clients of a busy gateway then make 4,200 attempts per second.
-const LINK_OPTIONS: ConnectionOptions =
-    ConnectionOptions { max_busy_backoff: Duration::from_secs(4), ..CLIENT_OPTIONS };
-
-struct GatewayLink {
-    links: Links,
-    events: LinkEvents,
-    is_first_attempt: bool,
-}
 
 pub struct GatewayBackend {
     network: Arc<Network>,
@@ -52,18 +48,12 @@ impl GatewayBackend {
     fn execute_action(&mut self, action: RouterAction) {
         match action {
             RouterAction::Connect(index) => {
-                let entry = &self.network.get_file().gateways[index];
-                let peer = Peer { endpoint: entry.endpoint.clone(), key: entry.public_key };
-                let (links, events) = Links::start([peer], self.identity.as_ref(), LINK_OPTIONS);
-                self.links[index] = Some(GatewayLink { links, events, is_first_attempt: true });
+                let link = GatewayLink::start(&self.network, index, self.identity.as_ref());
+                self.links[index] = Some(link);
             }
             RouterAction::Send(index, frame) => {
-                let sender = self.links[index].as_ref().and_then(|link| link.links.get_sender(0));
-                // The router assumes that only a disconnection loses frames.
-                if let Some(sender) = sender
-                    && sender.try_send(frame) == Err(SendError::Full)
-                {
-                    sender.abort();
+                if let Some(link) = &mut self.links[index] {
+                    link.send_frame(frame);
                 }
             }
             RouterAction::Close(index) => self.links[index] = None,
@@ -85,22 +75,20 @@ impl Backend for GatewayBackend {
     }
 
     fn abort_operations(&mut self, tags: &HashSet<u64>) {
-        for index in self.router.abort_operations(|tag| tags.contains(&tag)) {
-            self.links[index]
-                .iter()
-                .filter_map(|link| link.links.get_sender(0))
-                .for_each(|sender| sender.abort());
+        let unacknowledged = self.router.abort_operations(|tag| tags.contains(&tag));
+        for (index, link) in self.links.iter_mut().enumerate() {
+            link.iter_mut().for_each(|link| link.abort_frames(unacknowledged.contains(&index)));
         }
     }
 
     async fn wait_for_input(&mut self) {
-        let is_connecting = self.links.iter().flatten().any(|link| link.is_first_attempt);
+        let is_connecting = self.links.iter().flatten().any(GatewayLink::is_first_attempt);
         let check_time = is_connecting.then(|| self.clock.now() + CONNECT_CHECK_INTERVAL);
         let timeout = self.router.get_next_timeout().into_iter().chain(check_time).min();
         let receive_event = poll_fn(|context| {
             for (index, link) in self.links.iter_mut().enumerate() {
                 if let Some(link) = link
-                    && let Poll::Ready(Some(event)) = pin!(link.events.receive()).poll(context)
+                    && let Poll::Ready(event) = link.poll_event(context)
                 {
                     return Poll::Ready(convert_event(index, event));
                 }
@@ -117,17 +105,16 @@ impl Backend for GatewayBackend {
     fn poll(&mut self) -> Vec<Completion> {
         let now = self.clock.now();
         for (index, link) in self.links.iter_mut().enumerate() {
-            let Some(GatewayLink { links, events, is_first_attempt }) = link else { continue };
-            for event in std::iter::from_fn(|| events.try_receive()).take(MAX_EVENTS_PER_POLL) {
+            let Some(link) = link else { continue };
+            link.check_first_attempt();
+            // The next `wait_for_input` registers the task's waker.
+            let mut context = Context::from_waker(Waker::noop());
+            for _ in 0..MAX_EVENTS_PER_POLL {
+                let Poll::Ready(event) = link.poll_event(&mut context) else { break };
                 self.router.handle_event(now, convert_event(index, event));
             }
-            if links.take_frame_progress(0) {
+            if link.take_progress() {
                 self.router.handle_event(now, RouterEvent::Progress(index));
-            }
-            *is_first_attempt = *is_first_attempt && links.get_sender(0).is_none();
-            if *is_first_attempt && links.get_last_error(0).is_some() {
-                *is_first_attempt = false;
-                self.router.handle_event(now, RouterEvent::Disconnected(index));
             }
         }
         let output = self.router.poll(now);
@@ -141,5 +128,9 @@ impl Backend for GatewayBackend {
 
     fn is_connected(&self) -> bool {
         self.router.is_connected()
+    }
+
+    fn is_using_http(&self) -> bool {
+        self.links.iter().flatten().any(GatewayLink::is_using_http)
     }
 }

@@ -7,6 +7,7 @@
 mod api;
 mod client;
 mod expiries;
+mod operations;
 mod preflights;
 mod proposals;
 mod reads;

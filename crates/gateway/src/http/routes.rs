@@ -7,7 +7,9 @@ use quorumpay_http::{BodyReader, HttpConfig, Problem, complete_router, render_op
 use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use super::{api::Api, expiries, preflights, proposals, reads, transfers, votes::VoteCache};
+use super::{
+    api::Api, expiries, operations, preflights, proposals, reads, transfers, votes::VoteCache,
+};
 use crate::GatewayHandle;
 
 #[derive(OpenApi)]
@@ -28,6 +30,7 @@ fn list_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(reads::query_slot))
         .routes(routes!(proposals::submit_proposal))
         .routes(routes!(expiries::submit_expiry))
+        .routes(routes!(operations::execute_frame))
         .routes(routes!(reads::describe_network))
 }
 

@@ -5,4 +5,5 @@ mod cluster;
 mod failover;
 mod http;
 mod http_limits;
+mod http_operations;
 mod server;

@@ -4,7 +4,7 @@ use std::{fmt::Display, path::PathBuf, sync::Arc, time::Duration};
 
 use quorumpay_client::{
     Client, ClientConfig, Failure, PendingReason, Route, estimate_direct_upload_time,
-    find_version_mismatch,
+    find_access_failure, find_version_mismatch, replace_gateways,
 };
 use quorumpay_protocol::{AccountState, Network};
 use quorumpay_wallet::{
@@ -32,6 +32,9 @@ pub struct SessionArguments {
     /// The network file.
     #[arg(long, env = "QUORUMPAY_NETWORK", value_name = "FILE")]
     pub network: PathBuf,
+    /// Use the gateways at these URLs, which may hold a provider's credentials, in place of the network file's.
+    #[arg(long, env = "QUORUMPAY_GATEWAY_URL", hide_env_values = true, value_name = "URL")]
+    gateway_url: Vec<String>,
     /// Collect the quorum from the validators, without a gateway.
     #[arg(long)]
     direct: bool,
@@ -53,7 +56,13 @@ pub struct Session {
 
 impl Session {
     pub fn open(arguments: &SessionArguments) -> CommandResult<Self> {
-        let network = Arc::new(Network::load(&arguments.network)?);
+        let mut network = Network::load(&arguments.network)?;
+        if !arguments.gateway_url.is_empty() {
+            network = replace_gateways(&network, &arguments.gateway_url).map_err(|error| {
+                CommandError::new(ErrorKind::InvalidInput, format_args!("--gateway-url: {error}"))
+            })?;
+        }
+        let network = Arc::new(network);
         let directory = WalletDirectory::open(&arguments.wallet)?;
         let is_direct = arguments.direct || network.get_file().gateways.is_empty();
         let route = if is_direct { Route::Direct } else { Route::Gateways };
@@ -227,15 +236,17 @@ impl Session {
         }
     }
 
-    /// Adds to a timeout that servers speak another protocol version, if they do.
+    /// Adds to a timeout that servers speak another protocol version, or that a provider refuses the requests.
     fn explain_timeout(&self, error: CommandError) -> CommandError {
         use ErrorKind::{NotSent, Unavailable, Unfinished};
-        if matches!(error.get_kind(), NotSent | Unavailable | Unfinished)
-            && let Some(mismatch) = self.runtime.block_on(find_version_mismatch(&self.network))
-        {
-            return error.with_note(mismatch);
+        if !matches!(error.get_kind(), NotSent | Unavailable | Unfinished) {
+            return error;
         }
-        error
+        let (mismatch, failure) = self.runtime.block_on(async {
+            tokio::join!(find_version_mismatch(&self.network), find_access_failure(&self.network))
+        });
+        let notes = mismatch.map(|mismatch| mismatch.to_string()).into_iter().chain(failure);
+        notes.fold(error, CommandError::with_note)
     }
 
     fn report_unavailable(&self, cause: impl Display) -> CommandError {
