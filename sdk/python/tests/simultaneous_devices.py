@@ -25,6 +25,9 @@ from restartable_devnet import RestartableDevnet, start_devnet
 import quorumpay as qp
 
 ROUND_COUNT = 200
+OWNER_ROUND_COUNT = 12
+# A store owns the slot after this many consecutive transfers.
+CLAIM_PAYMENT_COUNT = 4
 FAR_DELAY_S = 0.025
 # Only a frozen account takes this long.
 ROUND_TIMEOUT_S = 120
@@ -71,6 +74,8 @@ class Device(ABC):
     network_path: str
     key: qp.SigningKey
     recipient: str
+    # If it is set, the store has default options, and so can own a slot.
+    origin: str | None
     process: Process | None = None
 
     @abstractmethod
@@ -129,7 +134,7 @@ class PythonDevice(Device):
     async def open_wallet(self) -> None:
         url = self.devnet.network.gateway_urls[self.number]
         command = [*self.COMMAND, self.network_path, url, self.key.seed.hex()]
-        command += [self.get_store_path(), str(self.number), self.recipient]
+        command += [self.get_store_path(), self.origin or str(self.number), self.recipient]
         self.process = await asyncio.create_subprocess_exec(*command, stdin=PIPE, stdout=PIPE)
         await self.process.stdout.readline()
 
@@ -145,41 +150,75 @@ class TypeScriptDevice(PythonDevice):
     COMMAND = ("node", str(TYPESCRIPT_PAYER))
 
 
-async def run_rounds(devnet: RestartableDevnet, device_class: type[Device]) -> None:
-    key, recipient = devnet.create_funded_key(BALANCE), devnet.create_address()
-    generator, devices, sequences = random.Random(0), [], []
-    # Stores of an imported key fence slot 0, which its generator may own.
-    first_sequence = int(device_class is CliDevice)
-    restart_process = partial(asyncio.to_thread, devnet.restart_process)
+async def open_devices(
+    devnet: RestartableDevnet,
+    device_class: type[Device],
+    origins: list[str | None],
+    stack: AsyncExitStack,
+) -> list[Device]:
+    key, recipient, devices = devnet.create_funded_key(BALANCE), devnet.create_address(), []
+    for number, origin in enumerate(origins):
+        network_path = await create_site(devnet, number, stack)
+        devices.append(device_class(devnet, number, network_path, key, recipient, origin))
+        stack.push_async_callback(devices[-1].stop_process)
+        await asyncio.wait_for(devices[-1].open_wallet(), ROUND_TIMEOUT_S)
+    # Without this validator's vote, any two transfers that both get a lock freeze the account.
+    arguments = ["byzantine", "--behavior", "refuse_everything"]
+    await asyncio.to_thread(devnet.restart_process, "validator-3", *arguments)
+    return devices
 
-    async def inject_fault(index: int) -> None:
+
+async def pay_at_once(devices: list[Device], index: int, generator: random.Random) -> list[int]:
+    """Makes one payment on each device beside a fault, and returns their sequences."""
+
+    async def inject_fault() -> None:
         await asyncio.sleep(generator.uniform(0, 0.4))
         if index % 20 == 10:
-            await restart_process(f"validator-{generator.randrange(3)}", "validator", "run")
+            name = f"validator-{generator.randrange(3)}"
+            await asyncio.to_thread(devices[0].devnet.restart_process, name, "validator", "run")
         elif index % 4 == 1:
             generator.choice(devices).kill_process()
 
+    async with asyncio.timeout(ROUND_TIMEOUT_S):
+        payments = [device.make_payment(f"order-{index}-{device.number}") for device in devices]
+        return (await asyncio.gather(*payments, inject_fault()))[:2]
+
+
+async def wait_for_accounts(device: Device, sequences: list[int]) -> None:
+    count, sender = len(sequences), device.devnet.network.format_address(device.key.public_key)
+    for address, expected in [
+        (device.recipient, qp.Account(count, 0, count)),
+        (sender, qp.Account(BALANCE - count, max(sequences) + 1, 1)),
+    ]:
+        await asyncio.to_thread(device.devnet.wait_for_account, address, expected)
+
+
+async def run_rounds(devnet: RestartableDevnet, device_class: type[Device]) -> None:
+    generator, sequences = random.Random(0), []
+    # Stores of an imported key fence slot 0, which its generator may own.
+    first_sequence = int(device_class is CliDevice)
     async with AsyncExitStack() as stack:
-        for number in range(2):
-            network_path = await create_site(devnet, number, stack)
-            devices.append(device_class(devnet, number, network_path, key, recipient))
-            stack.push_async_callback(devices[-1].stop_process)
-            await asyncio.wait_for(devices[-1].open_wallet(), ROUND_TIMEOUT_S)
-        # Without this validator's vote, any two transfers that both get a lock freeze the account.
-        await restart_process("validator-3", "byzantine", "--behavior", "refuse_everything")
+        devices = await open_devices(devnet, device_class, [None, None], stack)
         for index in range(ROUND_COUNT):
-            async with asyncio.timeout(ROUND_TIMEOUT_S):
-                payments = [
-                    device.make_payment(f"order-{index}-{device.number}") for device in devices
-                ]
-                sequences += (await asyncio.gather(*payments, inject_fault(index)))[:2]
+            sequences += await pay_at_once(devices, index, generator)
             assert sorted(sequences) == list(range(first_sequence, first_sequence + 2 * index + 2))
-        count, sender = 2 * ROUND_COUNT, devnet.network.format_address(key.public_key)
-        for address, expected in [
-            (recipient, qp.Account(count, 0, count)),
-            (sender, qp.Account(BALANCE - count, first_sequence + count, 1)),
-        ]:
-            await asyncio.to_thread(devnet.wait_for_account, address, expected)
+        await wait_for_accounts(devices[0], sequences)
+
+
+async def run_owner_rounds(devnet: RestartableDevnet, device_class: type[Device]) -> None:
+    """In each round, one store owns the slot, and the other must fence it."""
+    generator, sequences = random.Random(0), []
+    async with AsyncExitStack() as stack:
+        devices = await open_devices(devnet, device_class, ["generated", "imported"], stack)
+        for index in range(OWNER_ROUND_COUNT):
+            sequences += await pay_at_once(devices, index, generator)
+            async with asyncio.timeout(ROUND_TIMEOUT_S):
+                for number in range(CLAIM_PAYMENT_COUNT):
+                    sequences.append(await devices[index % 2].make_payment(f"{index}-{number}"))
+        assert len(set(sequences)) == len(sequences)
+        # The cancellations of the fences have the other sequences.
+        assert max(sequences) >= len(sequences)
+        await wait_for_accounts(devices[0], sequences)
 
 
 @pytest.mark.parametrize("device_class", [CliDevice, PythonDevice, TypeScriptDevice])
@@ -188,3 +227,11 @@ def test_devices_make_each_payment_once_despite_faults(
 ) -> None:
     with start_devnet(tmp_path) as devnet:
         asyncio.run(run_rounds(devnet, device_class))
+
+
+@pytest.mark.parametrize("device_class", [PythonDevice, TypeScriptDevice])
+def test_owner_and_joiner_make_each_payment_once_despite_faults(
+    tmp_path: Path, device_class: type[Device]
+) -> None:
+    with start_devnet(tmp_path) as devnet:
+        asyncio.run(run_owner_rounds(devnet, device_class))

@@ -11,10 +11,13 @@ const [networkPath = "", url = "", seed = "", directory = "", device = "", recip
 const network = qp.Network.parse(readFileSync(networkPath, "utf8"));
 const client = new qp.Client(network, { gatewayUrls: [url] });
 const key = new qp.SigningKey(Buffer.from(seed, "hex"));
-const wallet = await qp.Wallet.open(client, key, await FileStore.open(directory), {
-  origin: "generated",
-  device: Number(device),
-});
+// `device` is a number, or the key's origin for a store with default options.
+const options =
+  device === "generated" || device === "imported"
+    ? ({ origin: device } as const)
+    : ({ origin: "generated", device: Number(device) } as const);
+const wallet = await qp.Wallet.open(client, key, await FileStore.open(directory), options);
+if ((await wallet.getProgress()).needsRestore) await wallet.restore();
 await wallet.synchronize();
 console.log("ready");
 for await (const name of createInterface(process.stdin)) {
