@@ -2,10 +2,10 @@
 
 use std::fs;
 
-use quorumpay::table::TableOptions;
 use quorumpay_gateway::http::schema::{BulkRequest, Certificate, SignedTransfer, TransferResult};
 use quorumpay_harness::workload::Workload;
 use quorumpay_protocol::{Amount, Network, TransferId};
+use quorumpay_table::TableOptions;
 
 use crate::{
     fixture::{TEST, extract_certificate, get_address, limit_memory},

@@ -2,10 +2,12 @@
 
 use std::{fmt::Display, process::ExitCode};
 
+use quorumpay_payroll::PayrollError;
 use quorumpay_protocol::{
     AddressError, AmountError, CertificateError, NetworkError, TransferError,
 };
 use quorumpay_service::truncate_middle;
+use quorumpay_table::InvalidFile;
 use quorumpay_wallet::WalletError;
 use serde::Serialize;
 use serde_json::json;
@@ -115,7 +117,13 @@ impl<E: Into<anyhow::Error>> From<E> for CommandError {
 fn infer_kind(error: &(dyn std::error::Error + 'static)) -> Option<ErrorKind> {
     if let Some(error) = error.downcast_ref() {
         Some(classify_wallet_error(error))
+    } else if let Some(error) = error.downcast_ref() {
+        Some(match error {
+            PayrollError::Conflict(_) => ErrorKind::IdempotencyConflict,
+            PayrollError::PossibleRepeat(_) => ErrorKind::NotConfirmed,
+        })
     } else if error.is::<TransferError>()
+        || error.is::<InvalidFile>()
         || error.is::<AddressError>()
         || error.is::<AmountError>()
         || error.is::<NetworkError>()

@@ -1,4 +1,4 @@
-//! The input and output of the `quorumpay` executable, as a library that the fuzz targets can call.
+//! The input and output of the `quorumpay` executable.
 
 #![warn(clippy::print_stdout, clippy::print_stderr)] // They panic on a closed pipe; use `Console`.
 
@@ -6,4 +6,3 @@ pub mod approval_files;
 pub mod console;
 pub mod error;
 pub mod output_file;
-pub mod table;

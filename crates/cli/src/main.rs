@@ -12,7 +12,7 @@ mod text;
 use std::{process::ExitCode, thread, time::Duration};
 
 use clap::{Parser, error::ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand};
-use quorumpay::{console, error, output_file, table};
+use quorumpay::{console, error, output_file};
 
 use crate::{
     commands::Command,

@@ -1,6 +1,6 @@
 //! Text from other people, made safe for terminals, spreadsheets and JSON.
 
-use std::fmt::{self, Write};
+use std::fmt;
 
 use quorumpay_protocol::{Amount, Memo, Network, Output};
 use serde::Serialize;
@@ -8,29 +8,13 @@ use serde::Serialize;
 /// East Asian spreadsheets accept the full-width forms too.
 const FORMULA_PREFIXES: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
 
-/// Returns `memo` with backslashes, control and format characters and invalid UTF-8 escaped, so
-/// that it cannot move the cursor, reorder a line or start a new one.
-pub fn escape_memo(memo: &Memo) -> String {
-    let mut text = String::new();
-    for chunk in memo.as_bytes().utf8_chunks() {
-        // Quotes are harmless, and `escape_debug` would put a backslash before each.
-        for part in chunk.valid().split_inclusive(['"', '\'']) {
-            let unquoted = part.trim_end_matches(['"', '\'']);
-            text.extend(unquoted.escape_debug());
-            text.push_str(&part[unquoted.len()..]);
-        }
-        write!(text, "{}", chunk.invalid().escape_ascii()).expect("a string accepts any text");
-    }
-    text
-}
-
 /// Returns `memo` for a CSV cell, with an apostrophe before whatever could start a formula.
 ///
 /// A spreadsheet that expects another delimiter than the file's ignores its quotation marks, so
-/// each delimiter in the memo can start a cell. [`escape_memo`] has replaced tabs and line ends.
+/// each delimiter in the memo can start a cell. [`Memo::escape_text`] has replaced tabs and line ends.
 pub fn escape_memo_cell(memo: &Memo) -> String {
     let mut cell = String::new();
-    for part in escape_memo(memo).split_inclusive([',', ';', '|']) {
+    for part in memo.escape_text().split_inclusive([',', ';', '|']) {
         let start = part.trim_start_matches(|c: char| c.is_whitespace() || c == '"');
         if start.starts_with(FORMULA_PREFIXES) {
             cell.push('\'');
@@ -65,7 +49,7 @@ impl OutputView {
             amount: output.amount,
             memo: String::from_utf8_lossy(output.memo.as_bytes()).into(),
             memo_hex: hex::encode(output.memo.as_bytes()),
-            escaped_memo: escape_memo(&output.memo),
+            escaped_memo: output.memo.escape_text(),
         }
     }
 }
@@ -97,7 +81,7 @@ mod tests {
         ];
         for (bytes, expected_text, expected_cell) in cases {
             let memo = Memo::new(bytes).unwrap();
-            assert_eq!(escape_memo(&memo), expected_text);
+            assert_eq!(memo.escape_text(), expected_text);
             assert_eq!(escape_memo_cell(&memo), expected_cell);
         }
     }

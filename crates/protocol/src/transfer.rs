@@ -40,6 +40,22 @@ impl Memo {
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
     }
+
+    /// Returns the memo with backslashes, control and format characters and invalid UTF-8 escaped, so
+    /// that it cannot move the cursor, reorder a line or start a new one.
+    pub fn escape_text(&self) -> String {
+        let mut text = String::new();
+        for chunk in self.as_bytes().utf8_chunks() {
+            // Quotes are harmless, and `escape_debug` would put a backslash before each.
+            for part in chunk.valid().split_inclusive(['"', '\'']) {
+                let unquoted = part.trim_end_matches(['"', '\'']);
+                text.extend(unquoted.escape_debug());
+                text.push_str(&part[unquoted.len()..]);
+            }
+            text.extend(chunk.invalid().escape_ascii().map(char::from));
+        }
+        text
+    }
 }
 
 impl BorshSerialize for Memo {

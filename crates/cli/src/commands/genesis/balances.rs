@@ -3,12 +3,8 @@
 use std::path::Path;
 
 use quorumpay_protocol::{Address, AddressPrefix, Amount, genesis::GenesisAccount};
+use quorumpay_table::{InvalidFile, TableOptions, TableSummary, check_recipients};
 use rayon::prelude::*;
-
-use crate::{
-    error::CommandResult,
-    table::{TableOptions, TableSummary, check_recipients, report_invalid_file},
-};
 
 /// Reads a table, and returns its accounts by ascending address, without those of zero balance.
 /// It keeps 48 bytes of each row in memory.
@@ -16,7 +12,7 @@ pub fn read_balances(
     path: &Path,
     options: &TableOptions,
     prefix: AddressPrefix,
-) -> CommandResult<(impl Iterator<Item = GenesisAccount> + use<>, TableSummary)> {
+) -> Result<(impl Iterator<Item = GenesisAccount> + use<>, TableSummary), InvalidFile> {
     let mut rows: Vec<(Address, u64, Amount)> = Vec::new();
     let table = options.read_rows(path, prefix, |row_number, output| {
         rows.push((output.recipient, row_number, output.amount));
@@ -45,5 +41,5 @@ pub fn read_balances(
             return Ok((accounts.filter(|(_, balance)| *balance != Amount::ZERO), table));
         }
     };
-    Err(report_invalid_file(path, problem))
+    Err(InvalidFile::new(path, problem))
 }

@@ -13,6 +13,7 @@ use quorumpay_protocol::{
     ValidatorEntry,
     genesis::{read_genesis, write_genesis},
 };
+use quorumpay_table::TableOptions;
 use serde_json::json;
 use tempfile::NamedTempFile;
 
@@ -29,7 +30,6 @@ use crate::{
     error::{CommandError, CommandResult, ErrorKind},
     output_file::copy_acl,
     prompt::require_confirmation_with_advice,
-    table::TableOptions,
 };
 
 const NETWORK_FILE_NAME: &str = "network.toml";

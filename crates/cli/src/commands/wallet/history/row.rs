@@ -7,8 +7,6 @@ use quorumpay_indexer_client::schema::{Direction, HistoryEntry};
 use quorumpay_protocol::{Address, Amount, Memo, Network, Sequence, TransferId};
 use serde::Serialize;
 
-use crate::text::escape_memo;
-
 /// A history entry whose text has been validated, because the indexer is not trusted.
 #[derive(Serialize)]
 pub(super) struct Row {
@@ -57,7 +55,7 @@ impl fmt::Display for Row {
         };
         let Self { indexed_at, amount, counterparty, .. } = self;
         write!(formatter, "{indexed_at} {sign}{amount} {preposition} {counterparty}")?;
-        match escape_memo(&self.memo_bytes).as_str() {
+        match self.memo_bytes.escape_text().as_str() {
             "" => Ok(()),
             memo => write!(formatter, ", memo: {memo}"),
         }

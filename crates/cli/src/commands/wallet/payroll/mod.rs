@@ -4,13 +4,9 @@
 //! confirmation. A crash therefore leaves either none of a file's rows in the wallet or all of them,
 //! and a file of which the wallet knows only some rows is a different file.
 
-mod comparison;
 mod dry_run;
-mod keys;
 mod openings;
-mod repeats;
 mod results;
-mod rows;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -20,19 +16,20 @@ use std::{
 };
 
 use anyhow::Context;
-use comparison::Comparison;
 use futures::FutureExt;
 use indicatif::{ProgressBar, ProgressStyle};
-use keys::{StoredRun, parse_run_id};
 use openings::{FeeQuote, quote_opening_fees};
-use quorumpay_protocol::{Address, Amount};
-use quorumpay_wallet::{
-    CREDIT_TIMEOUT, CopyStatus, FileStore, Payment, PendingPayment, Wallet, WalletError,
-    WalletMachine, describe_delay,
+use quorumpay_payroll::{
+    Comparison, EqualPayments, Payroll, RowResult, RowStatus, StoredRun, check_other_devices,
+    parse_run_id,
 };
-use repeats::EqualPayments;
-use results::{RowResult, RowStatus, write_certificates, write_results};
-use rows::Payroll;
+use quorumpay_protocol::{Address, Amount, Sequence};
+use quorumpay_table::{TableOptions, TableSummary};
+use quorumpay_wallet::{
+    CREDIT_TIMEOUT, CopyStatus, FileStore, Payment, PendingPayment, StoredTransfer, Wallet,
+    WalletError, WalletMachine, describe_delay,
+};
+use results::{write_certificates, write_results};
 use serde::Serialize;
 use tokio::task::unconstrained;
 
@@ -46,7 +43,6 @@ use crate::{
     error::{CommandError, CommandResult, ErrorKind},
     output_file::check_output_path,
     prompt::require_confirmation_with_advice,
-    table::{TableOptions, TableSummary},
 };
 
 /// The delay before each further read of a balance that is too low, and may lack a final credit.
@@ -283,6 +279,22 @@ impl<'a> Run<'a> {
     fn check_funds(&self, balance: Amount) -> CommandResult {
         let Summary { unpaid, unpaid_opening_fees, .. } = self.summarize();
         check_balance(unpaid.amount, unpaid_opening_fees, balance)
+    }
+
+    async fn check_other_devices(
+        &self,
+        next_sequence: Sequence,
+        read_transfer: impl AsyncFn(Sequence) -> Result<Option<StoredTransfer>, WalletError>,
+    ) -> CommandResult {
+        if self.arguments.allow_repeat {
+            return Ok(());
+        }
+        let rows = self.payments.iter().map(|(index, payment)| (*index, payment));
+        let unpaid = Vec::from_iter(
+            rows.filter(|(index, _)| self.results[*index].status == RowStatus::Unpaid),
+        );
+        let fetch_time = async || self.session.fetch_time().await;
+        check_other_devices(&self.payroll, &unpaid, next_sequence, read_transfer, fetch_time).await
     }
 
     /// Takes the `balance` of a `wallet` that has just synchronized.

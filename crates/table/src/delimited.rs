@@ -4,7 +4,7 @@ use std::io::{self, Read};
 
 use encoding_rs_io::DecodeReaderBytesBuilder;
 
-use super::{
+use crate::{
     error::TableError,
     header::{ColumnNames, Header},
     row::Row,

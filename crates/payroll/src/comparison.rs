@@ -6,13 +6,13 @@
 use std::collections::{HashMap, HashSet, VecDeque};
 
 use quorumpay_protocol::{Address, AddressPrefix, Output};
-use quorumpay_wallet::{IdempotencyKey, Payment};
+use quorumpay_wallet_core::{IdempotencyKey, Payment};
 
-use super::{
+use crate::{
+    PayrollError,
     keys::StoredRun,
     rows::{Payroll, describe_row, list_lines},
 };
-use crate::error::{CommandError, CommandResult, ErrorKind};
 
 /// The rows that an error quotes for one address. At about 110 bytes each, they fit its 1 KiB line.
 const MAX_QUOTED_ROWS: usize = 8;
@@ -101,7 +101,7 @@ impl<'a> Comparison<'a> {
     }
 
     /// Fails if a new row differs only in its address from a paid row that the file lacks.
-    pub fn check_replaced_addresses(&self) -> CommandResult {
+    pub fn check_replaced_addresses(&self) -> Result<(), PayrollError> {
         let omitted: HashMap<_, _> =
             self.omitted.iter().map(|row| ((row.amount, &row.memo), &row.recipient)).collect();
         let replaced = Vec::from_iter(self.iter_new_rows().filter_map(|(number, row)| {
@@ -121,11 +121,11 @@ impl<'a> Comparison<'a> {
             replaced.len(),
             list_lines(lines),
         );
-        Err(CommandError::new(ErrorKind::NotConfirmed, message))
+        Err(PayrollError::PossibleRepeat(message))
     }
 
     /// Fails if the run has rows, and the file has other addresses.
-    pub fn check_new_addresses(&self, run_id: &str) -> CommandResult {
+    pub fn check_new_addresses(&self, run_id: &str) -> Result<(), PayrollError> {
         let first_row = self.iter_new_rows().next().filter(|_| !self.stored.rows.is_empty());
         let Some((first_number, _)) = first_row else { return Ok(()) };
         let mut message = format!(
@@ -144,7 +144,7 @@ impl<'a> Comparison<'a> {
             );
         }
         message += "To pay the new addresses, pass --only-new-rows";
-        Err(CommandError::new(ErrorKind::IdempotencyConflict, message))
+        Err(PayrollError::Conflict(message))
     }
 }
 

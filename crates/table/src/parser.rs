@@ -2,11 +2,11 @@
 
 use std::borrow::Cow;
 
+use quorumpay_input::truncate_middle;
 use quorumpay_protocol::{AddressPrefix, Amount, Memo, Output};
-use quorumpay_service::truncate_middle;
 use unicode_normalization::UnicodeNormalization;
 
-use super::{
+use crate::{
     TableOptions, TableSummary,
     amount::{is_number, parse_amount},
     currency::{CandidateColumn, ColumnCurrency, extract_currency, has_numeric_codes},

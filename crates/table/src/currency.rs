@@ -1,11 +1,11 @@
 //! The currencies that a table names. Amounts are never converted, so all rows must name the same.
 
 use iso_currency::Currency;
-use quorumpay_service::truncate_middle;
+use quorumpay_input::truncate_middle;
 use unicode_normalization::UnicodeNormalization;
 use unicode_properties::{GeneralCategory, UnicodeGeneralCategory};
 
-use super::{
+use crate::{
     error::{RowError, RowErrors},
     row::{MAX_CELL_BYTES, Row, trim_cell},
 };

@@ -27,7 +27,7 @@ use std::{
 };
 
 use amount::DecimalSeparator;
-pub use error::RowError;
+pub use error::{InvalidFile, RowError};
 use error::{RowErrors, TableError};
 use header::{ColumnNames, Header};
 use parser::RowParser;
@@ -36,8 +36,6 @@ use quorumpay_protocol::{Address, AddressPrefix, Amount, Output};
 use rayon::iter::{IndexedParallelIterator, ParallelIterator};
 use row::Row;
 use serde::Serialize;
-
-use crate::error::{CommandError, CommandResult, ErrorKind};
 
 const ZIP_SIGNATURE: &[u8] = b"PK\x03\x04";
 /// Starts an `.xls` file and an encrypted workbook.
@@ -104,10 +102,10 @@ impl TableOptions {
         path: &Path,
         prefix: AddressPrefix,
         consume: impl FnMut(u64, Output) -> Result<(), RowError>,
-    ) -> CommandResult<TableSummary> {
+    ) -> Result<TableSummary, InvalidFile> {
         let file = File::open(path).map_err(TableError::from);
         let result = file.and_then(|file| self.parse_rows(BufReader::new(file), prefix, consume));
-        result.map_err(|error| report_invalid_file(path, error))
+        result.map_err(|error| InvalidFile::new(path, error))
     }
 
     fn parse_rows(
@@ -138,7 +136,7 @@ impl TableOptions {
 pub fn check_recipients(
     path: &Path,
     recipients: impl IndexedParallelIterator<Item = (u64, Address)>,
-) -> CommandResult {
+) -> Result<(), InvalidFile> {
     /// Fills 32 vectors of eight points.
     const CHUNK_LENGTH: usize = 256;
     let invalid_chunks = recipients.chunks(CHUNK_LENGTH).filter(|chunk| {
@@ -151,11 +149,7 @@ pub fn check_recipients(
     for row_number in invalid.map(|(row_number, _)| row_number).collect::<Vec<_>>() {
         errors.push(row_number, RowError::InvalidRecipient);
     }
-    if errors.count == 0 { Ok(()) } else { Err(report_invalid_file(path, errors)) }
-}
-
-pub fn report_invalid_file(path: &Path, cause: impl fmt::Display) -> CommandError {
-    CommandError::new(ErrorKind::InvalidInput, format_args!("{}: {cause}", path.display()))
+    if errors.count == 0 { Ok(()) } else { Err(InvalidFile::new(path, errors)) }
 }
 
 impl fmt::Display for TableSummary {

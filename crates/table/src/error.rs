@@ -1,10 +1,21 @@
 //! Why a table, or one of its rows, is invalid.
 
-use std::{fmt, io};
+use std::{fmt, io, path::Path};
 
 use quorumpay_protocol::{AddressError, Amount, TransferError};
 
-use super::amount::CellAmountError;
+use crate::amount::CellAmountError;
+
+/// A file that cannot be used, with its path and the cause.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct InvalidFile(String);
+
+impl InvalidFile {
+    pub fn new(path: &Path, cause: impl fmt::Display) -> Self {
+        Self(format!("{}: {cause}", path.display()))
+    }
+}
 
 /// More errors than this have a common cause, and are only counted.
 const MAX_LISTED_ERRORS: usize = 100;

@@ -15,7 +15,7 @@ use quick_xml::{
 };
 use zip::ZipArchive;
 
-use super::error::TableError;
+use crate::error::TableError;
 
 /// Bounds the file, its decompressed parts, and a sheet's text. A row takes about 250 bytes of XML.
 pub const MAX_WORKBOOK_BYTES: usize = 256 << 20;

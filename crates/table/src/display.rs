@@ -5,7 +5,7 @@ use std::panic::{UnwindSafe, catch_unwind};
 use quorumpay_protocol::Amount;
 use ssfmt::{DateSystem, FormatOptions, NumberFormat, ast::FormatPart};
 
-use super::{
+use crate::{
     amount::{CellAmountError, DecimalSeparator, GROUP_SEPARATORS, parse_amount},
     currency::{extract_currency, has_only_currency_affixes},
     error::RowError,

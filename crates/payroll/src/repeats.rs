@@ -7,15 +7,14 @@ use std::{
 };
 
 use quorumpay_protocol::{Certificate, Output, Sequence};
-use quorumpay_wallet::{
+use quorumpay_wallet_core::{
     IdempotencyKey, Payment, PaymentStatus, Store, StoredTransfer, WalletError, WalletMachine,
 };
 
-use super::{
-    RowStatus, Run,
-    rows::{describe_row, list_lines},
+use crate::{
+    PayrollError,
+    rows::{Payroll, describe_row, list_lines},
 };
-use crate::error::{CommandError, CommandResult, ErrorKind};
 
 /// Shorter than February with a payday that moves by a week, so a monthly payroll never matches.
 const REPEAT_WINDOW_DAYS: u64 = 20;
@@ -38,12 +37,12 @@ impl<'a> EqualPayments<'a> {
 
     /// Fails if one of the numbered `new_rows` equals a payment that is recent at the Unix time that
     /// `fetch_time` returns.
-    pub fn check_rows(
+    pub fn check_rows<E: From<PayrollError> + From<WalletError>>(
         &self,
         new_rows: impl Iterator<Item = (u64, &'a Output)>,
         machine: &WalletMachine<impl Store>,
-        fetch_time: impl FnOnce() -> CommandResult<Duration>,
-    ) -> CommandResult {
+        fetch_time: impl FnOnce() -> Result<Duration, E>,
+    ) -> Result<(), E> {
         let find_payment = |(row_number, output): (u64, &Output)| {
             Some((
                 row_number,
@@ -71,69 +70,64 @@ impl<'a> EqualPayments<'a> {
             repeated.len(),
             list_lines(lines),
         );
-        Err(CommandError::new(ErrorKind::NotConfirmed, message))
+        Err(PayrollError::PossibleRepeat(message).into())
     }
 }
 
-impl Run<'_> {
-    /// Fails if another device has recently paid an unpaid row, or its address in this run. It reads the
-    /// certificates that the wallet has followed, from `next_sequence` backward.
-    pub(super) async fn check_other_devices(
-        &self,
-        next_sequence: Sequence,
-        read_transfer: impl AsyncFn(Sequence) -> Result<Option<StoredTransfer>, WalletError>,
-    ) -> CommandResult {
-        let is_unpaid =
-            |(index, _): &(&usize, _)| self.results[**index].status == RowStatus::Unpaid;
-        let unpaid = Vec::from_iter(self.payments.iter().filter(is_unpaid));
-        let Some((_, first)) = unpaid.first().filter(|_| !self.arguments.allow_repeat) else {
-            return Ok(());
-        };
-        let recipients: HashSet<_> = unpaid.iter().map(|(_, row)| row.output.recipient).collect();
-        let (mut output_times, mut run_times) = (HashMap::new(), HashMap::new());
-        let (mut sequence, mut latest_time) = (next_sequence, None);
-        while let Some(previous) = sequence.get_previous()
-            && let Some(stored) = read_transfer(previous).await?
-            && let time = compute_vote_time(&stored.certificate)
-            && is_within_window(time, *latest_time.get_or_insert(time))
-        {
-            sequence = previous;
-            if !stored.is_from_other_device {
-                continue;
-            }
-            let is_same_run = stored.has_tag_of_key(&first.key);
-            let outputs = stored.certificate.transfer.split_opening_fee().0.iter();
-            for output in outputs.filter(|output| recipients.contains(&output.recipient)) {
-                output_times.entry(output.clone()).or_insert(time);
-                if is_same_run {
-                    run_times.entry(output.recipient).or_insert(time);
-                }
+/// Fails if another device has recently paid one of the `unpaid` rows of `payroll`, or its address in this
+/// run. It reads the certificates that the wallet has followed, from `next_sequence` backward.
+pub async fn check_other_devices<E: From<PayrollError> + From<WalletError>>(
+    payroll: &Payroll,
+    unpaid: &[(usize, &Payment)],
+    next_sequence: Sequence,
+    read_transfer: impl AsyncFn(Sequence) -> Result<Option<StoredTransfer>, WalletError>,
+    fetch_time: impl AsyncFnOnce() -> Result<Duration, E>,
+) -> Result<(), E> {
+    let Some((_, first)) = unpaid.first() else { return Ok(()) };
+    let recipients: HashSet<_> = unpaid.iter().map(|(_, row)| row.output.recipient).collect();
+    let (mut output_times, mut run_times) = (HashMap::new(), HashMap::new());
+    let (mut sequence, mut latest_time) = (next_sequence, None);
+    while let Some(previous) = sequence.get_previous()
+        && let Some(stored) = read_transfer(previous).await?
+        && let time = compute_vote_time(&stored.certificate)
+        && is_within_window(time, *latest_time.get_or_insert(time))
+    {
+        sequence = previous;
+        if !stored.is_from_other_device {
+            continue;
+        }
+        let is_same_run = stored.has_tag_of_key(&first.key);
+        let outputs = stored.certificate.transfer.split_opening_fee().0.iter();
+        for output in outputs.filter(|output| recipients.contains(&output.recipient)) {
+            output_times.entry(output.clone()).or_insert(time);
+            if is_same_run {
+                run_times.entry(output.recipient).or_insert(time);
             }
         }
-        let find_time = |row: &Output| output_times.get(row).max(run_times.get(&row.recipient));
-        let mut repeated = BTreeMap::from_iter(
-            unpaid.iter().filter_map(|(index, row)| Some((**index, *find_time(&row.output)?))),
-        );
-        if !repeated.is_empty() {
-            let now = self.session.fetch_time().await?;
-            repeated.retain(|_, time| is_within_window(*time, now));
-        }
-        if repeated.is_empty() {
-            return Ok(());
-        }
-        let lines = repeated.keys().map(|&index| {
-            let row = describe_row(&self.payroll.outputs[index]);
-            format!("row {}: {row}", self.payroll.row_numbers[index])
-        });
-        let message = format!(
-            "within {REPEAT_WINDOW_DAYS} days, another device has paid {} row(s), or their addresses in \
+    }
+    let find_time = |row: &Output| output_times.get(row).max(run_times.get(&row.recipient));
+    let mut repeated = BTreeMap::from_iter(
+        unpaid.iter().filter_map(|(index, row)| Some((*index, *find_time(&row.output)?))),
+    );
+    if !repeated.is_empty() {
+        let now = fetch_time().await?;
+        repeated.retain(|_, time| is_within_window(*time, now));
+    }
+    if repeated.is_empty() {
+        return Ok(());
+    }
+    let lines = repeated.keys().map(|&index| {
+        let row = describe_row(&payroll.outputs[index]);
+        format!("row {}: {row}", payroll.row_numbers[index])
+    });
+    let message = format!(
+        "within {REPEAT_WINDOW_DAYS} days, another device has paid {} row(s), or their addresses in \
              this run, so this command paid no new row. Check `quorumpay wallet history`. Only if they are \
              owed again, pass --allow-repeat; --yes does not confirm them{}",
-            repeated.len(),
-            list_lines(lines),
-        );
-        Err(CommandError::new(ErrorKind::NotConfirmed, message))
-    }
+        repeated.len(),
+        list_lines(lines),
+    );
+    Err(PayrollError::PossibleRepeat(message).into())
 }
 
 /// A payment that is not final may have become final just now.
@@ -157,7 +151,7 @@ fn compute_vote_time(certificate: &Certificate) -> Duration {
 #[cfg(test)]
 mod tests {
     use quorumpay_protocol::{TransferId, testing::TestNetwork};
-    use quorumpay_wallet::Receipt;
+    use quorumpay_wallet_core::Receipt;
 
     use super::*;
 

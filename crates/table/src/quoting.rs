@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use quorumpay_protocol::AddressPrefix;
 
-use super::{
+use crate::{
     amount::is_number,
     delimited::DELIMITERS,
     error::RowError,

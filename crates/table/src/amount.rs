@@ -3,7 +3,7 @@
 
 use quorumpay_protocol::{Amount, AmountError};
 
-use super::currency::strip_currency;
+use crate::currency::strip_currency;
 
 /// Characters that can only separate groups of digits.
 pub const GROUP_SEPARATORS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '\u{2019}'];

@@ -3,14 +3,9 @@
 use std::{collections::HashSet, path::Path};
 
 use quorumpay_protocol::{AddressPrefix, Amount, Output};
-use quorumpay_wallet::MAX_QUEUED_PAYMENTS;
+use quorumpay_table::{InvalidFile, RowError, TableOptions, TableSummary, check_recipients};
+use quorumpay_wallet_core::MAX_QUEUED_PAYMENTS;
 use rayon::prelude::*;
-
-use crate::{
-    error::CommandResult,
-    table::{RowError, TableOptions, TableSummary, check_recipients, report_invalid_file},
-    text::escape_memo,
-};
 
 /// More entries of one message than this have a common cause, and are only counted.
 const MAX_LISTED_LINES: usize = 50;
@@ -26,7 +21,11 @@ pub struct Payroll {
 }
 
 impl Payroll {
-    pub fn read(path: &Path, options: &TableOptions, prefix: AddressPrefix) -> CommandResult<Self> {
+    pub fn read(
+        path: &Path,
+        options: &TableOptions,
+        prefix: AddressPrefix,
+    ) -> Result<Self, InvalidFile> {
         let (mut row_numbers, mut outputs) = (Vec::new(), Vec::new());
         let table = options.read_rows(path, prefix, |row_number, output| {
             if output.amount == Amount::ZERO {
@@ -50,16 +49,16 @@ impl Payroll {
                 return Ok(Self { row_numbers, outputs, total, repeated_count, table });
             }
         };
-        Err(report_invalid_file(path, problem))
+        Err(InvalidFile::new(path, problem))
     }
 }
 
-pub fn describe_row(output: &Output) -> String {
-    format!("{} with memo \"{}\"", output.amount, escape_memo(&output.memo))
+pub(crate) fn describe_row(output: &Output) -> String {
+    format!("{} with memo \"{}\"", output.amount, output.memo.escape_text())
 }
 
 /// Formats the first of `lines` as an indented list that continues a message.
-pub fn list_lines(mut lines: impl ExactSizeIterator<Item = String>) -> String {
+pub(crate) fn list_lines(mut lines: impl ExactSizeIterator<Item = String>) -> String {
     let text = lines.by_ref().take(MAX_LISTED_LINES).map(|line| format!("\n  {line}")).collect();
     match lines.len() {
         0 => text,

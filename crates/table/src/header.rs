@@ -2,10 +2,10 @@
 
 use std::fmt;
 
-use quorumpay_service::truncate_middle;
+use quorumpay_input::truncate_middle;
 use unicode_normalization::UnicodeNormalization;
 
-use super::{
+use crate::{
     currency::is_currency_header,
     error::TableError,
     row::{MAX_CELL_BYTES, Row, trim_cell},

@@ -5,7 +5,7 @@ use std::{cmp::Reverse, collections::BTreeMap, ops::RangeInclusive};
 
 use ssfmt::DateSystem;
 
-use super::{
+use crate::{
     archive::SheetLayout,
     display::{CellFormat, DisplayedAmount, display_amount, display_number},
     header::Header,

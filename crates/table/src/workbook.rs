@@ -10,11 +10,11 @@ use std::{
 use calamine::{
     Cell, DataRef, Dimensions, Reader, SheetType, SheetVisible, Xlsx, XlsxCellReader, XlsxError,
 };
+use quorumpay_input::read_to_limit;
 use quorumpay_protocol::AddressPrefix;
-use quorumpay_service::read_to_limit;
 use ssfmt::DateSystem;
 
-use super::{
+use crate::{
     TableOptions,
     archive::{Archive, CellFlags, MAX_WORKBOOK_BYTES, deduct_bytes},
     conditional::ConditionalFormats,

@@ -5,7 +5,7 @@ use std::{borrow::Cow, rc::Rc};
 use csv::ByteRecord;
 use quorumpay_protocol::AddressPrefix;
 
-use super::{
+use crate::{
     display::{CellFormat, display_number},
     error::RowError,
 };

@@ -14,7 +14,7 @@ use std::collections::{BTreeSet, HashSet};
 
 use quorumpay_crypto::sha256;
 use quorumpay_protocol::{Output, codec};
-use quorumpay_wallet::{IdempotencyKey, Payment, WalletError};
+use quorumpay_wallet_core::{IdempotencyKey, Payment, WalletError};
 use unicode_normalization::UnicodeNormalization;
 use unicode_properties::{GeneralCategory, UnicodeGeneralCategory};
 

@@ -5,7 +5,7 @@ use zip::{ZipWriter, write::SimpleFileOptions};
 use super::*;
 
 /// Saved by LibreOffice 7.4. `generate_workbook.py` beside it lists the cells.
-const SAVED_WORKBOOK: &[u8] = include_bytes!("../../../tests/fixtures/libreoffice.xlsx");
+const SAVED_WORKBOOK: &[u8] = include_bytes!("../../fixtures/libreoffice.xlsx");
 
 fn build_archive(parts: impl IntoIterator<Item = (String, impl Read)>) -> Vec<u8> {
     let mut archive = ZipWriter::new(Cursor::new(Vec::new()));
@@ -287,7 +287,7 @@ fn column_or_row_of_size_zero_is_hidden() {
 
 #[test]
 fn number_format_can_group_digits_with_any_separator() {
-    use crate::table::{
+    use crate::{
         amount::GROUP_SEPARATORS,
         display::{CellFormat, display_amount},
     };
@@ -301,7 +301,7 @@ fn number_format_can_group_digits_with_any_separator() {
 
 #[test]
 fn number_format_displays_no_text_but_a_currency() {
-    use crate::table::display::{CellFormat, display_amount};
+    use crate::display::{CellFormat, display_amount};
     let display_with = |code: &str| {
         let format = CellFormat::parse(code, None, ssfmt::DateSystem::Date1900);
         display_amount(4.2, format.as_ref()).map(|displayed| displayed.amount)
@@ -335,7 +335,7 @@ fn number_format_displays_no_text_but_a_currency() {
 
 #[test]
 fn literals_around_general_are_displayed() {
-    use crate::table::display::{CellFormat, display_number};
+    use crate::display::{CellFormat, display_number};
     for (code, value, expected) in [
         (r#""INV"\-General"#, 17.0, "INV-17"),
         (r#""INV"\ General"#, 17.5, "INV 17.5"),
