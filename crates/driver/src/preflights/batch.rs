@@ -1,9 +1,9 @@
 //! One batch of preflights, from its request to the last proof.
 
-use std::{collections::BTreeMap, mem::take, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem::take, ops::Range, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
-    Committee, Sequence, ValidatorIndex,
+    Sequence, ValidatorIndex,
     codec::get_encoded_length,
     cost::RequestClass,
     message::{Request, Response},
@@ -65,6 +65,8 @@ enum Stage {
 
 pub struct OpenBatch<T> {
     pub round: Round,
+    /// The answers that a proof has: a quorum, or f + 1 in a partial batch.
+    threshold: usize,
     request: EncodedRequest,
     tree: PreflightTree,
     report_requests: ReportRequests,
@@ -84,6 +86,7 @@ impl<T: Clone> OpenBatch<T> {
     pub fn start(
         context: &mut Context<T>,
         config: &DriverConfig,
+        threshold: usize,
         mut entries: Vec<Entry<T>>,
     ) -> Self {
         // The likely refusals are adjacent, so that they are one run of each refused set.
@@ -100,8 +103,13 @@ impl<T: Clone> OpenBatch<T> {
         // A predicate has at most half the length of the largest output.
         let upload_time =
             estimate_upload_time(config.output_upload_time, batch.count_predicates() / 2);
+        let mut round = Round::new(RequestClass::Preflight);
+        if threshold < context.get_quorum() {
+            round = round.spare_validators(context.peers.find_lagging(context.get_time()));
+        }
         Self {
-            round: Round::new(RequestClass::Preflight),
+            round,
+            threshold,
             tree: batch.build_tree(),
             report_requests: ReportRequests::new(&batch),
             report_trees: BTreeMap::new(),
@@ -124,15 +132,16 @@ impl<T: Clone> OpenBatch<T> {
         !self.leaves.is_empty()
     }
 
-    /// Returns the start time, until a quorum has answered.
-    pub fn get_open_time(&self) -> Option<Duration> {
-        self.evaluation.is_none().then_some(self.start_time)
+    /// Returns the start time, until it has its first answers, if it needs `threshold` of them.
+    pub fn get_open_time(&self, threshold: usize) -> Option<Duration> {
+        (self.evaluation.is_none() && self.threshold == threshold).then_some(self.start_time)
     }
 
-    /// Returns whether the expected answers would complete the first quorum.
-    pub fn lacks_only_expected(&self, quorum: usize) -> bool {
+    /// Returns whether the expected answers would complete the first proofs.
+    pub fn lacks_only_expected(&self) -> bool {
         let answer_count = self.replies.len() + self.unverified.len();
-        answer_count < quorum && answer_count + self.round.get_expected().len() >= quorum
+        answer_count < self.threshold
+            && answer_count + self.round.get_expected().len() >= self.threshold
     }
 
     pub fn handle_response(
@@ -170,8 +179,9 @@ impl<T: Clone> OpenBatch<T> {
         budgets: &mut ReplyBudgets,
         corrected: &mut Vec<Entry<T>>,
     ) {
-        let quorum = context.get_quorum();
-        if !self.unverified.is_empty() && self.replies.len() + self.unverified.len() >= quorum {
+        if !self.unverified.is_empty()
+            && self.replies.len() + self.unverified.len() >= self.threshold
+        {
             self.verify_replies(context, announcements);
             self.evaluate_leaves(context, Stage::Collecting, budgets, corrected);
         }
@@ -186,7 +196,7 @@ impl<T: Clone> OpenBatch<T> {
         }
         let missing_count = match self.evaluation {
             Some((_, missing_count)) => missing_count,
-            None => quorum - self.replies.len() - self.unverified.len(),
+            None => self.threshold - self.replies.len() - self.unverified.len(),
         };
         let recipients = self.round.poll_recipients(context, missing_count);
         context.send_request(recipients, &self.request);
@@ -239,15 +249,21 @@ impl<T: Clone> OpenBatch<T> {
         let network = context.network.clone();
         let committee = network.get_committee();
         self.evaluation = None;
-        if self.replies.len() < committee.get_quorum() {
+        if self.replies.len() < self.threshold {
             return;
         }
-        let (mut selector, mut max_missing_count) = (AnswerSelector::new(&self.replies), 0);
+        if self.threshold < committee.get_quorum() {
+            self.evaluation = Some((stage, 0));
+            return self.evaluate_partial_leaves(context, stage, corrected);
+        }
+        let (mut selector, mut max_missing_count) =
+            (AnswerSelector::new(&self.replies, self.threshold), 0);
         for mut leaf in take(&mut self.leaves) {
             let Entry { preflight, min_sequence, correction_count, correction_deadline, .. } =
                 &mut leaf.entry;
+            let account_end = leaf.first_index + usize::from(preflight.account.is_some());
             let (acceptors, mut missing_count) =
-                (selector.find_acceptors(preflight, leaf.first_index), 0);
+                (selector.find_acceptors(leaf.first_index..account_end), 0);
             let shown_lock = preflight.get_private_slot().and_then(|slot| {
                 let mut holders =
                     selector.iter_lock_holders(acceptors, leaf.first_index, slot.sequence);
@@ -285,7 +301,6 @@ impl<T: Clone> OpenBatch<T> {
                 let mut proof = PreflightProof {
                     leaf: self.tree.build_leaf(leaf.index, leaf.first_index, preflight),
                     answers: selector.select_answers(
-                        committee,
                         shown_lock.map_or(acceptors, |each| ValidatorSet::from_iter([each])),
                     ),
                 };
@@ -312,33 +327,74 @@ impl<T: Clone> OpenBatch<T> {
         }
         self.evaluation = Some((stage, max_missing_count));
     }
+
+    /// Answers each leaf whose predicates f + 1 validators accept. Any other enters a quorum's batch, unless the
+    /// expected answers could still prove it.
+    fn evaluate_partial_leaves(
+        &mut self,
+        context: &mut Context<T>,
+        stage: Stage,
+        corrected: &mut Vec<Entry<T>>,
+    ) {
+        let mut selector = AnswerSelector::new(&self.replies, self.threshold);
+        let expected_count =
+            if stage == Stage::Collecting { self.round.get_expected().len() } else { 0 };
+        for Leaf { mut entry, index, first_index } in take(&mut self.leaves) {
+            let indexes = first_index..first_index + entry.preflight.count_predicates();
+            let acceptors = selector.find_acceptors(indexes);
+            if acceptors.len() >= self.threshold {
+                let leaf = self.tree.build_leaf(index, first_index, &entry.preflight);
+                let answers = selector.select_answers(acceptors);
+                context.send_reply(entry.tag, Reply::Preflight(PreflightProof { leaf, answers }));
+            } else if acceptors.len() + expected_count >= self.threshold {
+                self.leaves.push(Leaf { entry, index, first_index });
+            } else {
+                let hints = selector.list_hints(acceptors, first_index);
+                if let Some((_, predicate)) = &mut entry.preflight.account {
+                    let max_faulty = self.threshold - 1;
+                    *predicate = correct_predicate(
+                        *predicate,
+                        entry.min_sequence,
+                        &hints,
+                        acceptors.len(),
+                        max_faulty,
+                        false,
+                    )
+                    .unwrap_or(*predicate);
+                }
+                corrected.push(Entry { correction_count: 1, ..entry });
+            }
+        }
+    }
 }
 
 /// Chooses the answers of each proof. Proofs with the same signers share one list.
 struct AnswerSelector<'a> {
     replies: &'a [PreflightReply],
     signers: ValidatorSet,
+    threshold: usize,
     has_one_fee: bool,
     /// By their signers.
     lists: Vec<(ValidatorSet, AnswerList)>,
 }
 
 impl<'a> AnswerSelector<'a> {
-    fn new(replies: &'a [PreflightReply]) -> Self {
+    fn new(replies: &'a [PreflightReply], threshold: usize) -> Self {
         let fee = replies[0].answer.body.opening_fee;
         Self {
             replies,
+            threshold,
             signers: replies.iter().map(|reply| reply.answer.signer).collect(),
             has_one_fee: replies.iter().all(|reply| reply.answer.body.opening_fee == fee),
             lists: Vec::new(),
         }
     }
 
-    /// Returns the validators that accept the account's predicate, which are all if `preflight` has none.
-    fn find_acceptors(&self, preflight: &Preflight, first_index: usize) -> ValidatorSet {
+    /// Returns the validators that accept each predicate of `indexes`.
+    fn find_acceptors(&self, indexes: Range<usize>) -> ValidatorSet {
         let answers = self.replies.iter().map(|reply| &reply.answer);
-        let refusals = answers
-            .filter(|each| preflight.account.is_some() && each.body.refused.contains(first_index));
+        let refusals =
+            answers.filter(|each| indexes.clone().any(|index| each.body.refused.contains(index)));
         self.signers - refusals.map(|answer| answer.signer).collect()
     }
 
@@ -362,8 +418,8 @@ impl<'a> AnswerSelector<'a> {
         holders.map(|reply| reply.answer.signer)
     }
 
-    /// Returns a quorum with the most of `preferred`, or all answers if their fees differ.
-    fn select_answers(&mut self, committee: &Committee, preferred: ValidatorSet) -> AnswerList {
+    /// Returns `threshold` answers with the most of `preferred`, or all answers if their fees differ.
+    fn select_answers(&mut self, preferred: ValidatorSet) -> AnswerList {
         // Each further list costs a client a quorum of signature checks.
         let is_optimal = |signers: ValidatorSet| {
             (preferred - signers).is_empty()
@@ -373,7 +429,7 @@ impl<'a> AnswerSelector<'a> {
         if let Some((_, list)) = self.lists.iter().find(|(signers, _)| is_optimal(*signers)) {
             return list.clone();
         }
-        let count = if self.has_one_fee { committee.get_quorum() } else { usize::MAX };
+        let count = if self.has_one_fee { self.threshold } else { usize::MAX };
         let ranked = preferred.iter().chain((self.signers - preferred).iter());
         let selected = ValidatorSet::from_iter(ranked.take(count));
         let answers = self.replies.iter().map(|reply| &reply.answer);

@@ -2,6 +2,9 @@
 //!
 //! The driver corrects a refused predicate itself and puts it into a later batch, so a wrong guess costs the
 //! client no round trip of its own.
+//!
+//! A displayed state and the existence of recipients need only f + 1 acceptances. In a large committee they
+//! first enter a **partial** batch, which spares the other validators, and so the slowest.
 
 mod batch;
 mod correction;
@@ -20,7 +23,7 @@ use quorumpay_protocol::{
 };
 use quorumpay_sansio::Budget;
 
-use crate::{Announcements, DriverConfig, batcher::Batcher, context::Context};
+use crate::{Announcements, DriverConfig, SpareVotes, batcher::Batcher, context::Context};
 
 /// The predicates of a batch with several preflights. Each proof has the batch's refused sets, so it bounds
 /// their size, and a Merkle path to 10 hashes.
@@ -35,6 +38,9 @@ const REPORT_BUDGET: Budget = Budget::new(48 << 20, 8 << 20);
 pub struct Preflights<T> {
     config: DriverConfig,
     batcher: Batcher<Entry<T>>,
+    partial_batcher: Batcher<Entry<T>>,
+    /// The preflights of recipients alone since the last poll.
+    existence_entries: Vec<Entry<T>>,
     pub is_batch_held: bool,
     /// Ascending by request id.
     batches: Vec<OpenBatch<T>>,
@@ -48,6 +54,8 @@ impl<T: Clone> Preflights<T> {
         Self {
             config: *config,
             batcher: Batcher::new(RequestClass::Preflight, config.batch_delay),
+            partial_batcher: Batcher::new(RequestClass::Preflight, config.batch_delay),
+            existence_entries: Vec::new(),
             is_batch_held: false,
             batches: Vec::new(),
             announcements: Announcements::default(),
@@ -73,6 +81,7 @@ impl<T: Clone> Preflights<T> {
             Some(Predicate::State(guess)) => {
                 self.guesses.push_entry(Entry { min_sequence: guess.next_sequence, ..entry })
             }
+            None => self.existence_entries.push(entry),
             _ => self.push_entry(entry),
         }
     }
@@ -93,10 +102,9 @@ impl<T: Clone> Preflights<T> {
     }
 
     /// Returns whether the batch of `request_id` has nothing to do before a further answer or a timeout.
-    pub fn is_collecting_answers(&self, context: &Context<T>, request_id: u64) -> bool {
+    pub fn is_collecting_answers(&self, _: &Context<T>, request_id: u64) -> bool {
         let position = self.batches.binary_search_by_key(&request_id, OpenBatch::get_id);
-        position
-            .is_ok_and(|position| self.batches[position].lacks_only_expected(context.get_quorum()))
+        position.is_ok_and(|position| self.batches[position].lacks_only_expected())
     }
 
     pub fn handle_disconnected(&mut self, validator: ValidatorIndex) {
@@ -105,7 +113,7 @@ impl<T: Clone> Preflights<T> {
     }
 
     pub fn poll(&mut self, context: &mut Context<T>) {
-        self.guesses.poll(context).into_iter().for_each(|entry| self.push_entry(entry));
+        self.push_partial_entries(context);
         let mut polled_count = 0;
         loop {
             let mut corrected = Vec::new();
@@ -114,11 +122,8 @@ impl<T: Clone> Preflights<T> {
             }
             corrected.into_iter().for_each(|entry| self.push_entry(entry));
             polled_count = self.batches.len();
-            let open_times = self.batches.iter().filter_map(OpenBatch::get_open_time);
             if !self.is_batch_held {
-                for entries in self.batcher.poll_batches(context, open_times) {
-                    self.batches.push(OpenBatch::start(context, &self.config, entries));
-                }
+                self.start_batches(context);
             }
             if self.batches.len() == polled_count {
                 return self.batches.retain(OpenBatch::has_entries);
@@ -126,9 +131,40 @@ impl<T: Clone> Preflights<T> {
         }
     }
 
+    /// Clients take a read as a sign that payments are possible, so none is answered without a connected quorum.
+    fn start_batches(&mut self, context: &mut Context<T>) {
+        let quorum = context.get_quorum();
+        let partial_threshold =
+            if context.is_quorum_connected() { context.get_max_faulty() + 1 } else { quorum };
+        for (batcher, threshold) in
+            [(&mut self.batcher, quorum), (&mut self.partial_batcher, partial_threshold)]
+        {
+            let open_times = self.batches.iter().filter_map(|batch| batch.get_open_time(threshold));
+            for entries in batcher.poll_batches(context, open_times) {
+                self.batches.push(OpenBatch::start(context, &self.config, threshold, entries));
+            }
+        }
+    }
+
     fn push_entry(&mut self, entry: Entry<T>) {
-        let predicate_count = entry.preflight.count_predicates().min(MAX_SHARED_PREDICATES);
-        let weight = predicate_count * (MAX_BATCH_OUTPUTS / MAX_SHARED_PREDICATES);
+        let weight = compute_weight(&entry.preflight);
         self.batcher.push_item(entry, weight);
     }
+
+    /// Takes the entries that f + 1 acceptances prove. A partial batch must spare some of a quorum.
+    fn push_partial_entries(&mut self, context: &mut Context<T>) {
+        let is_useful = matches!(self.config.spare_votes, SpareVotes::Count(count)
+            if context.get_max_faulty() + 1 + usize::from(count) < context.get_quorum());
+        let batcher = if is_useful { &mut self.partial_batcher } else { &mut self.batcher };
+        for entry in self.guesses.poll(context).into_iter().chain(self.existence_entries.drain(..))
+        {
+            let weight = compute_weight(&entry.preflight);
+            batcher.push_item(entry, weight);
+        }
+    }
+}
+
+fn compute_weight(preflight: &Preflight) -> usize {
+    preflight.count_predicates().min(MAX_SHARED_PREDICATES)
+        * (MAX_BATCH_OUTPUTS / MAX_SHARED_PREDICATES)
 }

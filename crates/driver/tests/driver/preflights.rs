@@ -101,13 +101,59 @@ fn account_that_keeps_receiving_credits_gets_a_lower_bound() {
 }
 
 #[test]
-fn displayed_state_costs_most_validators_one_request() {
+fn displayed_state_spares_most_validators() {
     let mut simulation = Simulation::new(40);
     let state = AccountState { balance: Amount(INITIAL_BALANCE), ..AccountState::default() };
     let (predicate, _) = simulation.prove_predicate(Predicate::State(AccountState::default()));
     assert_eq!(predicate, Some(Predicate::State(state)));
-    assert_eq!(simulation.count_requests(|each| matches!(each, Request::Preflight(_))), 30);
-    assert_eq!(simulation.count_requests(|_| true), 34);
+    assert_eq!(simulation.count_requests(|each| matches!(each, Request::Preflight(_))), 17);
+    assert_eq!(simulation.count_requests(|_| true), 17 + 4);
+}
+
+#[test]
+fn existence_needs_an_honest_validator_and_absence_a_quorum() {
+    for liar_count in [0, 13] {
+        let mut simulation = Simulation::new(40);
+        let (network, mutation) =
+            (simulation.cluster.test.network.clone(), PreflightMutation::AcceptAll);
+        (0..liar_count).for_each(|liar| simulation.cluster.set_mutation(liar, mutation.clone()));
+        simulation.set_round_trip(liar_count..40, 4);
+        let preflights = [1, ABSENT_ACCOUNT].map(|account| {
+            let preflight =
+                Preflight::for_recipients([7; 16], vec![TestNetwork::derive_address(account)]);
+            (simulation.submit_preflight(0, &preflight), preflight)
+        });
+        simulation.run_until_idle();
+        for ((tag, preflight), (exists, count)) in preflights.iter().zip([(true, 14), (false, 27)])
+        {
+            assert_eq!(simulation.verify_preflight(*tag, preflight).existence[0].1, exists);
+            let Reply::Preflight(proof) = simulation.get_reply(*tag) else { panic!("no proof") };
+            assert_eq!(proof.answers.len(), count);
+            let fewer = &proof.answers[..count - 1];
+            let repeated = fewer.iter().chain(fewer.last());
+            for answers in [fewer.iter().cloned().collect(), repeated.cloned().collect()] {
+                let changed = PreflightProof { answers, ..proof.clone() };
+                assert_eq!(changed.verify(network.get_committee(), preflight), None);
+            }
+        }
+    }
+}
+
+#[test]
+fn wrong_guess_of_a_partial_batch_is_corrected_by_a_quorum() {
+    let mut simulation = Simulation::new(40);
+    for index in 0..40 {
+        simulation.cluster.get_node(index).interceptor =
+            Some(Box::new(|_, response| match response {
+                Response::Accounts(states) => {
+                    Some(Response::Accounts(vec![AccountState::default(); states.len()]))
+                }
+                response => Some(response),
+            }));
+    }
+    let state = AccountState { balance: Amount(INITIAL_BALANCE), ..AccountState::default() };
+    let result = simulation.prove_predicate(Predicate::State(AccountState::default()));
+    assert_eq!(result, (Some(Predicate::State(state)), 3));
 }
 
 /// Reads account 0 for `read_count` clients while its balance differs between the validators, and keeps growing.

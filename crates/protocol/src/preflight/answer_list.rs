@@ -33,14 +33,24 @@ impl AnswerList {
         Arc::ptr_eq(&self.0, &other.0)
     }
 
-    /// Returns whether these are valid answers of a quorum, ascending by signer and with compatible views.
+    /// Returns whether these are valid answers of more than f validators, ascending by signer. Those of a quorum
+    /// need compatible views.
     pub(super) fn verify(&self, committee: &Committee, batch_id: &Hash) -> bool {
         let context = (*committee.get_id(), *batch_id);
         if self.0.verified_context.get() == Some(&context) {
             return true;
         }
-        let is_valid = prepare_quorum(committee, batch_id, self, |answer| &answer.view)
-            .is_ok_and(|signatures| committee.get_prepared_keys().verify_batch(&signatures));
+        let signatures = if self.len() >= committee.get_quorum() {
+            prepare_quorum(committee, batch_id, self, |answer| &answer.view).ok()
+        } else if self.len() > committee.get_max_faulty()
+            && self.is_sorted_by(|a, b| a.signer < b.signer)
+        {
+            self.iter().map(|answer| answer.prepare_signature(committee, batch_id)).collect()
+        } else {
+            None
+        };
+        let is_valid =
+            signatures.is_some_and(|each| committee.get_prepared_keys().verify_batch(&each));
         if is_valid {
             self.0.verified_context.get_or_init(|| context);
         }

@@ -20,7 +20,8 @@ pub struct PreflightLeaf {
     pub reports: Option<Box<StateReports>>,
 }
 
-/// A quorum's signed decision on each predicate of a preflight. It may refuse some.
+/// A quorum's signed decision on each predicate of a preflight, which may refuse some. Fewer answers are a
+/// proof only if they prove every predicate.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PreflightProof {
     pub leaf: PreflightLeaf,
@@ -42,8 +43,8 @@ pub struct VerifiedPreflight {
 }
 
 impl PreflightProof {
-    /// Returns `None` unless a quorum has answered `request`, so that a gateway cannot cause a fee by withholding
-    /// some answers. The signatures of a shared [`AnswerList`] are verified once.
+    /// Returns `None` unless a quorum has answered `request` or every predicate is proven, so that a gateway cannot
+    /// cause a fee by withholding some answers. The signatures of a shared [`AnswerList`] are verified once.
     pub fn verify(&self, committee: &Committee, request: &Preflight) -> Option<VerifiedPreflight> {
         let account = match (request.account, self.leaf.predicate) {
             (None, None) => None,
@@ -78,8 +79,12 @@ impl PreflightProof {
             .map(|index| self.count_acceptances(index) > committee.get_max_faulty());
         let existence = Vec::from_iter(request.recipients.iter().copied().zip(flags));
         let opening_fee = find_signed_fee(committee, &self.answers);
-        (opening_fee.is_some() || existence.iter().all(|(_, exists)| *exists))
-            .then_some(VerifiedPreflight { predicate, existence, opening_fee })
+        let do_all_exist = existence.iter().all(|(_, exists)| *exists);
+        let is_conclusive = match self.answers.len() >= committee.get_quorum() {
+            true => do_all_exist || opening_fee.is_some(),
+            false => do_all_exist && predicate.is_some() == request.account.is_some(),
+        };
+        is_conclusive.then_some(VerifiedPreflight { predicate, existence, opening_fee })
     }
 
     /// Returns whether the account's predicate has too few acceptances. It verifies nothing.
