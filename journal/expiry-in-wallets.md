@@ -33,6 +33,13 @@ Unless stated otherwise, the runs used the development profile, on 10 reserved c
 Simulator seeds 0 to 999 have 2,525 expired and 1,267 cancelled payments, 270 proofs of expiry, 44 confirmations by wallets, and 16 revocations that another
 store finished. No expired or cancelled payment was paid.
 
+With slot ownership, `workloads/expiry.toml` no longer clears: about 5,000 payments were open at the drain's end on 10 reserved cores. A build from before the owner's
+check closed every slot stalls in the same way after the first outage. A gateway was idle meanwhile, and the generator's one load thread never slept. It runs 1,142 wallets that each connect to every
+validator for a state query. With a tenth of the descriptors, and so of those wallets, new payments resumed after 2 s. We have not profiled that thread.
+
+In `workloads/expiry-after-signing.toml`, a delay of three validators and their restart gave no confirmation at first: the gateway's open batch completed the transfers. The workload now
+restarts the gateways and pauses the holders' relays too.
+
 ## Failures
 
 - Seed 206: a ballot for a decision did not set its start time. The backoff after a conflict scales with the ballot's duration, so it reached 2 minutes.

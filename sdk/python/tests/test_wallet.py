@@ -584,7 +584,8 @@ def test_retry_during_a_cancellation_is_cancelled_too(devnet, open_wallet, payme
             with expect_error("cancelled"):
                 each.result(TIMEOUT_S)
         transfer = wallet.pay(replace(payment, amount=7), TIMEOUT_S).certificate.transfer
-        assert (transfer.sequence, transfer.outputs[0].amount) == (0, 7)
+        # The check for a newer copy has closed slot 0.
+        assert (transfer.sequence, transfer.outputs[0].amount) == (1, 7)
 
 
 def test_cancellation_that_close_interrupts_can_be_repeated(devnet, open_wallet, payment, proxy):
