@@ -43,3 +43,25 @@ Both builds have [one state thread](state-thread.md).
 
 The vote's tail halves, at the price of over half of the lookups and reads. Direct votes are no faster. With a quarter of each core taken, one of 10 runs refused anything:
 234 direct votes, in the run with the slowest votes (p99.9 of 90 ms).
+
+## Slow hosts with intermittent backlogs
+
+On [separate machines](witnesses.md#result), the slowest validator held the network at 120,000 to 165,000 payments/s, and still signed 2,800 to 5,400 votes per second, nearly all of them
+direct. Its threads for side traffic ran for 0.27 of its 1.6 cores, and its state thread was as busy at 120,000/s as at 225,000. The gateways' windows keep such a backlog short, so it probably pauses often,
+and the requests that had waited then ran without a limit.
+
+| option | outcome |
+| --- | --- |
+| Keep the limit for a fixed time after each backlog | Not built. With a quarter of each core taken, about 1% of the votes are late, so a validator with time to spare would always shed |
+| **Keep it while backlogs are frequent:** from 30% of the time, averaged over 1 s, until 5% | Kept |
+| **A tenth of a core in place of a fifth** | Kept. The floors are unchanged |
+| **A socket thread without a pause for 30 ms counts as a backlog** | Kept, and not measured alone. Both builds below have it |
+
+The replay, with hints, 55% of each core taken, and compilers on the other cores. The two changes were measured together, in alternating runs without link-time optimization.
+
+| | vote p50, ms | vote p99.9 | direct vote p99 | proofs p99 | refused direct votes; lookups; reads, thousands |
+| --- | --- | --- | --- | --- | --- |
+| Before | 68, 62 | 180, 180 | 897, 535 | 700, 1,025 | 13, 8; 3.5, 3.0; 2.0, 1.6 |
+| After | 43, 30 | 174, 197 | 413, 362 | 970, 1,416 | 28, 28; 5.1, 4.7; 2.9, 2.9 |
+
+The median vote takes about half as long, and **the tail is unchanged.** Such a host now refuses most of a flood's 30,000 direct votes, and most reads. With 25% taken, it refused nothing.

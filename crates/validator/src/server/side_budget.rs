@@ -6,6 +6,7 @@
 
 use std::{
     hash::{BuildHasher, RandomState},
+    mem,
     sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     time::Duration,
 };
@@ -17,8 +18,8 @@ use tokio::{
 
 use crate::{ClientId, Load, Role, TrafficClass};
 
-/// A fifth of a core. The burst lets ordinary traffic pass while the host withholds a core for 100 ms.
-const SHARED_RATE: Rate = Rate { core_divisor: 5, burst: Duration::from_millis(60) };
+/// A tenth of a core. The burst lets ordinary traffic pass while the host withholds a core for 100 ms.
+const SHARED_RATE: Rate = Rate { core_divisor: 10, burst: Duration::from_millis(60) };
 /// 3% of a core: 600 direct votes, or 60,000 transfers for a peer's catch-up, per second.
 const FLOOR_RATE: Rate = Rate { core_divisor: 32, burst: Duration::from_millis(2) };
 /// Further debt is cancelled, so that one long job cannot stop its class for longer.
@@ -27,6 +28,10 @@ const MAX_DELAY: Duration = Duration::from_millis(250);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// The work on a request that no thread measures: TLS, decoding, admission and the reply.
 const REQUEST_TIME: Duration = Duration::from_micros(10);
+/// The time constant of the average in [`BacklogHistory`].
+const HISTORY_DURATION: Duration = Duration::from_secs(1);
+/// A backlog is chronic from the first of these shares of the time, until it falls below the second.
+const CHRONIC_SHARES: (f64, f64) = (0.3, 0.05);
 /// Clients are hashed to this many queues.
 const CLIENT_QUEUE_COUNT: usize = 256;
 
@@ -95,6 +100,30 @@ impl Allowance {
 
     fn get_delay(&self, now: Duration) -> Duration {
         Duration::from_nanos(self.1.load(Relaxed)).saturating_sub(now + self.get_refill_duration())
+    }
+}
+
+/// Keeps the limit between the frequent backlogs of a slow host. The requests that have waited would otherwise
+/// take all the time that a pause leaves, and cause the next backlog (journal/side-traffic-budget.md).
+#[derive(Default)]
+pub struct BacklogHistory {
+    update_time: Duration,
+    has_backlog: bool,
+    /// The exponential moving average of `has_backlog`.
+    share: f64,
+    is_chronic: bool,
+}
+
+impl BacklogHistory {
+    /// Records whether votes queue from `now` on, and returns whether side traffic is limited.
+    pub fn record_backlog(&mut self, now: Duration, has_backlog: bool) -> bool {
+        let elapsed = now.saturating_sub(mem::replace(&mut self.update_time, now));
+        let previous = f64::from(mem::replace(&mut self.has_backlog, has_backlog));
+        let decay = (-elapsed.div_duration_f64(HISTORY_DURATION)).exp();
+        self.share = previous + (self.share - previous) * decay;
+        let (start_share, end_share) = CHRONIC_SHARES;
+        self.is_chronic = self.share >= if self.is_chronic { end_share } else { start_share };
+        has_backlog || self.is_chronic
     }
 }
 
@@ -204,12 +233,12 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn saturated_classes_share_under_a_third_of_a_core_and_each_keeps_its_floor() {
+    async fn saturated_classes_share_under_a_quarter_of_a_core_and_each_keeps_its_floor() {
         let [share] = measure_shares(BACKLOG, [Public]).await;
-        assert!((0.2..0.21).contains(&share), "{share}");
+        assert!((0.1..0.11).contains(&share), "{share}");
         let shares =
             measure_shares(BACKLOG, [GatewayRead, GatewayQuery, Relay, Delegate, Public]).await;
-        assert!(shares.iter().sum::<f64>() < 0.33, "{shares:?}");
+        assert!(shares.iter().sum::<f64>() < 0.25, "{shares:?}");
         assert!(shares.iter().all(|share| *share > 0.03), "{shares:?}");
     }
 
@@ -219,7 +248,23 @@ mod tests {
         assert!(share > 0.99, "{share}");
         let [relay, public] =
             measure_shares(Load { is_catching_up: true, ..BACKLOG }, [Relay, Public]).await;
-        assert!(relay > 0.99 && public < 0.21, "{relay}, {public}");
+        assert!(relay > 0.99 && public < 0.11, "{relay}, {public}");
+    }
+
+    #[test]
+    fn limit_outlasts_only_frequent_backlogs() {
+        let (mut history, mut now) = (BacklogHistory::default(), Duration::ZERO);
+        // For 4 s, a backlog takes `backlog_ms` of every 200 ms.
+        for (backlog_ms, expected) in [(40, false), (80, true), (20, true), (2, false), (40, false)]
+        {
+            let mut is_limited = false;
+            for _ in 0..20 {
+                assert!(history.record_backlog(now, true));
+                is_limited = history.record_backlog(now + Duration::from_millis(backlog_ms), false);
+                now += Duration::from_millis(200);
+            }
+            assert_eq!(is_limited, expected, "backlog_ms = {backlog_ms}");
+        }
     }
 
     #[tokio::test(start_paused = true)]

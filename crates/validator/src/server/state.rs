@@ -14,7 +14,7 @@ use super::{
     input::{Input, Inputs, ReceiptTimer},
     monitoring::StatusReporter,
     router::Router,
-    side_budget::SideClass,
+    side_budget::{BacklogHistory, SideClass},
     socket_load::SocketLoad,
 };
 use crate::{Commit, Effect, Event, Job, TrafficClass, Validator};
@@ -44,6 +44,7 @@ impl StateTask {
     /// Runs until [`Input::Stop`], and then until the admitted requests are answered.
     pub async fn run(mut self) {
         let (mut first_input, mut own_jobs) = (None, VecDeque::new());
+        let mut backlog_history = BacklogHistory::default();
         loop {
             self.run_turn(first_input.take());
             let mut jobs = self.release_effects();
@@ -56,7 +57,8 @@ impl StateTask {
 
             let now = self.clock.now();
             let mut load = self.validator.get_load(now);
-            load.has_vote_backlog |= self.socket_load.has_backlog(Instant::now());
+            let has_backlog = load.has_vote_backlog || self.socket_load.has_backlog(Instant::now());
+            load.has_vote_backlog = backlog_history.record_backlog(now, has_backlog);
             self.router.connections.side_budget.set_load(load);
             self.status_reporter.report_if_due(now, &self.validator);
             if self.stop_deadline.is_some_and(|time| self.validator.is_idle() || now >= time) {
