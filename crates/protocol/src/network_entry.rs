@@ -84,6 +84,10 @@ impl NetworkEntryTable {
         self.entries.range(start..).map(|(position, (_, entry))| (*position, entry.clone()))
     }
 
+    pub fn iter_identified_entries(&self) -> impl Iterator<Item = &(EntryId, NetworkEntry)> {
+        self.entries.values()
+    }
+
     /// Returns one page of entries from the position `start`, and the start of the next page.
     pub fn list_entries(&self, start: u64) -> (Vec<(u64, NetworkEntry)>, Option<u64>) {
         let mut entries = self.iter_entries(start);

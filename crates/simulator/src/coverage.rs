@@ -105,6 +105,10 @@ pub enum Counter {
     WalletConfirmations,
     /// Revocations by a device that has no payment to cancel.
     AdoptedRevocations,
+    /// Distinct quorums of acknowledgments, and those of them that show a lock.
+    AcknowledgedFreezes,
+    FreezesWithLocks,
+    IssuerReconfigurations,
 }
 
 /// The count of each [`Counter`].

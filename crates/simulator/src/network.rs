@@ -29,6 +29,7 @@ pub enum ClientId {
     Gateway(usize),
     Wallet(usize),
     Attack(usize),
+    Issuer(usize),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -277,7 +278,8 @@ impl Links {
                 let (ClientId::Relay(index)
                 | ClientId::Gateway(index)
                 | ClientId::Wallet(index)
-                | ClientId::Attack(index)) = client;
+                | ClientId::Attack(index)
+                | ClientId::Issuer(index)) = client;
                 let source = RequestSource::new(index as u64, link.role);
                 let (sender, client) = (client, RequestSource { connection: id, ..source });
                 return is_accepted.then_some(Delivery::ToValidator {

@@ -18,7 +18,7 @@ use crate::{
     environment::{Draw, Environment, Event, Random, Scheduler, Timer, trace},
     faults::{Fault, schedule_faults},
     network::{ClientId, Delivery, LinkEvent, Links},
-    nodes::{Damage, Device, GatewayNode, Host, RelayNode, Tag, WalletNode},
+    nodes::{Damage, Device, GatewayNode, Host, IssuerNode, RelayNode, Tag, WalletNode},
     scenario::{Scenario, WALLET_ACCOUNTS},
     traffic::{Sender, schedule_traffic},
 };
@@ -36,6 +36,7 @@ pub struct Simulation {
     wallets: Vec<WalletNode>,
     senders: Vec<Sender>,
     attacks: Vec<Attack>,
+    issuer: Option<IssuerNode>,
     trace_hasher: Xxh3,
     convergence_deadline: Duration,
     has_converged: bool,
@@ -97,6 +98,8 @@ impl Simulation {
         let scripts = draw_scripts(&mut environment, directed_damage).into_iter().enumerate();
         let attacks =
             scripts.map(|(index, script)| Attack::new(&mut environment, index, script)).collect();
+        let issuer =
+            (seed.is_multiple_of(3) && !is_directed).then(|| IssuerNode::new(&mut environment));
         environment.scheduler.set_timer(Timer::Convergence, fault_period);
         Self {
             environment,
@@ -106,6 +109,7 @@ impl Simulation {
             wallets,
             senders,
             attacks,
+            issuer,
             trace_hasher: Xxh3::new(),
             convergence_deadline: fault_period + CONVERGENCE_TIMEOUT,
             has_converged: false,
@@ -124,6 +128,9 @@ impl Simulation {
             self.trace_hasher.update(&scheduler.now.as_nanos().to_le_bytes());
             self.handle_event(event)?;
         }
+        self.issuer
+            .iter()
+            .try_for_each(|issuer| issuer.check_final_state(&self.environment, &self.hosts))?;
         let Scheduler { mut coverage, now, .. } = self.environment.scheduler;
         coverage.merge(&self.environment.checker.coverage);
         coverage.add(Counter::SimulatedMilliseconds, now.as_millis() as u64);
@@ -164,6 +171,10 @@ impl Simulation {
                 ClientId::Attack(index) => {
                     self.attacks[index].run_steps(environment, &self.hosts)?
                 }
+                ClientId::Issuer(_) => self
+                    .issuer
+                    .iter_mut()
+                    .try_for_each(|each| each.run_step(environment, &self.hosts))?,
             },
             Event::Timer(Timer::Convergence) => self.poll_convergence()?,
         }
@@ -193,6 +204,11 @@ impl Simulation {
                     }
                     ClientId::Wallet(index) => {
                         self.wallets[index].handle_input(environment, validator, input)?
+                    }
+                    ClientId::Issuer(_) => {
+                        if let Some(issuer) = &mut self.issuer {
+                            issuer.handle_input(environment, validator, input)
+                        }
                     }
                     ClientId::Attack(index) => {
                         self.attacks[index].handle_input(
@@ -294,7 +310,9 @@ impl Simulation {
                     self.gateways[index].restart_process(environment, downtime)
                 }
                 ClientId::Wallet(index) => self.wallets[index].restart_process(environment),
-                ClientId::Attack(_) => unreachable!("faults are drawn before the attacks connect"),
+                ClientId::Attack(_) | ClientId::Issuer(_) => {
+                    unreachable!("faults are drawn before these connect")
+                }
             },
         }
     }
@@ -329,6 +347,9 @@ impl Simulation {
             );
             ledgers.extend(host.get_validator().map(|validator| (index, validator.get_ledger())));
         }
+        self.issuer
+            .iter()
+            .try_for_each(|issuer| issuer.check_convergence(&self.environment, &self.hosts))?;
         let payment = self
             .wallets
             .iter()

@@ -10,6 +10,7 @@ mod signers;
 mod table;
 #[cfg(feature = "testing")]
 mod testing;
+mod views;
 
 pub use acknowledgment::{
     AccountAcknowledgment, AcknowledgmentQuorum, OrderAcknowledgment, PendingDebit, SeizureError,

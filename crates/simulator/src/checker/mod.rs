@@ -58,6 +58,10 @@ pub enum Invariant {
     ExactlyOnce,
     #[error("a checkpoint is the state after certified transfers, and includes all earlier ones")]
     Checkpoints,
+    #[error(
+        "a frozen account makes only an acknowledged or permitted transfer, and keeps what is stranded"
+    )]
+    Freezes,
     #[error("honest payments complete, and honest validators converge")]
     Liveness,
     #[error("no input panics a process")]
@@ -148,6 +152,8 @@ pub struct Checker {
     payments: HashMap<Memo, (TransferId, usize)>,
     /// Whether more than f faulty acceptors have made two devices sign different transfers.
     pub have_devices_disagreed: bool,
+    /// Its last slot need not settle.
+    pub seized_address: Option<Address>,
     pub checkpoints: CheckpointChecker,
     pub coverage: Coverage,
 }
@@ -169,6 +175,7 @@ impl Checker {
             network: scenario.network.clone(),
             is_compromised: validators.clone().map(|v| scenario.compromised.contains(&v)).collect(),
             have_devices_disagreed: false,
+            seized_address: None,
             honest_quorum: scenario.get_honest_quorum(),
             slots: BTreeMap::new(),
             validators: validators.map(create_state).collect(),
@@ -352,6 +359,21 @@ impl Checker {
 
     pub fn is_certified(&self, slot: &Slot) -> bool {
         self.slots.get(slot).is_some_and(|state| state.certified.is_some())
+    }
+
+    /// Iterates over the paying transfers of `sender` from the slot `start` that have a quorum of votes.
+    pub fn iter_payable(
+        &self,
+        sender: Address,
+        start: Sequence,
+    ) -> impl Iterator<Item = (Sequence, TransferId)> {
+        let [first, last] = [start, Sequence(u64::MAX)].map(|sequence| Slot { sender, sequence });
+        self.slots.range(first..=last).filter_map(|(slot, state)| {
+            let mut ids = state.signed.iter().map(|(id, _)| *id);
+            let id =
+                ids.find(|id| state.votes.has_quorum(*id) || state.decision_votes.has_quorum(*id))?;
+            Some((slot.sequence, id))
+        })
     }
 
     /// Returns what an indexer has for `slot`.
@@ -543,7 +565,10 @@ impl Checker {
     /// Returns a slot without an equivocation that is certified but not applied in `ledger`, or that
     /// is still locked there.
     pub fn find_unsettled_slot(&self, ledger: &Ledger) -> Option<Slot> {
-        let mut slots = self.slots.iter().filter(|(_, state)| state.signed.len() == 1);
+        let mut slots = self.slots.iter().filter(|(slot, state)| {
+            state.signed.len() == 1
+                && (Some(slot.sender) != self.seized_address || state.record.is_some())
+        });
         let unsettled = slots.find(|(slot, state)| state.is_unsettled(slot, ledger));
         unsettled.map(|(slot, _)| *slot)
     }

@@ -3,11 +3,13 @@
 mod disks;
 mod gateway;
 mod host;
+mod issuer;
 mod relay;
 mod wallet;
 
 pub use disks::{Damage, DiskFault};
 pub use gateway::{GatewayNode, Tag};
 pub use host::{Crash, Host, HostEvent};
+pub use issuer::IssuerNode;
 pub use relay::RelayNode;
 pub use wallet::{Device, WalletNode};
