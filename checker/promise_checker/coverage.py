@@ -44,6 +44,8 @@ def count_coverage(record: Record) -> dict[str, int]:
         "votes on abandoned transfers": voted[Intent.ABANDONED],
         "cancellations": sum(not transfer.outputs for transfer, _ in decisions),
         "confirmations": sum(proof.leaf_count >= CONFIRMATION_FLAG for _, proof in decisions),
+        "votes on frozen transfers": voted[Intent.FROZEN],
+        "frozen results": results["refused/frozen"],
         "votes on prefixed batches": resolutions[True],
         "unresolved prefixes": resolutions[False],
         "applied payment certificates": apply_results[ApplyResult.APPLIED],

@@ -29,6 +29,8 @@ class Intent(StrEnum):
     """Honest, but the client collects the votes and gives the certificate to nobody."""
     EXPIRED = "expired"
     """Honest, but the client revokes it, and then cancels or confirms it."""
+    FROZEN = "frozen"
+    """Funded, but the issuer freezes its sender."""
     CONFLICT = "conflict"
     OVERDRAFT = "overdraft"
     FORGERY = "forgery"
@@ -75,6 +77,16 @@ class Expiry(NamedTuple):
     is_cancelled: bool
     """Whether it has signed the cancellation, and not the confirmation."""
     certificate: Certificate | None
+
+
+class Freeze(NamedTuple):
+    """What `issuer freeze` has reported. No later order lifts it."""
+
+    slot: Slot
+    """The account's next."""
+    pending_ids: frozenset[bytes] | None
+    """The transfers of `slot` that may still settle, or None for any."""
+    end: float
 
 
 class PrefixLookup(NamedTuple):
@@ -227,6 +239,7 @@ class Record:
     handovers: list[Handover] = field(default_factory=list)
     direct_votes: list[DirectVote] = field(default_factory=list)
     expiries: list[Expiry] = field(default_factory=list)
+    freezes: list[Freeze] = field(default_factory=list)
     prefix_lookups: list[PrefixLookup] = field(default_factory=list)
     direct_payments: list[DirectPayment] = field(default_factory=list)
     direct_reads: list[SignedRead] = field(default_factory=list)

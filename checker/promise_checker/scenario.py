@@ -17,6 +17,7 @@ from .cluster import Cluster, wait_until
 from .evidence import assemble_direct_certificates
 from .expiry import ExpiringOwner
 from .faults import FaultInjector
+from .issuer import FrozenOwner
 from .protocol import Network, Output, Slot, parse_address
 from .readers import IndexerReader, poll_validator
 from .record import Intent, Record
@@ -77,6 +78,10 @@ class Scenario:
             senders.send_conflicts(conflict_keys, CONFLICT_INTERVAL_S),
             senders.reuse_old_slots(*create_keys(1)),
             *(ExpiringOwner(senders, key).expire_transfers() for key in create_keys(2)),
+            *(
+                FrozenOwner(senders, key, holder_count).spend_while_frozen()
+                for holder_count, key in enumerate(create_keys(2))
+            ),
             senders.send_overdrafts(*create_keys(1)),
             senders.send_forgeries(*create_keys(1)),
             senders.send_replays(),

@@ -45,6 +45,7 @@ from promise_checker.record import (
     Expiry,
     Fault,
     FeedPage,
+    Freeze,
     Handover,
     Intent,
     QuorumRead,
@@ -141,6 +142,7 @@ FALSIFICATIONS: dict[str, list[Changes]] = {
         {"expiries": [Expiry(PURCHASE, True, certify_transfer(PURCHASE))]},
         add_certificate(Transfer(Slot(ALICE, 1), ())),
     ],
+    "freezes_hold": [{"freezes": [Freeze(PURCHASE.slot, frozenset(), 1)]}],
     "one_vote_per_slot": [add_votes(CONFLICT, 0)],
     "incarnation_follows_disk_loss": [
         add_votes(CONFLICT, 0, view=((0, 1),)),

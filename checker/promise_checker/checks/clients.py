@@ -15,6 +15,7 @@ STATUSES = {
     "refused/insufficient_funds": 409,
     "refused/equivocation": 409,
     "pending/no_quorum": 504,
+    "refused/frozen": 409,
     "pending/sequence_gap": 409,
     "pending/outcome_unknown": 409,
     "overloaded": 429,
@@ -37,6 +38,8 @@ def is_result_true(evidence: Evidence, submission: Submission) -> bool:
             return intent in (Intent.OVERDRAFT, Intent.FORWARDED)
         case "refused/equivocation":
             return intent in (Intent.CONFLICT, Intent.OVERDRAFT)
+        case "refused/frozen":
+            return intent == Intent.FROZEN
         case "pending/outcome_unknown":
             later_slot = Slot(transfer.slot.sender, transfer.slot.sequence + 1)
             later = evidence.final_transfers.get(later_slot)

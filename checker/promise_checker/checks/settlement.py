@@ -122,6 +122,16 @@ def check_expiries_end_as_decided(evidence: Evidence) -> Iterator[str]:
             yield f"{slot} is cancelled without its owner"
 
 
+def check_freezes_hold(evidence: Evidence) -> Iterator[str]:
+    """From a frozen account's next slot on, only a transfer that the freeze has listed settles."""
+    for slot, pending_ids, _ in evidence.record.freezes:
+        for claim in evidence.valid_claims:
+            is_pending = pending_ids is None or claim.transfer_id in pending_ids
+            is_later = claim.slot.sender == slot.sender and claim.slot.sequence >= slot.sequence
+            if is_later and not (claim.slot == slot and is_pending):
+                yield f"{claim.source} certifies {claim.slot}, after the freeze at {slot}"
+
+
 def check_forged_certificates_are_refused(evidence: Evidence) -> Iterator[str]:
     """A gateway acknowledges no invalid certificate, and calls no valid one invalid."""
     for (transfer, proof), status in evidence.record.handovers:

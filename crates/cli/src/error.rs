@@ -122,6 +122,8 @@ fn infer_kind(error: &(dyn std::error::Error + 'static)) -> Option<ErrorKind> {
             PayrollError::Conflict(_) => ErrorKind::IdempotencyConflict,
             PayrollError::PossibleRepeat(_) => ErrorKind::NotConfirmed,
         })
+    } else if let Some(error) = error.downcast_ref() {
+        Some(classify_issuer_error(error))
     } else if error.is::<TransferError>()
         || error.is::<InvalidFile>()
         || error.is::<AddressError>()
@@ -176,5 +178,24 @@ fn classify_wallet_error(error: &WalletError) -> ErrorKind {
         | Corrupt(_)
         | Io(_)
         | Stopped => ErrorKind::Other,
+    }
+}
+
+fn classify_issuer_error(error: &quorumpay_issuer::Error) -> ErrorKind {
+    use quorumpay_issuer::Error::*;
+    match error {
+        NoQuorum { .. } => ErrorKind::Unavailable,
+        Wallet(error) => classify_wallet_error(error),
+        MissingTransfer(_) => ErrorKind::NotConfirmed,
+        Entry(_) | NotSeized | InvalidRequest | OutdatedConfig | OutdatedBaseline(_) => {
+            ErrorKind::VerificationFailed
+        }
+        NoIssuer
+        | Issuer(_)
+        | quorumpay_issuer::Error::InvalidFile { .. }
+        | WrongNetwork { .. }
+        | DifferentProposals
+        | UnknownKey
+        | VersionOverflow => ErrorKind::InvalidInput,
     }
 }

@@ -78,6 +78,7 @@ impl<C> Reply<C> {
                 ExpiryOutcome::Revoked(proof) => ExpiryOutcome::Revoked(proof),
                 ExpiryOutcome::Closed(certificate) => ExpiryOutcome::Closed(convert(certificate)?),
                 ExpiryOutcome::Refused => ExpiryOutcome::Refused,
+                ExpiryOutcome::Frozen => ExpiryOutcome::Frozen,
             }),
             Self::RevokedSlot(parts) => Reply::RevokedSlot(parts),
             Self::Spendable => Reply::Spendable,
@@ -129,6 +130,8 @@ pub enum ExpiryOutcome<C = Certificate> {
     /// More than f validators refuse it, or a quorum has answered and too few have accepted it within 2 s.
     /// It is unsigned, and a slot query shows the cause.
     Refused,
+    /// More than f validators refuse it because of an order of the issuer.
+    Frozen,
 }
 
 /// Why the validators do not accept a transfer.

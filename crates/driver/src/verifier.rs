@@ -109,7 +109,7 @@ impl Verifier {
                 ExpiryOutcome::Closed(certified) => {
                     certified.get_transfer().get_slot() == request.get_slot()
                 }
-                ExpiryOutcome::Refused => true,
+                ExpiryOutcome::Refused | ExpiryOutcome::Frozen => true,
             },
             (
                 Operation::SubmitCertificate(_) | Operation::SubmitPayment(_),

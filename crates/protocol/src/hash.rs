@@ -53,7 +53,6 @@ pub enum Domain {
     Orders = 43,
     OrderAcknowledgment = 44,
     RecoveryRequest = 45,
-    ConfigApproval = 46,
     Approval = 48,
     KeyProposal = 49,
     KeyContents = 50,

@@ -360,6 +360,7 @@ impl From<core::Progress> for Progress {
         let obstacle = progress.obstacle.map(|obstacle| match obstacle {
             RetryReason::Request(error) => error,
             RetryReason::AccountLocked(_) => RequestError::new("account_locked", obstacle),
+            RetryReason::Refused(driver::Refusal::Frozen) => RequestError::new("frozen", obstacle),
             RetryReason::InvalidReply => RequestError::new("invalid_reply", obstacle),
             RetryReason::Pending(_) => RequestError::new("outcome_unknown", obstacle),
             _ => RequestError::new("sequence_not_reached", obstacle),

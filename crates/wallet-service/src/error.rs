@@ -47,6 +47,7 @@ pub enum ErrorCode {
     Unavailable,
     StorageFailure,
     Delayed,
+    Frozen,
 }
 
 /// Why an operation was refused, or why a payment is not final.

@@ -1,8 +1,9 @@
 //! `quorumpay audit`.
 
-use std::{path::PathBuf, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use quorumpay_client::DelegateCredential;
+use quorumpay_issuer::{Circulation, IssuerClient};
 use quorumpay_monitor::audit::{AUDITOR_KEY_NAME, AuditReport, Verdict, audit_network};
 use quorumpay_monitor::double_signing::{
     DoubleSigner, FAULT_BOUND_FINDING, exceeds_fault_bound, find_double_signers,
@@ -24,7 +25,7 @@ pub struct AuditorArguments {
     pub network: PathBuf,
     /// The auditor's key file, with its delegation beside it [default: auditor.key beside the network file].
     #[arg(long, value_name = "FILE", env = "QUORUMPAY_AUDITOR_KEY")]
-    key: Option<PathBuf>,
+    pub key: Option<PathBuf>,
 }
 
 impl AuditorArguments {
@@ -52,10 +53,11 @@ struct Document<'a> {
     #[serde(flatten)]
     report: &'a AuditReport,
     double_signers: Vec<DoubleSigner>,
+    circulation: Option<Circulation>,
 }
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
-    let network = Network::load(&arguments.auditor.network)?;
+    let network = Arc::new(Network::load(&arguments.auditor.network)?);
     let credential = arguments.auditor.load_credential(&network)?;
     let validators: Vec<_> = network.get_committee().iter_indexes().collect();
     let runtime = Runtime::new()?;
@@ -96,15 +98,41 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
             Some(ErrorKind::VerificationFailed),
         ),
     };
+    let circulation = (error_kind.is_none())
+        .then(|| runtime.block_on(fetch_circulation(network.clone(), credential, console)))
+        .flatten();
     let unreachable = report.unreachable.iter();
     let lines = unreachable.map(|(index, error)| format!("validator {index} not audited: {error}"));
     let lines = lines.chain(report.violations.iter().cloned());
     let lines = lines.chain(report.differences.iter().map(ToString::to_string));
     let lines = lines.chain(double_signers.iter().map(ToString::to_string));
-    let text = lines.chain([summary]).collect::<Vec<_>>().join("\n");
+    let text = lines
+        .chain([summary])
+        .chain(circulation.map(|each| each.to_string()))
+        .collect::<Vec<_>>()
+        .join("\n");
     console.print_result(
-        &Document { passed: error_kind.is_none(), report: &report, double_signers },
+        &Document { passed: error_kind.is_none(), report: &report, double_signers, circulation },
         text,
     )?;
     error_kind.map_or(Ok(()), |kind| Err(CommandError::from_printed_result(kind)))
+}
+
+/// Returns `None` for a network without an issuer. A failure does not change the audit's verdict.
+async fn fetch_circulation(
+    network: Arc<Network>,
+    credential: DelegateCredential,
+    console: Console,
+) -> Option<Circulation> {
+    const TIMEOUT: Duration = Duration::from_secs(10);
+    let fetch = async {
+        IssuerClient::connect(network, credential, TIMEOUT).await?.fetch_circulation().await
+    };
+    match fetch.await {
+        Ok(circulation) => return Some(circulation),
+        Err(quorumpay_issuer::Error::NoIssuer) => {}
+        Err(error) => console
+            .print_notice(format_args!("warning: cannot read the circulating supply: {error}")),
+    }
+    None
 }

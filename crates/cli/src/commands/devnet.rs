@@ -1,18 +1,24 @@
 //! `quorumpay devnet`.
 
 use std::{
-    fs::File,
+    fs::{self, File},
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
-use quorumpay_harness::cluster::{ClusterOptions, LocalCluster, NETWORK_FILE_NAME, ServiceProcess};
+use quorumpay_harness::{
+    cluster::{ClusterOptions, LocalCluster, NETWORK_FILE_NAME, ServiceProcess},
+    process_id::ProcessId,
+};
+use quorumpay_issuer::{ConfigTerms, IssuerClient, Proposal};
 use quorumpay_protocol::{
-    Amount, Network, OpeningFee,
+    Amount, Approval, Network, OpeningFee,
     genesis::{GenesisSummary, write_genesis},
+    issuer::Signers,
     limits::{MAX_VALIDATORS, MIN_VALIDATORS},
 };
-use quorumpay_service::wait_for_shutdown;
+use quorumpay_service::{load_key_file, load_or_generate_key_file, wait_for_shutdown};
 use quorumpay_wallet::{KeyOrigin, WalletDirectory, generate_key};
 use serde_json::json;
 use tokio::runtime::Runtime;
@@ -67,6 +73,7 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
 
 async fn start_processes(options: ClusterOptions) -> Result<(LocalCluster, ServiceProcess)> {
     let mut cluster = LocalCluster::start(options).await?;
+    configure_issuer(&cluster).await?;
     let mut service = ServiceProcess::configure(&mut cluster, 0, None)?;
     // The token is the last file that an initialization creates.
     if !service.get_config().token_file.exists() {
@@ -74,6 +81,42 @@ async fn start_processes(options: ClusterOptions) -> Result<(LocalCluster, Servi
     }
     service.start().await?;
     Ok((cluster, service))
+}
+
+/// Unless the network has an issuer, gives it one that signs with two of the three keys in `issuer/`.
+async fn configure_issuer(cluster: &LocalCluster) -> Result<()> {
+    const TIMEOUT: Duration = Duration::from_secs(60);
+    let (network, directory) = (cluster.get_network(), &cluster.get_options().directory);
+    let mut client =
+        IssuerClient::connect(network.clone(), cluster.load_auditor_credential()?, TIMEOUT).await?;
+    if client.get_table().get_orders().get_config().is_some() {
+        return Ok(());
+    }
+    fs::create_dir_all(directory.join("issuer"))?;
+    let keys = (0..3)
+        .map(|index| load_or_generate_key_file(&directory.join(format!("issuer/{index}.key"))));
+    let keys = keys.collect::<Result<Vec<_>, _>>()?;
+    let signers =
+        Signers { threshold: 2, keys: keys.iter().map(|key| key.get_public_key()).collect() };
+    let terms = ConfigTerms {
+        freezing: signers.clone(),
+        seizing: signers,
+        treasuries: vec![WalletDirectory::open(directory.join(TREASURY_PATH))?.get_address()],
+        discard: Default::default(),
+        kept_lists: Vec::new(),
+    };
+    let mut proposal = Proposal::draft_config(network, client.get_table(), terms)?;
+    keys.iter().try_for_each(|key| proposal.add_signature(key))?;
+    let (id, mut approvals) =
+        (proposal.find_config_id().expect("it is a configuration"), Vec::new());
+    for index in network.get_committee().iter_indexes() {
+        let path =
+            cluster.get_process(ProcessId::validator(index.into())).get_setup().get_key_path();
+        approvals.extend(Approval::sign(network.get_committee(), &load_key_file(&path)?, &id.0));
+    }
+    proposal.set_approvals(approvals.into_iter().collect());
+    client.submit_proposal(&proposal).await?;
+    Ok(())
 }
 
 /// Returns the options that start the network in `directory`. If there is none, it first creates

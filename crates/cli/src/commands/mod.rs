@@ -17,6 +17,7 @@ mod exporter;
 mod gateway;
 mod genesis;
 mod indexer;
+mod issuer;
 mod relay;
 mod status;
 mod validator;
@@ -46,6 +47,9 @@ pub enum Command {
     Wallet(wallet::Arguments),
     /// Run a backend that holds many accounts, and pays from them through an HTTP API.
     WalletService(wallet_service::Arguments),
+    /// Freeze, seize and recover accounts as the issuer.
+    #[command(subcommand)]
+    Issuer(issuer::Arguments),
     /// Verify the certificate of a payment.
     #[command(subcommand)]
     Certificate(certificate::Arguments),
@@ -87,6 +91,7 @@ impl Command {
             Self::Exporter(arguments) => exporter::run(arguments, console),
             Self::Wallet(arguments) => wallet::run(arguments, console),
             Self::WalletService(arguments) => wallet_service::run(arguments, console),
+            Self::Issuer(arguments) => issuer::run(arguments, console),
             Self::Certificate(arguments) => certificate::run(arguments, console),
             Self::Genesis(arguments) => genesis::run(arguments, console),
             Self::Delegation(arguments) => delegation::run(arguments, console),

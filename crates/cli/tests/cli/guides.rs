@@ -44,6 +44,11 @@ fn issuer_guide_runs() {
 }
 
 #[test]
+fn issuer_controls_guide_runs() {
+    run_page("guides/issuer-controls.md", &Shell::start_devnet());
+}
+
+#[test]
 fn merchant_guide_runs() {
     run_page("guides/merchant.md", &Shell::start_devnet());
 }

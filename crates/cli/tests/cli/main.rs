@@ -15,6 +15,7 @@ mod genesis;
 mod guides;
 mod history;
 mod indexer;
+mod issuer;
 mod key_files;
 mod locked_account;
 mod network;

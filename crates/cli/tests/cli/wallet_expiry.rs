@@ -170,7 +170,7 @@ async fn payment_is_confirmed_beside_recovered_validators_and_a_stopped_one() {
         network.clone(),
         ClientConfig { timeout, ..ClientConfig::new(Route::Gateways) },
     );
-    let directory = WalletDirectory::open(&shell.get_path("wallet-1")).unwrap();
+    let directory = WalletDirectory::open(shell.get_path("wallet-1")).unwrap();
     let mut machine = directory.open_machine(network.clone(), None).unwrap();
     let key = Arc::new(TestNetwork::derive_account_key(1));
     let (network_id, address) = (*network.get_id(), machine.get_address());

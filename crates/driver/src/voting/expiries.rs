@@ -224,6 +224,7 @@ impl<T: Clone> Expiries<T> {
                     lookups.push(ExpiryLookup { tag, class, query });
                     continue;
                 }
+                LeafResult::Refused(RefusalReason::Frozen) => Reply::Expiry(ExpiryOutcome::Frozen),
                 LeafResult::Refused(_) => Reply::Expiry(ExpiryOutcome::Refused),
                 LeafResult::Outcome(outcome) => Reply::Expiry(outcome.clone()),
                 LeafResult::Lost => Reply::Failed(Failure::NoQuorum),

@@ -40,6 +40,8 @@ pub enum ExpiryResult {
     Closed { certificate: Certificate },
     /// Too few validators accept the request. The slot shows the cause.
     Refused,
+    /// The issuer has frozen the account.
+    Frozen,
 }
 
 impl ExpiryResult {
@@ -50,6 +52,7 @@ impl ExpiryResult {
                 Self::Closed { certificate: Certificate::new(network, certificate) }
             }
             ExpiryOutcome::Refused => Self::Refused,
+            ExpiryOutcome::Frozen => Self::Frozen,
         }
     }
 
@@ -59,6 +62,7 @@ impl ExpiryResult {
             Self::Revoked { proof } => ExpiryOutcome::Revoked(decode_field("proof", proof)?),
             Self::Closed { certificate } => ExpiryOutcome::Closed(certificate.parse(network)?),
             Self::Refused => ExpiryOutcome::Refused,
+            Self::Frozen => ExpiryOutcome::Frozen,
         })
     }
 }

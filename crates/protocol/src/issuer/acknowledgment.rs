@@ -5,7 +5,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::{Order, OrderState};
 use crate::{
     Address, Amount, CertificateError, Committee, Domain, EntryId, Hash, IncarnationVector,
-    KeyVersion, Network, Sequence, Signed, Statement, TransferId, ValidatorIndex,
+    KeyChange, KeyChangeError, KeyId, KeyVersion, Network, Sequence, Signed, Statement, TransferId,
+    ValidatorIndex,
     codec::{read_list, read_validator_list},
     message::ReadRequest,
     vote::prepare_quorum,
@@ -120,20 +121,42 @@ pub struct SeizureProof {
     /// For the [`ReadRequest`] with `nonce` and only `address`, ascending by signer.
     #[borsh(deserialize_with = "read_validator_list")]
     pub acknowledgments: Vec<Signed<OrderAcknowledgment>>,
+    /// They certify the signers' keys for a verifier with an older network file.
+    #[borsh(deserialize_with = "read_list")]
+    pub key_changes: Vec<KeyChange>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SeizureError {
     #[error("the acknowledgments are no valid quorum: {0}")]
     InvalidQuorum(#[from] CertificateError),
+    #[error(transparent)]
+    InvalidKeyChange(#[from] KeyChangeError),
     #[error("no quorum acknowledges one seizure at one sequence")]
     NotSeized,
 }
 
 impl SeizureProof {
+    pub fn new(
+        committee: &Committee,
+        address: Address,
+        nonce: [u8; 16],
+        mut acknowledgments: Vec<Signed<OrderAcknowledgment>>,
+    ) -> Self {
+        acknowledgments.sort_by_key(|signed| signed.signer);
+        let keys = acknowledgments.iter().map(|Signed { signer, body, .. }| KeyId {
+            seat: *signer,
+            version: body.view.get_incarnation(*signer).get_key_version(),
+        });
+        let key_changes =
+            committee.list_required_changes(keys).iter().map(|change| (**change).clone()).collect();
+        Self { address, nonce, acknowledgments, key_changes }
+    }
+
     /// Returns the stranded amount.
     pub fn verify(&self, network: &Network) -> Result<Amount, SeizureError> {
         let (committee, acknowledgments) = (network.get_committee(), &self.acknowledgments);
+        committee.add_key_changes(&self.key_changes)?;
         let hash = ReadRequest { nonce: self.nonce, addresses: vec![self.address] }.compute_hash();
         let signatures = prepare_quorum(committee, &hash, acknowledgments, |body| &body.view)?;
         if !committee.get_prepared_keys().verify_batch(&signatures) {

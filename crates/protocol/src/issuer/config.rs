@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{IssuerError, KeySignature, OrderList, OrderState, Signers};
 use crate::{
-    Address, Domain, EntryId, Network, NetworkId, Signed, Statement,
+    Address, Approvals, Domain, EntryId, Network, NetworkId,
     codec::{self, read_validator_list},
 };
 
@@ -49,24 +49,13 @@ impl IssuerConfig {
     }
 }
 
-/// An operator's consent to the configuration with an id.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ConfigApproval;
-
-impl Statement for ConfigApproval {
-    const DOMAIN: Domain = Domain::ConfigApproval;
-    type Context = EntryId;
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SignedConfig {
     pub config: IssuerConfig,
     /// Those of both signer sets.
     #[borsh(deserialize_with = "read_validator_list")]
     pub signatures: Vec<KeySignature>,
-    /// Ascending by signer.
-    #[borsh(deserialize_with = "read_validator_list")]
-    pub approvals: Vec<Signed<ConfigApproval>>,
+    pub approvals: Approvals,
 }
 
 impl SignedConfig {
@@ -79,12 +68,6 @@ impl SignedConfig {
         {
             signers.verify_signatures(role, &id, signatures)?;
         }
-        let (actual, required) = (approvals.len(), committee.get_quorum());
-        if actual < required {
-            return Err(IssuerError::TooFewApprovals { actual, required });
-        }
-        let is_valid = approvals.is_sorted_by(|a, b| a.signer < b.signer)
-            && approvals.iter().all(|approval| approval.verify(committee, &id));
-        is_valid.then_some(()).ok_or(IssuerError::InvalidSignature)
+        Ok(approvals.verify(committee, &id.0)?)
     }
 }

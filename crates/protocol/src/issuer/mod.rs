@@ -16,7 +16,7 @@ pub use acknowledgment::{
     AccountAcknowledgment, AcknowledgmentQuorum, OrderAcknowledgment, PendingDebit, SeizureError,
     SeizureProof,
 };
-pub use config::{ConfigApproval, IssuerConfig, MAX_BASELINE_BYTES, SignedConfig};
+pub use config::{IssuerConfig, MAX_BASELINE_BYTES, SignedConfig};
 pub use order::{MAX_REFERENCE_BYTES, Order, OrderList, OrderState, SignedOrders};
 pub use signers::{KeySignature, MAX_SIGNER_KEYS, Signers};
 pub use table::OrderTable;
@@ -31,9 +31,9 @@ pub enum IssuerError {
     InvalidSigners,
     #[error("the {role} keys have given {actual} of {required} signatures")]
     TooFewSignatures { role: &'static str, actual: usize, required: usize },
-    #[error("validators have given {actual} of {required} approvals")]
-    TooFewApprovals { actual: usize, required: usize },
-    #[error("a signature or an approval is invalid")]
+    #[error(transparent)]
+    Approval(#[from] crate::ApprovalError),
+    #[error("a signature is invalid")]
     InvalidSignature,
     #[error("a reference has 1 to {MAX_REFERENCE_BYTES} bytes, and this one has {0}")]
     InvalidReference(usize),

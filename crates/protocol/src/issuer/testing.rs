@@ -5,10 +5,9 @@ use std::sync::Arc;
 use quorumpay_crypto::{SigningKey, sha256};
 
 use super::{
-    ConfigApproval, IssuerConfig, KeySignature, Order, OrderList, OrderState, SignedConfig,
-    SignedOrders, Signers,
+    IssuerConfig, KeySignature, Order, OrderList, OrderState, SignedConfig, SignedOrders, Signers,
 };
-use crate::{EntryId, NetworkEntry, Signed, testing::TestNetwork};
+use crate::{EntryId, NetworkEntry, testing::TestNetwork};
 
 fn sign_id(keys: &[u8], id: &EntryId) -> Vec<KeySignature> {
     keys.iter().map(|key| KeySignature::sign(&TestNetwork::derive_issuer_key(*key), id)).collect()
@@ -35,12 +34,8 @@ impl TestNetwork {
         };
         let (freezing, seizing) = (build_signers(&[0, 1, 2]), build_signers(&[2, 3]));
         let config = IssuerConfig { number, freezing, seizing, treasuries: Vec::new(), baseline };
-        let (id, committee) =
-            (config.compute_id(self.network.get_id()), self.network.get_committee());
-        let approvals = (committee.iter_indexes().zip(&self.validator_keys))
-            .take(committee.get_quorum())
-            .map(|(index, key)| Signed::sign(committee, index, key, &id, ConfigApproval))
-            .collect();
+        let id = config.compute_id(self.network.get_id());
+        let approvals = self.approve(&id.0);
         let signatures = sign_id(&[1, 2, 3], &id);
         NetworkEntry::IssuerConfig(Arc::new(SignedConfig { config, signatures, approvals }))
     }

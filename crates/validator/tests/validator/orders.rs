@@ -75,9 +75,9 @@ impl Cluster {
         &self,
         acknowledgments: &[Signed<OrderAcknowledgment>],
     ) -> Result<Amount, SeizureError> {
-        let (ReadRequest { nonce, addresses }, acknowledgments) =
-            (build_query(), acknowledgments.into());
-        SeizureProof { address: addresses[0], nonce, acknowledgments }.verify(&self.test.network)
+        let (ReadRequest { nonce, addresses }, network) = (build_query(), &self.test.network);
+        SeizureProof::new(network.get_committee(), addresses[0], nonce, acknowledgments.into())
+            .verify(network)
     }
 }
 

@@ -11,7 +11,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use quorumpay_driver::ExpiryOutcome;
+use quorumpay_driver::{ExpiryOutcome, Refusal};
 use quorumpay_protocol::{
     Sequence, SignedTransfer,
     codec::get_encoded_length,
@@ -203,6 +203,7 @@ impl<S: Store> WalletMachine<S> {
                 self.advance_revocation(Step::Promise { candidate, needs_fee_check: false });
                 Ok(())
             }
+            ExpiryOutcome::Frozen => Err(RetryReason::Refused(Refusal::Frozen)),
             ExpiryOutcome::Refused => {
                 self.revoker.next_step = Step::FindLock;
                 Err(RetryReason::ExpiryRefused)

@@ -11,6 +11,7 @@ use std::{
 };
 
 use metrics::counter;
+use quorumpay_client::Refusal;
 use quorumpay_crypto::sha256;
 use quorumpay_protocol::{CertificateFile, Hash, VoteList, codec};
 use quorumpay_service::read_unix_time;
@@ -244,8 +245,11 @@ impl Payments {
         });
         let mut record = cached.record.clone();
         if let Some(obstacle) = obstacle.filter(|_| outcome.is_some() && record.error.is_none()) {
-            Arc::make_mut(&mut record).error =
-                Some(ServiceError::new(ErrorCode::Delayed, obstacle));
+            let code = match obstacle {
+                RetryReason::Refused(Refusal::Frozen) => ErrorCode::Frozen,
+                _ => ErrorCode::Delayed,
+            };
+            Arc::make_mut(&mut record).error = Some(ServiceError::new(code, obstacle));
         }
         Ok(Answer::Payment(record, outcome))
     }

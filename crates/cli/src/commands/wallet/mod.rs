@@ -8,12 +8,14 @@ mod payroll;
 mod pending;
 mod receive;
 mod repeats;
+mod request_recovery;
 mod restore;
 mod resume;
 mod session;
 mod sign_query;
 mod unreported;
 
+pub(super) use self::session::{Session, SessionArguments};
 use crate::{console::Console, error::CommandResult};
 
 #[derive(clap::Subcommand)]
@@ -44,6 +46,8 @@ pub enum Arguments {
     Export(keys::ExportArguments),
     /// Rebuild a wallet from its key, or bring an outdated copy up to date.
     Restore(restore::Arguments),
+    /// Sign a request that the issuer close this account and pay its balance to a new address.
+    RequestRecovery(request_recovery::Arguments),
 }
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
@@ -61,5 +65,6 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
         Arguments::Receive(arguments) => receive::run(arguments, console),
         Arguments::Export(arguments) => keys::export_key(arguments, console),
         Arguments::Restore(arguments) => restore::run(arguments, console),
+        Arguments::RequestRecovery(arguments) => request_recovery::run(arguments, console),
     }
 }

@@ -1,0 +1,299 @@
+//! `quorumpay issuer` on running processes.
+
+use std::{fs, time::Duration};
+
+use quorumpay_harness::{cluster::ClusterOptions, faults::disk::wipe_data};
+use quorumpay_protocol::{
+    Amount,
+    message::{RefusalReason, Request, Response},
+    recovery::Phase,
+    testing::TestNetwork,
+};
+use quorumpay_wallet::{KeyOrigin, WalletDirectory};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::{
+    network::{TestCluster, wait_until},
+    shell::{Shell, expect_exit_code},
+};
+
+/// Two of the three keys that `devnet` creates.
+const KEYS: &str = "--signing-key devnet/issuer/0.key --signing-key devnet/issuer/2.key";
+const TREASURY: &str = "--wallet devnet/wallets/treasury";
+
+/// Gives `shell` the files of `test` under the names that `devnet` uses, and configures the issuer with the commands.
+/// Account 0 is the treasury.
+fn configure_issuer(test: &TestCluster, shell: &Shell) {
+    std::os::unix::fs::symlink(&test.cluster.get_options().directory, shell.get_path("devnet"))
+        .unwrap();
+    fs::create_dir_all(shell.get_path("devnet/issuer")).unwrap();
+    fs::create_dir_all(shell.get_path("devnet/wallets")).unwrap();
+    let (key, path) =
+        (TestNetwork::derive_account_key(0), shell.get_path("devnet/wallets/treasury"));
+    WalletDirectory::create(path, &key, KeyOrigin::Generated, None).unwrap();
+    assert!(shell.expect_error(3, "issuer status").contains("no issuer"));
+    assert_eq!(shell.run_command("audit")["circulation"], json!(null));
+    shell.run_command(&format!(
+        "{} --output first",
+        build_configure_command(shell, &format_address(test, 0))
+    ));
+    let approvals = approve_config(shell, "first");
+    let message =
+        shell.expect_error(4, "issuer submit first --approvals first-0.approval first-1.approval");
+    assert!(message.contains("a quorum is 3"), "{message}");
+    shell.run_command(&format!("issuer submit first {approvals}"));
+}
+
+fn build_configure_command(shell: &Shell, treasury: &str) -> String {
+    let keys = (0..3).map(|index| {
+        let result =
+            shell.run_command(&format!("issuer keygen --signing-key devnet/issuer/{index}.key"));
+        format!("--freezing-key {0} --seizing-key {0} ", result["public_key"].as_str().unwrap())
+    });
+    let keys = String::from_iter(keys);
+    format!(
+        "issuer configure {keys} --freezing-threshold 2 --seizing-threshold 2 --treasury {treasury}"
+    )
+}
+
+/// Signs the proposal `name`, has three operators approve it, and returns the option with their files.
+fn approve_config(shell: &Shell, name: &str) -> String {
+    shell.run_command(&format!("issuer sign {name} {KEYS}"));
+    (0..3).fold("--approvals".into(), |option, index| {
+        let (key, output) =
+            (format!("devnet/validator-{index}/key/key.toml"), format!("{name}-{index}.approval"));
+        shell
+            .run_command(&format!("issuer approve {name} --validator-key {key} --output {output}"));
+        format!("{option} {output}")
+    })
+}
+
+fn format_address(test: &TestCluster, account: usize) -> String {
+    test.get_network().format_address(&TestNetwork::derive_address(account))
+}
+
+#[test]
+fn frozen_wallet_keeps_its_payment_until_the_unfreeze() {
+    let mut shell = Shell::start_devnet();
+    let (alice, bob) =
+        (shell.create_funded_wallet("alice", 10), shell.create_funded_wallet("bob", 1));
+    shell.write_file(
+        "list.csv",
+        format!("\u{feff}name;address\r\nAlice;{}\r\n", alice.to_uppercase()),
+    );
+    shell.run_command("issuer freeze --file list.csv --reference case-1 --output first");
+    fs::copy(shell.get_path("first"), shell.get_path("second")).unwrap();
+    shell.run_command("issuer sign first --signing-key devnet/issuer/0.key");
+    shell.run_command("issuer sign second --signing-key devnet/issuer/1.key");
+    assert!(
+        shell
+            .expect_error(3, "issuer sign first --signing-key devnet/auditor.key")
+            .contains("not one that signs")
+    );
+    assert!(shell.expect_error(4, "issuer submit first").contains("1 of 2 signatures"));
+    assert_eq!(shell.run_command("issuer show first")["orders"][0]["addresses"], json!([alice]));
+    shell.signal_processes("validator-3", Signal::KILL);
+    let account = &shell.run_command("issuer submit first second")["accounts"][0];
+    assert_eq!([&account["state"], &account["reference"]], ["frozen", "case-1"]);
+
+    shell.stop_devnet(Signal::INT);
+    shell.run_devnet();
+    let pay = format!("wallet pay --wallet alice --to {bob} --amount 2 --idempotency-key rent");
+    for options in ["", "--direct", "--expires-in 1"] {
+        let message = shell.expect_error(6, &format!("{pay} --timeout 3 {options}"));
+        assert!(message.contains("the issuer has frozen"), "{options}: {message}");
+    }
+    shell.run_command(&format!("wallet pay --wallet bob --to {alice} --amount 1"));
+    shell.run_command(&format!("issuer unfreeze {alice} --reference case-2 {KEYS}"));
+    assert_eq!(
+        expect_exit_code(&mut shell.build_command("issuer submit first second"), 4)["superseded_count"],
+        1
+    );
+    shell.expect_error(16, &pay);
+    shell.run_command(&format!("wallet pay --wallet alice --to {bob} --amount 3"));
+    shell.wait_for_balance("alice", 8);
+}
+
+#[test]
+fn killed_repeated_and_restored_recover_reissues_once() {
+    let shell = Shell::start_devnet();
+    let (lost, new) = (shell.create_funded_wallet("lost", 10), shell.create_wallet("new"));
+    let recover = format!("issuer recover {lost} --to {new} {TREASURY}");
+    assert!(shell.expect_error(4, &recover).contains("not seized"));
+    assert!(
+        shell
+            .expect_error(3, &format!("issuer recover {lost} --to {new} --wallet new"))
+            .contains("first treasury")
+    );
+    let recover = format!("{recover} {KEYS} --reference case-3 --proof proof");
+    for delay_ms in (0..300).step_by(12) {
+        let _killed_on_drop = shell.spawn_command(&recover);
+        std::thread::sleep(Duration::from_millis(delay_ms));
+    }
+    shell.run_command(&recover);
+    let other = shell.create_wallet("other");
+    let result = shell.run_command(&format!("issuer recover {lost} --to {other} {TREASURY}"));
+    assert_eq!([&result["reissued_earlier"], &result["reissued"]], ["10.000000", "0.000000"]);
+    assert_eq!(shell.wait_for_balance("new", 10)["credit_count"], 1);
+
+    shell.run_command(&format!("wallet pay --wallet new --to {lost} --amount 4"));
+    assert_eq!(shell.run_command("audit")["circulation"]["circulating"], "6.000000");
+    assert_eq!(shell.run_command(&recover)["reissued"], "4.000000");
+    let circulation = &shell.run_command("audit")["circulation"];
+    assert_eq!([&circulation["circulating"], &circulation["stranded"]], ["10.000000", "14.000000"]);
+
+    shell.run_command(&format!("wallet export {TREASURY} --key-file treasury.pem"));
+    shell.run_command("wallet restore --wallet restored --key-file treasury.pem");
+    let recover = format!("issuer recover {lost} --to {other} --wallet restored");
+    assert!(shell.expect_error(11, &recover).contains("--earlier-reissues"));
+    assert_eq!(
+        shell.run_command(&format!("{recover} --earlier-reissues 14"))["reissued"],
+        "0.000000"
+    );
+
+    shell.signal_processes("validator", Signal::KILL);
+    assert_eq!(
+        shell.run_command("issuer verify proof"),
+        json!({ "address": lost, "stranded": "14.000000" })
+    );
+    let mut bytes = fs::read(shell.get_path("proof")).unwrap();
+    bytes[5] ^= 1;
+    shell.write_file("proof", bytes);
+    shell.expect_error(4, "issuer verify proof");
+    assert!(shell.expect_error(7, "issuer status --timeout 1").contains("0 have answered"));
+}
+
+#[test]
+fn new_configuration_keeps_or_discards_the_orders() {
+    let shell = Shell::start_devnet();
+    let [kept, stolen, seized] = ["a", "b", "c"].map(|name| shell.create_wallet(name));
+    let treasury = shell.run_command(&format!("wallet address {TREASURY}"))["address"].clone();
+    let configure = build_configure_command(&shell, treasury.as_str().unwrap());
+    shell.run_command(&format!("issuer freeze {kept} --reference case-4 --output own {KEYS}"));
+    shell.run_command(&format!("{configure} --output outdated"));
+    shell.run_command(&format!("issuer seize {seized} --reference case-5 {KEYS}"));
+    let message = shell
+        .expect_error(4, &format!("issuer submit outdated {}", approve_config(&shell, "outdated")));
+    assert!(message.contains("1 address(es) have changed"), "{message}");
+
+    shell.run_command(&format!("issuer unfreeze {kept} --reference thief {KEYS}"));
+    shell.run_command(&format!("issuer freeze {stolen} --reference thief --output theft {KEYS}"));
+    shell.run_command(&format!("{configure} --discard freezes --keep own --output next"));
+    shell.run_command(&format!("issuer submit next {}", approve_config(&shell, "next")));
+    assert!(shell.expect_error(4, "issuer submit theft").contains("another configuration"));
+    for (address, expected) in [(kept, "frozen"), (stolen, "unfrozen"), (seized, "seized")] {
+        assert_eq!(
+            shell.run_command(&format!("issuer status {address}"))["accounts"][0]["state"],
+            expected
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn locked_account_gets_back_all_but_its_higher_transfer() {
+    let (test, shell) = (TestCluster::start(&[1000, 100, 1, 100]).await, Shell::new());
+    configure_issuer(&test, &shell);
+    test.kill_relays().await;
+    let transfers = [5, 7].map(|units| test.keys.sign_transfer(1, 0, &[(2, units)]));
+    let half_locked = test.keys.sign_transfer(3, 0, &[(2, 9)]);
+    for validator in 0..4 {
+        test.request_vote(validator, &transfers[validator / 2]).await;
+    }
+    let (key, recipient) = (TestNetwork::derive_account_key(1), format_address(&test, 2));
+    WalletDirectory::create(shell.get_path("locked"), &key, KeyOrigin::Imported, None).unwrap();
+    shell.run_command(&format!(
+        "wallet request-recovery --wallet locked --to {recipient} --output request"
+    ));
+    let mut forged = fs::read(shell.get_path("request")).unwrap();
+    forged[37..69].copy_from_slice(&TestNetwork::derive_address(3).0);
+    shell.write_file("forged", forged);
+    let recover = format!("issuer recover {TREASURY} {KEYS} --reference case-6 --request");
+    assert!(shell.expect_error(4, &format!("{recover} forged")).contains("signature"));
+    assert_eq!(
+        shell.run_command(&format!("{recover} request"))["reissued"],
+        Amount(93).to_string()
+    );
+
+    for validator in 0..2 {
+        test.request_vote(validator, &half_locked).await;
+    }
+    let freeze = format!("issuer freeze {} --reference case-7 {KEYS}", format_address(&test, 3));
+    shell.run_command(&freeze);
+    let status = shell.run_command(&format!("issuer status {}", format_address(&test, 3)));
+    let lock = &status["accounts"][0]["locks"][0];
+    assert_eq!(lock["outputs"][0]["to"], recipient);
+    shell.run_command(&format!("{freeze} --permit {}", lock["transfer_id"].as_str().unwrap()));
+    test.settle_transfer(half_locked).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn freeze_holds_across_a_restart_an_installation_and_a_recovery() {
+    let validator_settings = toml::toml! { checkpoint_interval_s = 1 archive_limit_bytes = 2000 };
+    let configure = |options| ClusterOptions { validator_settings, ..options };
+    let (test, shell) =
+        (TestCluster::start_with_options(4, &[99_999, 100, 100], configure).await, Shell::new());
+    configure_issuer(&test, &shell);
+    shell.run_command(&format!(
+        "issuer freeze {} --reference case-8 {KEYS}",
+        format_address(&test, 1)
+    ));
+    let (validator, frozen) = (test.get_validator(3), test.keys.sign_transfer(1, 0, &[(0, 1)]));
+    let marker = test.keys.sign_transfer(2, 0, &[(0, 1)]);
+    validator.kill().await.unwrap();
+    test.settle_transfer(marker.clone()).await;
+    let mut transfer_count = 1;
+    for index in 0..3 {
+        wait_until(async || {
+            test.settle_transfer(test.keys.sign_transfer(0, transfer_count - 1, &[(1, 1)])).await;
+            transfer_count += 1;
+            let response =
+                test.send_request(index, Request::GetCertificate((&marker).into())).await;
+            (response == Response::Certificate(None)).then_some(())
+        })
+        .await;
+    }
+    validator.start().unwrap();
+    test.assert_converges(transfer_count).await;
+    let fetch_count = || validator.fetch_metric("quorumpay_validator_installed_checkpoints_total");
+    wait_until(async || (fetch_count().await.ok()? > 0.0).then_some(())).await;
+    assert_eq!(test.request_vote(3, &frozen).await.reasons, [RefusalReason::Frozen]);
+
+    // Without the other relays, only the reports and then its own disk can supply the order.
+    for index in 0..3 {
+        test.get_relay(index).kill().await.unwrap();
+    }
+    for is_wiped in [true, false] {
+        validator.kill().await.unwrap();
+        if is_wiped {
+            wipe_data(validator.get_setup()).await.unwrap();
+        }
+        validator.start().unwrap();
+        test.wait_for_status(3, |status| status.phase == Phase::Active).await;
+        assert_eq!(test.request_vote(3, &frozen).await.reasons, [RefusalReason::Frozen]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wallet_service_names_the_freeze_of_a_pending_payment() {
+    let (shell, client) =
+        (Shell::start_devnet(), reqwest::Client::builder().no_proxy().build().unwrap());
+    let config: toml::Table =
+        shell.read_file("devnet/wallet-service/instance-0.toml").parse().unwrap();
+    let token = shell.read_file("devnet/wallet-service/token");
+    let post_json = async |path: &str, body: &Value| {
+        let url = format!("http://{}/v1/{path}", config["http"]["listen"].as_str().unwrap());
+        let response = client.post(url).bearer_auth(token.trim()).json(body).send().await;
+        response.unwrap().json::<Value>().await.unwrap()
+    };
+    let created = post_json("accounts", &json!({ "names": ["alice"] })).await;
+    let alice = created["accounts"][0]["address"].as_str().unwrap();
+    shell.run_command(&format!("wallet pay {TREASURY} --to {alice} --amount 5"));
+    shell.run_command(&format!("issuer freeze {alice} --reference case-9 {KEYS}"));
+    let payment = json!({ "account": "alice", "key": "rent", "recipient": alice, "amount": "1" });
+    let fetch_code =
+        async || post_json("payments?wait_ms=0", &payment).await["error"]["code"].clone();
+    wait_until(async || (fetch_code().await == "frozen").then_some(())).await;
+    shell.run_command(&format!("issuer unfreeze {alice} --reference case-10 {KEYS}"));
+    assert_eq!(post_json("payments?wait_ms=60000", &payment).await["status"], "final");
+}

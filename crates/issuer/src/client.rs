@@ -1,0 +1,273 @@
+//! Reads the network's entries, hands new ones to the validators, and collects their acknowledgments.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use quorumpay_client::DelegateCredential;
+use quorumpay_protocol::{
+    Address, Amount, Committee, IncarnationVector, Network, NetworkEntry, NetworkEntryTable,
+    Signed, SignedTransfer, Slot, TransferId, ValidatorIndex,
+    issuer::{AcknowledgmentQuorum, OrderAcknowledgment, PendingDebit, SeizureProof},
+    limits::MAX_LIST_LENGTH,
+    message::{ReadRequest, Request, Response, SlotStatus},
+    recovery::Phase,
+};
+
+use crate::{
+    Error, OrderIndex, Proposal,
+    connections::{Connections, ExchangeResult},
+    list_order_lists,
+};
+
+const INVALID_RESPONSE: &str = "its response is invalid";
+
+/// One validator's acknowledgment for each request of a round.
+type Acknowledgments = Vec<Signed<OrderAcknowledgment>>;
+
+/// The issuer's or an auditor's connection to a network. Each operation has the same timeout.
+pub struct IssuerClient {
+    connections: Connections,
+    /// Every entry that a quorum had stored at the start, and those that this client has added.
+    table: NetworkEntryTable,
+}
+
+impl IssuerClient {
+    /// Reads the entries of a quorum of active validators. They include every acknowledged one.
+    pub async fn connect(
+        network: Arc<Network>,
+        credential: DelegateCredential,
+        timeout: Duration,
+    ) -> Result<Self, Error> {
+        let (connections, table) =
+            (Connections::new(network, credential, timeout), Mutex::default());
+        let exchange = async |validator| fetch_entries(&connections, validator, &table).await;
+        connections.start_rounds().run_round(exchange, |_| true).await?;
+        Ok(Self { connections, table: table.into_inner() })
+    }
+
+    pub fn get_network(&self) -> &Network {
+        &self.connections.network
+    }
+
+    pub fn get_table(&self) -> &NetworkEntryTable {
+        &self.table
+    }
+
+    pub fn build_order_index(&self) -> OrderIndex {
+        OrderIndex::new(list_order_lists(self.table.iter_entries(0).map(|(_, entry)| entry)))
+    }
+
+    /// Hands `proposal` to the validators. Returns a quorum of acknowledgments for each address of its orders, whose
+    /// order is the proposed one unless a higher one is in force. For a configuration, it waits until a quorum has that.
+    pub async fn submit_proposal(
+        &mut self,
+        proposal: &Proposal,
+    ) -> Result<Vec<(Address, AcknowledgmentQuorum)>, Error> {
+        proposal.add_to_table(&self.connections.network, &mut self.table)?;
+        let addresses = match proposal.find_config_id() {
+            Some(_) => vec![Address([0; 32])],
+            None => (list_order_lists(proposal.get_entries().to_vec()).into_iter())
+                .flat_map(|list| list.addresses)
+                .collect(),
+        };
+        let quorums = self.fetch_quorums(&addresses).await?;
+        let results = addresses.into_iter().zip(quorums);
+        Ok(results.filter(|_| proposal.find_config_id().is_none()).collect())
+    }
+
+    /// Returns a quorum of acknowledgments for each of `addresses`. A validator first gets the entries that it lacks.
+    pub async fn fetch_quorums(
+        &self,
+        addresses: &[Address],
+    ) -> Result<Vec<AcknowledgmentQuorum>, Error> {
+        Ok(self.collect_acknowledgments(addresses).await?.0)
+    }
+
+    /// Returns the proof of a seizure, and its stranded amount.
+    pub async fn fetch_seizure_proof(
+        &self,
+        address: Address,
+    ) -> Result<(SeizureProof, Amount), Error> {
+        let (quorums, nonce, last_round) = self.collect_acknowledgments(&[address]).await?;
+        let is_member =
+            |signed: &Signed<_>| quorums[0].members.iter().any(|each| each.0 == signed.signer);
+        let acknowledgments = last_round.into_iter().flatten().filter(is_member).collect();
+        let proof =
+            SeizureProof::new(self.get_network().get_committee(), address, nonce, acknowledgments);
+        let stranded = proof.verify(self.get_network()).or(Err(Error::NotSeized))?;
+        Ok((proof, stranded))
+    }
+
+    /// Returns the transfer with `id` for the slot of `quorum`, from a member that has acknowledged its lock.
+    pub async fn fetch_locked_transfer(
+        &self,
+        address: Address,
+        quorum: &AcknowledgmentQuorum,
+        id: TransferId,
+    ) -> Option<SignedTransfer> {
+        /// The transfer only adds detail to a status.
+        const TIMEOUT: Duration = Duration::from_secs(2);
+        let holders = quorum.members.iter().filter(|(_, account)| {
+            matches!(account.pending, PendingDebit::Locked { transfer_id, .. } if transfer_id == id)
+        });
+        let fetches = Vec::from_iter(holders.map(|(validator, account)| {
+            let slot = Slot { sender: address, sequence: account.next_sequence };
+            Box::pin(async move {
+                let request = Request::QuerySlots(vec![slot.into()]);
+                let response = self.connections.send_request(*validator, request).await;
+                if let Ok(Response::Slots(mut slots)) = response
+                    && let Some(SlotStatus::Open { lock: Some(lock), .. }) = slots.pop()
+                    && lock.verify(self.get_network().get_id()) == Some(id)
+                {
+                    return Ok(*lock);
+                }
+                Err(())
+            })
+        }));
+        let first = (!fetches.is_empty()).then(|| futures::future::select_ok(fetches))?;
+        Some(tokio::time::timeout(TIMEOUT, first).await.ok()?.ok()?.0)
+    }
+
+    /// Also returns the nonce and the acknowledgments of the last round.
+    async fn collect_acknowledgments(
+        &self,
+        addresses: &[Address],
+    ) -> Result<(Vec<AcknowledgmentQuorum>, [u8; 16], Vec<Acknowledgments>), Error> {
+        let (mut quorums, mut rounds) =
+            (vec![None; addresses.len()], self.connections.start_rounds());
+        loop {
+            let open = Vec::from_iter((0..addresses.len()).filter(|each| quorums[*each].is_none()));
+            let nonce = rand::random();
+            let requests = Vec::from_iter(open.chunks(MAX_LIST_LENGTH).map(|chunk| ReadRequest {
+                nonce,
+                addresses: chunk.iter().map(|index| addresses[*index]).collect(),
+            }));
+            // Further acknowledgments could lower a pending total.
+            let is_final = |quorum: Option<AcknowledgmentQuorum>| {
+                quorum.is_some_and(|quorum| {
+                    quorum.get_order().is_none_or(|order| order.permits_vote(None))
+                        || quorum.members.iter().all(|each| each.1.pending == PendingDebit::None)
+                })
+            };
+            let exchange =
+                async |validator| self.request_acknowledgments(validator, &requests).await;
+            let results = rounds
+                .run_round(exchange, |results| {
+                    self.select_quorums(&requests, results).all(is_final)
+                })
+                .await?;
+            for (index, quorum) in open.into_iter().zip(self.select_quorums(&requests, &results)) {
+                quorums[index] = quorum;
+            }
+            if quorums.iter().all(Option::is_some) {
+                return Ok((quorums.into_iter().flatten().collect(), nonce, results));
+            }
+        }
+    }
+
+    /// Returns an item for each address of `requests`. A quorum that lacks an entry of this client does not count.
+    fn select_quorums<'a>(
+        &'a self,
+        requests: &'a [ReadRequest],
+        results: &'a [Acknowledgments],
+    ) -> impl Iterator<Item = Option<AcknowledgmentQuorum>> + 'a {
+        let committee = self.get_network().get_committee();
+        requests.iter().enumerate().flat_map(move |(number, request)| {
+            let compatible = OrderAcknowledgment::select_compatible(
+                results.iter().map(|result| &result[number]),
+            );
+            request.addresses.iter().enumerate().map(move |(index, address)| {
+                let orders = self.table.get_orders();
+                AcknowledgmentQuorum::select(committee, compatible.iter().copied(), index).filter(
+                    |quorum| {
+                        quorum.config_id == orders.get_config().map(|(id, _)| id)
+                            && quorum.get_order().map(|order| order.get_rank())
+                                >= orders.get_order(address).map(|order| order.get_rank())
+                    },
+                )
+            })
+        })
+    }
+
+    async fn request_acknowledgments(
+        &self,
+        validator: ValidatorIndex,
+        requests: &[ReadRequest],
+    ) -> ExchangeResult<Acknowledgments> {
+        self.submit_missing_entries(validator).await?;
+        let mut acknowledgments = Vec::new();
+        for request in requests {
+            let response =
+                self.connections.send_request(validator, Request::QueryOrders(request.clone()));
+            let committee = self.get_network().get_committee();
+            let verified = verify_acknowledgment(committee, validator, request, response.await?);
+            acknowledgments.push(verified.ok_or(INVALID_RESPONSE)?);
+        }
+        Ok(acknowledgments)
+    }
+
+    async fn submit_missing_entries(&self, validator: ValidatorIndex) -> ExchangeResult<()> {
+        for chunk in Vec::from_iter(self.table.iter_identified_entries()).chunks(MAX_LIST_LENGTH) {
+            let request = Request::FindMissingEntries(chunk.iter().map(|(id, _)| *id).collect());
+            let Response::MissingEntries(indexes) =
+                self.connections.send_request(validator, request).await?
+            else {
+                return Err(INVALID_RESPONSE.into());
+            };
+            let mut missing = indexes.iter().filter_map(|index| Some(chunk.get(index)?.1.clone()));
+            while let page = NetworkEntry::take_page(&mut missing)
+                && !page.is_empty()
+            {
+                self.connections
+                    .send_request(validator, Request::SubmitNetworkEntries(page))
+                    .await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Adds the entries of `validator` to `table`, if it is active: a recovering one may lack some.
+async fn fetch_entries(
+    connections: &Connections,
+    validator: ValidatorIndex,
+    table: &Mutex<NetworkEntryTable>,
+) -> ExchangeResult<()> {
+    match connections.send_request(validator, Request::GetStatus).await? {
+        Response::Status(status) if status.phase == Phase::Active => {}
+        _ => return Err("it is not active".into()),
+    }
+    let mut next_start = Some(0);
+    while let Some(start) = next_start {
+        let response = connections.send_request(validator, Request::ListNetworkEntries { start });
+        let Response::NetworkEntries { entries, next } = response.await? else {
+            return Err(INVALID_RESPONSE.into());
+        };
+        for (_, entry) in entries {
+            table
+                .lock()
+                .adopt_entry(&connections.network, &entry)
+                .map_err(|each| each.to_string())?;
+        }
+        next_start = next;
+    }
+    Ok(())
+}
+
+/// Also verifies the view, with which a faulty validator could otherwise supersede every other acknowledgment.
+fn verify_acknowledgment(
+    committee: &Committee,
+    validator: ValidatorIndex,
+    request: &ReadRequest,
+    response: Response,
+) -> Option<Signed<OrderAcknowledgment>> {
+    let Response::Orders { acknowledgment, announcements } = response else { return None };
+    let view =
+        IncarnationVector::from_iter(announcements.iter().map(|each| (each.signer, each.body)));
+    let is_valid = acknowledgment.signer == validator
+        && acknowledgment.body.accounts.len() == request.addresses.len()
+        && acknowledgment.body.view == view
+        && acknowledgment.verify(committee, &request.compute_hash())
+        && announcements.iter().all(|announcement| announcement.verify(committee, &()));
+    is_valid.then_some(*acknowledgment)
+}

@@ -1,0 +1,191 @@
+//! Orders or a configuration on their way through the offline signers.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use quorumpay_protocol::{
+    Address, Approvals, EntryId, Network, NetworkEntry, NetworkEntryTable, NetworkId, SigningKey,
+    issuer::{
+        IssuerConfig, KeySignature, Order, OrderList, OrderState, SignedConfig, SignedOrders,
+        Signers,
+    },
+    limits::MAX_LIST_LENGTH,
+};
+
+use crate::{Discard, Error, OrderIndex, list_order_lists};
+
+/// What the issuer chooses for a new configuration.
+pub struct ConfigTerms {
+    pub freezing: Signers,
+    pub seizing: Signers,
+    pub treasuries: Vec<Address>,
+    pub discard: Discard,
+    /// They join the baseline, whether or not validators still store them.
+    pub kept_lists: Vec<OrderList>,
+}
+
+/// One configuration, or lists with one order and one reference. It holds the signatures so far.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Proposal {
+    network_id: NetworkId,
+    entries: Vec<NetworkEntry>,
+    /// The keys that may sign, so that an offline signer learns of a wrong one. Validators do not rely on it.
+    keys: Vec<[u8; 32]>,
+    discard: Discard,
+}
+
+impl Proposal {
+    /// Drafts orders that outrank those in `table`. Their version is at least `unix_time` in milliseconds, so of
+    /// two proposals that are open at once, the later draft wins.
+    pub fn draft_orders(
+        network: &Network,
+        table: &NetworkEntryTable,
+        state: OrderState,
+        reference: &str,
+        addresses: &BTreeSet<Address>,
+        unix_time: Duration,
+    ) -> Result<Self, Error> {
+        let (config_id, config) = table.get_orders().get_config().ok_or(Error::NoIssuer)?;
+        // A seizure outranks every other state whatever its version.
+        let orders = addresses.iter().filter_map(|address| table.get_orders().get_order(address));
+        let highest = orders
+            .filter(|order| state != OrderState::Seized && order.state != OrderState::Seized)
+            .map(|order| order.version)
+            .max();
+        let version = highest.unwrap_or(0).checked_add(1).ok_or(Error::VersionOverflow)?;
+        let order = Order { version: version.max(unix_time.as_millis() as u64), state };
+        let mut entries = Vec::new();
+        for chunk in Vec::from_iter(addresses.iter().copied()).chunks(MAX_LIST_LENGTH) {
+            let list = OrderList { order, reference: reference.into(), addresses: chunk.into() };
+            list.check_reference()?;
+            let signed = SignedOrders { config_id, list, signatures: Vec::new() };
+            entries.push(NetworkEntry::Orders(signed.into()));
+        }
+        let keys = config.get_signers(state).1.keys.clone();
+        Ok(Self { network_id: *network.get_id(), entries, keys, discard: Discard::Nothing })
+    }
+
+    /// Drafts the successor of the configuration in `table`, or the first.
+    pub fn draft_config(
+        network: &Network,
+        table: &NetworkEntryTable,
+        terms: ConfigTerms,
+    ) -> Result<Self, Error> {
+        let ConfigTerms { freezing, seizing, treasuries, discard, kept_lists } = terms;
+        let mut lists = list_kept_orders(table, discard);
+        lists.extend(kept_lists);
+        let previous = table.get_orders().get_config().map_or(0, |(_, config)| config.number);
+        let (number, baseline) =
+            (previous.saturating_add(1), OrderIndex::new(lists).build_baseline());
+        let keys = [&freezing.keys[..], &seizing.keys].concat();
+        let config = IssuerConfig { number, freezing, seizing, treasuries, baseline };
+        config.check_limits()?;
+        let signed =
+            SignedConfig { config, signatures: Vec::new(), approvals: Approvals::default() };
+        let entries = vec![NetworkEntry::IssuerConfig(signed.into())];
+        Ok(Self { network_id: *network.get_id(), entries, keys, discard })
+    }
+
+    pub fn check_network(&self, network: &Network) -> Result<(), Error> {
+        let (expected, actual) = (*network.get_id(), self.network_id);
+        (expected == actual).then_some(()).ok_or(Error::WrongNetwork { expected, actual })
+    }
+
+    pub fn get_entries(&self) -> &[NetworkEntry] {
+        &self.entries
+    }
+
+    /// Returns the id that operators approve, if this proposes a configuration.
+    pub fn find_config_id(&self) -> Option<EntryId> {
+        match &self.entries[..] {
+            [entry @ NetworkEntry::IssuerConfig(_)] => Some(entry.compute_id(&self.network_id)),
+            _ => None,
+        }
+    }
+
+    pub fn add_signature(&mut self, key: &SigningKey) -> Result<(), Error> {
+        self.keys.contains(&key.get_public_key()).then_some(()).ok_or(Error::UnknownKey)?;
+        for entry in &mut self.entries {
+            let signature = KeySignature::sign(key, &entry.compute_id(&self.network_id));
+            insert_signature(entry, signature);
+        }
+        Ok(())
+    }
+
+    /// Adds the signatures of `other`, a copy that other keys have signed.
+    pub fn merge_signatures(&mut self, mut other: Self) -> Result<(), Error> {
+        let list_ids = |proposal: &Self| {
+            Vec::from_iter(
+                proposal.entries.iter().map(|each| each.compute_id(&proposal.network_id)),
+            )
+        };
+        (list_ids(self) == list_ids(&other)).then_some(()).ok_or(Error::DifferentProposals)?;
+        for (entry, copy) in self.entries.iter_mut().zip(&mut other.entries) {
+            for signature in get_signatures_mut(copy).into_iter().flatten() {
+                insert_signature(entry, *signature);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn set_approvals(&mut self, approvals: Approvals) {
+        if let [NetworkEntry::IssuerConfig(signed)] = &mut self.entries[..] {
+            Arc::make_mut(signed).approvals = approvals;
+        }
+    }
+
+    /// Verifies the proposal as a validator with `table` would, and adds it to that.
+    pub(crate) fn add_to_table(
+        &self,
+        network: &Network,
+        table: &mut NetworkEntryTable,
+    ) -> Result<(), Error> {
+        self.check_network(network)?;
+        for entry in &self.entries {
+            let config_id = match entry {
+                NetworkEntry::Orders(signed) => signed.config_id,
+                _ => entry.compute_id(&self.network_id),
+            };
+            if self.find_config_id().is_some() && table.check_entry(network, entry)? {
+                self.check_baseline(table)?;
+            }
+            table.adopt_entry(network, entry)?;
+            if table.get_orders().get_config().is_none_or(|(id, _)| id != config_id) {
+                return Err(Error::OutdatedConfig);
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if the proposed configuration would undo an order in `table` that its draft has not discarded.
+    fn check_baseline(&self, table: &NetworkEntryTable) -> Result<(), Error> {
+        let current = OrderIndex::new(list_kept_orders(table, self.discard));
+        let baseline = OrderIndex::new(list_order_lists(self.entries.clone()));
+        match current.count_changes(&baseline) {
+            0 => Ok(()),
+            count => Err(Error::OutdatedBaseline(count)),
+        }
+    }
+}
+
+fn list_kept_orders(table: &NetworkEntryTable, discard: Discard) -> Vec<OrderList> {
+    let mut lists = list_order_lists(table.iter_entries(0).map(|(_, entry)| entry));
+    lists.retain(|list| discard.keeps_list(list));
+    lists
+}
+
+fn get_signatures_mut(entry: &mut NetworkEntry) -> Option<&mut Vec<KeySignature>> {
+    match entry {
+        NetworkEntry::IssuerConfig(signed) => Some(&mut Arc::make_mut(signed).signatures),
+        NetworkEntry::Orders(signed) => Some(&mut Arc::make_mut(signed).signatures),
+        #[allow(unreachable_patterns, reason = "the issuer signs no other kind")]
+        _ => None,
+    }
+}
+
+fn insert_signature(entry: &mut NetworkEntry, signature: KeySignature) {
+    if let Some(signatures) = get_signatures_mut(entry) {
+        signatures.retain(|each| each.public_key != signature.public_key);
+        signatures.push(signature);
+    }
+}
