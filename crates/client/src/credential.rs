@@ -3,11 +3,12 @@
 use std::{
     fs, io,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
 use quorumpay_protocol::{
-    Committee, Signature, SigningKey, ValidatorIndex,
+    Committee, KeyChange, KeyChangeError, KeyId, Signature, SigningKey, ValidatorIndex,
     access::{AccessError, Delegation, DelegationBody},
 };
 use quorumpay_service::{Clock, ConfigError, KeyFileError, load_key_file, load_toml};
@@ -25,6 +26,13 @@ pub enum CredentialError {
     UnsupportedVersion { path: PathBuf, version: u32 },
     #[error("delegation file {path} grants no access: {error}")]
     Invalid { path: PathBuf, error: AccessError },
+    #[error("delegation file {path} has an invalid key change: {error}")]
+    InvalidKeyChange { path: PathBuf, error: KeyChangeError },
+    #[error(
+        "delegation file {path} is not signed by the current key of validator {validator}, whose key \
+         has changed; ask for a new one"
+    )]
+    Revoked { path: PathBuf, validator: ValidatorIndex },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -37,6 +45,9 @@ struct DelegationFile {
     expires_at: u64,
     #[serde(with = "hex")]
     signature: Signature,
+    /// What a reader with an old network file needs to verify `signature`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    key_changes: Vec<KeyChange>,
 }
 
 #[derive(Clone, Debug)]
@@ -51,15 +62,24 @@ impl DelegateCredential {
     pub fn load(key_path: &Path, committee: &Committee) -> Result<Self, CredentialError> {
         let key = load_key_file(key_path).map_err(CredentialError::Key)?;
         let path = get_delegation_path(key_path);
-        let DelegationFile { version, validator, public_key, expires_at, signature } =
+        let DelegationFile { version, validator, public_key, expires_at, signature, key_changes } =
             load_toml("delegation file", &path).map_err(CredentialError::Unreadable)?;
         if version != FORMAT_VERSION {
             return Err(CredentialError::UnsupportedVersion { path, version });
+        }
+        if let Err(error) = committee.add_key_changes(key_changes) {
+            return Err(CredentialError::InvalidKeyChange { path, error });
         }
         let body = DelegationBody { public_key, expires_at };
         let delegation = Delegation { signer: validator, body, signature };
         match delegation.check_access(committee, &key.get_public_key(), Clock::new().now()) {
             Ok(()) | Err(AccessError::LifetimeTooLong { .. }) => Ok(Self { key, delegation }),
+            Err(AccessError::InvalidSignature)
+                if public_key == key.get_public_key()
+                    && committee.get_key_version(validator).get_counter() > 0 =>
+            {
+                Err(CredentialError::Revoked { path, validator })
+            }
             Err(error) => Err(CredentialError::Invalid { path, error }),
         }
     }
@@ -83,10 +103,20 @@ pub fn sign_delegation(
 }
 
 pub fn write_delegation_file(path: &Path, delegation: &Delegation) -> io::Result<()> {
-    fs::write(path, format_delegation_file(delegation)?)
+    fs::write(path, format_delegation_file(delegation, &[])?)
 }
 
-pub fn format_delegation_file(delegation: &Delegation) -> io::Result<String> {
+/// Returns the changes that certify the current key of the signer of `delegation`.
+pub fn list_delegation_changes(committee: &Committee, delegation: &Delegation) -> Vec<KeyChange> {
+    let key =
+        KeyId { seat: delegation.signer, version: committee.get_key_version(delegation.signer) };
+    committee.list_required_changes([key]).into_iter().map(Arc::unwrap_or_clone).collect()
+}
+
+pub fn format_delegation_file(
+    delegation: &Delegation,
+    key_changes: &[KeyChange],
+) -> io::Result<String> {
     let Delegation { signer, body: DelegationBody { public_key, expires_at }, signature } =
         *delegation;
     let file = DelegationFile {
@@ -95,6 +125,7 @@ pub fn format_delegation_file(delegation: &Delegation) -> io::Result<String> {
         public_key,
         expires_at,
         signature,
+        key_changes: key_changes.into(),
     };
     toml::to_string(&file).map_err(io::Error::other)
 }

@@ -27,6 +27,7 @@
 mod client;
 mod config;
 mod credential;
+mod key_changes;
 mod pipeline;
 mod providers;
 mod route;
@@ -40,7 +41,10 @@ pub use client::{Client, IntoSequence};
 pub use config::{ClientConfig, Route};
 pub use credential::{
     CredentialError, DelegateCredential, format_delegation_file, get_delegation_path,
-    sign_delegation, write_delegation_file,
+    list_delegation_changes, sign_delegation, write_delegation_file,
+};
+pub use key_changes::{
+    FollowerOptions, KeyFollower, attach_key_changes, fetch_key_changes, list_validator_peers,
 };
 pub use pipeline::Pipeline;
 pub use providers::{find_access_failure, replace_gateways};

@@ -11,9 +11,10 @@ use std::{sync::Arc, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use quorumpay_protocol::{
-    BatchTree, Certificate, Hash, IndexSet, Record, Transfer, TransferId, VoteList,
+    BatchTree, Certificate, Committee, Hash, IndexSet, KeyChange, Record, Transfer, TransferId,
+    VoteList,
     codec::{self, DecodeError, read_list},
-    limits::MAX_FRAME_BYTES,
+    limits::{KEY_CHANGE_PAGE_LENGTH, MAX_FRAME_BYTES},
     preflight::{AnswerList, PreflightLeaf, PreflightProof},
 };
 use quorumpay_transport::ConnectionOptions;
@@ -27,6 +28,9 @@ pub const GATEWAY_PROTOCOL: &str = "quorumpay-gateway/3";
 const TARGET_FRAME_BYTES: usize = 64 << 10;
 /// A client's frame: the target size plus the largest transfer (440 KB) and its votes.
 const MAX_CLIENT_FRAME_BYTES: usize = 1 << 20;
+
+/// In a request to `/v1/operations`, the number of key changes that the client has. A gateway with more sends all.
+pub const KEY_CHANGE_COUNT_HEADER: &str = "quorumpay-key-changes";
 
 /// A whole frame, too short for any message, which a gateway returns as soon as it reads it. It shows
 /// that the gateway is alive and has read all earlier frames.
@@ -67,6 +71,8 @@ pub enum GatewayMessage {
         #[borsh(deserialize_with = "read_list")]
         leaves: Vec<(u64, PreflightLeaf)>,
     },
+    /// Key changes that the client may lack. They precede the replies that need them.
+    KeyChanges(#[borsh(deserialize_with = "KeyChange::read_page")] Vec<Arc<KeyChange>>),
 }
 
 /// A record without its transfers, which the client has.
@@ -135,6 +141,18 @@ impl FrameBuilder {
     pub fn push_probe(&mut self) {
         self.finish_frame();
         self.frames.push(Bytes::from_static(PROBE_FRAME));
+    }
+
+    /// Appends the changes of `committee` from the index `start`, and returns the index after the last.
+    pub fn push_key_changes(&mut self, committee: &Committee, start: usize) -> usize {
+        if start >= committee.count_key_changes() {
+            return start;
+        }
+        let changes = committee.list_key_changes();
+        for page in changes[start..].chunks(KEY_CHANGE_PAGE_LENGTH) {
+            self.push_message(&GatewayMessage::KeyChanges(page.into()));
+        }
+        changes.len()
     }
 
     /// Appends the replies of one connection, in order. Adjacent final transfers of one record

@@ -10,9 +10,9 @@ use std::{
 
 use parking_lot::Mutex;
 use quorumpay_protocol::{
-    Network, SigningKey, ValidatorIndex,
+    KeyChangeError, Network, SigningKey, ValidatorEntry, ValidatorIndex,
     codec::{self, DecodeError},
-    limits::MAX_FRAME_BYTES,
+    limits::{KEY_CHANGE_PAGE_LENGTH, MAX_FRAME_BYTES},
     message::{Envelope, Rejection, Request, Response, VALIDATOR_PROTOCOL},
 };
 use quorumpay_sansio::RequestTable;
@@ -34,8 +34,14 @@ pub enum ConnectionError {
     Transport(#[from] TransportError),
     #[error("invalid response: {0}")]
     Malformed(#[from] DecodeError),
-    #[error("the validator refuses the delegation, which expires at Unix time {expires_at}")]
+    #[error(
+        "the validator refuses the delegation, which expires at Unix time {expires_at}, or at its signer's key change"
+    )]
     DelegationRefused { expires_at: u64 },
+    #[error("invalid key change: {0}")]
+    KeyChange(#[from] KeyChangeError),
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
 }
 
 impl ConnectionError {
@@ -58,16 +64,47 @@ pub struct ValidatorConnection {
 }
 
 impl ValidatorConnection {
-    /// Connects to the validator's endpoint in the network file. With an `identity`, the validator
-    /// learns the client's key.
+    /// Connects to the validator's current endpoint and key. A server with another key may supply the key
+    /// change for that. With an `identity`, the validator learns the client's key.
     pub async fn connect(
         network: &Network,
         validator: ValidatorIndex,
         identity: Option<&SigningKey>,
     ) -> Result<Self, ConnectionError> {
-        let entry = network.get_file().validators.get(usize::from(validator));
-        let entry = entry.ok_or(ConnectionError::UnknownValidator(validator))?;
-        let (endpoint, key) = (&entry.endpoint, entry.public_key);
+        let ValidatorEntry { endpoint, public_key, .. } = get_entry(network, validator)?;
+        let result = Self::connect_to_key(&endpoint, public_key, identity).await;
+        let Some(actual_key) = find_actual_key(&result) else { return result };
+        let fetch = async {
+            Self::connect_to_key(&endpoint, actual_key, None)
+                .await?
+                .fetch_key_changes(network)
+                .await
+        };
+        tokio::time::timeout(VALIDATOR_OPTIONS.handshake_timeout, fetch).await.ok();
+        match get_entry(network, validator)? {
+            entry if entry.public_key == public_key => result,
+            entry => Self::connect_to_key(&entry.endpoint, entry.public_key, identity).await,
+        }
+    }
+
+    /// Connects to the validator's endpoint without authenticating it.
+    pub(crate) async fn connect_to_any_key(
+        network: &Network,
+        validator: ValidatorIndex,
+    ) -> Result<Self, ConnectionError> {
+        let ValidatorEntry { endpoint, public_key, .. } = get_entry(network, validator)?;
+        let result = Self::connect_to_key(&endpoint, public_key, None).await;
+        match find_actual_key(&result) {
+            Some(actual_key) => Self::connect_to_key(&endpoint, actual_key, None).await,
+            None => result,
+        }
+    }
+
+    async fn connect_to_key(
+        endpoint: &str,
+        key: [u8; 32],
+        identity: Option<&SigningKey>,
+    ) -> Result<Self, ConnectionError> {
         let (receiver, sender) =
             quorumpay_transport::connect(endpoint, key, identity, VALIDATOR_OPTIONS).await?;
         let requests = Arc::new(Mutex::new(Ok(RequestTable::default())));
@@ -94,6 +131,25 @@ impl ValidatorConnection {
         }
     }
 
+    /// Adds the validator's key changes to the committee of `network`.
+    pub async fn fetch_key_changes(&self, network: &Network) -> Result<(), ConnectionError> {
+        let committee = network.get_committee();
+        loop {
+            let known = committee.list_changed_keys();
+            let known_count = known.len();
+            let changes = match self.send_request(Request::ListKeyChanges { known }).await? {
+                Response::KeyChanges(changes) => changes,
+                Response::Rejected(rejection) => return Err(rejection.into()),
+                _ => return Err(Rejection::Unsupported.into()),
+            };
+            let is_last_page = changes.len() < KEY_CHANGE_PAGE_LENGTH;
+            committee.add_key_changes(changes)?;
+            if is_last_page || committee.count_key_changes() == known_count {
+                return Ok(());
+            }
+        }
+    }
+
     /// Returns whether part of a response that is still incomplete has arrived since the last call.
     pub fn take_response_progress(&self) -> bool {
         self.sender.take_frame_progress()
@@ -112,6 +168,20 @@ impl ValidatorConnection {
         // If the connection is closed, the receive task reports why.
         self.sender.send(codec::encode(&Envelope { id, body: request }).into()).await.ok();
         response.await.unwrap_or(Err(TransportError::ClosedLocally.into()))
+    }
+}
+
+fn get_entry(network: &Network, seat: ValidatorIndex) -> Result<ValidatorEntry, ConnectionError> {
+    network.get_validator(seat).ok_or(ConnectionError::UnknownValidator(seat))
+}
+
+/// Returns the key that the server has presented in place of the expected one.
+fn find_actual_key(result: &Result<ValidatorConnection, ConnectionError>) -> Option<[u8; 32]> {
+    match result {
+        Err(ConnectionError::Transport(TransportError::ServerKeyMismatch { actual, .. })) => {
+            Some(*actual)
+        }
+        _ => None,
     }
 }
 

@@ -1,18 +1,19 @@
 //! The connections and the clock of a quorum driver.
 
-use std::{future::pending, time::Duration};
+use std::{future::pending, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
     Network, SigningKey, ValidatorIndex, codec, cost::RequestClass, limits::MAX_FRAME_BYTES,
 };
 use quorumpay_service::Clock;
 use quorumpay_transport::{
-    ConnectionOptions, FrameSender, LinkEvent, LinkEvents, Links, Peer, SendError,
+    ConnectionOptions, FrameSender, LinkEvent, LinkEvents, Links, SendError,
 };
 
 use crate::{
-    VALIDATOR_OPTIONS,
+    FollowerOptions, KeyFollower, VALIDATOR_OPTIONS,
     driver::{Driver, FrameKind, RequestFrame},
+    list_validator_peers,
 };
 
 /// Events handled between two polls, so that a flood cannot delay the timers.
@@ -36,11 +37,12 @@ pub struct ValidatorLinks {
     links: Links,
     events: LinkEvents,
     clock: Clock,
+    key_follower: KeyFollower,
 }
 
 impl ValidatorLinks {
     /// Starts connecting to every validator. Must be called within a Tokio runtime.
-    pub fn start(network: &Network, identity: Option<&SigningKey>) -> Self {
+    pub fn start(network: &Arc<Network>, identity: Option<&SigningKey>) -> Self {
         Self::start_with_options(
             network,
             identity,
@@ -49,19 +51,30 @@ impl ValidatorLinks {
     }
 
     /// Like [`Self::start`], for connections that may share a slow link.
-    pub(crate) fn start_on_slow_link(network: &Network, identity: Option<&SigningKey>) -> Self {
+    pub(crate) fn start_on_slow_link(
+        network: &Arc<Network>,
+        identity: Option<&SigningKey>,
+    ) -> Self {
         Self::start_with_options(network, identity, SLOW_LINK_OPTIONS)
     }
 
     fn start_with_options(
-        network: &Network,
+        network: &Arc<Network>,
         identity: Option<&SigningKey>,
         options: ConnectionOptions,
     ) -> Self {
-        let validators = network.get_file().validators.iter();
-        let peers = validators.map(|v| Peer { endpoint: v.endpoint.clone(), key: v.public_key });
-        let (links, events) = Links::start(peers, identity, options);
-        Self { links, events, clock: Clock::new() }
+        let (links, events) = Links::start(list_validator_peers(network), identity, options);
+        let options = FollowerOptions { links: Some(links.clone()), ..Default::default() };
+        let key_follower = KeyFollower::start(network.clone(), options);
+        Self { links, events, clock: Clock::new(), key_follower }
+    }
+
+    /// Also fetches key changes without a hint, so that none delays a payment.
+    #[must_use]
+    pub fn poll_key_changes(self, network: Arc<Network>) -> Self {
+        let links = Some(self.links.clone());
+        let options = FollowerOptions { links, fixed_endpoint: None, is_periodic: true };
+        Self { key_follower: KeyFollower::start(network, options), ..self }
     }
 
     /// Returns the driver's time.
@@ -93,6 +106,7 @@ impl ValidatorLinks {
             let Some(event) = self.events.try_receive() else { break };
             self.handle_event(driver, now, event);
         }
+        self.key_follower.check_hint();
         now
     }
 

@@ -29,10 +29,10 @@ pub async fn find_version_mismatch(network: &Network) -> Option<VersionMismatch>
         .gateways
         .iter()
         .map(|entry| (entry.endpoint.clone(), entry.public_key, CLIENT_OPTIONS));
-    let validators = file
-        .validators
-        .iter()
-        .map(|entry| (entry.endpoint.clone(), entry.public_key, VALIDATOR_OPTIONS));
+    let validators = network
+        .list_validators()
+        .into_iter()
+        .map(|entry| (entry.endpoint, entry.public_key, VALIDATOR_OPTIONS));
     let probes = gateways.chain(validators).map(|(endpoint, key, options)| async move {
         let connection = quorumpay_transport::connect(&endpoint, key, None, options);
         matches!(

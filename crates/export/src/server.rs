@@ -5,7 +5,7 @@ use std::{convert::Infallible, time::Duration};
 
 use anyhow::{Context, Result};
 use metrics::counter;
-use quorumpay_client::ValidatorConnection;
+use quorumpay_client::{KeyFollower, ValidatorConnection};
 use quorumpay_protocol::{SigningKey, message::Rejection};
 use quorumpay_sansio::{Backoff, BackoffTimer};
 use quorumpay_service::{
@@ -54,6 +54,7 @@ pub async fn run_export(config: &Config, readiness: Readiness) -> Result<Infalli
     let objects = ObjectStore::open_or_create(&config.store, LAYOUT)
         .context("configuration table `store`")?;
     let (store, health) = (SegmentStore { objects, network }, Health::new(readiness));
+    let _key_follower = KeyFollower::start_periodic(store.network.clone());
     counter!("quorumpay_exporter_records_total").increment(0);
     counter!("quorumpay_exporter_discontinuities_total").increment(0);
     let connect_source = async || {

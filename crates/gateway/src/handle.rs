@@ -75,7 +75,12 @@ impl GatewayHandle {
     }
 
     pub(crate) fn open_session(&self, sink: Sink) -> Arc<Session> {
-        Arc::new(Session { sink, client: self.client })
+        Arc::new(Session {
+            sink,
+            client: self.client,
+            network: self.network.clone(),
+            key_change_count: 0.into(),
+        })
     }
 
     /// Waits while the engine is behind, so that its clients are read more slowly.

@@ -139,7 +139,7 @@ impl Gateway {
                 config.get_max_in_flight(),
                 rand::random(),
             ),
-            links: ValidatorLinks::start(&network, Some(key)),
+            links: ValidatorLinks::start(&network, Some(key)).poll_key_changes(network.clone()),
             submissions,
             verifier_threads,
             telemetry: Telemetry::new(network.get_committee()),

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use quorumpay_client::{Completion, Reply, stream::FrameBuilder};
+use quorumpay_protocol::Network;
 use quorumpay_transport::{FrameSender, SendError};
 use tokio::sync::{mpsc, oneshot};
 
@@ -25,6 +26,9 @@ pub enum Sink {
 pub struct Session {
     pub sink: Sink,
     pub client: ClientId,
+    pub network: Arc<Network>,
+    /// The key changes that a stream has been sent. The lock keeps them ahead of every later reply.
+    pub key_change_count: Mutex<usize>,
 }
 
 /// The session of an operation, and the tag that it has there.
@@ -40,6 +44,8 @@ impl Session {
         match &self.sink {
             Sink::Stream(sender) => {
                 let mut builder = FrameBuilder::default();
+                let mut sent_count = self.key_change_count.lock();
+                *sent_count = builder.push_key_changes(self.network.get_committee(), *sent_count);
                 builder.push_replies(replies);
                 for frame in builder.take_frames() {
                     if sender.try_send(frame) == Err(SendError::Full) {

@@ -12,12 +12,13 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use quorumpay_client::{
-    DelegateCredential, get_delegation_path, sign_delegation, write_delegation_file,
+    DelegateCredential, format_delegation_file, get_delegation_path, list_delegation_changes,
+    sign_delegation,
 };
 use quorumpay_gateway::http::HttpConfig;
 use quorumpay_protocol::{
     AddressPrefix, GatewayEntry, Network, NetworkFile, OpeningFee, SigningKey, ValidatorEntry,
-    genesis::GenesisSummary,
+    ValidatorIndex, genesis::GenesisSummary,
 };
 use quorumpay_service::{load_key_file, load_or_generate_key_file, write_key_file};
 use toml::{Table, Value, toml};
@@ -43,6 +44,15 @@ pub enum KeySource {
 }
 
 impl KeySource {
+    /// Returns the key that `seat` gets by its key change with `counter`.
+    pub fn create_later_key(self, seat: ValidatorIndex, counter: u16) -> SigningKey {
+        let number = u64::from(counter) << 32 | u64::from(seat.0);
+        match self {
+            Self::Random => SigningKey::from_seed(&rand::random()),
+            Self::Seed(seed) => derive_key(seed, ProcessId::validator(0).get_role_name(), number),
+        }
+    }
+
     /// Returns the key of `process` in `key_directory`, and creates it first unless it exists.
     pub fn load_or_create_key(
         self,
@@ -74,7 +84,13 @@ pub fn derive_public_key(seed: u64, process: ProcessId) -> [u8; 32] {
 
 /// Returns an auditor's credential for a network whose keys come from [`KeySource::Seed`].
 pub fn derive_credential(network: &Network, seed: u64) -> Result<DelegateCredential> {
-    delegate_to_key(network, &derive_validator_key(seed), derive_key(seed, "auditor", 0))
+    let seat = ValidatorIndex(0);
+    let counter = network.get_committee().get_key_version(seat).get_counter();
+    delegate_to_key(
+        network,
+        &KeySource::Seed(seed).create_later_key(seat, counter),
+        derive_key(seed, "auditor", 0),
+    )
 }
 
 /// Returns the key that [`KeySource::Seed`] gives to the first validator.
@@ -90,8 +106,8 @@ pub fn write_credential(
 ) -> Result<()> {
     let credential = delegate_to_key(network, validator_key, load_or_generate_key_file(key_path)?)?;
     let path = get_delegation_path(key_path);
-    write_delegation_file(&path, &credential.delegation)
-        .with_context(|| format!("cannot write {}", path.display()))
+    let key_changes = list_delegation_changes(network.get_committee(), &credential.delegation);
+    write_file(&path, &format_delegation_file(&credential.delegation, &key_changes)?)
 }
 
 fn delegate_to_key(

@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, num::NonZeroUsize, sync::Arc, time::Duration};
 
 use anyhow::Context;
-use quorumpay_client::DelegateCredential;
+use quorumpay_client::{DelegateCredential, KeyFollower};
 use quorumpay_export::ObjectStore;
 use quorumpay_http::HttpListener;
 use quorumpay_protocol::{Network, ValidatorIndex};
@@ -85,6 +85,7 @@ pub struct Indexer {
     /// These tasks end only when the store fails.
     tasks: JoinSet<StoreError>,
     http_task: AbortOnDropHandle<()>,
+    _key_follower: KeyFollower,
 }
 
 impl Indexer {
@@ -123,10 +124,11 @@ impl Indexer {
             + 2 * sources.network.get_committee().get_size() as u64;
         let client_count = count_client_descriptors(open_file_limit.saturating_sub(own_count));
         listener.share_pool(config.http.create_pool(client_count));
+        let _key_follower = KeyFollower::start_periodic(sources.network.clone());
         let tasks = start_tasks(config, sources, validators)?;
         let address = listener.get_address();
         let http_task = AbortOnDropHandle::new(tokio::spawn(listener.run(draining.clone())));
-        Ok(Self { address, draining, tasks, http_task })
+        Ok(Self { address, draining, tasks, http_task, _key_follower })
     }
 
     /// Returns the address of the HTTP API.

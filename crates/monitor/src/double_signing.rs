@@ -49,7 +49,7 @@ pub async fn find_double_signers(
     let responses = join_all(indexes.map(|index| fetch_evidence(network, index, credential))).await;
     let describe = |Accusation { validator, kind }| DoubleSigner {
         index: validator,
-        name: network.get_file().validators[usize::from(validator)].name.clone(),
+        name: network.list_validators().swap_remove(validator.into()).name,
         kind,
     };
     verify_accusations(network, responses.into_iter().flatten()).into_iter().map(describe).collect()

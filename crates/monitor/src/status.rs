@@ -129,11 +129,11 @@ pub async fn fetch_network_status(network: &Network) -> NetworkStatus {
     let counts = statuses.clone().map(|status| status.applied_count).collect();
     let applied_count = find_honest_maximum(counts, committee.get_max_faulty());
     let voting_count = statuses.filter(|status| is_voting(status)).count();
-    let entries = committee.iter_indexes().zip(&network.get_file().validators);
+    let entries = committee.iter_indexes().zip(network.list_validators());
     let validators = entries.zip(results).map(|((index, entry), result)| ValidatorStatus {
         index,
-        name: entry.name.clone(),
-        endpoint: entry.endpoint.clone(),
+        name: entry.name,
+        endpoint: entry.endpoint,
         error: result.as_ref().err().map(|error| format!("{error:#}")),
         has_other_version: result.as_ref().is_err_and(|error| {
             error.downcast_ref().is_some_and(ConnectionError::is_version_mismatch)

@@ -1,14 +1,14 @@
 //! Certificates of one transfer or one payment, which verify offline.
 
-use std::io;
+use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_crypto::HashBatch;
 
 use crate::{
-    BatchTree, CertificateError, Domain, Hash, IndexSet, Network, Output, PaymentBody, Randomness,
-    RecordId, Salt, Slot, SlotOperation, Transfer, TransferHeader, TransferId, TransferKind,
-    VoteList,
+    BatchTree, CertificateError, Committee, Domain, Hash, IndexSet, KeyChange, Network, Output,
+    PaymentBody, Randomness, RecordId, Salt, Slot, SlotOperation, Transfer, TransferHeader,
+    TransferId, TransferKind, Vote, VoteList,
     codec::{self, DecodeError, read_list},
     limits::MAX_BATCH_TRANSFERS,
     merkle::MerkleTree,
@@ -22,13 +22,23 @@ pub struct FinalityProof {
     #[borsh(deserialize_with = "read_list")]
     pub path: Vec<Hash>,
     pub votes: VoteList,
+    /// What a verifier with only the genesis keys lacks. Of all encodings, only a [`CertificateFile`] has it.
+    #[borsh(skip)]
+    pub key_changes: Vec<Arc<KeyChange>>,
 }
 
 impl FinalityProof {
     /// Builds the proof of the leaf at `index` of `tree`.
     pub fn new(tree: &BatchTree, index: usize, votes: VoteList) -> Self {
         let (leaf_count, path) = (tree.get_leaf_count(), tree.get_cover([index]));
-        Self { leaf_count, index: index as u16, path, votes }
+        Self { leaf_count, index: index as u16, path, votes, key_changes: Vec::new() }
+    }
+
+    /// Attaches the key changes that the votes need. Returns false if `committee` lacks one.
+    pub fn attach_key_changes(&mut self, committee: &Committee) -> bool {
+        let keys = self.votes.iter().map(Vote::get_key_id);
+        self.key_changes = committee.list_required_changes(keys.clone());
+        keys.into_iter().all(|key| committee.find_key_index(key).is_some())
     }
 
     pub(crate) fn get_indexes(&self) -> Result<IndexSet, CertificateError> {
@@ -57,6 +67,7 @@ impl FinalityProof {
         id: TransferId,
     ) -> Result<TransferId, CertificateError> {
         let (indexes, tree) = self.build_tree(id)?;
+        network.get_committee().add_key_changes(self.key_changes.iter().cloned())?;
         tree.verify_certified(network.get_committee(), &indexes, &self.votes)?;
         Ok(id)
     }
@@ -191,6 +202,13 @@ pub enum CertificateFile {
     Payment(PaymentCertificate),
 }
 
+#[derive(BorshDeserialize)]
+struct FileWithKeyChanges {
+    file: CertificateFile,
+    #[borsh(deserialize_with = "read_list")]
+    key_changes: Vec<Arc<KeyChange>>,
+}
+
 impl From<Certificate> for CertificateFile {
     fn from(certificate: Certificate) -> Self {
         Self::Transfer(certificate)
@@ -201,18 +219,52 @@ impl CertificateFile {
     const MAGIC: [u8; 4] = *b"QPCF";
     /// Version 2 adds kind 1 and shared refused sets. Its decoder reads version 1 too.
     const VERSION: u8 = 2;
+    /// Version 2, followed by the attached key changes. A file without any keeps version 2.
+    const KEY_CHANGE_VERSION: u8 = 3;
 
     pub fn encode(&self) -> Vec<u8> {
-        codec::encode(&(Self::MAGIC, Self::VERSION, self))
+        match &self.get_proof().key_changes[..] {
+            [] => codec::encode(&(Self::MAGIC, Self::VERSION, self)),
+            changes => codec::encode(&(Self::MAGIC, Self::KEY_CHANGE_VERSION, self, changes)),
+        }
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let reason = match bytes.strip_prefix(&Self::MAGIC) {
             Some([1..=Self::VERSION, body @ ..]) => return codec::decode(body),
+            Some([Self::KEY_CHANGE_VERSION, body @ ..]) => {
+                let FileWithKeyChanges { mut file, key_changes } = codec::decode(body)?;
+                if !key_changes.is_empty() {
+                    file.get_proof_mut().key_changes = key_changes;
+                    return Ok(file);
+                }
+                "a certificate file of version 3 has no key change".into()
+            }
             Some([version, ..]) => format!("certificate file version {version} is unsupported"),
             _ => "not a certificate file".into(),
         };
         Err(codec::build_decode_error(reason).into())
+    }
+
+    pub fn get_proof(&self) -> &FinalityProof {
+        match self {
+            Self::Transfer(Certificate { proof, .. })
+            | Self::Payment(PaymentCertificate { proof, .. }) => proof,
+        }
+    }
+
+    pub fn get_proof_mut(&mut self) -> &mut FinalityProof {
+        match self {
+            Self::Transfer(Certificate { proof, .. })
+            | Self::Payment(PaymentCertificate { proof, .. }) => proof,
+        }
+    }
+
+    /// Returns the file with the key changes that it needs, as far as `committee` has them.
+    #[must_use]
+    pub fn with_key_changes(mut self, committee: &Committee) -> Self {
+        self.get_proof_mut().attach_key_changes(committee);
+        self
     }
 
     pub fn get_slot(&self) -> &Slot {

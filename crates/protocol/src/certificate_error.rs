@@ -1,6 +1,6 @@
 //! The errors of verifying votes, Merkle paths, certificates and records.
 
-use crate::{KeyId, ValidatorIndex};
+use crate::{KeyChangeError, KeyId, ValidatorIndex};
 
 /// Why a certificate or a record proves nothing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -11,8 +11,10 @@ pub enum CertificateError {
     RepeatedSigner(ValidatorIndex),
     #[error("validator {0} is not in the committee")]
     UnknownSigner(ValidatorIndex),
-    #[error("a signature is by {0}, whose key change is not known here")]
+    #[error("a signature is by {0}, whose key change is unknown: update the network file")]
     UnknownKey(KeyId),
+    #[error("an attached key change is invalid: {0}")]
+    InvalidKeyChange(#[from] KeyChangeError),
     #[error("the vote of validator {0} has a lower incarnation than another vote's view")]
     SupersededVote(ValidatorIndex),
     #[error("invalid vote signature: the votes are not for this transfer, Merkle path and network")]

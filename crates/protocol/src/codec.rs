@@ -142,7 +142,10 @@ pub(crate) fn read_list_length(reader: &mut impl Read, limit: usize) -> Result<u
     Ok(length)
 }
 
-fn read_bounded_list<T: BorshDeserialize>(reader: &mut impl Read, limit: usize) -> Result<Vec<T>> {
+pub(crate) fn read_bounded_list<T: BorshDeserialize>(
+    reader: &mut impl Read,
+    limit: usize,
+) -> Result<Vec<T>> {
     let length = read_list_length(reader, limit)?;
     let mut items = Vec::with_capacity(length);
     for _ in 0..length {

@@ -4,7 +4,10 @@
 
 #![deny(clippy::wildcard_enum_match_arm)]
 
-use crate::{codec, limits::TARGET_LIST_BYTES, message::Request, recovery::RecoveryInput};
+use crate::{
+    codec, limits::KEY_CHANGE_PAGE_LENGTH, limits::TARGET_LIST_BYTES, message::Request,
+    recovery::RecoveryInput,
+};
 
 /// The fixed cost of a request, mostly its signature, in frame bytes that cost as much CPU time.
 pub const BASE_REQUEST_COST: usize = 2 << 10;
@@ -66,6 +69,8 @@ impl Request {
             | Self::ListNetworkEntries { .. }
             | Self::FindMissingEntries(_)
             | Self::QueryOrders(_)
+            | Self::ListKeyChanges { .. }
+            | Self::SubmitKeyChanges(_)
             | Self::SubmitProofs(_)
             | Self::ApplyPayment(_)
             | Self::ListRecords { .. }
@@ -121,6 +126,8 @@ fn estimate_reply_cost(request: &Request) -> usize {
             (positions.len() * RECORD_BYTES).min(TARGET_LIST_BYTES)
         }
         Request::FetchChunk { .. } | Request::ListNetworkEntries { .. } => TARGET_LIST_BYTES,
+        // With 40 validators, one change has 2 KB and 28 signatures.
+        Request::ListKeyChanges { .. } => KEY_CHANGE_PAGE_LENGTH << 11,
         Request::GetPadding { size_kib } => usize::from(*size_kib) << 10,
         Request::QuerySlots(slots) | Request::QuerySlotDetails(slots) => {
             slots.len() * SLOT_STATUS_BYTES
@@ -155,6 +162,7 @@ fn estimate_reply_cost(request: &Request) -> usize {
         | Request::SubmitNetworkEntries(_)
         | Request::FindMissingEntries(_)
         | Request::QueryOrders(_)
+        | Request::SubmitKeyChanges(_)
         | Request::Announce(_)
         | Request::Attest(_)
         | Request::Recover(_)

@@ -5,7 +5,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Domain, KeyVersion, Signed, Statement, ValidatorIndex,
+    Committee, Domain, KeyId, KeyVersion, Signed, Statement, ValidatorIndex,
     codec::{build_decode_error, read_varint, write_varint},
 };
 
@@ -129,6 +129,14 @@ impl IncarnationVector {
 
     pub fn iter(&self) -> impl Iterator<Item = (ValidatorIndex, Incarnation)> + '_ {
         self.entries.iter().copied()
+    }
+
+    /// Returns whether an entry names a key whose change `committee` lacks.
+    pub fn has_unknown_key(&self, committee: &Committee) -> bool {
+        self.iter().any(|(seat, incarnation)| {
+            let key = KeyId { seat, version: incarnation.get_key_version() };
+            committee.contains(seat) && committee.find_key_index(key).is_none()
+        })
     }
 
     fn find_entry(&self, validator: ValidatorIndex) -> Result<usize, usize> {

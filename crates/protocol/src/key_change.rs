@@ -1,6 +1,6 @@
 //! Key changes, which rotate the key of a seat or give the seat to another operator.
 
-use std::{fmt, io};
+use std::{fmt, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_crypto::{SignedDigest, SigningKey, is_valid_public_key, verify_signature};
@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ApprovalError, Approvals, Committee, Domain, Hash, Signature, ValidatorIndex,
-    codec::{self, build_decode_error, read_list_length},
-    limits::{MAX_KEY_CHANGES, MAX_NAME_BYTES},
+    codec::{self, build_decode_error, read_bounded_list, read_list_length},
+    limits::{KEY_CHANGE_PAGE_LENGTH, MAX_KEY_CHANGES, MAX_NAME_BYTES},
 };
 
 /// Orders the keys of one seat: a counter, followed by 16 bits of a hash. Two proposals with one counter
@@ -178,6 +178,11 @@ impl KeyProposal {
 }
 
 impl KeyChange {
+    /// Reads a list of at most [`KEY_CHANGE_PAGE_LENGTH`] changes.
+    pub fn read_page(reader: &mut impl io::Read) -> io::Result<Vec<Arc<Self>>> {
+        read_bounded_list(reader, KEY_CHANGE_PAGE_LENGTH)
+    }
+
     /// Verifies the change against the keys that `committee` knows.
     pub fn verify(&self, committee: &Committee) -> Result<(), KeyChangeError> {
         self.proposal.verify(committee)?;

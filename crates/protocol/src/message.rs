@@ -12,9 +12,9 @@ use strum::EnumCount;
 use crate::{
     AccountState, Acknowledgment, Address, Amount, Announcement, ArchivePosition, Batch,
     BatchCertificate, Certificate, CheckpointRank, Domain, EncodedRecord, EntryId,
-    EquivocationProof, Hash, HintedBatch, Incarnation, IndexSet, LockPosition, NetworkEntry,
-    PartialBatch, PaymentCertificate, PrefixedBatch, RecordId, Signed, SignedTransfer, Slot,
-    StateRoot, Statement, Vote,
+    EquivocationProof, Hash, HintedBatch, Incarnation, IndexSet, KeyChange, KeyId, LockPosition,
+    NetworkEntry, PartialBatch, PaymentCertificate, PrefixedBatch, RecordId, Signed,
+    SignedTransfer, Slot, StateRoot, Statement, Vote,
     access::{AccessError, Delegation, SlotQuery},
     checkpoint::{
         CheckpointCertificate, CheckpointInput, CheckpointProgress, CheckpointTask, Chunk,
@@ -194,6 +194,13 @@ pub enum Request {
     FindMissingEntries(#[borsh(deserialize_with = "read_list")] Vec<EntryId>),
     /// Answered by [`Response::Orders`].
     QueryOrders(ReadRequest),
+    /// Lists the first key changes whose keys are not in `known`. Answered by [`Response::KeyChanges`].
+    ListKeyChanges {
+        #[borsh(deserialize_with = "read_list")]
+        known: Vec<KeyId>,
+    },
+    /// Stores key changes, up to the first invalid one. Answered by [`Response::Done`].
+    SubmitKeyChanges(#[borsh(deserialize_with = "KeyChange::read_page")] Vec<Arc<KeyChange>>),
 }
 
 impl Request {
@@ -307,6 +314,8 @@ pub enum Response {
         #[borsh(deserialize_with = "read_validator_list")]
         announcements: Vec<Announcement>,
     },
+    /// Each follows those that its verification needs.
+    KeyChanges(#[borsh(deserialize_with = "KeyChange::read_page")] Vec<Arc<KeyChange>>),
 }
 
 impl CutQuery {

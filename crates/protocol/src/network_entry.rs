@@ -11,7 +11,7 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    EntryId, Network, NetworkId,
+    EntryId, KeyChange, KeyChangeError, Network, NetworkId,
     codec::get_encoded_length,
     issuer::{IssuerError, OrderTable, SignedConfig, SignedOrders},
     limits::{MAX_LIST_LENGTH, TARGET_LIST_BYTES},
@@ -22,6 +22,7 @@ use crate::{
 pub enum NetworkEntry {
     IssuerConfig(Arc<SignedConfig>),
     Orders(Arc<SignedOrders>),
+    KeyChange(Arc<KeyChange>),
 }
 
 impl NetworkEntry {
@@ -30,6 +31,7 @@ impl NetworkEntry {
         match self {
             Self::IssuerConfig(signed) => signed.config.compute_id(network_id),
             Self::Orders(signed) => signed.compute_id(),
+            Self::KeyChange(change) => EntryId(change.proposal.hash_contents()),
         }
     }
 
@@ -51,6 +53,8 @@ impl NetworkEntry {
 pub enum EntryError {
     #[error(transparent)]
     Issuer(#[from] IssuerError),
+    #[error(transparent)]
+    KeyChange(#[from] KeyChangeError),
 }
 
 /// The entries that still have an effect, and that effect.
@@ -94,9 +98,14 @@ impl NetworkEntryTable {
         (NetworkEntry::take_page(&mut entries), entries.next().map(|(position, _)| position))
     }
 
-    /// Returns whether `entry` would have an effect. Only then does it verify the signatures.
+    /// Returns whether `entry` would have an effect. Only then does it verify the signatures. A valid key
+    /// change enters the committee of `network`.
     pub fn check_entry(&self, network: &Network, entry: &NetworkEntry) -> Result<bool, EntryError> {
         let verification = match entry {
+            NetworkEntry::KeyChange(change) => {
+                network.get_committee().add_key_change(change)?;
+                return Ok(!self.has_entry(&entry.compute_id(network.get_id())));
+            }
             NetworkEntry::IssuerConfig(signed) => {
                 let id = entry.compute_id(network.get_id());
                 self.orders.is_new_config(id, &signed.config).then(|| signed.verify(network))
@@ -113,6 +122,7 @@ impl NetworkEntryTable {
     pub fn insert_entry(&mut self, network_id: &NetworkId, position: u64, entry: NetworkEntry) {
         let id = entry.compute_id(network_id);
         let superseded = match &entry {
+            NetworkEntry::KeyChange(_) => Default::default(),
             NetworkEntry::IssuerConfig(signed) => self.orders.install_config(position, id, signed),
             NetworkEntry::Orders(signed) => self.orders.insert_orders(position, &signed.list),
         };

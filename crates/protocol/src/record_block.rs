@@ -73,7 +73,8 @@ impl RecordBlock {
         )?;
         let mut path = lower_tree.get_cover([index - start].into_iter());
         path.extend(upper_tree.get_cover([block].into_iter()));
-        let proof = FinalityProof { leaf_count, index: index as u16, path, votes };
+        let proof =
+            FinalityProof { leaf_count, index: index as u16, path, votes, key_changes: Vec::new() };
         Ok(Certificate { transfer, proof })
     }
 }

@@ -43,6 +43,8 @@ pub enum Phase {
     Standby,
     /// Another process has run with its key, and it waits for its operator.
     Duplicate,
+    /// A key change has given its seat to another key.
+    Replaced,
 }
 
 /// A signed status: the latest signatures of the challenge's subject that the signer holds.
@@ -246,7 +248,7 @@ pub enum RecoveryTask {
         /// The validator's newest checkpoint. Each report request carries it.
         checkpoint: CheckpointRank,
     },
-    /// The validator is in [`Phase::Duplicate`], which no input ends.
+    /// The validator is in [`Phase::Duplicate`] or [`Phase::Replaced`], which no input ends.
     Halted,
     /// The validator is active, and `Request::Repair` lists damaged data.
     Repair,

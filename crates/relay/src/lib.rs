@@ -22,6 +22,7 @@ mod cursors;
 mod delegation;
 mod double_signing;
 mod expiry;
+mod key_changes;
 mod network_entries;
 mod rank;
 mod recovery;

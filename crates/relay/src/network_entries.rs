@@ -99,6 +99,11 @@ impl EntrySpreader {
                 if !entries.is_empty() =>
             {
                 for (position, entry) in entries {
+                    if let NetworkEntry::KeyChange(change) = &entry
+                        && let Err(error) = context.network.get_committee().add_key_change(change)
+                    {
+                        tracing::error!(%error, "the validator has a key change that is invalid here");
+                    }
                     self.listed_end = position.saturating_add(1);
                     self.entries.push((entry.compute_id(context.network.get_id()), entry));
                 }

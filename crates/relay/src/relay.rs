@@ -19,6 +19,7 @@ use crate::{
         decisions::{self, DecisionForwarder},
         revocations,
     },
+    key_changes::{self, KeyChangeForwarder},
     network_entries::{self, EntrySpreader},
     recovery::{self, RecoveryClient},
     repair::{self, RepairClient},
@@ -40,6 +41,7 @@ enum RequestKind {
     Decision(decisions::RequestKind),
     Revocation,
     NetworkEntry(network_entries::RequestKind),
+    KeyChange(key_changes::RequestKind),
 }
 
 /// One validator's relay, without I/O.
@@ -57,6 +59,7 @@ pub struct Relay {
     repair: RepairClient,
     decisions: DecisionForwarder,
     entry_spreader: EntrySpreader,
+    key_changes: KeyChangeForwarder,
     status_deadlines: BTreeMap<ValidatorIndex, Duration>,
 }
 
@@ -73,6 +76,7 @@ impl Relay {
             repair: RepairClient::default(),
             decisions: DecisionForwarder::default(),
             entry_spreader: EntrySpreader::new(&context),
+            key_changes: KeyChangeForwarder::default(),
             status_deadlines: BTreeMap::new(),
             resolver: StaleLockResolver::new(&mut context),
             context,
@@ -141,6 +145,7 @@ impl Relay {
         self.fail_requests();
         let context = &mut self.context;
         if context.is_connected(context.own_validator) {
+            self.key_changes.poll(context);
             self.double_signing.poll(context);
             self.catch_up.set_active_validators(self.resolver.driver.get_active_validators(now));
             let backlog = match self.recovery.needs_checkpoint(context) {
@@ -232,6 +237,7 @@ impl Relay {
         self.repair = RepairClient::default();
         self.decisions = DecisionForwarder::default();
         self.entry_spreader = EntrySpreader::new(&self.context);
+        self.key_changes = KeyChangeForwarder::default();
         self.resolver.restart(&self.context);
     }
 
@@ -259,6 +265,9 @@ impl Relay {
             }
             RequestKind::Repair(kind) => self.repair.handle_reply(context, kind, reply),
             RequestKind::Decision(kind) => self.decisions.handle_reply(context, kind, reply),
+            RequestKind::KeyChange(kind) => {
+                self.key_changes.handle_reply(context.timer.now, kind, reply)
+            }
             RequestKind::NetworkEntry(kind) => {
                 self.entry_spreader.handle_reply(context, kind, reply)
             }
@@ -334,5 +343,11 @@ impl From<revocations::RequestKind> for RequestKind {
 impl From<network_entries::RequestKind> for RequestKind {
     fn from(kind: network_entries::RequestKind) -> Self {
         Self::NetworkEntry(kind)
+    }
+}
+
+impl From<key_changes::RequestKind> for RequestKind {
+    fn from(kind: key_changes::RequestKind) -> Self {
+        Self::KeyChange(kind)
     }
 }

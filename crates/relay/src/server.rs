@@ -2,6 +2,7 @@
 
 use std::{io, path::PathBuf, pin::pin, sync::Arc, time::Duration};
 
+use quorumpay_client::{FollowerOptions, KeyFollower, list_validator_peers};
 use quorumpay_protocol::{
     Committee, Network, NetworkError, RecordId, ValidatorIndex, codec,
     limits::{MAX_FRAME_BYTES, MAX_LIST_LENGTH},
@@ -87,6 +88,10 @@ pub async fn serve(config: Config, shutdown: impl Future<Output = ()>) -> Result
     let readiness = Readiness::new();
     let _admin_server = AdminServer::start(&config.admin, readiness.clone()).await?;
     let (links, mut events) = Links::start(peers, Some(&key), LINK_OPTIONS);
+    let fixed_endpoint =
+        config.validator_endpoint.clone().map(|endpoint| (config.validator, endpoint));
+    let options = FollowerOptions { links: Some(links.clone()), fixed_endpoint, is_periodic: true };
+    let key_follower = KeyFollower::start(network.clone(), options);
     let cursors = CatchUpCursors::load(&disk);
     let mut relay =
         Relay::new(network.clone(), Options::new(config.validator, rand::random()), &cursors);
@@ -108,6 +113,7 @@ pub async fn serve(config: Config, shutdown: impl Future<Output = ()>) -> Result
         for event in first_event.into_iter().chain(queued_events).take(MAX_EVENTS_PER_POLL) {
             handle_event(&mut relay, &mut delegations, &links, clock.now(), event);
         }
+        key_follower.check_hint();
         let now = clock.now();
         for validator in network.get_committee().iter_indexes() {
             if links.take_frame_progress(validator.into()) {
@@ -203,10 +209,7 @@ fn export_quorum_margin(relay: &Relay, committee: &Committee) {
 }
 
 fn list_peers(network: &Network, config: &Config) -> Result<Vec<Peer>, ServerError> {
-    let entries = network.get_file().validators.iter();
-    let mut peers: Vec<_> = entries
-        .map(|entry| Peer { endpoint: entry.endpoint.clone(), key: entry.public_key })
-        .collect();
+    let mut peers = list_validator_peers(network);
     let (index, validator_count) = (config.validator, peers.len());
     let own_validator = peers
         .get_mut(usize::from(index))

@@ -8,9 +8,9 @@ use std::{
 
 use parking_lot::Mutex;
 use quorumpay_http::{PROTOCOL_VERSION, ServerUrl, redact_url};
-use quorumpay_protocol::{Address, Certificate, GatewayRanking, Network, Sequence, Transfer};
+use quorumpay_protocol::{Address, Certificate, GatewayRanking, Network, Sequence, Transfer, Vote};
 use quorumpay_sansio::LatencyComparison;
-use quorumpay_wallet_core::RequestError;
+use quorumpay_wallet_core::{Receipt, RequestError};
 use serde::Deserialize;
 
 use crate::{
@@ -19,7 +19,7 @@ use crate::{
     link::Link,
     server::Server,
     transport::{Signer, Transport},
-    values::{AnyCertificate, Bytes32, SignedTransfer, Value},
+    values::{self, AnyCertificate, Bytes32, SignedTransfer, Value},
 };
 
 /// A slot report with two of the largest transfers takes 2.3 MB.
@@ -216,9 +216,8 @@ impl Client {
         while let Some((index, limit)) = attempts.pop_front() {
             // The last gateway would be asked again at once, and may shed a second large reply.
             let limit = if attempts.is_empty() { MAX_RESPONSE_BYTES } else { limit };
-            match operation(self.build_server(&self.urls[index], limit, Some(PROTOCOL_VERSION)))
-                .await
-            {
+            let gateway = self.build_server(&self.urls[index], limit, Some(PROTOCOL_VERSION));
+            match gateway.run_with_key_changes(&operation).await {
                 Ok(value) => {
                     self.demotion_end_times.lock()[index] = Duration::ZERO;
                     return Ok((index, value));
@@ -247,11 +246,13 @@ impl Client {
     ) -> Result<Certificate, RequestError> {
         let mut last_error = RequestError::new("unreachable", "the network file lists no indexer");
         for (index, url) in urls.iter().enumerate() {
-            match self
-                .build_server(url, MAX_RESPONSE_BYTES, None)
-                .fetch_certificate(signer, sequence)
-                .await
-            {
+            let indexer = self.build_server(url, MAX_RESPONSE_BYTES, None);
+            let mut result = indexer.fetch_certificate(signer, sequence).await;
+            if result.is_err() && self.network.get_committee().take_missing_key_hint() {
+                self.fetch_key_changes(signer.get_address()).await;
+                result = indexer.fetch_certificate(signer, sequence).await;
+            }
+            match result {
                 Ok(certificate) => return Ok(certificate),
                 Err(error) if error.code == NOT_RETAINED && index > 0 => {}
                 Err(error) => last_error = error,
@@ -260,13 +261,31 @@ impl Client {
         Err(last_error)
     }
 
+    async fn fetch_key_changes(&self, address: Address) {
+        self.try_gateways(address, Server::fetch_key_changes).await.ok();
+    }
+
+    /// Passes `receipt` to the host, with the key changes that its certificate needs. A stored certificate
+    /// may need some that this process has not seen.
+    pub async fn emit_receipt(&self, id: Id, index: u32, receipt: &Receipt) {
+        let (committee, certificate) = (self.network.get_committee(), &receipt.certificate);
+        let mut keys = certificate.proof.votes.iter().map(Vote::get_key_id);
+        if keys.any(|key| committee.get_public_key(key).is_none()) {
+            self.fetch_key_changes(certificate.transfer.get_slot().sender).await;
+        }
+        self.host.emit_receipt(&self.network, id, index, receipt);
+    }
+
     pub async fn execute_call(&self, call: ClientCall) -> Result<Value, SdkError> {
         Ok(match call {
             ClientCall::SubmitTransfer { signed } => {
                 let signed = signed.parse()?;
                 let certificate = self
                     .try_submission(&signed.transfer, |gateway| gateway.submit_transfer(&signed));
-                Value::Certificate((&certificate.await?).into())
+                Value::Certificate(values::Certificate::with_key_changes(
+                    &self.network,
+                    &certificate.await?,
+                ))
             }
             ClientCall::SubmitCertificate { certificate } => {
                 let file = certificate.parse()?;
@@ -303,9 +322,11 @@ impl Client {
             ClientCall::FetchCertificate { signer, sequence } => {
                 let signer = self.build_signer(signer);
                 let urls = &self.network.get_file().indexers;
-                Value::Certificate(
-                    (&self.fetch_certificate(urls, &signer, Sequence(sequence)).await?).into(),
-                )
+                let certificate = self.fetch_certificate(urls, &signer, Sequence(sequence)).await?;
+                Value::Certificate(values::Certificate::with_key_changes(
+                    &self.network,
+                    &certificate,
+                ))
             }
         })
     }

@@ -8,6 +8,7 @@ use std::{
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use quorumpay_protocol::Network;
 use quorumpay_protocol::TransferId;
 use quorumpay_wallet_core::Receipt;
 use serde::{Deserialize, Serialize};
@@ -168,10 +169,11 @@ impl Host {
     }
 
     /// Thousands of receipts can share a certificate, which the host converts only once.
-    pub fn emit_receipt(&self, id: Id, index: u32, receipt: &Receipt) {
+    pub fn emit_receipt(&self, network: &Network, id: Id, index: u32, receipt: &Receipt) {
         let (mut state, transfer_id) = (self.0.lock(), receipt.transfer_id.to_string());
         if state.transfer_ids.insert(receipt.transfer_id) {
-            let (transfer_id, certificate) = (transfer_id.clone(), (&*receipt.certificate).into());
+            let certificate = Certificate::with_key_changes(network, &receipt.certificate);
+            let transfer_id = transfer_id.clone();
             state.events.push(Event::Certificate { transfer_id, certificate });
         }
         let (output_index, opening_fee) =

@@ -15,6 +15,7 @@ mod engine;
 mod error;
 mod functions;
 mod host;
+mod key_changes;
 mod link;
 mod network;
 mod server;

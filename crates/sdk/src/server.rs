@@ -169,7 +169,10 @@ impl Server<'_> {
         let report = body.parse().map_err(|error| self.0.report_invalid(error))?;
         match report.verify(self.0.network, &signed.proposal, committee.get_quorum()) {
             true => Ok(report),
-            false => Err(self.0.report_invalid("the report is not a quorum's valid answer")),
+            false => {
+                committee.report_missing_key();
+                Err(self.0.report_invalid("the report is not a quorum's valid answer"))
+            }
         }
     }
 
@@ -200,6 +203,8 @@ impl Server<'_> {
 
     fn check_quorum(self, statement_count: usize) -> Result<(), RequestError> {
         if statement_count < self.0.network.get_committee().get_quorum() {
+            // These statements name no key version.
+            self.0.network.get_committee().report_missing_key();
             let cause = format!("only {statement_count} replies have a valid signature");
             return Err(self.0.report_invalid(cause));
         }

@@ -155,22 +155,27 @@ pub struct FinalityProof {
     leaf_count: u16,
     index: u16,
     path: Vec<Bytes32>,
+    /// The encoding of the votes, and then that of the attached key changes if there are any.
     votes: ByteBuf,
 }
 
 impl From<&protocol::FinalityProof> for FinalityProof {
     fn from(proof: &protocol::FinalityProof) -> Self {
         let path = proof.path.iter().copied().map(Bytes32::from).collect();
-        let votes = ByteBuf::from(codec::encode(&proof.votes));
+        let mut votes = ByteBuf::from(codec::encode(&proof.votes));
+        if !proof.key_changes.is_empty() {
+            codec::encode_into(&proof.key_changes, &mut votes);
+        }
         Self { leaf_count: proof.leaf_count, index: proof.index, path, votes }
     }
 }
 
 impl FinalityProof {
     fn parse(&self) -> Result<protocol::FinalityProof, SdkError> {
-        let (path, votes) =
-            (self.path.iter().map(|hash| **hash).collect(), codec::decode(&self.votes)?);
-        Ok(protocol::FinalityProof { leaf_count: self.leaf_count, index: self.index, path, votes })
+        let (votes, key_changes) = (codec::decode(&self.votes).map(|votes| (votes, Vec::new())))
+            .or_else(|error| codec::decode(&self.votes).map_err(|_| error))?;
+        let (&Self { leaf_count, index, .. }, path) = (self, self.path.iter().map(|hash| **hash));
+        Ok(protocol::FinalityProof { leaf_count, index, path: path.collect(), votes, key_changes })
     }
 }
 
@@ -187,6 +192,13 @@ impl From<&protocol::Certificate> for Certificate {
 }
 
 impl Certificate {
+    /// Attaches the key changes that `certificate` needs, so that its file verifies offline.
+    pub fn with_key_changes(network: &Network, certificate: &protocol::Certificate) -> Self {
+        let mut proof = certificate.proof.clone();
+        proof.attach_key_changes(network.get_committee());
+        Self { transfer: (&certificate.transfer).into(), proof: (&proof).into() }
+    }
+
     pub fn parse(&self) -> Result<protocol::Certificate, SdkError> {
         Ok(protocol::Certificate {
             transfer: self.transfer.parse_certified()?,

@@ -39,6 +39,7 @@ pub enum Counter {
     SnapshotsLoaded,
     RecoveriesCompleted,
     OverlappingRecoveries,
+    KeyChanges,
     ReportedLocks,
     Abstentions,
     /// Recoveries that have kept a certifiable transfer only through its lock votes.

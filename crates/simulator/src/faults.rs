@@ -29,6 +29,8 @@ pub enum Fault {
     Disk(usize, DiskFault),
     /// Skipped if more than f validators would need a recovery, because none could then complete.
     Damage(usize, Damage),
+    /// Skipped like `Damage`. Without damage, the new key keeps the disks.
+    ReplaceKey(usize, Option<Damage>),
     SetWrongPath(usize),
     CorrectPath(usize),
     RestartClient {
@@ -56,6 +58,7 @@ enum Kind {
     RestartClient,
     /// A validator misses some certificates, and its relay returns only after others may have pruned them.
     LongOutage,
+    KeyChange,
 }
 
 const KINDS: [Kind; 11] = [
@@ -84,6 +87,9 @@ pub fn schedule_faults(environment: &mut Environment) {
     let mut faults =
         Vec::from_iter(environment.scenario.has_long_outage.then_some(Kind::LongOutage));
     faults.extend((0..random.random_range(0..=20)).map(|_| random.draw_item(&kinds)));
+    if environment.scenario.has_key_changes {
+        faults.extend(vec![Kind::KeyChange; random.random_range(1..=6)]);
+    }
     for kind in faults {
         let start = period.mul_f64(environment.scheduler.random.random());
         for (time, fault) in draw_faults(environment, kind, start) {
@@ -180,6 +186,22 @@ fn draw_faults(
                 )),
                 _ => {}
             }
+            faults
+        }
+        Kind::KeyChange => {
+            let validator = random.draw_item(&scenario.uncompromised);
+            let damage = random.random::<bool>().then(|| draw_damage(random));
+            let mut faults = vec![
+                (start.mul_f64(random.random()), Fault::Disk(validator, DiskFault::SaveImages)),
+                (start, Fault::ReplaceKey(validator, damage)),
+            ];
+            // The new holder may lose its disk, during its first recovery or after it.
+            let time = (start + random.draw_ms(0..3000)).min(scenario.fault_period);
+            faults.extend(
+                random
+                    .random::<bool>()
+                    .then(|| (time, Fault::Damage(validator, draw_damage(random)))),
+            );
             faults
         }
         Kind::MissingFiles => {

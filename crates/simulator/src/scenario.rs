@@ -55,6 +55,7 @@ pub struct Scenario {
     pub report_page_length: usize,
     /// Whether the validators' clocks agree, which only the liveness of checkpoints needs.
     pub has_synchronized_clocks: bool,
+    pub has_key_changes: bool,
 }
 
 impl Scenario {
@@ -136,6 +137,7 @@ impl Scenario {
                 random.draw_item(&[1, 3, MAX_LIST_LENGTH])
             },
             has_synchronized_clocks: has_long_outage || random.random_ratio(3, 4),
+            has_key_changes: !is_directed && fork_random(random).random_ratio(1, 4),
         }
     }
 
@@ -192,6 +194,13 @@ impl Scenario {
         let (index, key) = (to_validator_index(validator), self.validator_keys[validator].clone());
         ResponseMutator { network: self.network.clone(), index, key }
     }
+}
+
+/// Returns another stream of the seed, so that runs without key changes stay as they were.
+pub fn fork_random(random: &Random) -> Random {
+    let mut fork = random.clone();
+    fork.set_stream(1);
+    fork
 }
 
 pub fn to_validator_index(validator: usize) -> ValidatorIndex {

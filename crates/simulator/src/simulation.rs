@@ -304,6 +304,18 @@ impl Simulation {
                     self.hosts[validator].damage_disks(environment, damage);
                 }
             }
+            Fault::ReplaceKey(validator, damage) => {
+                let is_impaired =
+                    |index: &usize| *index != validator && self.hosts[*index].is_impaired();
+                let impaired_count = (0..self.hosts.len()).filter(is_impaired).count();
+                if impaired_count < environment.scenario.get_max_faulty()
+                    && self.hosts[validator].replace_key(environment, damage)
+                {
+                    // The submission reaches one validator, whose relay spreads it.
+                    let receiver = environment.scheduler.random.random_range(0..self.relays.len());
+                    self.relays[receiver].key_follower.poll_time = Some(Duration::ZERO);
+                }
+            }
             Fault::RestartClient { client, downtime } => match client {
                 ClientId::Relay(index) => self.relays[index].restart_process(environment, downtime),
                 ClientId::Gateway(index) => {

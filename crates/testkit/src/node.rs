@@ -42,7 +42,8 @@ pub struct Node {
     /// The step by which the clock advances while a call waits for responses.
     pub poll_interval: Duration,
     now: Duration,
-    network: Arc<Network>,
+    /// A change takes effect at the next start.
+    pub network: Arc<Network>,
     genesis: Vec<u8>,
     /// Draws a new seed for each start.
     random: ChaCha8Rng,

@@ -3,15 +3,20 @@
 //! Each peer has its own budget of undelivered events. A peer that exhausts it is not read until
 //! the consumer catches up, so it delays other peers by at most that budget.
 
-use std::{mem::discriminant, sync::Arc, time::Duration};
+use std::{
+    mem::{discriminant, replace},
+    pin::pin,
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use quorumpay_crypto::SigningKey;
 use quorumpay_sansio::Backoff;
-use rustls::ClientConfig;
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch},
     time::{Instant, sleep},
 };
 use tokio_util::task::AbortOnDropHandle;
@@ -33,7 +38,7 @@ const EVENT_BUDGET_BYTES: usize = 1 << 20;
 const MAX_EVENTS_PER_PEER: usize = 32;
 
 /// A server to stay connected to.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Peer {
     /// `host:port`, resolved again at each connection attempt.
     pub endpoint: String,
@@ -58,6 +63,7 @@ pub enum LinkEvent {
 #[derive(Clone)]
 pub struct Links {
     states: Arc<[Mutex<LinkState>]>,
+    peers: Arc<[watch::Sender<Peer>]>,
     _tasks: Arc<[AbortOnDropHandle<()>]>,
 }
 
@@ -74,15 +80,15 @@ impl Links {
         identity: Option<&SigningKey>,
         options: ConnectionOptions,
     ) -> (Self, LinkEvents) {
-        let peers = Vec::from_iter(peers);
+        let peers: Arc<[_]> = peers.into_iter().map(watch::Sender::new).collect();
         let states: Arc<[_]> = peers.iter().map(|_| Mutex::default()).collect();
         // Bounded by the budgets: each queued event holds a permit.
         let (event_sender, events) = mpsc::unbounded_channel();
-        let tasks = peers.into_iter().enumerate().map(|(index, peer)| {
+        let tasks = peers.iter().enumerate().map(|(index, peer)| {
             let link = Link {
                 index,
-                endpoint: peer.endpoint,
-                config: tls::build_client_config(peer.key, identity, options.protocol),
+                peer: peer.subscribe(),
+                identity: identity.cloned(),
                 options,
                 states: states.clone(),
                 budget: Arc::new(Semaphore::new(EVENT_BUDGET_BYTES)),
@@ -90,7 +96,13 @@ impl Links {
             };
             AbortOnDropHandle::new(tokio::spawn(link.run()))
         });
-        (Self { _tasks: tasks.collect(), states: states.clone() }, LinkEvents { events, states })
+        let _tasks = tasks.collect();
+        (Self { _tasks, peers, states: states.clone() }, LinkEvents { events, states })
+    }
+
+    /// Closes the connection at `index` and connects to `peer`, unless that is its peer already.
+    pub fn replace_peer(&self, index: usize, peer: Peer) {
+        self.peers[index].send_if_modified(|current| replace(current, peer) != *current);
     }
 
     /// Queues `frame` without blocking. Fails with [`SendError::Closed`] while the peer is
@@ -113,6 +125,11 @@ impl Links {
     /// or its first attempt is in progress.
     pub fn get_last_error(&self, index: usize) -> Option<TransportError> {
         self.states[index].lock().last_error.clone()
+    }
+
+    /// Iterates over the results of [`Self::get_last_error`] that are errors.
+    pub fn iter_last_errors(&self) -> impl Iterator<Item = TransportError> {
+        (0..self.states.len()).filter_map(|index| self.get_last_error(index))
     }
 }
 
@@ -154,8 +171,8 @@ impl LinkEvents {
 /// The task that maintains the connection to one peer.
 struct Link {
     index: usize,
-    endpoint: String,
-    config: Arc<ClientConfig>,
+    peer: watch::Receiver<Peer>,
+    identity: Option<SigningKey>,
     options: ConnectionOptions,
     states: Arc<[Mutex<LinkState>]>,
     budget: Arc<Semaphore>,
@@ -164,13 +181,37 @@ struct Link {
 
 impl Link {
     async fn run(self) {
+        let mut peers = self.peer.clone();
+        while !self.events.is_closed() {
+            let peer = peers.borrow_and_update().clone();
+            self.maintain_connection(peer, &mut peers).await;
+        }
+    }
+
+    /// Returns when `peers` has another peer, or the consumer is dropped.
+    async fn maintain_connection(&self, peer: Peer, peers: &mut watch::Receiver<Peer>) {
+        let config =
+            tls::build_client_config(peer.key, self.identity.as_ref(), self.options.protocol);
+        let mut replacement = pin!(peers.changed().fuse());
         let (mut retry_count, mut busy_delay) = (0, Duration::ZERO);
         while !self.events.is_closed() {
             let start_time = Instant::now();
-            match connect_with_config(&self.endpoint, self.config.clone(), self.options).await {
+            let result = tokio::select! {
+                result = connect_with_config(&peer.endpoint, config.clone(), self.options) => result,
+                Ok(()) = &mut replacement => return,
+            };
+            match result {
                 Ok((receiver, sender)) => {
                     let connect_time = Instant::now();
-                    self.forward_frames(receiver, sender).await;
+                    let mut forwarding = pin!(self.forward_frames(receiver, sender.clone()));
+                    tokio::select! {
+                        biased;
+                        () = &mut forwarding => {}
+                        Ok(()) = &mut replacement => {
+                            sender.abort();
+                            return forwarding.await;
+                        }
+                    }
                     // A peer that closes each connection at once keeps its backoff.
                     if connect_time.elapsed() >= MIN_STABLE_DURATION {
                         (retry_count, busy_delay) = (0, Duration::ZERO);
@@ -188,7 +229,10 @@ impl Link {
                 }
             }
             let delay = RECONNECT_BACKOFF.get_delay(retry_count).max(busy_delay);
-            sleep(rand::random_range(delay..=2 * delay)).await;
+            tokio::select! {
+                () = sleep(rand::random_range(delay..=2 * delay)) => {}
+                Ok(()) = &mut replacement => return,
+            }
             retry_count = retry_count.saturating_add(1);
         }
     }
@@ -219,15 +263,16 @@ impl Link {
     fn record_error(&self, error: TransportError) {
         let previous = self.states[self.index].lock().last_error.replace(error.clone());
         let is_repeated = previous.as_ref().map(discriminant) == Some(discriminant(&error));
+        let endpoint = self.peer.borrow().endpoint.clone();
         match error {
             // No retry corrects these, so the operator must see them.
             TransportError::ProtocolMismatch { .. } | TransportError::ServerKeyMismatch { .. }
                 if !is_repeated =>
             {
-                tracing::warn!(index = self.index, endpoint = self.endpoint, %error, "link is down");
+                tracing::warn!(index = self.index, endpoint, %error, "link is down");
             }
             _ => {
-                tracing::debug!(index = self.index, endpoint = self.endpoint, %error, "link is down")
+                tracing::debug!(index = self.index, endpoint, %error, "link is down")
             }
         }
     }

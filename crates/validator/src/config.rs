@@ -117,7 +117,8 @@ impl Config {
         let key = load_key_file(&self.key).context("configuration key `key`")?;
         ensure!(
             network.get_committee().find_index(&key.get_public_key()).is_some(),
-            "configuration key `key`: the public key {} of {} belongs to no validator in {}",
+            "configuration key `key`: the public key {} of {} belongs to no validator in {}, or \
+             is replaced. For a new key, run `quorumpay committee update`",
             hex::encode(key.get_public_key()),
             self.key.display(),
             self.network.display()

@@ -630,6 +630,8 @@ pub enum OpenError {
     /// Nothing was modified. The host continues with a [`crate::Standby`].
     #[error("{reason}")]
     Incomplete { directory: Directory, reason: String },
+    #[error("the stored key changes and those of the network file conflict: {0}")]
+    KeyChange(quorumpay_protocol::EntryError),
 }
 
 impl OpenError {

@@ -78,11 +78,18 @@ impl Standby {
     fn serve_request(&mut self, now: Duration, role: Role, request: Request) -> Response {
         match request {
             Request::GetStatus => Response::Status(Self::STATUS),
-            Request::Recover(_) | Request::GetDelegation { .. } if role != Role::Relay => {
+            Request::Recover(_) | Request::GetDelegation { .. } | Request::SubmitKeyChanges(_)
+                if role != Role::Relay =>
+            {
                 Response::Rejected(Rejection::Unauthorized)
             }
             Request::GetDelegation { public_key } => {
                 Response::Delegation(self.signer.sign_relay_delegation(now, public_key))
+            }
+            // The attesters may have new keys. The store saves the changes when it opens.
+            Request::SubmitKeyChanges(changes) => {
+                let result = self.signer.network.get_committee().add_key_changes(changes);
+                result.map_or(Response::Rejected(Rejection::InvalidSignature), |_| Response::Done)
             }
             Request::Recover(input) => {
                 let committee = self.signer.network.get_committee();

@@ -134,8 +134,8 @@ impl LedgerStore {
         loss_policy: LossPolicy,
         seed: [u8; 32],
     ) -> Result<ValidatorComponents, OpenError> {
-        let index = network.get_committee().find_index(&settings.key.get_public_key());
-        let index = index.ok_or(OpenError::UnknownKey)?;
+        let index = network.get_committee().find_key(&settings.key.get_public_key());
+        let index = index.ok_or(OpenError::UnknownKey)?.seat;
         let mut rng = ChaCha20Rng::from_seed(seed);
         let load_genesis = || -> Result<Ledger, OpenError> {
             Ok(Ledger::from_genesis(network.clone(), open_genesis().map_err(OpenError::Genesis)?)?)
@@ -170,13 +170,14 @@ impl LedgerStore {
         };
         let loaded =
             log_check.and_then(|()| Self::load(genesis, index, disks, &settings, rng.random()));
-        let (ledger, mut store, log_bytes) = match loaded {
+        let (mut ledger, mut store, log_bytes) = match loaded {
             Err(error @ OpenError::Incomplete { .. }) if loss_policy == LossPolicy::Recover => {
                 tracing::warn!(%error, "the stored state is unusable; recovering from genesis");
                 Self::reset(load_genesis()?, disks, &settings, rng.random())?
             }
             result => result?,
         };
+        ledger.merge_key_changes().map_err(OpenError::KeyChange)?;
         let (log, [records, locks]) = (store.log.get_mut(), store.archives.get_mut());
         let archives = Archives {
             records: records.get_reader(),

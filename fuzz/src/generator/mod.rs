@@ -9,6 +9,7 @@ mod checkpoints;
 mod double_signing;
 mod expiry;
 mod issuer;
+mod key_changes;
 mod preflights;
 mod requests;
 mod responses;

@@ -104,6 +104,8 @@ impl Generator<'_> {
             }
             // No relay or driver sends `QueryOrders`.
             Request::SubmitNetworkEntries(_) | Request::QueryOrders(_) => Response::Done,
+            Request::SubmitKeyChanges(_) => Response::Done,
+            Request::ListKeyChanges { .. } => Response::KeyChanges(self.generate_key_changes()),
             Request::ListNetworkEntries { .. } => Response::NetworkEntries {
                 entries: self
                     .generate_list(|this| (this.generate_integer(), this.generate_network_entry())),

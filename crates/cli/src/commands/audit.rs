@@ -57,7 +57,7 @@ struct Document<'a> {
 }
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
-    let network = Arc::new(Network::load(&arguments.auditor.network)?);
+    let network = Arc::new(super::committee::load_current_network(&arguments.auditor.network)?);
     let credential = arguments.auditor.load_credential(&network)?;
     let validators: Vec<_> = network.get_committee().iter_indexes().collect();
     let runtime = Runtime::new()?;

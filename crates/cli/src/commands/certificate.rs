@@ -121,6 +121,11 @@ pub fn read_certificate_file(path: &Path) -> CommandResult<CertificateFile> {
 }
 
 /// Creates or replaces a certificate file.
-pub fn write_certificate_file(path: &Path, file: &CertificateFile) -> anyhow::Result<()> {
+pub async fn write_certificate_file(
+    network: &Network,
+    path: &Path,
+    mut file: CertificateFile,
+) -> anyhow::Result<()> {
+    quorumpay_client::attach_key_changes(network, file.get_proof_mut()).await;
     write_output_file(path, file.encode())
 }

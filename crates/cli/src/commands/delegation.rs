@@ -2,9 +2,12 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use quorumpay_client::{format_delegation_file, get_delegation_path, sign_delegation};
+use quorumpay::approval_files::load_validator_key;
+use quorumpay_client::{
+    format_delegation_file, get_delegation_path, list_delegation_changes, sign_delegation,
+};
 use quorumpay_protocol::Network;
-use quorumpay_service::{load_key_file, load_or_generate_key_file};
+use quorumpay_service::load_or_generate_key_file;
 use serde_json::json;
 
 use crate::{
@@ -17,7 +20,7 @@ use crate::{
 pub enum Arguments {
     /// Create the key of an indexer or an auditor unless it exists, and print its public key.
     Keygen(KeygenArguments),
-    /// Let a public key read every validator's transfers and accounts. It cannot be revoked.
+    /// Let a public key read every validator's transfers and accounts. It ends at its expiry, or with a change of the validator's key.
     Sign(SignArguments),
 }
 
@@ -71,18 +74,15 @@ fn write_delegation(arguments: &SignArguments, console: Console) -> CommandResul
     if *output != get_delegation_path(output) {
         return Err(build_error(format!("--output {} must end in .delegation", output.display())));
     }
-    let (network, key) = (Network::load(network)?, load_key_file(validator_key)?);
+    let network = Network::load(network)?;
+    let key = load_validator_key(&network, validator_key)?;
     let lifetime = Duration::from_hours(24 * days);
     let delegation = sign_delegation(network.get_committee(), &key, *public_key, lifetime)
-        .ok_or_else(|| {
-            build_error(format!(
-                "{} is not the key of a validator of this network",
-                validator_key.display()
-            ))
-        })?;
+        .expect("the key is current");
     check_output_path(output)?;
     let path = output.display();
-    write_output_file(output, format_delegation_file(&delegation)?)?;
+    let key_changes = list_delegation_changes(network.get_committee(), &delegation);
+    write_output_file(output, format_delegation_file(&delegation, &key_changes)?)?;
     let document = json!({ "expires_at": delegation.body.expires_at });
     Ok(console.print_result(&document, format_args!("wrote {path}, valid for {days} days"))?)
 }

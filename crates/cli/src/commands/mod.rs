@@ -7,6 +7,7 @@ mod bench;
 mod byzantine;
 mod certificate;
 mod checkpoint;
+mod committee;
 mod completions;
 mod delegation;
 #[cfg(feature = "testnet")]
@@ -56,6 +57,9 @@ pub enum Command {
     /// Create a network from its operators' descriptors and the initial balances.
     #[command(subcommand)]
     Genesis(genesis::Arguments),
+    /// Rotate a validator's key, or give its seat to another operator.
+    #[command(subcommand)]
+    Committee(committee::Arguments),
     /// Give an indexer or an auditor access to the validators' transfers and accounts.
     #[command(subcommand)]
     Delegation(delegation::Arguments),
@@ -94,6 +98,7 @@ impl Command {
             Self::Issuer(arguments) => issuer::run(arguments, console),
             Self::Certificate(arguments) => certificate::run(arguments, console),
             Self::Genesis(arguments) => genesis::run(arguments, console),
+            Self::Committee(arguments) => committee::run(arguments, console),
             Self::Delegation(arguments) => delegation::run(arguments, console),
             #[cfg(feature = "testnet")]
             Self::Demo(arguments) => demo::run(arguments, console),

@@ -7,7 +7,7 @@ use quorumpay_monitor::double_signing::{
     DoubleSigner, FAULT_BOUND_FINDING, exceeds_fault_bound, find_double_signers,
 };
 use quorumpay_monitor::status::{NetworkStatus, ValidatorStatus, fetch_network_status};
-use quorumpay_protocol::{Network, recovery::Phase};
+use quorumpay_protocol::recovery::Phase;
 use tokio::runtime::Runtime;
 
 use super::checkpoint::CheckpointView;
@@ -32,7 +32,7 @@ struct Document<'a> {
 }
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
-    let network = Network::load(&arguments.network)?;
+    let network = super::committee::load_current_network(&arguments.network)?;
     let queries = async {
         tokio::join!(
             fetch_network_status(&network),
@@ -82,6 +82,7 @@ fn format_table(status: &NetworkStatus) -> String {
                     Phase::Active => "active",
                     Phase::Standby => "standby",
                     Phase::Duplicate => "duplicate",
+                    Phase::Replaced => "replaced",
                 };
                 let cells = format_cells([
                     status.applied_count,

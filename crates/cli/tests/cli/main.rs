@@ -16,6 +16,7 @@ mod guides;
 mod history;
 mod indexer;
 mod issuer;
+mod key_changes;
 mod key_files;
 mod locked_account;
 mod network;

@@ -2,6 +2,7 @@
 
 use std::{
     pin::pin,
+    sync::Arc,
     task::{Context, Poll},
     time::Duration,
 };
@@ -22,6 +23,7 @@ const STREAM_OPTIONS: ConnectionOptions =
 const HTTP_FALLBACK_DELAY: Duration = Duration::from_secs(1);
 
 pub struct GatewayLink {
+    network: Arc<Network>,
     /// A provider's gateway has only a URL.
     stream: Option<(Links, LinkEvents)>,
     /// The URL while it is unused, and when to try it.
@@ -33,7 +35,7 @@ pub struct GatewayLink {
 }
 
 impl GatewayLink {
-    pub fn start(network: &Network, index: usize, identity: Option<&SigningKey>) -> Self {
+    pub fn start(network: &Arc<Network>, index: usize, identity: Option<&SigningKey>) -> Self {
         let (file, entry) = (network.get_file(), &network.get_file().gateways[index]);
         let peer = Peer { endpoint: entry.endpoint.clone(), key: entry.public_key };
         let stream =
@@ -41,8 +43,14 @@ impl GatewayLink {
         let url = entry.http_url.as_ref().map(|url| ServerUrl::parse(url, file.allow_plaintext));
         let fallback_time = Instant::now() + HTTP_FALLBACK_DELAY;
         let fallback = url.and_then(Result::ok).map(|url| (url.into(), fallback_time));
-        let mut link =
-            Self { stream, fallback, http: None, is_first_attempt: true, next_event: None };
+        let mut link = Self {
+            network: network.clone(),
+            stream,
+            fallback,
+            http: None,
+            is_first_attempt: true,
+            next_event: None,
+        };
         link.check_first_attempt();
         link
     }
@@ -65,7 +73,10 @@ impl GatewayLink {
         if let Some((url, _)) =
             self.fallback.take_if(|(_, time)| has_failed || *time <= Instant::now())
         {
-            self.http = HttpApi::new(*url).ok().map(|api| HttpLink::start(api).into());
+            self.http = HttpApi::new(*url).ok().map(|mut api| {
+                api.network = Some(self.network.clone());
+                HttpLink::start(api).into()
+            });
         }
         if has_failed && self.http.is_none() {
             self.next_event = Some(LinkEvent::Disconnected(0));

@@ -1,13 +1,13 @@
 //! One request to a gateway's `/v1/operations`.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use quorumpay_http::{AccessFailure, PROTOCOL_VERSION, ServerUrl, UrlError, VERSION_HEADER};
-use quorumpay_protocol::limits::MAX_FRAME_BYTES;
+use quorumpay_protocol::{Network, limits::MAX_FRAME_BYTES};
 use reqwest::{StatusCode, header::CONTENT_TYPE};
 
-use crate::stream::{CLIENT_OPTIONS, PROBE_FRAME};
+use crate::stream::{CLIENT_OPTIONS, KEY_CHANGE_COUNT_HEADER, PROBE_FRAME};
 
 /// Covers a name lookup, and the handshakes of a proxy and of TLS.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -45,12 +45,18 @@ fn describe_root_cause(error: &dyn std::error::Error) -> String {
 pub struct HttpApi {
     client: reqwest::Client,
     url: ServerUrl,
+    /// Without it, each response has all of the gateway's key changes.
+    pub network: Option<Arc<Network>>,
 }
 
 impl HttpApi {
     pub fn new(url: ServerUrl) -> Result<Self, HttpError> {
         let builder = url.configure_client().connect_timeout(CONNECT_TIMEOUT);
-        Ok(Self { client: builder.timeout(CLIENT_OPTIONS.frame_timeout).build()?, url })
+        Ok(Self {
+            client: builder.timeout(CLIENT_OPTIONS.frame_timeout).build()?,
+            url,
+            network: None,
+        })
     }
 
     /// Succeeds if a gateway answers.
@@ -68,6 +74,11 @@ impl HttpApi {
         let mut request = (self.client.post(self.url.build_request_url("operations")))
             .header(CONTENT_TYPE, "application/octet-stream")
             .header(VERSION_HEADER, PROTOCOL_VERSION);
+        let count =
+            self.network.as_ref().map(|network| network.get_committee().count_key_changes());
+        if let Some(count @ 1..) = count {
+            request = request.header(KEY_CHANGE_COUNT_HEADER, count);
+        }
         for (name, value) in self.url.build_headers(None) {
             request = request.header(name, value);
         }

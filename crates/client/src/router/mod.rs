@@ -74,6 +74,7 @@ pub struct GatewayRouter {
     set: GatewaySet,
     /// Those whose last connection or attempt has failed. A slow handshake is no failure.
     failed_gateways: BTreeSet<usize>,
+    network: Arc<Network>,
     verifier: Verifier,
     /// By the tag on the wire.
     operations: HashMap<u64, Box<OpenOperation>>,
@@ -98,7 +99,8 @@ impl GatewayRouter {
             config: config.clone(),
             set: GatewaySet::new(&network, config.home_gateway),
             failed_gateways: BTreeSet::new(),
-            verifier: Verifier::new(network),
+            verifier: Verifier::new(network.clone()),
+            network,
             operations: HashMap::default(),
             next_tag: 0,
             last_address: None,

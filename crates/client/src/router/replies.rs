@@ -60,6 +60,11 @@ impl GatewayRouter {
                         self.set.has_health_changed = true;
                     }
                 }
+                GatewayMessage::KeyChanges(changes) => {
+                    if self.network.get_committee().add_key_changes(changes).is_err() {
+                        return self.set.record_false_reply(now, gateway);
+                    }
+                }
                 GatewayMessage::Preflights { answers, leaves } => {
                     for (tag, leaf) in leaves {
                         let proof = PreflightProof { leaf, answers: answers.clone() };

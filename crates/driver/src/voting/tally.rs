@@ -29,11 +29,19 @@ pub struct Tally {
     ballots: Vec<Ballot>,
     /// The refused set of each validator's first vote, if that was on the whole batch.
     first_refusals: Vec<(ValidatorIndex, IndexSet)>,
+    /// Their views name a key whose change the owner of the driver has yet to fetch.
+    unknown_key_voters: ValidatorSet,
 }
 
 impl Tally {
     pub fn new(batch_id: BatchId, leaf_count: usize) -> Self {
-        Self { batch_id, leaf_count, ballots: Vec::new(), first_refusals: Vec::new() }
+        Self {
+            batch_id,
+            leaf_count,
+            ballots: Vec::new(),
+            first_refusals: Vec::new(),
+            unknown_key_voters: ValidatorSet::default(),
+        }
     }
 
     /// Adds the reply of `validator` to a request for `partial_indexes`, or for the whole batch. Returns false,
@@ -47,11 +55,16 @@ impl Tally {
         partial_indexes: Option<&IndexSet>,
     ) -> bool {
         let committee = context.network.get_committee();
+        let is_proven =
+            reply.vote.signer == validator && announcements.adopt_view(committee, &reply);
+        if !is_proven && reply.vote.body.view.has_unknown_key(committee) {
+            self.unknown_key_voters.insert(validator);
+            return true;
+        }
         // A forger must not make the verification of a whole quorum fail.
         let is_verified = context.peers.has_forged(validator);
-        let is_valid = reply.vote.signer == validator
+        let is_valid = is_proven
             && reply.vote.body.refused.get_end() <= self.leaf_count
-            && announcements.adopt_view(committee, &reply)
             && (!is_verified || reply.vote.verify(committee, &self.batch_id))
             && self.add_vote(reply, partial_indexes, is_verified);
         if !is_valid {
@@ -60,13 +73,17 @@ impl Tally {
         is_valid
     }
 
-    /// Removes the votes of incarnations that have been replaced, and lets `round` ask their signers again.
+    /// Removes the votes of incarnations that have been replaced, and lets `round` ask their signers again,
+    /// like those whose views have named an unknown key.
     pub fn remove_superseded_votes<T>(
         &mut self,
         context: &mut Context<T>,
         announcements: &Announcements,
         round: &mut Round,
     ) {
+        std::mem::take(&mut self.unknown_key_voters)
+            .iter()
+            .for_each(|voter| round.record_failure(voter));
         self.retain_votes(|vote| {
             let Some(announcement) = announcements.find_superseding(vote) else { return true };
             // The signer stops voting when it sees its own higher announcement, and recovers.

@@ -10,7 +10,7 @@ use axum::{
 };
 use quorumpay_client::{
     Failure, Reply,
-    stream::{FrameBuilder, PROBE_FRAME, decode_operations},
+    stream::{FrameBuilder, KEY_CHANGE_COUNT_HEADER, PROBE_FRAME, decode_operations},
 };
 use quorumpay_http::{EmptyQuery, Problem, ProblemCode};
 
@@ -33,6 +33,8 @@ pub async fn execute_frame(
 ) -> Result<impl IntoResponse, Problem> {
     client.charge_operations(1)?;
     query?;
+    let header = request.headers().get(KEY_CHANGE_COUNT_HEADER);
+    let known_count = header.and_then(|value| value.to_str().ok()?.parse().ok()).unwrap_or(0);
     let frame = api.bodies.read_bytes(request).await?;
     let headers = [(CONTENT_TYPE, "application/octet-stream")];
     if frame == PROBE_FRAME {
@@ -51,6 +53,10 @@ pub async fn execute_frame(
         }
     };
     let mut builder = FrameBuilder::default();
+    let committee = client.handle.get_network().get_committee();
+    if committee.count_key_changes() > known_count {
+        builder.push_key_changes(committee, 0);
+    }
     builder.push_replies(replies.into_iter().map(|reply| (tag, reply)));
     Ok((headers, builder.take_frames().concat()))
 }

@@ -29,8 +29,8 @@ use super::{
     api::Api,
     client::{GatewayContext, execute_operation},
     schema::{
-        Account, FieldError, Integer, NetworkDescription, SignedAccount, SignedAccounts,
-        SignedReadRequest, SignedReads, SignedTransfer, SlotReport,
+        Account, FieldError, Integer, KeyChanges, NetworkDescription, SignedAccount,
+        SignedAccounts, SignedReadRequest, SignedReads, SignedTransfer, SlotReport,
     },
 };
 
@@ -222,6 +222,23 @@ pub async fn describe_network(
     client.charge_operations(1)?;
     query?;
     Ok(Json(NetworkDescription::new(client.handle.get_network())))
+}
+
+/// List the changes of validators' keys
+#[utoipa::path(
+    get,
+    path = "/v1/key-changes/{start}",
+    params(("start" = u16, Path, description = "The number of this gateway's changes to skip")),
+    responses((status = OK, description = "Fewer than 16 end the list", body = KeyChanges)),
+)]
+pub async fn list_key_changes(
+    Extension(client): Extension<Arc<GatewayContext>>,
+    start: Result<Path<u16>, PathRejection>,
+    query: EmptyQuery,
+) -> Result<Json<KeyChanges>, Problem> {
+    client.charge_operations(1)?;
+    query?;
+    Ok(Json(KeyChanges::new(client.handle.get_network(), start?.0.into())))
 }
 
 fn parse_account_query(headers: &HeaderMap) -> Result<AccountQuery, Problem> {

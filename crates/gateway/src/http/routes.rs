@@ -32,6 +32,7 @@ fn list_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(expiries::submit_expiry))
         .routes(routes!(operations::execute_frame))
         .routes(routes!(reads::describe_network))
+        .routes(routes!(reads::list_key_changes))
 }
 
 /// Returns the OpenAPI document as JSON.

@@ -32,6 +32,7 @@ async fn receive_outcomes(receiver: &mut FrameReceiver, count: usize) -> Vec<Out
     while outcomes.len() < count {
         for message in decode_frame(&receiver.receive().await.unwrap()).unwrap() {
             match message {
+                GatewayMessage::KeyChanges(_) => unreachable!("the test changes no key"),
                 GatewayMessage::Preflights { .. } => panic!("no test here sends a preflight"),
                 GatewayMessage::Final(finals) => {
                     outcomes

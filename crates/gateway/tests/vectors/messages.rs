@@ -162,7 +162,14 @@ fn list_requests(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Requ
         Request::ListNetworkEntries { start: 1 },
         Request::FindMissingEntries(vec![EntryId([5; 32])]),
         Request::QueryOrders(ReadRequest { nonce: [3; 16], addresses: vec![slot.sender] }),
+        Request::ListKeyChanges { known: vec![build_key_change().proposal.compute_key_id()] },
+        Request::SubmitKeyChanges(vec![build_key_change().into()]),
     ]
+}
+
+/// Its signatures are valid.
+fn build_key_change() -> quorumpay_protocol::KeyChange {
+    create_network().certify_key_change(1, 1).0
 }
 
 /// A configuration with a baseline, and orders under it. Their signatures are valid.
@@ -378,6 +385,7 @@ fn list_responses(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Res
             acknowledgment: wrap_statement(build_order_acknowledgment()).into(),
             announcements: vec![],
         },
+        Response::KeyChanges(vec![build_key_change().into()]),
     ];
     rejections.map(Response::Rejected).into_iter().chain(others).collect()
 }

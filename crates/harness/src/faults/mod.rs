@@ -1,6 +1,7 @@
 //! Injects a workload's faults into a local cluster, and measures the validators' recoveries.
 
 pub mod disk;
+mod key_change;
 mod monitor;
 mod plan;
 mod target;
@@ -177,7 +178,7 @@ impl<'a> Injector<'a> {
         // What the validator will still have at the end of the fault. If it does not answer in time,
         // the others' count is the best estimate.
         let mut kept_count = None;
-        if is_measured && kind != FaultKind::Wipe {
+        if is_measured && !matches!(kind, FaultKind::Wipe | FaultKind::ReplaceKey) {
             let own_index = [index];
             let own_count = self.monitor.fetch_applied_count(&own_index);
             let (own_count, reference) = tokio::join!(own_count, self.fetch_reference_count());

@@ -5,6 +5,7 @@ use parking_lot::Mutex;
 
 use super::{
     disk::{DataCopy, wipe_data},
+    key_change::replace_key,
     throttle::{BusyCore, pin_process},
 };
 use crate::{
@@ -52,6 +53,7 @@ impl<'a> Target<'a> {
         match copy {
             Some(copy) => copy.restore().await,
             None if kind == FaultKind::Wipe => wipe_data(self.process.get_setup()).await,
+            None if kind == FaultKind::ReplaceKey => replace_key(self.cluster, self.process).await,
             None => Ok(()),
         }
     }
@@ -70,7 +72,10 @@ impl<'a> Target<'a> {
         let mut max_busy_loops = None;
         for fault in faults {
             match *fault {
-                FaultKind::Kill | FaultKind::Wipe | FaultKind::Rollback { .. } => is_down = true,
+                FaultKind::Kill
+                | FaultKind::Wipe
+                | FaultKind::ReplaceKey
+                | FaultKind::Rollback { .. } => is_down = true,
                 FaultKind::Pause => is_paused = true,
                 FaultKind::Partition => impairment.is_partitioned = true,
                 FaultKind::Delay { delay } => impairment.delay += delay,

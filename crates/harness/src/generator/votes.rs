@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use quorumpay_client::VALIDATOR_OPTIONS;
+use quorumpay_client::{FollowerOptions, KeyFollower, VALIDATOR_OPTIONS, list_validator_peers};
 use quorumpay_protocol::{
     Batch, BatchId, BatchTree, IncarnationVector, Network, SignedTransfer, TransferId,
     ValidatorIndex, Vote, VoteList, codec,
     message::{Envelope, Rejection, Request, Response},
 };
-use quorumpay_transport::{LinkEvent, LinkEvents, Links, Peer};
+use quorumpay_transport::{LinkEvent, LinkEvents, Links};
 
 /// Replies whose signatures are verified together.
 const MAX_REPLIES_PER_ROUND: usize = 1024;
@@ -30,16 +30,17 @@ pub struct VoteClient {
     network: Arc<Network>,
     links: Links,
     events: LinkEvents,
+    _key_follower: KeyFollower,
     /// The requests whose replies matter. Others are dropped unverified.
     requests: HashMap<u64, BatchId>,
 }
 
 impl VoteClient {
     pub fn connect(network: Arc<Network>) -> Self {
-        let peers = (network.get_file().validators.iter())
-            .map(|entry| Peer { endpoint: entry.endpoint.clone(), key: entry.public_key });
-        let (links, events) = Links::start(peers, None, VALIDATOR_OPTIONS);
-        Self { network, links, events, requests: HashMap::default() }
+        let (links, events) = Links::start(list_validator_peers(&network), None, VALIDATOR_OPTIONS);
+        let options = FollowerOptions { links: Some(links.clone()), ..Default::default() };
+        let _key_follower = KeyFollower::start(network.clone(), options);
+        Self { network, links, events, _key_follower, requests: HashMap::default() }
     }
 
     /// Asks `validators` to vote on `transfer`. Returns how many were reachable.

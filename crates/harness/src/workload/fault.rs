@@ -43,7 +43,7 @@ pub enum Targets {
     Indexes(Vec<usize>),
 }
 
-/// `Wipe`, `Rollback` and `Byzantine` apply to validators only.
+/// `Wipe`, `ReplaceKey`, `Rollback` and `Byzantine` apply to validators only.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Display)]
 #[strum(serialize_all = "snake_case")]
 pub enum FaultKind {
@@ -53,6 +53,7 @@ pub enum FaultKind {
     Delay { delay: Duration },
     Throttle { busy_loop_count: usize },
     Wipe,
+    ReplaceKey,
     Rollback { age: Duration },
     Byzantine { behavior: Behavior },
 }
@@ -98,6 +99,7 @@ enum KindName {
     Delay,
     Throttle,
     Wipe,
+    ReplaceKey,
     Rollback,
     Byzantine,
 }
@@ -111,10 +113,13 @@ impl FaultTable {
         let parse_length = |key, value: Option<f64>| {
             value.map(|value| key_path.parse_length(key, value)).transpose()
         };
+        let kind = self.take_kind(key_path)?;
+        // Without a duration, the new holder starts at once.
+        let default_duration = (kind == FaultKind::ReplaceKey).then_some(Duration::ZERO);
         Ok(Fault {
-            kind: self.take_kind(key_path)?,
+            kind,
             at: key_path.parse_time("at_s", self.at_s)?,
-            duration: parse_length("duration_s", self.duration_s)?,
+            duration: parse_length("duration_s", self.duration_s)?.or(default_duration),
             repeat_every: parse_length("repeat_every_s", self.repeat_every_s)?,
             role: self.role,
             targets: self.take_targets(key_path, workload)?,
@@ -136,6 +141,7 @@ impl FaultTable {
                 FaultKind::Throttle { busy_loop_count: cores.recip().round() as usize - 1 }
             }
             KindName::Wipe => FaultKind::Wipe,
+            KindName::ReplaceKey => FaultKind::ReplaceKey,
             KindName::Rollback => {
                 let age_s = key_path.take_required("age_s", &mut self.age_s)?;
                 FaultKind::Rollback { age: key_path.parse_length("age_s", age_s)? }
@@ -144,8 +150,10 @@ impl FaultTable {
                 behavior: key_path.take_required("behavior", &mut self.behavior)?,
             },
         };
-        let needs_validator =
-            matches!(self.kind, KindName::Wipe | KindName::Rollback | KindName::Byzantine);
+        let needs_validator = matches!(
+            self.kind,
+            KindName::Wipe | KindName::ReplaceKey | KindName::Rollback | KindName::Byzantine
+        );
         if needs_validator && self.role != Role::Validator {
             return Err(key_path.build_error("role", "must be \"validator\" for this kind"));
         }

@@ -17,8 +17,8 @@ pub use preflights::{PreflightRequest, PreflightResponse};
 pub use proposals::{AcceptorReport, ProposalRequest};
 use quorumpay_protocol::{self as protocol, Sequence, VoteList, codec};
 pub use reads::{
-    Account, NetworkDescription, SignedAccount, SignedAccounts, SignedRead, SignedReadRequest,
-    SignedReads, SignedSlotState, SlotReport, SlotState,
+    Account, KeyChanges, NetworkDescription, SignedAccount, SignedAccounts, SignedRead,
+    SignedReadRequest, SignedReads, SignedSlotState, SlotReport, SlotState,
 };
 use serde::{Deserialize, Serialize, Serializer};
 pub use transfers::{

@@ -1,8 +1,12 @@
 //! Accounts, slots and the network description.
 
 use quorumpay_driver::check_address_count;
+use std::sync::Arc;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
 use quorumpay_protocol::{
-    AccountState, Network, Signed, ValidatorIndex,
+    AccountState, KeyChange, Network, Signed, ValidatorIndex, codec,
+    limits::KEY_CHANGE_PAGE_LENGTH,
     message::{self, ReadReply, ReadRequest},
 };
 use serde::{Deserialize, Serialize};
@@ -187,11 +191,33 @@ pub struct NetworkDescription {
     pub fee_account: Option<String>,
     pub opening_fee: Amount,
     pub genesis: Genesis,
-    /// The committee, in index order.
+    /// The seats in index order, each with its genesis key.
     pub validators: Vec<Validator>,
     pub gateways: Vec<Gateway>,
     /// Base URLs of indexers.
     pub indexers: Vec<String>,
+}
+
+/// Up to 16 changes of validators' keys. Verify each against the keys that you trust so far.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct KeyChanges {
+    /// The binary encoding of the list, in base64.
+    #[schema(format = Byte)]
+    pub key_changes: String,
+}
+
+impl KeyChanges {
+    /// Returns the page of `network` from the index `start`.
+    pub fn new(network: &Network, start: usize) -> Self {
+        let changes = network.get_committee().list_key_changes().into_iter();
+        let page = Vec::from_iter(changes.skip(start).take(KEY_CHANGE_PAGE_LENGTH));
+        Self { key_changes: BASE64_STANDARD.encode(codec::encode(&page)) }
+    }
+
+    /// Converts the changes without verifying them.
+    pub fn parse(&self) -> anyhow::Result<Vec<Arc<KeyChange>>> {
+        Ok(KeyChange::read_page(&mut &BASE64_STANDARD.decode(&self.key_changes)?[..])?)
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

@@ -174,6 +174,7 @@ impl Certificate {
             index: self.index,
             path: self.path.iter().map(|hash| hash.0).collect(),
             votes: votes.decode().map_err(|error| FieldError::new("votes", error))?,
+            key_changes: Vec::new(),
         };
         let transfer =
             self.transfer.parse_with(network, protocol::Transfer::from_certified_parts)?;

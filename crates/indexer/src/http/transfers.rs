@@ -119,12 +119,15 @@ pub async fn download_certificate(
     let file = client.handle.store.run_query(move |store| {
         let certificate = store.read_certificate(&view)?;
         let Some(index) = output_index else {
-            return Ok(CertificateFile::Transfer(certificate).encode());
+            return Ok(CertificateFile::Transfer(certificate));
         };
         let payment = certificate.extract_payment(index.into());
-        Ok(CertificateFile::Payment(payment.expect("the view has this output")).encode())
+        Ok(CertificateFile::Payment(payment.expect("the view has this output")))
     });
-    file.await
+    let file: Result<_, Problem> = file.await;
+    let (mut file, network) = (file?, &client.handle.network);
+    quorumpay_client::attach_key_changes(network, file.get_proof_mut()).await;
+    Ok(file.encode())
 }
 
 /// Succeeds if `view` has the output at `output_index`, or without one, every output.

@@ -150,7 +150,7 @@ impl BorshSerialize for ExpiryBatch {
                 ExpiryRequest::Revocation(request) => request.serialize(writer)?,
                 ExpiryRequest::Confirmation(request) => request.serialize(writer)?,
                 ExpiryRequest::Cancellation(Cancellation { slot, signature, revocation_proof }) => {
-                    let FinalityProof { leaf_count, index, path, votes } = revocation_proof;
+                    let FinalityProof { leaf_count, index, path, votes, .. } = revocation_proof;
                     let list_count = list_numbers.len() as u16;
                     let number = *list_numbers.entry(votes).or_insert(list_count);
                     (slot, signature, leaf_count, index, path, number).serialize(writer)?;
@@ -209,6 +209,7 @@ fn read_cancellation(
         let list_count = vote_lists.len();
         build_decode_error(format!("a cancellation refers to vote list {number} of {list_count}"))
     })?;
-    let revocation_proof = FinalityProof { leaf_count, index, path, votes };
+    let revocation_proof =
+        FinalityProof { leaf_count, index, path, votes, key_changes: Vec::new() };
     Ok(Cancellation { slot, signature, revocation_proof })
 }

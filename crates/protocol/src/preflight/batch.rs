@@ -7,8 +7,8 @@ use quorumpay_crypto::HashBatch;
 
 use super::{Predicate, Preflight, PreflightLeaf, ReportRequests};
 use crate::{
-    AccountState, Address, Announcement, Domain, Hash, IncarnationVector, IndexSet, OpeningFee,
-    Signed, Statement,
+    AccountState, Address, Announcement, Domain, Hash, IncarnationVector, IndexSet, KeyVersion,
+    OpeningFee, Signed, Statement, ValidatorIndex,
     codec::{self, build_decode_error, read_list, read_validator_list},
     limits::MAX_LIST_LENGTH,
     merkle::{MerkleTree, compute_path_root},
@@ -166,6 +166,10 @@ impl Statement for PreflightAnswer {
     const DOMAIN: Domain = Domain::PreflightAnswer;
     /// [`PreflightTree::get_batch_id`].
     type Context = Hash;
+
+    fn get_key_version(&self, signer: ValidatorIndex) -> Option<KeyVersion> {
+        Some(self.view.get_incarnation(signer).get_key_version())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

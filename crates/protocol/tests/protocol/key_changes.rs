@@ -1,9 +1,9 @@
 //! Key changes, and the statements of a seat with several keys.
 
 use quorumpay_protocol::{
-    Announcement, ApprovalError, Approvals, BatchTree, Certificate, CertificateError, Incarnation,
-    KeyChange, KeyChangeError, KeyProposal, KeyVersion, Network, Signed, SigningKey,
-    ValidatorIndex, VoteBody,
+    Announcement, ApprovalError, Approvals, BatchTree, Certificate, CertificateError,
+    CertificateFile, Incarnation, KeyChange, KeyChangeError, KeyProposal, KeyVersion, Network,
+    Signed, SigningKey, ValidatorIndex, VoteBody,
     access::DelegationBody,
     codec::{decode, encode},
     recovery::LockVote,
@@ -118,6 +118,23 @@ fn certificates_of_every_key_verify_once_their_changes_are_known() {
     assert_eq!(result, Err(ApprovalError::UnknownKey(key).into()));
     client.get_committee().add_key_changes(changes).unwrap();
     assert!(decode::<Certificate>(&encode(last)).unwrap().verify(&client).is_ok());
+}
+
+#[test]
+fn certificate_file_verifies_with_only_the_genesis_keys() {
+    let mut test = build_network();
+    for (seat, expected_version) in [(3, 2), (0, 3), (1, 3), (0, 3)] {
+        let counter = test.network.get_committee().count_key_changes() as u16 + 1;
+        replace_key(&mut test, seat, counter);
+        let file = CertificateFile::from(certify_with_current_keys(&test));
+        let mut bytes = file.with_key_changes(test.network.get_committee()).encode();
+        let verify_file =
+            |bytes: &[u8]| CertificateFile::decode(bytes).unwrap().verify(&build_network().network);
+        assert_eq!((bytes[4], verify_file(&bytes).err()), (expected_version, None));
+        let index = bytes.len() - 40;
+        bytes[index] ^= 1;
+        assert!(verify_file(&bytes).is_err());
+    }
 }
 
 #[test]

@@ -15,7 +15,7 @@ use futures::{FutureExt, future::Fuse};
 use quorumpay_protocol::{Address, SigningKey};
 use quorumpay_wallet_core::{
     AccountKey, Dispatcher, IdempotencyKey, KeyOrigin, Payment, PaymentRequest, PendingPayment,
-    Progress, Receipt, RestorePolicy, WalletError, WalletHandle, WalletMachine, describe_delay,
+    Progress, RestorePolicy, WalletError, WalletHandle, WalletMachine, describe_delay,
     initialize_store,
 };
 use serde::Deserialize;
@@ -25,7 +25,7 @@ use crate::{
     SdkError,
     client::Client,
     error::select_name,
-    host::{Event, Host, Id, convert_milliseconds},
+    host::{Event, Id, convert_milliseconds},
     store::HostStore,
     transport::Signer,
     values::{AnyCertificate, Bytes32, Credit, FailedPayment, UnfinishedPayment, Value},
@@ -179,12 +179,12 @@ impl Wallet {
                     }
                     None => handle.pay(payment).await?,
                 };
-                host.emit_receipt(id, 0, &receipt);
+                self.client.emit_receipt(id, 0, &receipt).await;
             }
             WalletCall::Enqueue { payments } => {
                 let payments: Result<_, _> =
                     payments.iter().map(|payment| self.parse_payment(payment)).collect();
-                emit_results(host, id, handle.enqueue_requests(payments?).await?);
+                emit_results(&self.client, id, handle.enqueue_requests(payments?).await?);
             }
             WalletCall::PreparePayment { recipient, timeout_ms } => {
                 let quote = handle.prepare_payment(network.parse_address(&recipient)?);
@@ -305,16 +305,20 @@ fn parse_keys(keys: &[String]) -> Result<Vec<IdempotencyKey>, WalletError> {
 }
 
 /// Emits the results that exist now, so that they precede the call's own, and each other when it exists.
-fn emit_results(host: &Host, id: Id, payments: Vec<PendingPayment>) {
+fn emit_results(client: &Arc<Client>, id: Id, payments: Vec<PendingPayment>) {
     for (index, payment) in (0..).zip(payments) {
-        let task_host = host.clone();
-        let emit_result = move |result: Result<Receipt, WalletError>| match result {
-            Ok(receipt) => task_host.emit_receipt(id, index, &receipt),
-            Err(error) => {
-                task_host.emit_event(Event::Error { id, index: Some(index), error: error.into() })
+        let (host, client) = (&client.host, client.clone());
+        let emit_result = async move {
+            match payment.wait_for_receipt().await {
+                Ok(receipt) => client.emit_receipt(id, index, &receipt).await,
+                Err(error) => client.host.emit_event(Event::Error {
+                    id,
+                    index: Some(index),
+                    error: error.into(),
+                }),
             }
         };
-        let mut task = payment.wait_for_receipt().map(emit_result).boxed();
+        let mut task = emit_result.boxed();
         if task.as_mut().now_or_never().is_none() {
             host.spawn_task(task);
         }

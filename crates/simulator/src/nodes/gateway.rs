@@ -14,6 +14,7 @@ use quorumpay_protocol::{
 use quorumpay_validator::Role;
 use rand::Rng;
 
+use super::known_keys::KeyFollower;
 use crate::{
     Counter,
     checker::{Checked, require},
@@ -49,6 +50,7 @@ pub struct GatewayNode {
     client: ClientId,
     driver: Driver<Tag>,
     clock: Clock,
+    key_follower: KeyFollower,
     /// Whether it withholds and forges replies to wallets during the fault period.
     is_dishonest: bool,
     last_certificate: Option<Certificate>,
@@ -61,12 +63,14 @@ impl GatewayNode {
     pub fn new(environment: &mut Environment, index: usize, role: Role) -> Self {
         let client = ClientId::Gateway(index);
         environment.links.add_client(&mut environment.scheduler, client, role);
-        let (driver, clock) = start_driver(environment);
+        let key_follower = KeyFollower::start(&environment.scenario);
+        let (driver, clock) = start_driver(environment, &key_follower);
         let is_dishonest = role == Role::Gateway && environment.scheduler.random.random_ratio(1, 4);
         Self {
             client,
             driver,
             clock,
+            key_follower,
             is_dishonest,
             last_certificate: None,
             last_proof: None,
@@ -77,7 +81,8 @@ impl GatewayNode {
     /// Forgets every operation and undelivered certificate.
     pub fn restart_process(&mut self, environment: &mut Environment, downtime: Duration) {
         environment.links.restart_client(&mut environment.scheduler, self.client, downtime);
-        (self.driver, self.clock) = start_driver(environment);
+        self.key_follower = KeyFollower::start(&environment.scenario);
+        (self.driver, self.clock) = start_driver(environment, &self.key_follower);
     }
 
     pub fn submit_operation(
@@ -144,6 +149,7 @@ impl GatewayNode {
     }
 
     pub fn poll_driver(&mut self, environment: &mut Environment) -> Checked {
+        self.key_follower.poll_changes(environment);
         let Environment { scheduler, links, .. } = environment;
         let output = self.driver.poll(self.clock.get_time(scheduler));
         for frame in output.frames {
@@ -243,7 +249,7 @@ impl GatewayNode {
     }
 }
 
-fn start_driver(environment: &mut Environment) -> (Driver<Tag>, Clock) {
+fn start_driver(environment: &mut Environment, key_follower: &KeyFollower) -> (Driver<Tag>, Clock) {
     let random = &mut environment.scheduler.random;
     let config = DriverConfig {
         spare_votes: random.draw_item(&[
@@ -256,10 +262,7 @@ fn start_driver(environment: &mut Environment) -> (Driver<Tag>, Clock) {
         truncates_addresses: true,
         ..DriverConfig::default()
     };
-    (
-        Driver::new(environment.scenario.network.clone(), config, random.random()),
-        Clock::draw(random),
-    )
+    (Driver::new(key_follower.network.clone(), config, random.random()), Clock::draw(random))
 }
 
 /// Checks a reply of the real driver.

@@ -4,6 +4,7 @@ mod disks;
 mod gateway;
 mod host;
 mod issuer;
+mod known_keys;
 mod relay;
 mod wallet;
 

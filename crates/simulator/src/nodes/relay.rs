@@ -12,6 +12,7 @@ use quorumpay_relay::{CatchUpCursors, Options, Relay};
 use quorumpay_validator::Role;
 use rand::Rng;
 
+use super::known_keys::KeyFollower;
 use crate::{
     Counter, Coverage,
     environment::{Clock, Draw, Environment, Scheduler, Timer},
@@ -23,6 +24,7 @@ pub struct RelayNode {
     validator: usize,
     relay: Relay,
     clock: Clock,
+    pub key_follower: KeyFollower,
     /// Every cursor set that a restart has saved. The next start takes any of them.
     cursor_sets: Vec<CatchUpCursors>,
     /// The recovery inputs of a dishonest relay, from all attempts of its validator.
@@ -36,12 +38,13 @@ impl RelayNode {
             ClientId::Relay(validator),
             Role::Delegate,
         );
-        let (relay, clock) = start_relay(environment, validator, &CatchUpCursors::default());
+        let (relay, clock, key_follower) =
+            start_relay(environment, validator, &CatchUpCursors::default());
         let is_dishonest =
             !environment.scenario.is_directed && environment.scheduler.random.random_ratio(1, 5);
         let (cursor_sets, recorded_inputs) =
             (vec![CatchUpCursors::default()], is_dishonest.then(Vec::new));
-        Self { validator, relay, clock, cursor_sets, recorded_inputs }
+        Self { validator, relay, clock, key_follower, cursor_sets, recorded_inputs }
     }
 
     pub fn restart_process(&mut self, environment: &mut Environment, downtime: Duration) {
@@ -53,7 +56,8 @@ impl RelayNode {
         );
         self.cursor_sets.push(self.relay.get_cursors());
         let cursors = environment.scheduler.random.draw_item(&self.cursor_sets);
-        (self.relay, self.clock) = start_relay(environment, self.validator, &cursors);
+        (self.relay, self.clock, self.key_follower) =
+            start_relay(environment, self.validator, &cursors);
     }
 
     /// Adds the statistics of a process that is about to end.
@@ -82,6 +86,7 @@ impl RelayNode {
     }
 
     pub fn poll_relay(&mut self, environment: &mut Environment) {
+        self.key_follower.poll_changes(environment);
         let (client, is_fault_period) =
             (ClientId::Relay(self.validator), environment.is_fault_period());
         let Environment { scheduler, links, .. } = environment;
@@ -104,12 +109,13 @@ fn start_relay(
     environment: &mut Environment,
     validator: usize,
     cursors: &CatchUpCursors,
-) -> (Relay, Clock) {
+) -> (Relay, Clock, KeyFollower) {
     let random = &mut environment.scheduler.random;
     let mut options = Options::new(to_validator_index(validator), random.random());
     options.id_window_length = random.draw_item(&[4, 1000]);
     options.min_skipped_transfer_count = random.draw_item(&[0, 1000]);
-    (Relay::new(environment.scenario.network.clone(), options, cursors), Clock::draw(random))
+    let key_follower = KeyFollower::start(&environment.scenario);
+    (Relay::new(key_follower.network.clone(), options, cursors), Clock::draw(random), key_follower)
 }
 
 /// Withholds some records, and replaces some recovery inputs with old ones or with edited ones.

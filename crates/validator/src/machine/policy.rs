@@ -106,6 +106,9 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
         | Request::AcknowledgeRecords(_)
         | Request::Acknowledge(_)
         | Request::Authorize(_) => (Delegates, Query, AnyPhase, Reads),
+        // Their verification needs no prior trust, and a new key has no delegation yet.
+        Request::SubmitKeyChanges(_) => (Anyone, Query, AnyPhase, Writes),
+        Request::ListKeyChanges { .. } => (Anyone, Query, AnyPhase, Reads),
         Request::SubmitNetworkEntries(_) => (Delegates, Query, AnyPhase, Writes),
         Request::ListNetworkEntries { .. } | Request::FindMissingEntries(_) => {
             (Delegates, Query, AnyPhase, Reads)

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use quorumpay_ledger::{InstallationPlan, Ledger};
 use quorumpay_protocol::{
-    HintedBatch, Incarnation, ValidatorIndex,
+    HintedBatch, Incarnation, NetworkEntry, ValidatorIndex,
     message::{Rejection, Request, Response, Status},
     recovery::Phase,
 };
@@ -493,6 +493,14 @@ impl Validator {
             Request::SubmitNetworkEntries(entries) => {
                 let result = context.ledger.adopt_network_entries(entries).map(|()| Response::Done);
                 send_result(context, permit, result.or(Err(Rejection::InvalidSignature)));
+            }
+            Request::SubmitKeyChanges(changes) => {
+                let entries = changes.into_iter().map(NetworkEntry::KeyChange).collect();
+                self.serve_request(permit, Request::SubmitNetworkEntries(entries))
+            }
+            Request::ListKeyChanges { known } => {
+                let changes = context.signer.network.get_committee().list_missing_changes(&known);
+                send_result(context, permit, Ok(Response::KeyChanges(changes)));
             }
             Request::ListNetworkEntries { start } => {
                 let (entries, next) = context.ledger.get_network_entries().list_entries(start);

@@ -166,6 +166,9 @@ pub fn record_status(
     readiness: &Readiness,
 ) {
     match status.phase {
+        Phase::Replaced => readiness.set_not_ready(
+            "a key change has replaced this key; stop the validator and destroy the key",
+        ),
         Phase::Duplicate => readiness.set_not_ready(DUPLICATE_MESSAGE),
         _ if let Some(fault) = disk_fault => readiness.set_not_ready(fault),
         Phase::Recovering if status.is_disk_full => readiness.set_not_ready(format!(
@@ -192,7 +195,7 @@ pub fn record_status(
         Phase::Standby => return,
         Phase::Recovering => gauge!("quorumpay_validator_recovery_time_seconds")
             .set(UNIX_EPOCH.elapsed().unwrap_or_default()),
-        Phase::Checking | Phase::Active | Phase::Duplicate => {}
+        Phase::Checking | Phase::Active | Phase::Duplicate | Phase::Replaced => {}
     }
     gauge!("quorumpay_validator_incarnation").set(status.incarnation.get_count());
     gauge!("quorumpay_validator_accounts").set(status.account_count as f64);

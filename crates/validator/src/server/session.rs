@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
-    Committee, ValidatorIndex,
+    Committee, KeyVersion, ValidatorIndex,
     access::{AccessError, Delegation},
     evidence::DoubleSigningRequest,
     message::{Rejection, Request},
@@ -24,6 +24,8 @@ pub struct Session {
     peer_key: Option<[u8; 32]>,
     pools: Arc<DelegatePools>,
     delegation: Option<Delegation>,
+    /// That of the delegation's signer, whose next key change ends the delegation.
+    key_version: KeyVersion,
     /// The signer of the last delegation, whatever its expiry. It identifies the client for heartbeats
     /// only, so that the detection of a duplicate validator depends on no clock.
     heartbeat_signer: Option<ValidatorIndex>,
@@ -44,6 +46,7 @@ impl Session {
             peer_key,
             pools,
             delegation: None,
+            key_version: KeyVersion::GENESIS,
             heartbeat_signer: None,
             refill_time: Duration::ZERO,
             consumer: None,
@@ -66,6 +69,11 @@ impl Session {
         if let Request::Acknowledge(acknowledgment) = request {
             let consumer = self.consumer.as_ref().ok_or(Rejection::Unauthorized)?;
             consumer.handle_acknowledgment(*acknowledgment)?;
+        }
+        let is_revoked =
+            |signed: &mut Delegation| committee.get_key_version(signed.signer) != self.key_version;
+        if self.delegation.take_if(is_revoked).is_some() {
+            self.heartbeat_signer = None;
         }
         if let Request::Authorize(delegation) = request
             && self.delegation.as_ref() != Some(delegation)
@@ -107,6 +115,7 @@ impl Session {
         self.refill_time += VERIFICATION_INTERVAL;
         self.delegation = None;
         let Some(key) = self.peer_key else { return Ok(()) };
+        self.key_version = committee.get_key_version(delegation.signer);
         let access = delegation.check_access(committee, &key, now);
         self.heartbeat_signer =
             (access != Err(AccessError::InvalidSignature)).then_some(delegation.signer);
@@ -151,6 +160,25 @@ mod tests {
             assert_eq!(identify_client(&exchange), Ok(RequestSource { client, ..source }));
             assert_eq!(identify_client(&Request::FetchRecords(Vec::new())), Ok(source));
         }
+    }
+
+    #[test]
+    fn key_change_of_its_signer_ends_a_delegation() {
+        let (test, public_key, signer) = (TestNetwork::new(4, &[1]), [7; 32], ValidatorIndex(2));
+        let (committee, body) =
+            (test.network.get_committee(), DelegationBody { public_key, expires_at: 100 });
+        let (source, pools) = (RequestSource::new(0, Role::Public), DelegatePools::new(4, 1000));
+        let mut session = Session::new(source, Some(public_key), pools.into());
+        let mut get_role = |request: &Request| {
+            session.identify_client(committee, Duration::ZERO, request).unwrap().role
+        };
+        let (change, new_key) = test.certify_key_change(2, 1);
+        let [old, new] = [&test.validator_keys[2], &new_key]
+            .map(|key| Request::Authorize(Signed::sign(committee, signer, key, &(), body)));
+        assert_eq!(get_role(&old), Role::Delegate);
+        committee.add_key_change(&change).unwrap();
+        let roles = [&Request::GetStatus, &old, &new].map(get_role);
+        assert_eq!(roles, [Role::Public, Role::Public, Role::Delegate]);
     }
 
     #[test]

@@ -119,7 +119,7 @@ impl StartUp {
     /// Serves a [`Standby`] until it has a quorum, or for ever if `needs_operator`.
     async fn run_standby(self: Arc<Self>, cause: String, needs_operator: bool) -> Result<()> {
         let (committee, key) = (self.network.get_committee(), &self.settings.key);
-        let subject = committee.find_index(&key.get_public_key()).ok_or(OpenError::UnknownKey)?;
+        let subject = committee.find_key(&key.get_public_key()).ok_or(OpenError::UnknownKey)?.seat;
         let quorum = committee.get_quorum();
         let alternative = match needs_operator {
             true => "If the archives are lost, create the directory and restart".into(),

@@ -8,7 +8,9 @@ use axum::{
     },
     http::StatusCode,
 };
+use quorumpay_client::attach_key_changes;
 use quorumpay_http::EmptyQuery;
+use quorumpay_protocol::CertificateFile;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -183,7 +185,10 @@ pub async fn download_certificate(
         ServiceError::new(ErrorCode::NotFinal, detail)
     })?;
     let votes = caller.get_api().accounts.store.database.read_votes(finality.votes_id).await;
-    Ok([finality.certificate_prefix, votes.map_err(convert_error)?].concat())
+    let bytes = [finality.certificate_prefix, votes.map_err(convert_error)?].concat();
+    let mut file = CertificateFile::decode(&bytes).map_err(|error| convert_error(error.into()))?;
+    attach_key_changes(&caller.get_api().accounts.network, file.get_proof_mut()).await;
+    Ok(file.encode())
 }
 
 fn parse_cursor(cursor: &str) -> Option<(String, String)> {

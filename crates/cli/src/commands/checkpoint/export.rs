@@ -45,6 +45,9 @@ pub struct Arguments {
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     check_output_path(&arguments.output)?;
     let (network, runtime) = (Network::load(&arguments.auditor.network)?, Runtime::new()?);
+    if arguments.from.is_none() {
+        runtime.block_on(quorumpay_client::fetch_key_changes(&network));
+    }
     let address = arguments.account.as_ref().map(|text| network.parse_address(text)).transpose()?;
     let (certificate, source) = runtime.block_on(Source::open(&network, &arguments))?;
     let (checkpoint, chunk_count) =

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use quorumpay_monitor::checkpoints::list_checkpoints;
-use quorumpay_protocol::{Network, ValidatorIndex};
+use quorumpay_protocol::ValidatorIndex;
 use serde::Serialize;
 use serde_json::json;
 use tokio::runtime::Runtime;
@@ -31,7 +31,7 @@ struct Entry {
 }
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
-    let network = Network::load(&arguments.network)?;
+    let network = crate::commands::committee::load_current_network(&arguments.network)?;
     let listed = Runtime::new()?.block_on(list_checkpoints(&network));
     let listed = listed.map_err(|error| CommandError::new(ErrorKind::Unavailable, error))?;
     let entries = Vec::from_iter(listed.into_iter().map(|listed| Entry {

@@ -10,6 +10,7 @@ use anyhow::{Context, ensure};
 use quorumpay_crypto::{SignedDigest, verify_signature};
 use quorumpay_protocol::{
     Domain, GatewayEntry, Hash, NetworkFile, Signature, SigningKey, ValidatorEntry, codec,
+    limits::MAX_NAME_BYTES,
 };
 use quorumpay_service::{load_toml, read_unix_time};
 use serde::{Deserialize, Serialize};
@@ -18,10 +19,15 @@ use crate::error::{CommandError, CommandResult, ErrorKind};
 
 /// Version 1 is the same without `signed_at_ms`.
 const FORMAT_VERSION: u32 = 2;
-/// Names and endpoints: the longest DNS name, with a scheme and a port.
-const MAX_TEXT_BYTES: usize = 300;
 /// The largest difference between the clocks of a descriptor's signer and its reader.
 const MAX_CLOCK_SKEW: Duration = Duration::from_mins(10);
+
+pub fn check_endpoint(endpoint: &str) -> anyhow::Result<()> {
+    let parts = endpoint.rsplit_once(':').filter(|(host, port)| {
+        !host.is_empty() && !host.contains([' ', '/']) && port.parse::<u16>().is_ok()
+    });
+    parts.map(drop).with_context(|| format!("endpoint {endpoint:?} is not host:port"))
+}
 
 fn is_from_future(entry: &ValidatorEntry) -> bool {
     entry.signed_at_ms.map(Duration::from_millis) > Some(read_unix_time() + MAX_CLOCK_SKEW)
@@ -142,15 +148,10 @@ impl Descriptor {
         let names = [Some(&self.network_name), Some(&self.validator.name), http_url];
         for text in names.iter().chain(&endpoints).flatten() {
             let is_valid =
-                (1..=MAX_TEXT_BYTES).contains(&text.len()) && !text.contains(char::is_control);
-            ensure!(is_valid, "{text:?} is not 1 to {MAX_TEXT_BYTES} bytes of printable text");
+                (1..=MAX_NAME_BYTES).contains(&text.len()) && !text.contains(char::is_control);
+            ensure!(is_valid, "{text:?} is not 1 to {MAX_NAME_BYTES} bytes of printable text");
         }
-        for endpoint in endpoints.into_iter().flatten() {
-            let parts = endpoint.rsplit_once(':').filter(|(host, port)| {
-                !host.is_empty() && !host.contains([' ', '/']) && port.parse::<u16>().is_ok()
-            });
-            parts.with_context(|| format!("endpoint {endpoint:?} is not host:port"))?;
-        }
+        endpoints.into_iter().flatten().try_for_each(|endpoint| check_endpoint(endpoint))?;
         let is_url = |url: &String| url.starts_with("https://") || url.starts_with("http://");
         ensure!(
             http_url.is_none_or(is_url),

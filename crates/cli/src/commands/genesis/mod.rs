@@ -8,6 +8,8 @@ mod operator;
 
 use crate::{console::Console, error::CommandResult};
 
+pub use self::{descriptor::check_endpoint, network::write_network_file};
+
 #[derive(clap::Subcommand)]
 pub enum Arguments {
     /// Generate an operator's validator, relay and gateway keys, and print the public keys.

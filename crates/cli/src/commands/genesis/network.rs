@@ -219,7 +219,9 @@ pub fn verify_network(arguments: VerifyArguments, console: Console) -> CommandRe
     let mut descriptors = Vec::new();
     for path in &arguments.descriptors {
         let descriptor = Descriptor::load(path, &file.name)?;
-        if !descriptor.is_contained_in(file) {
+        if !descriptor
+            .is_contained_in(&NetworkFile { validators: network.list_validators(), ..file.clone() })
+        {
             return fail(format!("the network file lacks or alters descriptor {}", path.display()));
         }
         descriptors.push(descriptor);
@@ -239,7 +241,8 @@ pub fn update_network(arguments: UpdateArguments, console: Console) -> CommandRe
     let network = Network::load(&arguments.network)?;
     let mut file = network.get_file().clone();
     let descriptor = Descriptor::load(&arguments.descriptor, &file.name)?;
-    let is_applied = descriptor.is_contained_in(&file);
+    let current_file = NetworkFile { validators: network.list_validators(), ..file.clone() };
+    let is_applied = descriptor.is_contained_in(&current_file);
     let Descriptor { validator, gateway, .. } = descriptor;
     let index = network.get_committee().find_index(&validator.public_key).ok_or_else(|| {
         let message =
@@ -247,7 +250,7 @@ pub fn update_network(arguments: UpdateArguments, console: Console) -> CommandRe
         CommandError::new(ErrorKind::VerificationFailed, message)
     })?;
     let mut others =
-        file.validators.iter().filter(|other| other.public_key != validator.public_key);
+        current_file.validators.iter().filter(|other| other.public_key != validator.public_key);
     if let Some(other) = others.find(|other| has_same_name_or_endpoint(other, &validator)) {
         let path = arguments.descriptor.display();
         let message = format!("descriptor {path} has the name or endpoint of {:?}", other.name);
@@ -256,7 +259,7 @@ pub fn update_network(arguments: UpdateArguments, console: Console) -> CommandRe
     let entry = &mut file.validators[usize::from(index)];
     let is_latest = validator.signed_at_ms >= entry.signed_at_ms;
     if validator.signed_at_ms > entry.signed_at_ms {
-        *entry = validator;
+        *entry = ValidatorEntry { public_key: entry.public_key, ..validator };
     } else if !is_applied {
         let message = format!(
             "descriptor {} is not newer than the network file's entry for {:?} at {:?}; to change that, \
@@ -289,7 +292,7 @@ pub fn set_fee(arguments: SetFeeArguments, console: Console) -> CommandResult {
 }
 
 /// An existing file keeps its mode and, if permitted, its owner and ACL, and a symbolic link its target.
-fn write_network_file(path: &Path, network: &Network) -> anyhow::Result<()> {
+pub fn write_network_file(path: &Path, network: &Network) -> anyhow::Result<()> {
     let path = &path.canonicalize().unwrap_or_else(|_| path.into());
     let mut file = create_temporary_file(path)?;
     if let Ok(metadata) = path.metadata() {

@@ -165,7 +165,7 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
         if let (Err(WalletError::Expired(expiry)), Some(path)) = (&result, &arguments.expiry_proof)
             && let Some(certificate) = expiry.certificate.as_deref()
         {
-            write_certificate_file(path, &certificate.clone().into())?;
+            write_certificate_file(&session.network, path, certificate.clone().into()).await?;
         }
         let receipt = result.map_err(|error| explain_repeats(&session.network, payments, error))?;
 
@@ -174,7 +174,7 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
                 .print_notice("an earlier command requested this payment; it was made only once");
         }
         if let Some(path) = &arguments.certificate {
-            write_certificate_file(path, &build_certificate_file(&receipt)).with_context(|| {
+            write_certificate_file(&session.network, path, build_certificate_file(&receipt)).await.with_context(|| {
             format!("the payment is final; repeat it with --idempotency-key {:?} to get its certificate", payment.key)
         })?;
         }

@@ -52,8 +52,13 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
         import_key(key_file, &arguments)?;
     }
     let mut session = Session::open(&arguments.session)?;
+    // A restore asks every validator, also one that has moved.
+    session.run_future(async {
+        quorumpay_client::fetch_key_changes(&session.network).await;
+        Ok(())
+    })?;
     if let Some(url) = &arguments.indexer {
-        let mut file = session.network.get_file().clone();
+        let mut file = session.network.build_current_file();
         file.indexers = vec![url.clone()];
         session.network = Arc::new(Network::new(file)?);
     }

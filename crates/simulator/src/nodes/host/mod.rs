@@ -3,16 +3,17 @@
 
 mod checkpoints;
 mod corrupt_archive;
+mod key_change;
 mod replies;
 mod standby;
 mod wrong_path;
 
 use std::collections::VecDeque;
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use foldhash::HashMap;
 use quorumpay_protocol::{
-    Incarnation,
+    Incarnation, Network, NetworkFile,
     checkpoint::{CheckpointInput, SyncInput},
     codec,
     message::{Envelope, Request},
@@ -30,6 +31,7 @@ use self::wrong_path::LostLog;
 use super::{
     Damage, DiskFault,
     disks::{MisplacedDisks, SimulatedDisks},
+    known_keys::load_network,
 };
 use crate::{
     Counter,
@@ -80,6 +82,9 @@ struct Process {
 
 pub struct Host {
     index: usize,
+    network_file: NetworkFile,
+    /// That of the current process, with the key changes that it has learned.
+    network: Arc<Network>,
     disks: SimulatedDisks,
     process: Option<Process>,
     standby: Option<Standby>,
@@ -102,6 +107,8 @@ impl Host {
         let random = &mut environment.scheduler.random;
         let host = Self {
             index,
+            network_file: environment.scenario.network.get_file().clone(),
+            network: environment.scenario.network.clone(),
             disks: SimulatedDisks::create(random),
             process: None,
             standby: None,
@@ -220,7 +227,7 @@ impl Host {
             },
             ..Settings::new(&scenario.network, scenario.validator_keys[self.index].clone())
         };
-        let (network, genesis) = (scenario.network.clone(), &scenario.genesis[..]);
+        let (network, genesis) = (self.network.clone(), &scenario.genesis[..]);
         let may_lack_files =
             !self.disks.is_mounted() || self.is_impaired() || self.misplaced.is_some();
         let contents = may_lack_files.then(|| self.disks.read_contents());
@@ -338,7 +345,10 @@ impl Host {
     ) -> Checked {
         match event {
             _ if start_count != self.start_count => Ok(()),
-            HostEvent::Start => self.start_process(environment, LossPolicy::Refuse),
+            HostEvent::Start => {
+                self.network = load_network(&environment.scenario, &self.network_file);
+                self.start_process(environment, LossPolicy::Refuse)
+            }
             HostEvent::RunJob(job) => {
                 let completion = job.run();
                 let is_checkpoint_step = completion.is_checkpoint_step();

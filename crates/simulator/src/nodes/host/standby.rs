@@ -37,7 +37,7 @@ impl Host {
             );
         }
         let Environment { scenario, scheduler, .. } = environment;
-        let (network, key) = (scenario.network.clone(), scenario.validator_keys[index].clone());
+        let (network, key) = (self.network.clone(), scenario.validator_keys[index].clone());
         let seed = scheduler.random.random();
         self.standby = Some(Standby::new(network, to_validator_index(index), key, seed));
         environment.links.start_listening(index);

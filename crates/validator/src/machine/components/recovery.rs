@@ -14,6 +14,8 @@
 //! A quorum confirms each incarnation before the validator announces a higher one. `incarnation_range.rs`
 //! explains the numbers.
 //!
+//! A new key always takes the last path. Its incarnations exceed all those of the seat's earlier keys.
+//!
 //! The watermark names the lost log until the recovery completes. If that log returns before then,
 //! it takes the first path, on which the announcements of the abandoned recovery are expected.
 
@@ -25,7 +27,7 @@ use std::{
 
 use quorumpay_ledger::Ledger;
 use quorumpay_protocol::{
-    Announcement, Incarnation, RecordId, Signed, ValidatorIndex, Vote,
+    Announcement, Incarnation, KeyId, KeyVersion, RecordId, Signed, ValidatorIndex, Vote,
     message::{Rejection, Response},
     recovery::{Attestation, Challenge, Phase, RecoveryInput, RecoveryTask},
 };
@@ -82,13 +84,14 @@ struct AppliedRecordIds {
 
 pub(crate) struct Recovery {
     stage: Stage,
+    own_key: KeyId,
     range: IncarnationRange,
     has_been_active: bool,
     duplicate_marker: Arc<DuplicateMarker>,
     /// Exists only during a recovery.
     applied: Option<AppliedRecordIds>,
-    /// By signer, by whether the announcement starts a range, and by its parity.
-    announcement_times: BTreeMap<(ValidatorIndex, bool, u32), Duration>,
+    /// By the signer's key, by whether the announcement starts a range, and by its parity.
+    announcement_times: BTreeMap<(KeyId, bool, u32), Duration>,
     archives: Archives,
     pages: PageQueue,
 }
@@ -101,9 +104,22 @@ impl Recovery {
         recorded_incarnation: Option<Incarnation>,
         duplicate_marker: Arc<DuplicateMarker>,
     ) -> Self {
+        let Context { ledger, signer, .. } = context;
+        let own_key = signer.network.get_committee().find_key(&signer.key.get_public_key());
+        let own_key = own_key.expect("the store has found the key");
+        let incarnations = ledger.get_incarnations();
+        if incarnations.get_incarnation(signer.index).get_key_version() < own_key.version
+            && !incarnations.is_recovering()
+        {
+            tracing::info!(%own_key, "the key is new; recovering the locks of its seat");
+            ledger.set_recovering(true);
+        }
+        let recorded =
+            recorded_incarnation.filter(|recorded| recorded.get_key_version() == own_key.version);
         let mut recovery = Self {
             stage: Stage::Active,
-            range: IncarnationRange { recorded: recorded_incarnation },
+            own_key,
+            range: IncarnationRange { recorded },
             has_been_active: false,
             duplicate_marker,
             applied: None,
@@ -117,11 +133,17 @@ impl Recovery {
 
     pub fn get_phase(&self, ledger: &Ledger) -> Phase {
         match self.stage {
+            _ if self.is_replaced(ledger) => Phase::Replaced,
             _ if self.duplicate_marker.is_set() => Phase::Duplicate,
             Stage::Active => Phase::Active,
             _ if ledger.get_incarnations().is_recovering() => Phase::Recovering,
             _ => Phase::Checking,
         }
+    }
+
+    fn is_replaced(&self, ledger: &Ledger) -> bool {
+        ledger.get_network().get_committee().get_key_version(self.own_key.seat)
+            > self.own_key.version
     }
 
     pub fn get_watermark_update(&self) -> WatermarkUpdate {
@@ -162,7 +184,7 @@ impl Recovery {
     ) -> Result<(), Rejection> {
         for announcement in announcements {
             let key = (
-                announcement.signer,
+                KeyId { seat: announcement.signer, version: announcement.body.get_key_version() },
                 is_range_start(announcement.body),
                 announcement.body.get_count() % 2,
             );
@@ -373,6 +395,10 @@ impl Recovery {
             // q - 1 would be safe. But an announcement forces this key's other hosts into a recovery
             // too, so it waits until a recovery can complete.
             Phase::Recovering if count == committee.get_quorum() => {
+                // With this one, no announcement of a leaked earlier key can restart the attempt.
+                if self.own_key.version != KeyVersion::GENESIS {
+                    announce_incarnation(context, Incarnation::new(self.own_key.version, 1));
+                }
                 if let Some(recorded) = self.range.recorded {
                     announce_incarnation(context, recorded);
                 }
@@ -451,6 +477,10 @@ impl Recovery {
     }
 
     fn send_task(&mut self, context: &mut Context, permit: AdmissionPermit) {
+        if self.is_replaced(&context.ledger) {
+            let response = Response::Task(RecoveryTask::Halted);
+            return context.outbox.queue_reply_after_commit(permit, response);
+        }
         self.review_confirmations(context);
         self.review_reports(context);
         let is_loaded = self.applied.as_ref().is_some_and(|applied| applied.is_loaded);

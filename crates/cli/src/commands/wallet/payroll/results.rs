@@ -71,6 +71,14 @@ pub fn write_certificates(
         }
     }
     for (certificate, rows) in transfers.into_values() {
+        let mut certificate = (**certificate).clone();
+        if !certificate.proof.attach_key_changes(network.get_committee()) {
+            let attach = quorumpay_client::attach_key_changes(network, &mut certificate.proof);
+            // The caller may be within a runtime.
+            let run_fetch =
+                || tokio::runtime::Runtime::new().map(|runtime| runtime.block_on(attach));
+            std::thread::scope(|scope| scope.spawn(run_fetch).join()).expect("no fetch panics")?;
+        }
         for (output_index, payment) in certificate.iter_payments().enumerate() {
             if let Some(row_number) = rows.get(&output_index) {
                 let address = network.format_address(&payment.output.recipient);

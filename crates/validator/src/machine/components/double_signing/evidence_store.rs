@@ -39,11 +39,22 @@ impl EvidenceStore {
         self.entries.lock().clone()
     }
 
+    /// Drops the evidence of duplicates whose key is replaced. A double vote still counts against its seat.
+    pub fn remove_replaced_duplicates(&self, network: &Network) {
+        if network.get_committee().count_key_changes() > 0 {
+            let mut entries = self.entries.lock();
+            entries
+                .retain(|entry| matches!(entry, Evidence::DoubleVote(_)) || entry.verify(network));
+            export_count(&entries);
+        }
+    }
+
     /// Returns once evidence for the same accusation is durable.
     pub fn insert_evidence(&self, network: &Network, evidence: Evidence) -> Result<(), Rejection> {
         if !evidence.verify(network) {
             return Err(Rejection::InvalidSignature);
         }
+        self.remove_replaced_duplicates(network);
         let (mut entries, accusation) = (self.entries.lock(), evidence.get_accusation());
         if entries.iter().any(|entry| entry.get_accusation() == accusation) {
             return Ok(());

@@ -77,6 +77,7 @@ impl DoubleSigningDetector {
                 self.evidence.insert_evidence(network, evidence).map(|()| Response::Done)
             }
             DoubleSigningRequest::ListEvidence => {
+                self.evidence.remove_replaced_duplicates(network);
                 let list = self.evidence.list_evidence();
                 let is_public = |evidence| matches!(evidence, &Evidence::DuplicateInstance(_));
                 Ok(match role.can_read_history() || list.iter().all(is_public) {

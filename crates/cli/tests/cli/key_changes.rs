@@ -1,0 +1,135 @@
+//! `quorumpay committee` on a devnet, whose servers and wallets keep the original network file.
+
+use std::fs;
+
+use quorumpay_harness::cluster::Ports;
+use quorumpay_protocol::Network;
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::{
+    network::wait_until,
+    shell::{Background, Shell},
+};
+
+/// The operators' copy of the network file.
+const CURRENT: &str = "--network current.toml";
+
+fn get_key_path(seat: usize) -> String {
+    format!("devnet/validator-{seat}/key/key.toml")
+}
+
+/// Returns the arguments of `committee submit`, with the approvals of the other three seats.
+fn approve_change(shell: &Shell, seat: usize, options: &str) -> String {
+    let proposal = format!("{seat}.proposal");
+    shell.run_command(&format!(
+        "committee propose {CURRENT} --seat {seat} --key {seat}.key --output {proposal}{options}"
+    ));
+    let mut arguments = format!("committee submit --proposal {proposal}");
+    for approver in (0..4).filter(|approver| *approver != seat) {
+        let (key, output) = (get_key_path(approver), format!("{seat}-{approver}.approval"));
+        shell.run_command(&format!(
+            "committee approve {CURRENT} --proposal {proposal} --validator-key {key} --output {output}"
+        ));
+        arguments += &format!(" {output}");
+    }
+    arguments
+}
+
+/// Starts the new holder of `seat` on the old one's directories, with `replacements` in its configuration.
+async fn start_holder(shell: &Shell, seat: usize, replacements: &[(&str, &str)]) -> Background {
+    let name = format!("validator-{seat}");
+    let pid = shell.list_pids(&name)[0];
+    shell.signal_processes(&name, Signal::KILL);
+    let has_exited = || fs::read_link(format!("/proc/{pid}/exe")).is_err();
+    wait_until(async || has_exited().then_some(())).await;
+    shell.run_command(&format!("committee update {CURRENT}"));
+    fs::rename(shell.get_path(format!("{seat}.key")), shell.get_path(get_key_path(seat))).unwrap();
+    let path = format!("devnet/{name}/config.toml");
+    let edit = |text: String, (old, new): &(&str, &str)| text.replace(old, new);
+    let mut config: toml::Table =
+        replacements.iter().fold(shell.read_file(&path), edit).parse().unwrap();
+    config.insert("network".into(), "../../current.toml".into());
+    shell.write_file(&path, config.to_string());
+    shell.spawn_command(&format!("validator run --config {path}"))
+}
+
+async fn wait_until_voting(shell: &Shell, seat: usize) -> Value {
+    wait_until(async || {
+        let status = shell.run_command("committee status")["seats"][seat].clone();
+        (status["is_voting"] == true && status["stored_count"] == 4).then_some(status)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn original_network_file_works_after_every_seat_has_a_new_key() {
+    let (shell, mut ports) = (Shell::start_devnet(), Ports::new(None));
+    let original = shell.read_file("devnet/network.toml");
+    shell.write_file("current.toml", &original);
+    let address = shell.create_wallet("shop");
+    let pay_shop = |name: &str, options: &str| {
+        shell.run_command(&format!(
+            "wallet pay --wallet devnet/wallets/treasury --to {address} --amount 1 \
+             --idempotency-key {name} --certificate {name}.certificate{options}"
+        ))
+    };
+    pay_shop("before", "");
+
+    let mut holders = Vec::new();
+    for seat in 0..3 {
+        let submission = approve_change(&shell, seat, "");
+        let (too_few, _) = submission.rsplit_once(' ').unwrap();
+        assert!(shell.expect_error(4, too_few).contains("approvals of 2 seats, a quorum is 3"));
+        assert_eq!(shell.run_command(&submission)["stored_count"], 4);
+        holders.push(start_holder(&shell, seat, &[]).await);
+        wait_until_voting(&shell, seat).await;
+    }
+    let message = shell.expect_error(4, "committee submit --proposal 2.proposal 1-0.approval");
+    assert!(message.contains("1-0.approval: the approval of seat 0 is not for these"), "{message}");
+
+    let old_endpoint = Network::from_toml(&original).unwrap().list_validators().remove(3).endpoint;
+    let endpoint = ports.reserve_address().unwrap().to_string();
+    shell.run_command(&approve_change(&shell, 3, &format!(" --name other --endpoint {endpoint}")));
+    shell.signal_processes("relay-3", Signal::KILL);
+    fs::rename(shell.get_path("devnet/validator-3/data"), shell.get_path("old-data")).unwrap();
+    holders.push(start_holder(&shell, 3, &[(&old_endpoint, &endpoint)]).await);
+    let path = "devnet/relay-3/config.toml";
+    shell.write_file(path, shell.read_file(path).replace(&old_endpoint, &endpoint));
+    let _relay = shell.spawn_command(&format!("relay --config {path}"));
+    assert_eq!(wait_until_voting(&shell, 3).await["name"], "other");
+
+    // Every quorum now includes the seat that has moved.
+    holders.remove(1);
+    pay_shop("gateway", "");
+    pay_shop("direct", " --direct");
+    let mut file = Network::from_toml(&original).unwrap().get_file().clone();
+    file.gateways.iter_mut().for_each(|gateway| gateway.endpoint = "127.0.0.1:0".into());
+    file.validators.iter_mut().for_each(|validator| validator.endpoint = "127.0.0.1:0".into());
+    shell.write_file("http.toml", file.to_toml());
+    pay_shop("http", " --network http.toml");
+
+    assert!(shell.expect_error(3, "audit").contains("whose key has changed"));
+    for name in ["auditor", "indexer-0/key/key"] {
+        let path = format!("devnet/{name}.delegation");
+        let file: toml::Table = shell.read_file(&path).parse().unwrap();
+        shell.run_command(&format!(
+            "delegation sign {CURRENT} --validator-key {} --public-key {} --output {path}",
+            get_key_path(0),
+            file["public_key"].as_str().unwrap()
+        ));
+    }
+    assert_eq!(shell.run_command("audit --timeout 2")["passed"], true);
+    wait_until(async || {
+        let output = shell.build_command("wallet history --wallet shop").output().unwrap();
+        let history: Value = serde_json::from_slice(&output.stdout).unwrap();
+        (history["entries"].as_array()?.len() == 4).then_some(())
+    })
+    .await;
+
+    drop(holders);
+    assert_eq!(shell.read_file("devnet/network.toml"), original);
+    for name in ["before", "gateway", "direct", "http"] {
+        shell.run_command(&format!("certificate verify {name}.certificate"));
+    }
+}

@@ -1,0 +1,140 @@
+//! Fetches key changes from validators. A change proves itself, so its source needs no trusted key.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{StreamExt, future::ready, stream::FuturesUnordered};
+use quorumpay_protocol::{FinalityProof, Network, ValidatorEntry, ValidatorIndex};
+use quorumpay_transport::{Links, Peer, TransportError};
+use rand::seq::IteratorRandom;
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep, timeout},
+};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::ValidatorConnection;
+
+/// Two handshakes and a request to the farthest validator.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
+/// How often the committee and the links are checked for hints. It causes no traffic.
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// The pause after a hint has led to no change, which bounds the handshakes that a liar can cause.
+const FALSE_HINT_DELAY: Duration = Duration::from_secs(1);
+/// A server asks one validator this often, so that it usually has a change before the new key votes.
+const POLL_INTERVAL: Duration = Duration::from_secs(5);
+/// With a third of the validators faulty, one round in 27 has no honest one.
+const VALIDATORS_PER_HINT: usize = 3;
+
+/// Adds the changes that more than f validators have, or those that arrive within 3 s.
+pub async fn fetch_key_changes(network: &Network) {
+    let committee = network.get_committee();
+    let requests = committee.iter_indexes().map(|seat| ask_validator(network, seat));
+    let answers = FuturesUnordered::from_iter(requests).filter(|has_answered| ready(*has_answered));
+    answers.take(committee.get_max_faulty() + 1).count().await;
+}
+
+/// Attaches the changes that `proof` needs. They may have to be fetched for a proof that an earlier process has stored.
+pub async fn attach_key_changes(network: &Network, proof: &mut FinalityProof) {
+    if !proof.attach_key_changes(network.get_committee()) {
+        fetch_key_changes(network).await;
+        proof.attach_key_changes(network.get_committee());
+    }
+}
+
+async fn ask_validator(network: &Network, seat: ValidatorIndex) -> bool {
+    let fetch = async {
+        let connection = ValidatorConnection::connect_to_any_key(network, seat).await.ok()?;
+        connection.fetch_key_changes(network).await.ok()
+    };
+    matches!(timeout(FETCH_TIMEOUT, fetch).await, Ok(Some(())))
+}
+
+/// Returns the current key and endpoint of each seat.
+pub fn list_validator_peers(network: &Network) -> Vec<Peer> {
+    let build_peer =
+        |entry: ValidatorEntry| Peer { endpoint: entry.endpoint, key: entry.public_key };
+    network.list_validators().into_iter().map(build_peer).collect()
+}
+
+#[derive(Default)]
+pub struct FollowerOptions {
+    /// One link for each seat, which follows its key and endpoint.
+    pub links: Option<Links>,
+    /// An endpoint of `links` that no change moves.
+    pub fixed_endpoint: Option<(ValidatorIndex, String)>,
+    /// Also fetches without a hint, as a server does.
+    pub is_periodic: bool,
+}
+
+/// A task that keeps the committee of a network current. Dropping it ends the task.
+pub struct KeyFollower {
+    network: Arc<Network>,
+    hint: Arc<Notify>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl KeyFollower {
+    /// Must be called within a Tokio runtime.
+    pub fn start(network: Arc<Network>, options: FollowerOptions) -> Self {
+        let hint = Arc::new(Notify::new());
+        let task = tokio::spawn(follow_changes(network.clone(), options, hint.clone()));
+        Self { network, hint, _task: AbortOnDropHandle::new(task) }
+    }
+
+    /// Starts the follower of a server that has no [`Links`].
+    pub fn start_periodic(network: Arc<Network>) -> Self {
+        Self::start(network, FollowerOptions { is_periodic: true, ..Default::default() })
+    }
+
+    /// Fetches at once if a signature has named an unknown key. Otherwise it costs one load.
+    pub fn check_hint(&self) {
+        if self.network.get_committee().has_missing_key_hint() {
+            self.hint.notify_one();
+        }
+    }
+}
+
+async fn follow_changes(network: Arc<Network>, options: FollowerOptions, hint: Arc<Notify>) {
+    let (committee, mut applied_count) = (network.get_committee(), 0);
+    let (mut poll_time, mut hint_time) = (Instant::now() + POLL_INTERVAL, Instant::now());
+    // A silent validator must delay neither the next round nor the links.
+    let mut requests = FuturesUnordered::new();
+    loop {
+        tokio::select! {
+            Some(_) = requests.next() => {}
+            () = hint.notified(), if Instant::now() >= hint_time => {}
+            () = sleep(CHECK_INTERVAL) => {}
+        }
+        let (now, change_count) = (Instant::now(), committee.count_key_changes());
+        if std::mem::replace(&mut applied_count, change_count) != change_count {
+            tracing::debug!(change_count, "following the committee's key changes");
+            options.update_links(&network);
+            hint_time = now;
+            continue;
+        }
+        let mut validator_count = 0;
+        if now >= hint_time && (committee.take_missing_key_hint() || options.has_key_mismatch()) {
+            (validator_count, hint_time) = (VALIDATORS_PER_HINT, now + FALSE_HINT_DELAY);
+        } else if options.is_periodic && now >= poll_time {
+            (validator_count, poll_time) = (1, now + POLL_INTERVAL);
+        }
+        let seats = committee.iter_indexes().choose_multiple(&mut rand::rng(), validator_count);
+        requests.extend(seats.into_iter().map(|seat| ask_validator(&network, seat)));
+    }
+}
+
+impl FollowerOptions {
+    fn update_links(&self, network: &Network) {
+        let Some(links) = &self.links else { return };
+        let mut peers = list_validator_peers(network);
+        if let Some((seat, endpoint)) = &self.fixed_endpoint {
+            peers[usize::from(*seat)].endpoint.clone_from(endpoint);
+        }
+        peers.into_iter().enumerate().for_each(|(index, peer)| links.replace_peer(index, peer));
+    }
+
+    fn has_key_mismatch(&self) -> bool {
+        let mut errors = self.links.iter().flat_map(Links::iter_last_errors);
+        errors.any(|error| matches!(error, TransportError::ServerKeyMismatch { .. }))
+    }
+}
