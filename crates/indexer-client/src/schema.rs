@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
-use jiff::Timestamp;
+use jiff::{Timestamp, civil::Date};
 use quorumpay_http::schema::{Amount, Bytes32, Certificate, Integer};
 use quorumpay_protocol::{CertificateFile, VoteList};
 use serde::{Deserialize, Serialize};
@@ -194,6 +194,33 @@ pub struct HistoryPage {
     /// within the last 10 s. If not, older payments may be missing too.
     pub is_current: bool,
     /// What this indexer lacks of the account's history, if anything.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub gap: Option<Gap>,
+}
+
+/// The sums of an account's payments of one day. An amount can exceed 2^64 units.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct DayTotals {
+    #[schema(value_type = String, format = Date)]
+    pub date: Date,
+    pub credit_count: Integer,
+    /// Coins in decimal, with 6 decimal places.
+    pub credit_amount: String,
+    /// The outputs that the account has paid.
+    pub debit_count: Integer,
+    /// Coins in decimal, with 6 decimal places.
+    pub debit_amount: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct TotalsPage {
+    /// Newest first. A page with a `cursor` may have none.
+    pub days: Vec<DayTotals>,
+    /// The cursor of the next page, or null on the last.
+    pub cursor: Option<String>,
+    /// As in a history page.
+    pub is_current: bool,
+    /// What this indexer lacks of the account's history, and so of the sums.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub gap: Option<Gap>,
 }

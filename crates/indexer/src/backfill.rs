@@ -132,7 +132,7 @@ impl ExportReader {
         let header = self.open_export()?.read_header(number).await?;
         let (end, ids) = (header.compute_end(), header.ids);
         let id_count = ids.len();
-        let find_known = move |store: &HistoryStore| store.get_log().find_known_records(&ids);
+        let find_known = move |store: &HistoryStore| store.find_known_records(&ids);
         if self.store.run_blocking(find_known).await?.len() < id_count {
             let (_, records) = self.open_export()?.read_segment(number).await?;
             self.store

@@ -16,10 +16,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::store::AccountFilter;
 
-/// Five seconds of the peak rate. The buffer and its flushing predecessor take about 430 MB.
+/// Five seconds of the peak rate. The buffer and its flushing predecessor take about 360 MB.
 const DEFAULT_BUFFERED_PAYMENTS: usize = 1 << 20;
-/// Holds the Bloom filters of 600 million slots.
-const DEFAULT_CACHE_MIB: u32 = 1024;
+/// Holds a million record ids.
+const DEFAULT_CACHE_MIB: u32 = 128;
 /// A quiet network then writes at most 144 files a day.
 const DEFAULT_PARQUET_INTERVAL_S: u32 = 600;
 
@@ -41,7 +41,7 @@ pub struct Config {
     pub sources: Option<BTreeSet<ValidatorIndex>>,
     /// The payments whose index entries are buffered in memory and rebuilt by a restart: 1,048,576.
     pub buffered_payments: Option<NonZeroUsize>,
-    /// The limit of the block caches: 1,024.
+    /// The limit of the cache of record ids: 128.
     pub cache_mib: Option<u32>,
     /// The addresses whose transfers are kept: all.
     pub accounts: Option<Vec<String>>,

@@ -119,7 +119,7 @@ impl GapTracker {
         let (download_time, rank) = (Instant::now(), checkpoint.get_rank());
         let inspect_rows = |store: &HistoryStore| (store.is_checkpoint_stale(&rows), rows);
         let (is_stale, rows) = self.sources.store.run_blocking(inspect_rows).await;
-        if is_stale? && self.stale_ranks.len() < MAX_STALE_CHECKPOINTS {
+        if is_stale && self.stale_ranks.len() < MAX_STALE_CHECKPOINTS {
             self.stale_ranks.push(rank);
             bail!("the checkpoint of {rank} transfers lacks a transfer that has expired");
         }

@@ -55,7 +55,7 @@ impl IngestJob {
         for (source, cursor) in self.cursors {
             store.get_log().save_source_cursor(source, cursor)?;
         }
-        let find_known = |(_, list): &(_, RecordIds)| store.get_log().find_known_records(&list.ids);
+        let find_known = |(_, list): &(_, RecordIds)| store.find_known_records(&list.ids);
         let known: Vec<_> =
             self.lists.par_iter().map(find_known).collect::<Result<_, StoreError>>()?;
         numbers.extend(known.into_iter().flatten());

@@ -81,8 +81,9 @@ impl Retention {
             .iter()
             .fold(self.expired_count.min(max_end), |end, count| end.min(*count.borrow()));
         let expire_records = move |store: &HistoryStore| {
-            let log = store.get_log();
-            log.expire_records(end).map(|has_more| (has_more, log.lock_start().get_record_count()))
+            store
+                .expire_records(end)
+                .map(|has_more| (has_more, store.get_log().lock_start().get_record_count()))
         };
         let (has_more, start) = store.run_blocking(expire_records).await?;
         let overdue_count = self.expired_count.saturating_sub(end.max(start));

@@ -11,7 +11,11 @@ use quorumpay_service::{
     AdminServer, Readiness, abort_on_panic, count_client_descriptors, init_logging,
     raise_open_file_limit, wait_for_shutdown,
 };
-use tokio::{sync::watch, task::JoinSet, time::timeout};
+use tokio::{
+    sync::watch,
+    task::JoinSet,
+    time::{sleep, timeout},
+};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
@@ -25,18 +29,20 @@ use crate::{
     resubmission::{BacklogSettler, Resubmitter},
     retention::Retention,
     sources::Sources,
-    store::{HistoryStore, OpenMode, StoreError, count_store_descriptors},
+    store::{HistoryStore, OpenMode, StoreError, count_store_descriptors, create_query_pool},
 };
 
 /// Verification and duplicate detection take under two cores at the peak rate. The other threads
 /// shorten each commit.
 const MAX_WORKER_THREADS: usize = 8;
-/// Each blocking thread runs one operation on the store. Clients' queries take at most three quarters of them.
+/// Each blocking thread runs one operation on the store. Feeds take at most a quarter of them.
 const MAX_BLOCKING_THREADS: usize = 64;
 /// The time that the answers to interrupted long polls get to leave.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(200);
 /// The time that the store gets to finish its work. The next start repeats the rest.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a change of the metadata stays unsynced without a commit.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Runs an indexer until SIGINT or SIGTERM. The paths in `config` must be resolved.
 pub fn run(config: Config) -> anyhow::Result<()> {
@@ -47,6 +53,7 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
     let thread_count = core_count.min(MAX_WORKER_THREADS);
     rayon::ThreadPoolBuilder::new().num_threads(thread_count).build_global()?;
+    create_query_pool()?;
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(thread_count).max_blocking_threads(MAX_BLOCKING_THREADS);
     let runtime = builder.enable_all().build()?;
@@ -176,6 +183,7 @@ fn start_tasks(
     for export in &exports {
         tasks.spawn(export.clone().run());
     }
+    tasks.spawn(maintain_log(sources.store.clone()));
     tasks.spawn(sources.clone().monitor_readiness());
     tasks.spawn(sources.clone().reload_credential(config.key.clone()));
     let resubmitter = Resubmitter::new(sources.network.clone(), sources.store.clone())?;
@@ -201,4 +209,13 @@ fn start_tasks(
         }
     });
     Ok(tasks)
+}
+
+async fn maintain_log(store: Arc<HistoryStore>) -> StoreError {
+    loop {
+        sleep(MAINTENANCE_INTERVAL).await;
+        if let Err(error) = store.run_blocking(HistoryStore::maintain_log).await {
+            return error;
+        }
+    }
 }

@@ -113,7 +113,7 @@ impl Sources {
             return Ok(());
         }
         self.omissions.lock().clone_from(&omissions);
-        self.store.get_log().save_gap_metadata(OMISSIONS_KEY, &omissions)
+        self.store.get_log().save_metadata(OMISSIONS_KEY, &omissions)
     }
 
     /// Returns a checkpoint of which the store may lack transfers that no gap states.

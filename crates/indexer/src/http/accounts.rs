@@ -230,7 +230,7 @@ pub async fn read_counts(
 }
 
 /// Counts a page against the client's rate, and returns its length.
-fn charge_page(client: &IndexerContext, limit: Option<usize>) -> Result<usize, Problem> {
+pub(super) fn charge_page(client: &IndexerContext, limit: Option<usize>) -> Result<usize, Problem> {
     let limit = limit.unwrap_or(DEFAULT_PAGE_LENGTH);
     if !(1..=MAX_PAGE_LENGTH).contains(&limit) {
         Err(FieldError::new("limit", format!("{limit} is outside 1 to {MAX_PAGE_LENGTH}")))?;

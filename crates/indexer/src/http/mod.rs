@@ -5,6 +5,7 @@ pub(crate) mod access;
 mod accounts;
 mod api;
 mod conversion;
+mod search;
 mod stream;
 mod transfers;
 
@@ -42,6 +43,8 @@ fn list_routes() -> OpenApiRouter {
         .routes(routes!(stream::stream_account))
         .routes(routes!(stream::stream_accounts))
         .routes(routes!(accounts::read_history))
+        .routes(routes!(search::search_payments))
+        .routes(routes!(search::sum_days))
         .routes(routes!(accounts::read_counts))
         .routes(routes!(transfers::find_by_id))
         .routes(routes!(transfers::find_by_slot))
@@ -74,7 +77,7 @@ impl From<CursorError> for Problem {
 impl From<QueryError> for Problem {
     fn from(error: QueryError) -> Self {
         match error {
-            QueryError::Cursor(CursorError::Malformed) => {
+            QueryError::Cursor(CursorError::Malformed | CursorError::OtherParameters) => {
                 Self::new(ProblemCode::InvalidRequest, error)
             }
             QueryError::Cursor(CursorError::Unknown | CursorError::OtherStream) => {

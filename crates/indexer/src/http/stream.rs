@@ -333,7 +333,7 @@ impl Subscription {
             let has_missing_credits = match next.gap {
                 _ if comparison.incomplete_account_count == 0 => false,
                 Some((time_s, was_missing)) if time_s == comparison.time_s => was_missing,
-                _ => store.has_missing_credits(&accounts)?,
+                _ => store.has_missing_credits(&accounts),
             };
             next.gap = Some((comparison.time_s, has_missing_credits));
             next.heartbeat_time = Instant::now() + HEARTBEAT_INTERVAL;

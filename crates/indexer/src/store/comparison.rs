@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use itertools::Itertools;
 use quorumpay_protocol::{Address, Sequence, Slot, checkpoint::Row};
 
 use super::{
@@ -45,31 +44,29 @@ impl HistoryStore {
 
     /// Returns whether the checkpoint of `rows` lacks an expired transfer. Its recipients are no longer
     /// known, so a comparison would subtract their credits from counts that do not include them.
-    pub fn is_checkpoint_stale(&self, rows: &[Row]) -> Result<bool> {
+    pub fn is_checkpoint_stale(&self, rows: &[Row]) -> bool {
         let get_end = |address| {
             find_row(rows, &address).map_or(Sequence::ZERO, |index| rows[index].state.next_sequence)
         };
-        self.log.iter_gaps().process_results(|mut gaps| {
-            gaps.any(|(address, gap)| gap.expired_end > get_end(address))
-        })
+        self.log.accounts.iter_gaps().any(|(address, gap)| gap.expired_end > get_end(address))
     }
 
     /// Updates the gap of each account in `rows`, which are all rows of the checkpoint of `time_s`, and
     /// returns the number of accounts that miss something. No record may expire meanwhile.
     pub fn compare_with_checkpoint(&self, time_s: u64, mut rows: Vec<Row>) -> Result<u64> {
-        let is_stale = self.is_checkpoint_stale(&rows)?;
+        let is_stale = self.is_checkpoint_stale(&rows);
         let (numbers, mut held_counts) = (self.get_record_numbers()?, vec![0_u64; rows.len()]);
         self.count_held_payments(numbers.clone(), &mut rows, &mut held_counts)?;
         // Each commit is either counted here, or finds the new gaps and reduces them.
         let writer = self.writer.lock();
-        let end = writer.as_ref().ok_or(StoreError::Poisoned)?.end.get_record_count();
+        let end = writer.as_ref().ok_or(StoreError::Poisoned)?.get_end().get_record_count();
         self.count_held_payments(numbers.end..end, &mut rows, &mut held_counts)?;
         let (mut incomplete_account_count, mut missing_count) = (0, 0);
         for (Row { address, state }, held_count) in rows.into_iter().zip(held_counts) {
             if !self.filter.contains_account(&address) {
                 continue;
             }
-            let old = self.log.read_gap(&address)?;
+            let old = self.log.get_gap(&address);
             let indexed_count = old.count_expired_before(state.next_sequence) + held_count;
             let missing_transfer_count = state.next_sequence.0.saturating_sub(indexed_count);
             let min_credit_count = if is_stale { old.missing_credit_count } else { 0 };
@@ -91,10 +88,8 @@ impl HistoryStore {
         }
         let comparison =
             Comparison { incomplete_account_count, missing_count, time_s, is_outdated: false };
-        // A concurrent flush must not make the comparison durable before its gaps.
-        self.log.flush_gaps()?;
         self.log.save_comparison(comparison)?;
-        self.log.flush_gaps().map(|()| incomplete_account_count)
+        self.log.sync_changes().map(|()| incomplete_account_count)
     }
 
     /// Adds the checkpoint's transfers in the records `numbers` to their senders' `held_counts`, and
@@ -132,7 +127,7 @@ impl HistoryStore {
         }
         for (.., transfer) in entries.iter().flat_map(LogEntry::iter_new_transfers) {
             let slot = transfer.get_slot();
-            if slot.sequence < self.log.read_gap(&slot.sender)?.missing_end {
+            if slot.sequence < self.log.get_gap(&slot.sender).missing_end {
                 fill.transfers.push(transfer);
             }
         }
@@ -144,7 +139,7 @@ impl HistoryStore {
                 fill.needs_comparison |= !self.filter.contains_account(&slot.sender)
                     && (origin == RecordOrigin::Export
                         || vote_time.as_second().cast_unsigned() <= comparison.time_s)
-                    && self.log.read_gap(&output.recipient)?.missing_credit_count > 0;
+                    && self.log.get_gap(&output.recipient).missing_credit_count > 0;
             }
         }
         Ok(fill)
@@ -153,6 +148,7 @@ impl HistoryStore {
 
 #[cfg(test)]
 mod tests {
+    use itertools::Itertools;
     use quorumpay_protocol::{AccountState, testing::TestNetwork};
 
     use super::*;

@@ -5,7 +5,10 @@
 
 use quorumpay_protocol::{Address, Sequence};
 
-use super::{AccountGap, HistoryStore, Position, QueryError, Result, table::Order};
+use super::{
+    AccountGap, HistoryStore, Position, QueryError, Result,
+    indexes::{Kind, LAST_DATED_POSITION, Order},
+};
 
 /// The credits of one step, which takes about as long as a page of 100 entries.
 const STEP_LENGTH: usize = 4096;
@@ -17,8 +20,13 @@ impl HistoryStore {
         account: &Address,
     ) -> Result<(Sequence, AccountGap), QueryError> {
         let hash = self.indexes.hash_account(account);
-        let last = self.indexes.debits.list_entries(hash, 0..=u64::MAX, Order::Descending, 1)?;
-        let next = Sequence(last.first().map_or(0, |(sequence, _)| sequence.saturating_add(1)));
+        let range = Default::default()..=LAST_DATED_POSITION;
+        let last = self
+            .indexes
+            .iter_entries(hash, Kind::Debit, range, Order::Descending)
+            .next()
+            .transpose()?;
+        let next = Sequence(last.map_or(0, |(sequence, _)| sequence.saturating_add(1)));
         let gap = self.read_gap(account)?;
         Ok((next.max(gap.get_end()), gap))
     }
@@ -26,16 +34,21 @@ impl HistoryStore {
     /// Counts one step of the credits of `account`, and returns their number if none remains.
     /// Expired credits count too.
     pub fn advance_credit_count(&self, account: &Address) -> Result<Option<u64>> {
-        let (credits, hash) = (&self.indexes.credits, self.indexes.hash_account(account));
+        let hash = self.indexes.hash_account(account);
         let start = self.log.lock_start();
         let first = Position::new(start.get_record_count(), 0, 0);
         let (next, count) = match self.credit_counts.get(&hash) {
             Some(cached @ (next, _)) if next >= first => cached,
-            _ => (first, self.log.read_gap(account)?.expired_credit_count),
+            _ => (first, self.log.get_gap(account).expired_credit_count),
         };
-        let step = credits.list_entries(hash, next.0..=u64::MAX, Order::Ascending, STEP_LENGTH)?;
+        let step = self.indexes.list_credits(
+            hash,
+            next..=Position(u64::MAX),
+            Order::Ascending,
+            STEP_LENGTH,
+        )?;
         let count = count + step.len() as u64;
-        let Some((_, last)) = step.get(STEP_LENGTH - 1) else { return Ok(Some(count)) };
+        let Some(last) = step.get(STEP_LENGTH - 1) else { return Ok(Some(count)) };
         self.credit_counts.insert(hash, (Position(last.0 + 1), count));
         Ok(None)
     }

@@ -34,7 +34,7 @@ pub enum StoreError {
     )]
     DamagedJournal { path: PathBuf, offset: usize },
     #[error(
-        "the last commit of {path} is incomplete or damaged, and without `synced_end`, as before release \
+        "the last commit of {path} is incomplete or damaged, and without a watermark, as before release \
          0.4.0, the store does not show whether clients have seen it. Restore a copy of \
          `data_directory`, or drop that commit with `truncate --size {offset} {path}`; its payments are \
          then fetched again from the validators and exports that still have them"
@@ -43,7 +43,7 @@ pub enum StoreError {
     #[error(
         "the store is corrupt: the log has lost the synced record {0}; restore a copy of \
          `data_directory`, or initialize an empty one. If this is a copy of a running indexer, \
-         delete its `log/synced_end`"
+         delete its `log/watermark`, or `log/synced_end` before release 0.5.0"
     )]
     LostRecord(u64),
     #[error(
@@ -73,8 +73,15 @@ pub enum StoreError {
          `data_directory`, or initialize an empty one"
     )]
     DamagedFile(PathBuf),
-    #[error("`indexes` is damaged, or has a format version before 4")]
-    OutdatedIndexes,
+    #[error(
+        "indexes/{0} is damaged; delete it while the indexer is stopped, and the start rebuilds it"
+    )]
+    DamagedIndex(String),
+    #[error(
+        "the store is corrupt: record {0} of the log is damaged; restore a copy of `data_directory`, \
+         or initialize an empty one"
+    )]
+    DamagedRecord(u64),
     #[error("the store is corrupt: {0}")]
     Corrupt(String),
     #[error(
@@ -84,6 +91,8 @@ pub enum StoreError {
     WiderFilter,
     #[error("an earlier commit failed")]
     Poisoned,
+    #[error("an earlier write failed: {0}")]
+    FailedWrite(String),
 }
 
 impl StoreError {
@@ -109,6 +118,8 @@ pub enum CursorError {
     Unknown,
     #[error("the cursor is damaged, or belongs to the stream of another account or route")]
     OtherStream,
+    #[error("the cursor belongs to a request with other parameters")]
+    OtherParameters,
     #[error(
         "payments after the cursor have passed the indexer's retention; start without a cursor"
     )]

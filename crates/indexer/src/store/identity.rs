@@ -40,7 +40,7 @@ impl RecordLog {
         };
         let has_expired = self.lock_start().get_record_count() > 0;
         self.save_has_parquet(old_id.is_none() && has_parquet && has_expired)?;
-        self.save_gap_metadata(ID_KEY, &Some(id))
+        self.save_metadata(ID_KEY, &Some(id))
     }
 
     fn load_store_id(&self) -> Result<Option<StoreId>> {
@@ -55,7 +55,7 @@ impl RecordLog {
 
     pub fn save_store_version(&self, source: ValidatorIndex, version: StoreVersion) -> Result<()> {
         self.save_metadata(&build_version_key(source), &Some(version))?;
-        self.sync_journal()
+        self.sync_changes()
     }
 
     /// Returns whether a Parquet location has files of this store, so that an empty one is not that location.
@@ -64,7 +64,7 @@ impl RecordLog {
     }
 
     pub fn save_has_parquet(&self, has_parquet: bool) -> Result<()> {
-        self.save_gap_metadata(HAS_PARQUET_KEY, &has_parquet)
+        self.save_metadata(HAS_PARQUET_KEY, &has_parquet)
     }
 }
 

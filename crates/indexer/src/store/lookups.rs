@@ -1,12 +1,11 @@
 //! Finding one transfer. That reads a bounded number of bytes, and tells what reading it whole costs.
 
-use itertools::Itertools;
 use parking_lot::RwLockReadGuard;
 use quorumpay_protocol::{Address, Certificate, Slot, TransferId, recovery::ArchiveCursor};
 
 use super::{
     HistoryItem, HistoryStore, Payment, Position, QueryError, Result,
-    table::{Key, Order, Table},
+    indexes::{Key, Kind, Order},
 };
 
 /// A stored transfer, and which of its outputs a caller may see.
@@ -44,9 +43,9 @@ impl HistoryStore {
         id: &TransferId,
         account: Option<Address>,
     ) -> Result<Option<TransferView>, QueryError> {
-        let view = self.find_transfer(&self.indexes.ids, Key::new(&id.0, 0))?;
-        // The key holds only half of the id.
-        let view = match (view.filter(|view| view.id == *id), account) {
+        let view =
+            self.find_transfer(Key::from_id(&id.0), Kind::TransferId, 0, |view| view.id == *id)?;
+        let view = match (view, account) {
             (Some(view), Some(account)) if account != view.sender => {
                 self.limit_view(view, &account)?
             }
@@ -61,8 +60,8 @@ impl HistoryStore {
     }
 
     pub fn find_transfer_by_slot(&self, slot: &Slot) -> Result<Option<TransferView>, QueryError> {
-        let key = Key { hash: self.indexes.hash_account(&slot.sender), number: slot.sequence.0 };
-        if let Some(view) = self.find_transfer(&self.indexes.debits, key)? {
+        let key = self.indexes.hash_account(&slot.sender);
+        if let Some(view) = self.find_transfer(key, Kind::Debit, slot.sequence.0, |_| true)? {
             return Ok(Some(view));
         }
         let gap = self.read_gap(&slot.sender)?;
@@ -94,13 +93,27 @@ impl HistoryStore {
         is_retained.then_some(start).ok_or(QueryError::ExpiredTransfer)
     }
 
-    fn find_transfer(&self, table: &Table, key: Key) -> Result<Option<TransferView>> {
-        drop(self.publication_lock.read());
+    /// Returns the first retained transfer of the index entries that `is_match` accepts.
+    fn find_transfer(
+        &self,
+        key: Key,
+        kind: Kind,
+        number: u64,
+        is_match: impl Fn(&TransferView) -> bool,
+    ) -> Result<Option<TransferView>> {
         let start = self.log.lock_start();
-        let is_retained = |at: &Position| at.get_record_number() >= start.get_record_count();
-        let Some(last_output) = table.find_position(key)?.filter(is_retained) else {
-            return Ok(None);
-        };
+        for last_output in self.indexes.iter_matches(key, kind, number) {
+            let last_output = last_output?;
+            if last_output.get_record_number() >= start.get_record_count()
+                && let Some(view) = self.read_view(last_output)?.filter(&is_match)
+            {
+                return Ok(Some(view));
+            }
+        }
+        Ok(None)
+    }
+
+    fn read_view(&self, last_output: Position) -> Result<Option<TransferView>> {
         let first = self.log.read_items(&[last_output.with_output(0)])?.pop();
         Ok(first.map(|item| {
             let (id, slot, output_count) = match item {
@@ -116,9 +129,8 @@ impl HistoryStore {
     /// Limits `view` to the outputs that pay `recipient`, and returns `None` if there is none.
     fn limit_view(&self, view: TransferView, recipient: &Address) -> Result<Option<TransferView>> {
         let (hash, count) = (self.indexes.hash_account(recipient), view.get_output_count());
-        let outputs = view.last_output.with_output(0).0..=view.last_output.0;
-        let credits = self.indexes.credits.list_entries(hash, outputs, Order::Ascending, count)?;
-        let received = credits.into_iter().map(|(_, position)| position).collect_vec();
+        let outputs = view.last_output.with_output(0)..=view.last_output;
+        let received = self.indexes.list_credits(hash, outputs, Order::Ascending, count)?;
         Ok(match received.len() {
             0 => None,
             // A whole transfer with several outputs would disclose its seed.

@@ -38,6 +38,15 @@ impl Position {
         (self.0 & INDEX_MASK) as usize
     }
 
+    /// Returns both indexes as a number that is small for a transfer's first output.
+    pub fn pack_indexes(self) -> u64 {
+        ((self.get_output_index() << INDEX_BITS) | self.get_transfer_index()) as u64
+    }
+
+    pub fn unpack_indexes(record_number: u64, packed: u64) -> Self {
+        Self::new(record_number, (packed & INDEX_MASK) as usize, (packed >> INDEX_BITS) as usize)
+    }
+
     /// Returns the position of another output of the same transfer.
     pub fn with_output(self, output_index: usize) -> Self {
         Self::new(self.get_record_number(), self.get_transfer_index(), output_index)

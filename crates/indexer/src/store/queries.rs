@@ -1,5 +1,5 @@
 //! Feeds and history pages. The cost of a page is proportional to its length, except that a history
-//! skips the expired credits that no compaction has removed yet.
+//! skips the expired credits that are still in an index file.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
@@ -8,7 +8,8 @@ use quorumpay_protocol::{Address, recovery::ArchiveCursor};
 
 use super::{
     AccountGap, CursorError, HistoryItem, HistoryStore, Payment, Position, QueryError, Result,
-    cursor::Cursor, indexes::DatedPosition, table::Order,
+    cursor::Cursor,
+    indexes::{DatedPosition, Kind, LAST_DATED_POSITION, Order},
 };
 
 /// If an account retains fewer credits than this, their dates are read instead of its expired entries.
@@ -90,14 +91,12 @@ impl HistoryStore {
         let hash = self.indexes.hash_account(account);
         let first = next.max(Position::new(start.get_record_count(), 0, 0));
         let credits =
-            self.indexes.credits.list_entries(hash, first.0..=u64::MAX, Order::Ascending, limit)?;
+            self.indexes.list_credits(hash, first..=Position(u64::MAX), Order::Ascending, limit)?;
         let credit_count = credit_count.saturating_add(credits.len() as u64);
-        let next = credits.last().map_or(next, |(_, last)| Position(last.0 + 1));
+        let next = credits.last().map_or(next, |last| Position(last.0 + 1));
         let cursor = Cursor::new(next.count_preceding_records(), FeedState { next, credit_count });
         Ok(Feed {
-            payments: self
-                .log
-                .read_payments(&credits.into_iter().map(|(_, position)| position).collect_vec())?,
+            payments: self.log.read_payments(&credits)?,
             credit_count,
             cursor: cursor.encode(account, read_chain(&cursor)?)?,
             gap,
@@ -115,7 +114,6 @@ impl HistoryStore {
         admit_transfer: Option<impl FnMut(usize) -> bool>,
         max_skipped_count: usize,
     ) -> Result<Option<History>, QueryError> {
-        drop(self.publication_lock.read());
         if !self.filter.contains_account(account) {
             return Err(QueryError::FilteredAccount);
         }
@@ -131,7 +129,7 @@ impl HistoryStore {
             Some(text) => Cursor::decode(account, text, |cursor| read_chain(&start, cursor))?.state,
             None => HistoryState {
                 debit: Some((u64::MAX, u16::MAX)),
-                credit: NextCredit::ByDate((u64::MAX, Position(u64::MAX))),
+                credit: NextCredit::ByDate(LAST_DATED_POSITION),
             },
         };
         let Some(credits) =
@@ -193,9 +191,7 @@ impl HistoryStore {
             if first > last {
                 return Ok(Vec::new());
             }
-            let found =
-                indexes.credits.list_entries(hash, first.0..=last.0, Order::Descending, limit)?;
-            let positions = found.into_iter().map(|(_, at)| at).collect_vec();
+            let positions = indexes.list_credits(hash, first..=last, Order::Descending, limit)?;
             Result::<_>::Ok(
                 self.log.read_vote_times(&positions)?.into_iter().zip(positions).collect_vec(),
             )
@@ -211,21 +207,17 @@ impl HistoryStore {
         while skipped_count <= max_skipped_count {
             let (first, dates) = (get_first(start), DatedPosition::default()..=last);
             // Beyond the maximum it selects every entry, which ends the listing.
-            let is_selected = |at| {
+            let is_selected = |&(_, at): &DatedPosition| {
                 skipped_count += usize::from(at < first);
                 at >= first || skipped_count > max_skipped_count
             };
-            let found = RwLockReadGuard::unlocked(start, || {
-                indexes.dated_credits.list_selected_entries(
-                    hash,
-                    dates,
-                    Order::Descending,
-                    limit,
-                    is_selected,
-                )
+            let found: Vec<_> = RwLockReadGuard::unlocked(start, || {
+                let entries =
+                    indexes.iter_entries(hash, Kind::DatedCredit, dates, Order::Descending);
+                entries.filter_ok(is_selected).take(limit).try_collect()
             })?;
-            let retained = found.iter().filter(|(_, at)| *at >= get_first(start));
-            let credits = retained.map(|(credit, _)| *credit).collect_vec();
+            let credits =
+                found.iter().copied().filter(|(_, at)| *at >= get_first(start)).collect_vec();
             if found.len() < limit || credits.len() == limit {
                 return Ok(Some(credits));
             }
@@ -252,17 +244,14 @@ impl HistoryStore {
             let earlier = gap.unexpired_sequences.iter().map(|range| (range.start, range.end - 1));
             let ranges = earlier.chain([(gap.expired_end.0, u64::MAX)]).rev();
             for (low, high) in ranges.filter(|(low, _)| *low <= first_sequence) {
-                let (sequences, count) = (low..=high.min(first_sequence), limit - debits.len());
+                let sequences = (low, Position(0))..=(high.min(first_sequence), Position(u64::MAX));
+                let count = limit - debits.len();
                 if count == 0 {
                     break;
                 }
-                let transfers = indexes.debits.list_selected_entries(
-                    hash,
-                    sequences,
-                    Order::Descending,
-                    count,
-                    |at| at >= start,
-                )?;
+                let entries = indexes.iter_entries(hash, Kind::Debit, sequences, Order::Descending);
+                let transfers: Vec<_> =
+                    entries.filter_ok(|(_, at)| *at >= start).take(count).try_collect()?;
                 let outputs = transfers.into_iter().flat_map(|(sequence, last)| {
                     let bound = if sequence == first_sequence { first_output } else { u16::MAX };
                     let output_indexes = (0..=last.get_output_index().min(bound.into())).rev();

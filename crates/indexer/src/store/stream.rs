@@ -9,7 +9,7 @@ use quorumpay_indexer_client::schema::{MAX_PAGE_LENGTH, StreamStart};
 use quorumpay_protocol::{Address, ChainHash, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{CursorError, HistoryStore, Payment, Position, QueryError, Result, table::Order};
+use super::{CursorError, HistoryStore, Payment, Position, QueryError, Result, indexes::Order};
 
 /// Distinguishes it from the cursor of a page.
 const CURSOR_VERSION: u8 = 2;
@@ -172,9 +172,8 @@ impl HistoryStore {
     }
 
     /// Returns whether the log lacks a credit of `accounts` that a checkpoint includes.
-    pub fn has_missing_credits(&self, accounts: &StreamAccounts) -> Result<bool> {
-        let gaps = accounts.0.iter().map(|account| self.log.read_gap(account));
-        gaps.process_results(|mut gaps| gaps.any(|gap| gap.missing_credit_count > 0))
+    pub fn has_missing_credits(&self, accounts: &StreamAccounts) -> bool {
+        accounts.0.iter().any(|account| self.log.get_gap(account).missing_credit_count > 0)
     }
 
     /// Moves `next` to the first retained record `start`, or fails if that may skip a credit.
@@ -186,7 +185,7 @@ impl HistoryStore {
     ) -> Result<Position, QueryError> {
         let first = Position::new(start, 0, 0);
         for account in accounts.0.iter().take_while(|_| next < first) {
-            if self.log.read_gap(account)?.expired_credit_count > 0 {
+            if self.log.get_gap(account).expired_credit_count > 0 {
                 return Err(CursorError::Expired.into());
             }
         }
@@ -202,14 +201,13 @@ impl HistoryStore {
     ) -> Result<Vec<Position>> {
         let mut positions = Vec::new();
         for account in accounts.0.iter().filter(|_| first < end) {
-            let (hash, range) = (self.indexes.hash_account(account), first.0..=end.0 - 1);
-            let credits = self.indexes.credits.list_entries(
+            let (hash, range) = (self.indexes.hash_account(account), first..=Position(end.0 - 1));
+            positions.extend(self.indexes.list_credits(
                 hash,
                 range,
                 Order::Ascending,
                 MAX_PAGE_LENGTH + 1,
-            )?;
-            positions.extend(credits.into_iter().map(|(_, position)| position));
+            )?);
         }
         positions.sort_unstable();
         Ok(positions)

@@ -4,15 +4,15 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::indexes::AccountHash;
+use super::indexes::Key;
 
 #[derive(Default)]
-pub struct Waiters(Mutex<HashMap<AccountHash, watch::Sender<()>>>);
+pub struct Waiters(Mutex<HashMap<Key, watch::Sender<()>>>);
 
 impl Waiters {
     /// Returns a future that completes at the first [`Self::wake_accounts`] of `account` after this
     /// call.
-    pub fn subscribe(&self, account: AccountHash) -> impl Future<Output = ()> + use<> {
+    pub fn subscribe(&self, account: Key) -> impl Future<Output = ()> + use<> {
         let mut senders = self.0.lock();
         // Abandoned entries go before the table grows, which keeps it proportional to the polls.
         if senders.len() == senders.capacity() {
@@ -27,8 +27,11 @@ impl Waiters {
         }
     }
 
-    pub fn wake_accounts(&self, accounts: impl Iterator<Item = AccountHash>) {
+    pub fn wake_accounts(&self, accounts: impl Iterator<Item = Key>) {
         let mut senders = self.0.lock();
+        if senders.is_empty() {
+            return;
+        }
         for account in accounts {
             senders.remove(&account);
         }

@@ -3,6 +3,7 @@
 mod access;
 mod api;
 mod clocks;
+mod conversion;
 mod damage;
 mod exports;
 mod gaps;
@@ -12,6 +13,7 @@ mod reference;
 mod restart;
 mod resubmission;
 mod retention;
+mod search;
 mod sources;
 mod stream;
 mod support;

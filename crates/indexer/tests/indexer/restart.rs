@@ -18,9 +18,7 @@ async fn cursor_survives_a_restart_and_a_rebuild_of_the_indexes() {
     for is_rebuilt in [false, true] {
         fixture.stop_indexer().await;
         if is_rebuilt {
-            // What a crash during the creation of the indexes leaves.
-            fs::rename(directory.join("indexes"), directory.join("indexes.new")).unwrap();
-            fs::remove_file(directory.join("indexes.new/version")).unwrap();
+            fs::remove_dir_all(directory.join("indexes")).unwrap();
         }
         fixture.restart_indexer();
         let (amounts, page) = fixture.read_feed(Some(&cursor)).await;

@@ -210,26 +210,6 @@ async fn history_cursor_of_version_3_continues_in_the_order_of_arrival() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the log pins block indexes")]
-async fn known_issue_log_of_release_0_2_pins_block_indexes_in_memory() {
-    let mut fixture = Fixture::start();
-    fixture.stop_indexer().await;
-    let is_pinning = |fixture: &Fixture| {
-        let database = fjall::Database::builder(fixture.get_path("data/log")).open().unwrap();
-        let keyspace =
-            database.keyspace("transfers", || panic!("no keyspace `transfers`")).unwrap();
-        keyspace.config.index_block_pinning_policy.contains(&true)
-    };
-    assert!(!is_pinning(&fixture));
-    std::fs::remove_dir_all(&fixture.config.data_directory).unwrap();
-    tar::Archive::new(GzDecoder::new(STORE_V2)).unpack(&fixture.config.data_directory).unwrap();
-    fixture.initialize_store(true).unwrap();
-    fixture.restart_indexer();
-    fixture.stop_indexer().await;
-    assert!(!is_pinning(&fixture), "known issue: the log pins block indexes");
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn old_store_opens_after_a_copy_that_has_written_the_log_before_the_indexes() {
     let mut fixture = Fixture::start();
     fixture.stop_indexer().await;

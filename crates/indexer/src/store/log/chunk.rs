@@ -1,8 +1,8 @@
-//! How a record's transfers are divided into values of bounded size.
+//! How a record's transfers are divided into blocks of bounded size.
 //!
 //! A chunk has consecutive transfers with their first outputs, and everything that would otherwise
-//! need the rest of the record: ids, dates and Merkle paths. Further outputs are in segments. So one
-//! payment costs at most a chunk and a segment, whatever the size of its transfer and its record.
+//! need the rest of the record: ids, dates and Merkle paths. Further outputs are in slices. So one
+//! payment costs at most a chunk and a slice, whatever the size of its transfer and its record.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::{Itertools, izip};
@@ -12,14 +12,17 @@ use quorumpay_protocol::{
     codec::{read_varint, write_varint},
 };
 
-use crate::vote_time::{SortedVotes, to_timestamp};
+use crate::{
+    store::{Result, StoreError},
+    vote_time::{SortedVotes, to_timestamp},
+};
 
-/// About 3 KB of single payments, which is within one block.
+/// About 3 KB of single payments.
 pub const CHUNK_LENGTH: usize = 32;
-/// Limits a chunk's outputs to 14 KB, and the inserts of a commit to one for five payments.
+/// Limits a chunk's outputs to 14 KB, and the blocks of a record to one for five payments.
 const HEAD_LENGTH: usize = 4;
-/// At most 3.4 KB of outputs, which is within one block.
-const SEGMENT_LENGTH: usize = 32;
+/// At most 3.4 KB of outputs.
+const SLICE_LENGTH: usize = 32;
 
 /// Up to [`CHUNK_LENGTH`] consecutive transfers of one record.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -64,9 +67,22 @@ impl StoredTransfer {
         to_timestamp(self.vote_time_ms)
     }
 
-    /// Iterates over the index of the first output of each segment.
-    pub fn iter_segment_starts(&self) -> impl Iterator<Item = usize> + use<> {
-        (HEAD_LENGTH..self.count_outputs()).step_by(SEGMENT_LENGTH)
+    /// Returns the whole transfer. `read_slice` gets the index of a slice's first output.
+    pub fn build_transfer(
+        &self,
+        read_slice: impl Fn(usize) -> Result<Vec<Output>>,
+    ) -> Result<Transfer> {
+        let mut outputs = Outputs::from(self.head.get_outputs());
+        for start in self.iter_slice_starts() {
+            outputs.extend(read_slice(start)?);
+        }
+        Transfer::from_certified_parts(*self.head.get_slot(), outputs, self.head.get_randomness())
+            .map_err(StoreError::from_corruption)
+    }
+
+    /// Iterates over the index of the first output of each slice.
+    pub fn iter_slice_starts(&self) -> impl Iterator<Item = usize> + use<> {
+        (HEAD_LENGTH..self.count_outputs()).step_by(SLICE_LENGTH)
     }
 }
 
@@ -84,13 +100,13 @@ pub fn build_chunks(HashedRecord { record, ids, tree }: &HashedRecord) -> Vec<Ch
     chunks.collect()
 }
 
-/// Iterates over the segments of `transfer`, each with the index of its first output.
-pub fn iter_segments(transfer: &Transfer) -> impl Iterator<Item = (usize, &[Output])> {
+/// Iterates over the slices of `transfer`, each with the index of its first output.
+pub fn iter_slices(transfer: &Transfer) -> impl Iterator<Item = (usize, &[Output])> {
     let outputs = transfer.get_outputs().get(HEAD_LENGTH..).unwrap_or_default();
-    (HEAD_LENGTH..).step_by(SEGMENT_LENGTH).zip(outputs.chunks(SEGMENT_LENGTH))
+    (HEAD_LENGTH..).step_by(SLICE_LENGTH).zip(outputs.chunks(SLICE_LENGTH))
 }
 
-/// Returns the index of the first output in the segment of `output_index`, unless the head has it.
-pub fn find_segment_start(output_index: usize) -> Option<usize> {
-    Some(output_index - output_index.checked_sub(HEAD_LENGTH)? % SEGMENT_LENGTH)
+/// Returns the index of the first output in the slice of `output_index`, unless the head has it.
+pub fn find_slice_start(output_index: usize) -> Option<usize> {
+    Some(output_index - output_index.checked_sub(HEAD_LENGTH)? % SLICE_LENGTH)
 }

@@ -3,15 +3,12 @@
 use std::collections::{BTreeMap, btree_map::Entry};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use fjall::{OwnedWriteBatch, PersistMode};
 use quorumpay_protocol::{Address, ChainHash, Direction, Sequence, Transfer, codec};
 
-use super::{RecordLog, Result, read_value};
+use super::{MAX_PENDING_CHANGES, RecordLog, Result, commits::Change};
 use crate::number_set::{NumberSet, read_ranges, write_ranges};
 
 const COMPARISON_KEY: &str = "comparison";
-/// An ingestion without a key flushes nothing. This one sorts before every address.
-const FLUSH_KEY: [u8; 2] = [0; 2];
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AccountGap {
@@ -90,45 +87,19 @@ pub struct GapFill<'a> {
 }
 
 impl RecordLog {
-    pub fn read_gap(&self, account: &Address) -> Result<AccountGap> {
-        Ok(read_value(&self.gaps, account.0)?.unwrap_or_default())
+    pub fn get_gap(&self, account: &Address) -> AccountGap {
+        self.accounts.get_gap(account)
     }
 
-    pub fn iter_gaps(&self) -> impl Iterator<Item = Result<(Address, AccountGap)>> {
-        self.gaps.range([0; 32]..).map(|item| {
-            let (key, value) = item.into_inner()?;
-            Ok((codec::decode(&key)?, codec::decode(&value)?))
-        })
-    }
-
+    /// Like [`Self::save_metadata`], it need not sync.
     pub fn write_gap(&self, account: &Address, gap: &AccountGap) -> Result<()> {
-        self.gaps.insert(account.0, codec::encode(gap))?;
-        *self.has_unflushed_gaps.lock() = true;
-        Ok(())
-    }
-
-    /// [`Self::save_metadata`] for a value that states what the log lacks.
-    pub fn save_gap_metadata(&self, key: &str, value: &impl BorshSerialize) -> Result<()> {
-        self.save_metadata(key, value)?;
-        *self.has_unflushed_gaps.lock() = true;
-        Ok(())
-    }
-
-    /// Writes changed gaps and their metadata to tables. The database deletes its oldest journal without
-    /// recording that, so a start cannot notice the loss of one.
-    pub fn flush_gaps(&self) -> Result<()> {
-        let mut has_unflushed_gaps = self.has_unflushed_gaps.lock();
-        if *has_unflushed_gaps {
-            self.database.persist(PersistMode::SyncData)?;
-            for keyspace in [&self.gaps, &self.metadata] {
-                // Unlike a rotation of the memtable, this reports a failed write.
-                let mut ingestion = keyspace.start_ingestion()?;
-                ingestion.write(FLUSH_KEY, [])?;
-                ingestion.finish()?;
-            }
-            *has_unflushed_gaps = false;
-        }
-        Ok(())
+        // A snapshot that has the new gap then finds the change too.
+        let mut metadata = self.metadata.lock();
+        self.accounts.update_gap(account, |own| own.clone_from(gap));
+        metadata.pending.push(Change::Gap(*account, codec::encode(gap)));
+        let is_full = metadata.pending.len() >= MAX_PENDING_CHANGES;
+        drop(metadata);
+        if is_full { self.sync_changes() } else { Ok(()) }
     }
 
     pub fn load_comparison(&self) -> Result<Comparison> {
@@ -136,25 +107,24 @@ impl RecordLog {
     }
 
     pub fn save_comparison(&self, comparison: Comparison) -> Result<()> {
-        self.save_gap_metadata(COMPARISON_KEY, &comparison)
+        self.save_metadata(COMPARISON_KEY, &comparison)
     }
 
-    /// Adds the reduced gaps to `batch`. The caller holds `gap_lock` until it has committed that.
-    pub(super) fn fill_gaps(&self, batch: &mut OwnedWriteBatch, fill: &GapFill) -> Result<()> {
+    /// Returns the reduced gaps. The caller holds `gap_lock` until it has committed them.
+    pub(super) fn fill_gaps(&self, fill: &GapFill) -> Result<Vec<Change>> {
         let (mut gaps, mut comparison) = (BTreeMap::new(), self.load_comparison()?);
         let mut reduce_gap = |account: Address, get_count: fn(&mut AccountGap) -> &mut u64| {
             let gap = match gaps.entry(account) {
                 Entry::Occupied(entry) => entry.into_mut(),
-                Entry::Vacant(entry) => match self.read_gap(&account)? {
+                Entry::Vacant(entry) => match self.get_gap(&account) {
                     gap if gap.has_missing_payments() => entry.insert(gap),
-                    _ => return Result::<()>::Ok(()),
+                    _ => return,
                 },
             };
             if *get_count(gap) > 0 {
                 *get_count(gap) -= 1;
                 comparison.missing_count = comparison.missing_count.saturating_sub(1);
             }
-            Ok(())
         };
         for change in fill.transfers.iter().flat_map(|transfer| transfer.iter_balance_changes()) {
             reduce_gap(
@@ -163,18 +133,19 @@ impl RecordLog {
                     Direction::Debit => |gap| &mut gap.missing_transfer_count,
                     Direction::Credit => |gap| &mut gap.missing_credit_count,
                 },
-            )?;
+            );
         }
+        let mut changes = Vec::new();
         for (account, mut gap) in gaps {
             if gap.missing_transfer_count == 0 {
                 gap.missing_end = Sequence::ZERO;
             }
             let count = &mut comparison.incomplete_account_count;
             *count = count.saturating_sub(u64::from(!gap.has_missing_payments()));
-            batch.insert(&self.gaps, account.0, codec::encode(&gap));
+            changes.push(Change::Gap(account, codec::encode(&gap)));
         }
         comparison.is_outdated |= fill.needs_comparison;
-        batch.insert(&self.metadata, COMPARISON_KEY, codec::encode(&comparison));
-        Ok(())
+        changes.push(Change::Metadata(COMPARISON_KEY.into(), Some(codec::encode(&comparison))));
+        Ok(changes)
     }
 }

@@ -1,16 +1,26 @@
-//! The record log: each record that brought a new transfer, stored once, in the order of arrival.
+//! The record log: each record that brought a new transfer, stored once, in the order of arrival, and the
+//! state that the indexes cannot rebuild.
 //!
-//! It is the only part of the store that a commit syncs.
+//! | file | contents |
+//! | --- | --- |
+//! | `N.records` | A segment: commits, each with records and with changes of the metadata and the gaps |
+//! | `N.locations` | Where the records of a sealed segment are |
+//! | `snapshot` | The metadata, the accounts and the list of segments, at the start of a segment |
+//! | `watermark` | The number of commits that may have been shown |
 
+mod accounts;
 mod chunk;
+mod commits;
 mod expiry;
 mod gaps;
 mod reads;
+mod record;
+mod segments;
+mod snapshot;
 
-use std::path::Path;
+use std::{collections::BTreeMap, mem, path::PathBuf, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use fjall::{Database, Keyspace, OwnedWriteBatch, PersistMode};
 use itertools::izip;
 use jiff::Timestamp;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
@@ -18,45 +28,39 @@ use quorumpay_protocol::{
     ChainHash, HashedRecord, IndexSet, NetworkId, Output, Record, RecordId, Slot, Transfer,
     TransferId, ValidatorIndex, VoteList, codec, recovery::ArchiveCursor,
 };
+use quorumpay_storage::Disk;
+use rayon::prelude::*;
 
-use self::chunk::{build_chunks, iter_segments};
-pub use self::gaps::{AccountGap, Comparison, GapFill};
-pub(super) use self::{chunk::CHUNK_LENGTH, expiry::MARK_PREFIX};
-use super::{
-    Position, RecordNumbers, Result, StoreError,
-    journal::{SyncedEnd, build_commit_tag, recover_journals},
-    manifests::verify_manifests,
-    options::{ExpiryFilter, get_paged_options},
-    read_required, read_value,
+use self::{
+    accounts::AccountTable,
+    commits::{Change, CommitWriter},
+    record::{Location, encode_record},
+    segments::Segments,
+    snapshot::{LastSnapshot, SNAPSHOT_NAME},
 };
+pub(super) use self::{
+    chunk::{CHUNK_LENGTH, Chunk},
+    expiry::MARK_PREFIX,
+    snapshot::has_log,
+};
+pub use self::{
+    gaps::{AccountGap, Comparison, GapFill},
+    segments::count_store_descriptors,
+};
+use super::{Position, Result, StoreError};
 use crate::vote_time::{SortedVotes, to_timestamp};
 
-/// Covers the keys and values of the log and of the indexes. Version 3 adds transfers of kind 1,
-/// shared refused sets and expiry, and its decoders read the values of version 2. Version 4 adds the
-/// unexpired sequences, the synced end and the index of credits by date.
-const FORMAT_VERSION: u8 = 4;
-/// Each keyspace, with the format version that added it.
-const KEYSPACES: [(&str, u8); 6] = [
-    ("metadata", 1),
-    ("headers", 1),
-    ("record_ids", 1),
-    ("transfers", 2),
-    ("outputs", 2),
-    ("gaps", 3),
-];
-const COMMIT_TAG_KEY: &str = "commit_tag";
-/// The first record whose commit has a [`build_commit_marker`] key.
-const MARKED_START_KEY: &str = "marked_start";
-const IDENTITY_KEY: &str = "identity";
-/// Distinguishes the position of a stored record in [`RecordLog::record_ids`].
-const STORED_OUTPUT: usize = 1;
-/// Sorts before every address.
-const START_KEY: [u8; 1] = [0];
+/// Covers the files of the log and of the indexes. The `migrations` module describes the earlier ones.
+pub(super) const FORMAT_VERSION: u8 = 5;
+/// Bounds the size of a commit without records to a few megabytes.
+const MAX_PENDING_CHANGES: usize = 1 << 15;
 
 /// A verified record, and the positions in `record.transfers` whose slots it was first to bring.
 pub struct LogEntry {
     pub record: HashedRecord,
     pub new_transfers: IndexSet,
+    /// The id of the record from which `record` was selected.
+    pub listed_id: RecordId,
 }
 
 impl LogEntry {
@@ -65,6 +69,11 @@ impl LogEntry {
         let HashedRecord { record, ids, .. } = &self.record;
         let transfers = izip!(record.indexes.iter(), ids, &record.transfers).enumerate();
         transfers.filter_map(|(index, item)| self.new_transfers.contains(index).then_some(item))
+    }
+
+    /// Counts a cancellation as one.
+    pub fn count_payments(&self) -> usize {
+        self.iter_new_transfers().map(|(.., transfer)| transfer.count_outputs().max(1)).sum()
     }
 
     /// Iterates over the outputs of the new transfers.
@@ -105,7 +114,7 @@ pub struct Payment {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct Header {
     /// The chain hash of the log up to and including this record.
-    chain: ChainHash,
+    pub(super) chain: ChainHash,
     new_transfers: IndexSet,
     leaf_count: u16,
     pub(super) indexes: IndexSet,
@@ -114,291 +123,239 @@ pub(super) struct Header {
 }
 
 impl Header {
+    fn new(chain: ChainHash, entry: &LogEntry) -> Self {
+        let Record { leaf_count, indexes, cover, votes, .. } = &entry.record.record;
+        Self {
+            chain,
+            new_transfers: entry.new_transfers.clone(),
+            leaf_count: *leaf_count,
+            indexes: indexes.clone(),
+            cover: cover.clone(),
+            votes: votes.clone(),
+        }
+    }
+
+    /// Without `listed_id`, the entry gets the record's own id.
     pub(super) fn build_entry(
         self,
+        listed_id: Option<RecordId>,
         network_id: &NetworkId,
         transfers: Vec<Transfer>,
     ) -> Result<LogEntry> {
         let Self { new_transfers, leaf_count, indexes, cover, votes, .. } = self;
         let record = Record { leaf_count, indexes, cover, votes, transfers };
         let record = record.compute_hashes(network_id).map_err(StoreError::from_corruption)?;
-        Ok(LogEntry { record, new_transfers })
+        Ok(LogEntry {
+            listed_id: listed_id.unwrap_or_else(|| record.compute_id()),
+            record,
+            new_transfers,
+        })
     }
+}
+
+/// The identity, the arrival marks, and the state of the indexer's tasks.
+struct Metadata {
+    values: BTreeMap<String, Vec<u8>>,
+    /// The changes that the next commit makes durable.
+    pending: Vec<Change>,
 }
 
 pub struct RecordLog {
     pub(super) network_id: NetworkId,
-    pub(super) database: Database,
-    /// Record number to [`Header`].
-    headers: Keyspace,
-    /// The position of a chunk's first transfer to its [`chunk::Chunk`].
-    chunks: Keyspace,
-    /// The position of a segment's first output to its outputs.
-    segments: Keyspace,
-    /// The ids of records whose transfers are all in the log. A stored one has its number and
-    /// [`STORED_OUTPUT`] as its position, and a redundant one the end of the log at its arrival.
-    record_ids: Keyspace,
-    /// The start, and each address to its [`AccountGap`].
-    gaps: Keyspace,
-    /// The identity, the arrival marks, and the state of the indexer's tasks.
-    pub(super) metadata: Keyspace,
+    disk: Arc<dyn Disk>,
+    /// Only for error messages.
+    path: PathBuf,
+    segments: Segments,
+    pub(super) accounts: AccountTable,
+    metadata: Mutex<Metadata>,
     /// The first record that has not expired.
     start: RwLock<ArchiveCursor>,
+    /// After a failed write, it has the cause.
+    writer: Mutex<Result<CommitWriter, String>>,
     /// Held from reading a gap until writing it, because both commits and expiry change gaps.
     pub(super) gap_lock: Mutex<()>,
-    /// Whether only a journal has a change of the gaps or of their metadata.
-    has_unflushed_gaps: Mutex<bool>,
-    synced_end: SyncedEnd,
-    /// The number of records that were durable before this start.
-    expected_count: u64,
-    expiry_filter: ExpiryFilter,
+    /// Held during a snapshot and during an expiry.
+    last_snapshot: Mutex<LastSnapshot>,
 }
 
 impl RecordLog {
-    pub fn open(
-        directory: &Path,
-        network_id: NetworkId,
-        cache_bytes: u64,
-        expiry_filter: ExpiryFilter,
-    ) -> Result<Self> {
-        let expected_end = SyncedEnd::read_end(directory)?;
-        // The end is written only after every keyspace has been created.
-        let has_existed = verify_manifests(directory, expected_end.map_or(0, |_| KEYSPACES.len()))?;
-        let journal_starts = recover_journals(directory, expected_end)?;
-        let builder = expiry_filter.configure_database(directory, &["record_ids"])?;
-        let database = builder.cache_size(cache_bytes).open()?;
-        let open_keyspace = |name| database.keyspace(name, get_paged_options);
-        let check_keyspaces = |version| {
-            let is_lost = |(name, first_version)| {
-                has_existed && first_version <= version && !database.keyspace_exists(name)
-            };
-            match KEYSPACES.into_iter().any(is_lost) {
-                true => Err(StoreError::DamagedFile(directory.join("keyspaces"))),
-                false => Ok(()),
-            }
-        };
-        check_keyspaces(1)?;
-        let metadata = open_keyspace("metadata")?;
-        let identity = (FORMAT_VERSION, network_id);
-        let stored = read_value(&metadata, IDENTITY_KEY)?.or((!has_existed).then_some(identity));
-        let version = match stored.ok_or_else(|| StoreError::DamagedFile(directory.into()))? {
-            (version @ 1..=FORMAT_VERSION, actual) if actual == network_id => version,
-            (1..=FORMAT_VERSION, actual) => {
-                return Err(StoreError::WrongNetwork { expected: network_id, actual });
-            }
-            (actual, _) => {
-                return Err(StoreError::UnsupportedVersion { expected: FORMAT_VERSION, actual });
-            }
-        };
-        check_keyspaces(version)?;
-        let (headers, record_ids) = (open_keyspace("headers")?, open_keyspace("record_ids")?);
-        let (chunks, segments) = (open_keyspace("transfers")?, open_keyspace("outputs")?);
-        let gaps = open_keyspace("gaps")?;
-        let start = RwLock::new(read_value(&gaps, START_KEY)?.unwrap_or_default());
-        let log = Self {
-            network_id,
-            database,
-            headers,
-            chunks,
-            segments,
-            record_ids,
-            gaps,
-            metadata,
-            start,
-            gap_lock: Mutex::default(),
-            has_unflushed_gaps: Mutex::new(true),
-            synced_end: SyncedEnd::open(directory)?,
-            expected_count: expected_end.map_or(0, |end| end.get_record_count()),
-            expiry_filter,
-        };
-        if version == 1 {
-            log.convert_old_chunks()?;
-        }
-        log.check_journal_ends(journal_starts)?;
-        log.metadata.insert(IDENTITY_KEY, codec::encode(&identity))?;
-        // A commit that a kill interrupted before its sync is about to become visible.
-        log.database.persist(PersistMode::SyncAll)?;
-        log.delete_old_chunks()?;
-        Ok(log)
-    }
-
-    /// Fails unless the record before each of `journal_starts` is whole. If a journal is short or missing,
-    /// each keyspace loses its last writes to that journal, and so a part of that record.
-    fn check_journal_ends(&self, journal_starts: Vec<u64>) -> Result<()> {
-        let start = self.lock_start().get_record_count();
-        let marked_start = read_value(&self.metadata, MARKED_START_KEY)?.unwrap_or(u64::MAX);
-        for end in journal_starts.into_iter().chain([self.expected_count]) {
-            if end > start
-                && (self.read_entry(end - 1)?.is_none()
-                    || (end > marked_start
-                        && !self.segments.contains_key(build_commit_marker(end))?))
-            {
-                return Err(StoreError::LostRecord(end - 1));
-            }
-        }
-        Ok(())
-    }
-
-    /// Fails if the log once had records after `end`, where its replay has ended.
-    pub fn confirm_end(&self, end: ArchiveCursor) -> Result<()> {
-        let actual = end.get_record_count();
-        let has_later_record = self.headers.range(actual.to_be_bytes()..).next().is_some();
-        if actual < self.expected_count || has_later_record {
-            return Err(StoreError::LostRecord(actual));
-        }
-        if !self.metadata.contains_key(MARKED_START_KEY)? {
-            self.save_metadata(MARKED_START_KEY, &actual)?;
-        }
-        // Commits have no tag up to format version 3.
-        if self.load_metadata::<[u8; 32]>(COMMIT_TAG_KEY)? != build_commit_tag(end) {
-            self.save_metadata(COMMIT_TAG_KEY, &build_commit_tag(end))?;
-            self.database.persist(PersistMode::SyncData)?;
-        }
-        self.synced_end.write_end(end)
-    }
-
     /// Returns the first record that has not expired. None expires while the result lives.
     pub fn lock_start(&self) -> RwLockReadGuard<'_, ArchiveCursor> {
         self.start.read()
     }
 
-    /// Durably and atomically appends `entries` after `end`, and returns the new end. `ids` are those of
-    /// the records from which the entries were selected, each with the number of its entry.
+    pub(super) fn get_end(&self) -> Result<ArchiveCursor> {
+        self.use_writer(|writer| Ok(writer.position.end))
+    }
+
+    /// Durably and atomically appends `entries` after `end`, and returns the new end. Calls must not overlap.
     pub fn append_entries(
         &self,
         mut end: ArchiveCursor,
-        ids: &RecordNumbers,
         entries: &[LogEntry],
         fill: &GapFill,
     ) -> Result<ArchiveCursor> {
-        let mut batch = self.database.batch().durability(Some(PersistMode::SyncData));
-        let arrival = Position::new(end.get_record_count(), 0, 0);
-        for (id, number) in ids {
-            let position = number.map_or(arrival, |number| Position::new(number, 0, STORED_OUTPUT));
-            batch.insert(&self.record_ids, id.0, codec::encode(&position));
-        }
-        for LogEntry { record: hashed, new_transfers } in entries {
-            let (id, number, record) =
-                (hashed.compute_id(), end.get_record_count(), &hashed.record);
-            end.advance(&id);
-            let header = Header {
-                chain: end.chain,
-                new_transfers: new_transfers.clone(),
-                leaf_count: record.leaf_count,
-                indexes: record.indexes.clone(),
-                cover: record.cover.clone(),
-                votes: record.votes.clone(),
-            };
-            batch.insert(&self.headers, number.to_be_bytes(), codec::encode(&header));
-            self.insert_transfers(&mut batch, number, hashed);
-        }
-        if !entries.is_empty() {
-            batch.insert(&self.segments, build_commit_marker(end.get_record_count()), []);
-            batch.insert(&self.metadata, COMMIT_TAG_KEY, build_commit_tag(end));
-        }
+        let ends = Vec::from_iter(entries.iter().map(|entry| {
+            end.advance(&entry.record.compute_id());
+            end
+        }));
+        let records: Vec<_> = (entries.par_iter().zip(ends))
+            .map(|(entry, end)| encode_record(end.get_record_count() - 1, end.chain, entry))
+            .collect();
         let changes_gaps = !fill.transfers.is_empty() || fill.needs_comparison;
         let _gap_lock = changes_gaps.then(|| self.gap_lock.lock());
-        if changes_gaps {
-            self.fill_gaps(&mut batch, fill)?;
-        }
-        batch.commit()?;
-        if changes_gaps {
-            *self.has_unflushed_gaps.lock() = true;
-            self.flush_gaps()?;
-        }
-        if !entries.is_empty() {
-            self.synced_end.write_end(end)?;
-        }
-        self.check_files().map(|()| end)
+        let changes = if changes_gaps { self.fill_gaps(fill)? } else { Vec::new() };
+        self.use_writer(|writer| {
+            // A snapshot takes the writer before it starts, and so has all slots of its sealed segments, and
+            // again before it ends, and so has only durable ones.
+            rayon::in_place_scope(|scope| {
+                scope.spawn(|_| entries.par_iter().for_each(|entry| self.insert_slots(entry)));
+                self.append_commit(writer, changes, &records, end).map(|()| end)
+            })
+        })
     }
 
-    /// Makes all earlier writes durable.
-    pub(super) fn sync_journal(&self) -> Result<()> {
-        self.database.persist(PersistMode::SyncData)?;
-        self.check_files()
+    fn insert_slots(&self, entry: &LogEntry) {
+        entry
+            .iter_new_transfers()
+            .for_each(|(.., transfer)| self.accounts.insert_slot(transfer.get_slot()));
+    }
+
+    /// Makes all earlier changes durable.
+    pub fn sync_changes(&self) -> Result<()> {
+        self.use_writer(|writer| self.append_commit(writer, Vec::new(), &[], writer.position.end))
+    }
+
+    /// Writes the pending changes, `changes` and `records`, if there are any, and then applies the latter two.
+    fn append_commit(
+        &self,
+        writer: &mut CommitWriter,
+        changes: Vec<Change>,
+        records: &[(Vec<u8>, Location)],
+        end: ArchiveCursor,
+    ) -> Result<()> {
+        let mut all_changes = mem::take(&mut self.metadata.lock().pending);
+        let pending_count = all_changes.len();
+        all_changes.extend(changes);
+        if all_changes.is_empty() && records.is_empty() {
+            return Ok(());
+        }
+        let (header, offset) = writer.append_commit(all_changes, records, end)?;
+        self.check_writer(writer)?;
+        self.segments.append_records(header.iter_locations(offset), writer.position.offset);
+        header.changes[pending_count..].iter().try_for_each(|change| self.apply_change(change))
+    }
+
+    /// Runs `operation`. If that fails, the files may have part of a write, so every later call fails too.
+    fn use_writer<T>(&self, operation: impl FnOnce(&mut CommitWriter) -> Result<T>) -> Result<T> {
+        let mut guard = self.writer.lock();
+        let writer = guard.as_mut().map_err(|cause| StoreError::FailedWrite(cause.clone()))?;
+        operation(writer).inspect_err(|error| *guard = Err(error.to_string()))
     }
 
     /// Fails if the log's files have been deleted or replaced, which makes no write fail.
     pub fn check_files(&self) -> Result<()> {
-        self.synced_end.check_files()
+        let has_snapshot = self.disk.has_marker_file(SNAPSHOT_NAME);
+        self.use_writer(|writer| match has_snapshot {
+            true => self.check_writer(writer),
+            false => Err(StoreError::RemovedFiles(self.path.clone())),
+        })
     }
 
-    /// Adds the chunks and the segments of the record `number` to `batch`.
-    pub(super) fn insert_transfers(
-        &self,
-        batch: &mut OwnedWriteBatch,
-        number: u64,
-        hashed: &HashedRecord,
-    ) {
-        for (start, chunk) in (0..).step_by(CHUNK_LENGTH).zip(build_chunks(hashed)) {
-            batch.insert(&self.chunks, build_chunk_key(number, start), codec::encode(&chunk));
-        }
-        for (index, transfer) in hashed.record.transfers.iter().enumerate() {
-            for (start, outputs) in iter_segments(transfer) {
-                let key = Position::new(number, index, start).0.to_be_bytes();
-                batch.insert(&self.segments, key, codec::encode(outputs));
+    fn check_writer(&self, writer: &CommitWriter) -> Result<()> {
+        writer
+            .is_reachable(&*self.disk)
+            .then_some(())
+            .ok_or_else(|| StoreError::RemovedFiles(self.path.clone()))
+    }
+
+    fn apply_change(&self, change: &Change) -> Result<()> {
+        match change {
+            Change::Metadata(key, value) => self.metadata.lock().set_value(key, value),
+            Change::Gap(account, bytes) => {
+                let new = codec::decode(bytes)?;
+                self.accounts.update_gap(account, |gap| *gap = new);
             }
+            Change::Expiry(_) => unreachable!("an expiry reads its records first"),
         }
-    }
-
-    /// Returns those of `ids` whose transfers are in the log, each with its number unless it was redundant.
-    pub fn find_known_records(&self, ids: &[RecordId]) -> Result<Vec<(RecordId, Option<u64>)>> {
-        let mut known = Vec::new();
-        for id in ids {
-            let Some(value) = self.record_ids.get(id.0)? else { continue };
-            // The value is empty up to format version 2.
-            let position = codec::decode::<Position>(&value).unwrap_or_default();
-            let is_stored = position.get_output_index() == STORED_OUTPUT;
-            known.push((*id, is_stored.then(|| position.get_record_number())));
-        }
-        Ok(known)
+        Ok(())
     }
 
     /// Returns the chain hash of the first `record_count` records, unless that is outside the log.
     pub fn read_chain(&self, record_count: u64) -> Result<Option<ChainHash>> {
         let Some(number) = record_count.checked_sub(1) else { return Ok(Some(Default::default())) };
-        if let Some(header) = self.read_header(number)? {
-            return Ok(Some(header.chain));
+        // The caller may hold the lock.
+        let start = self.start.read_recursive();
+        if record_count <= start.get_record_count() {
+            return Ok((record_count == start.get_record_count()).then_some(start.chain));
         }
-        // The caller may hold the lock on `self.start`.
-        let start: ArchiveCursor = read_value(&self.gaps, START_KEY)?.unwrap_or_default();
-        Ok((start.get_record_count() == record_count).then_some(start.chain))
+        self.segments
+            .open_record(number)?
+            .map(|record| Ok(record.read_header()?.1.chain))
+            .transpose()
     }
 
-    pub(super) fn read_header(&self, number: u64) -> Result<Option<Header>> {
-        read_value(&self.headers, number.to_be_bytes())
+    /// Fails if indexes that cover the records up to `end` belong to another log, or to a later copy.
+    pub(super) fn check_indexed_end(&self, end: ArchiveCursor) -> Result<()> {
+        let (count, start) = (end.get_record_count(), self.lock_start().get_record_count());
+        match count <= start || self.read_chain(count)? == Some(end.chain) {
+            true => Ok(()),
+            false => Err(StoreError::ForeignIndexes(count)),
+        }
     }
 
     pub fn load_source_cursor(&self, source: ValidatorIndex) -> Result<ArchiveCursor> {
         self.load_metadata(&build_source_key(source))
     }
 
-    /// Needs no sync: an old cursor only repeats some lists. A new one must not outlive the omissions
-    /// that it has passed.
+    /// Needs no sync: an old cursor only repeats some lists.
     pub fn save_source_cursor(&self, source: ValidatorIndex, cursor: ArchiveCursor) -> Result<()> {
-        self.flush_gaps()?;
         self.save_metadata(&build_source_key(source), &cursor)
     }
 
     pub fn load_metadata<T: BorshDeserialize + Default>(&self, key: &str) -> Result<T> {
-        Ok(read_value(&self.metadata, key)?.unwrap_or_default())
+        let metadata = self.metadata.lock();
+        Ok(metadata
+            .values
+            .get(key)
+            .map(|bytes| codec::decode(bytes))
+            .transpose()?
+            .unwrap_or_default())
     }
 
-    /// It does not sync. A power loss drops the value only together with all later writes to the log.
+    /// It does not sync. A crash drops the value only together with all later writes to the log.
     pub fn save_metadata(&self, key: &str, value: &impl BorshSerialize) -> Result<()> {
-        Ok(self.metadata.insert(key, codec::encode(value))?)
+        self.change_metadata(key.into(), Some(codec::encode(value)))
+    }
+
+    pub(super) fn remove_metadata(&self, key: String) -> Result<()> {
+        self.change_metadata(key, None)
+    }
+
+    pub(super) fn change_metadata(&self, key: String, value: Option<Vec<u8>>) -> Result<()> {
+        let mut metadata = self.metadata.lock();
+        if metadata.values.get(&key) != value.as_ref() {
+            metadata.set_value(&key, &value);
+            metadata.pending.push(Change::Metadata(key, value));
+        }
+        Ok(())
     }
 }
 
-/// Returns the key of the chunk that holds the transfer at `transfer_index`.
-pub(super) fn build_chunk_key(record_number: u64, transfer_index: usize) -> [u8; 8] {
-    Position::new(record_number, transfer_index - transfer_index % CHUNK_LENGTH, 0).0.to_be_bytes()
+impl Drop for RecordLog {
+    fn drop(&mut self) {
+        // The pending changes are those that a crash may drop.
+        self.sync_changes().ok();
+    }
 }
 
-/// Returns a key that shows whether the segments include the commit that ends at `record_count`, whose
-/// last record may have none. No segment starts at output 0.
-fn build_commit_marker(record_count: u64) -> [u8; 8] {
-    Position::new(record_count - 1, 0, 0).0.to_be_bytes()
+impl Metadata {
+    fn set_value(&mut self, key: &str, value: &Option<Vec<u8>>) {
+        match value {
+            Some(value) => self.values.insert(key.into(), value.clone()),
+            None => self.values.remove(key),
+        };
+    }
 }
 
 fn build_source_key(source: ValidatorIndex) -> String {

@@ -1,18 +1,19 @@
-//! Reading records, payments and certificates from their chunks and segments.
+//! Reading records, payments and certificates from their chunks and slices.
 
 use itertools::Itertools;
-use quorumpay_protocol::{Address, BatchTree, Certificate, IndexSet, Output, Transfer, VoteList};
+use quorumpay_protocol::{Address, BatchTree, Certificate, IndexSet, Output, RecordId, VoteList};
 
 use super::{
-    HistoryItem, LogEntry, Payment, Position, RecordLog, Result, StoreError, build_chunk_key,
-    chunk::{CHUNK_LENGTH, Chunk, StoredTransfer, find_segment_start},
-    read_required,
+    HistoryItem, LogEntry, Payment, Position, RecordLog, Result, StoreError,
+    chunk::{CHUNK_LENGTH, Chunk, StoredTransfer, find_slice_start},
+    record::RecordReader,
 };
 
 /// What the certificates of one chunk's transfers share.
 pub struct ChunkProof {
     /// Of any transfer in the chunk.
     position: Position,
+    record: RecordReader,
     chunk: Chunk,
     /// The leaf of each transfer in the chunk.
     indexes: IndexSet,
@@ -26,21 +27,68 @@ impl ChunkProof {
     }
 }
 
-impl RecordLog {
-    pub fn read_entry(&self, number: u64) -> Result<Option<LogEntry>> {
-        let Some(header) = self.read_header(number)? else { return Ok(None) };
-        let mut transfers = Vec::with_capacity(header.indexes.len());
-        for start in (0..header.indexes.len()).step_by(CHUNK_LENGTH) {
-            let chunk = self.read_chunk(Position::new(number, start, 0))?;
-            for (index, stored) in (start..).zip(&chunk.transfers) {
-                transfers.push(self.read_transfer(Position::new(number, index, 0), stored)?);
-            }
+impl RecordReader {
+    /// Calls `visit_output` for each output of `stored`, which is at `transfer`.
+    pub fn scan_outputs(
+        &self,
+        transfer: Position,
+        stored: &StoredTransfer,
+        mut visit_output: impl FnMut(Position, &Output),
+    ) -> Result<()> {
+        let mut visit_outputs = |first: usize, outputs: &[Output]| {
+            (first..)
+                .zip(outputs)
+                .for_each(|(index, output)| visit_output(transfer.with_output(index), output))
+        };
+        visit_outputs(0, stored.head.get_outputs());
+        for start in stored.iter_slice_starts() {
+            visit_outputs(start, &self.read_outputs(transfer.get_transfer_index(), start)?);
         }
-        header.build_entry(&self.network_id, transfers).map(Some)
+        Ok(())
+    }
+}
+
+impl RecordLog {
+    /// The caller keeps the record `number` from expiring.
+    pub(super) fn open_record(&self, number: u64) -> Result<RecordReader> {
+        self.segments
+            .open_record(number)?
+            .ok_or(StoreError::MissingPayment(Position::new(number, 0, 0)))
+    }
+
+    pub fn read_listed_id(&self, number: u64) -> Result<RecordId> {
+        Ok(self.open_record(number)?.read_header()?.0)
     }
 
     pub fn read_required_entry(&self, number: u64) -> Result<LogEntry> {
-        self.read_entry(number)?.ok_or(StoreError::MissingPayment(Position::new(number, 0, 0)))
+        let record = self.open_record(number)?;
+        let (listed_id, header) = record.read_header()?;
+        let mut transfers = Vec::with_capacity(header.indexes.len());
+        for start in (0..header.indexes.len()).step_by(CHUNK_LENGTH) {
+            for (index, stored) in (start..).zip(record.read_chunk(start)?.transfers) {
+                transfers.push(stored.build_transfer(|start| record.read_outputs(index, start))?);
+            }
+        }
+        header.build_entry(Some(listed_id), &self.network_id, transfers)
+    }
+
+    /// Calls `visit_transfer` for each new transfer of the record `number`. It computes no hash.
+    pub(super) fn scan_transfers(
+        &self,
+        number: u64,
+        mut visit_transfer: impl FnMut(Position, &StoredTransfer, &RecordReader) -> Result<()>,
+    ) -> Result<()> {
+        let record = self.open_record(number)?;
+        let (_, header) = record.read_header()?;
+        for start in (0..header.indexes.len()).step_by(CHUNK_LENGTH) {
+            let chunk = record.read_chunk(start)?;
+            for (index, stored) in (start..).zip(&chunk.transfers) {
+                if header.new_transfers.contains(index) {
+                    visit_transfer(Position::new(number, index, 0), stored, &record)?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Calls `visit_credit` with the position and the recipient of each payment of the record `number`.
@@ -49,28 +97,14 @@ impl RecordLog {
         number: u64,
         mut visit_credit: impl FnMut(Position, &Address),
     ) -> Result<()> {
-        let first = Position::new(number, 0, 0);
-        let header = self.read_header(number)?.ok_or(StoreError::MissingPayment(first))?;
-        for start in (0..header.indexes.len()).step_by(CHUNK_LENGTH) {
-            let chunk = self.read_chunk(Position::new(number, start, 0))?;
-            let transfers = (start..).zip(&chunk.transfers);
-            for (index, stored) in transfers.filter(|(i, _)| header.new_transfers.contains(*i)) {
-                let transfer = Position::new(number, index, 0);
-                let mut visit_outputs = |first: usize, outputs: &[Output]| {
-                    for (index, output) in (first..).zip(outputs) {
-                        visit_credit(transfer.with_output(index), &output.recipient);
-                    }
-                };
-                visit_outputs(0, stored.head.get_outputs());
-                for start in stored.iter_segment_starts() {
-                    visit_outputs(start, &self.read_segment(transfer, start)?);
-                }
-            }
-        }
-        Ok(())
+        self.scan_transfers(number, |transfer, stored, record| {
+            record.scan_outputs(transfer, stored, |position, output| {
+                visit_credit(position, &output.recipient)
+            })
+        })
     }
 
-    /// Returns the certificate of the transfer at `position`. It reads no other transfer's segments.
+    /// Returns the certificate of the transfer at `position`. It reads no other transfer's slices.
     pub fn read_certificate(&self, position: Position) -> Result<Certificate> {
         self.build_certificate(position, &self.read_chunk_proof(position, None)?)
     }
@@ -84,28 +118,29 @@ impl RecordLog {
         if let Some(proof) = previous.filter(|proof| is_same_chunk(&proof.position, &position)) {
             return Ok(proof);
         }
-        let header = self.read_header(position.get_record_number())?;
-        let header = header.ok_or(StoreError::MissingPayment(position))?;
-        let (chunk, transfer_index) = (self.read_chunk(position)?, position.get_transfer_index());
+        let (record, transfer_index) =
+            (self.open_record(position.get_record_number())?, position.get_transfer_index());
+        let (chunk, (_, header)) = (record.read_chunk(transfer_index)?, record.read_header()?);
         let indexes = header.indexes.iter().skip(transfer_index - transfer_index % CHUNK_LENGTH);
         let indexes = indexes.take(CHUNK_LENGTH).collect();
         let ids =
             chunk.transfers.iter().map(|item| item.compute_id(&self.network_id)).collect_vec();
         let tree = BatchTree::build_partial(header.leaf_count, &indexes, &ids, &chunk.cover)
             .map_err(StoreError::from_corruption)?;
-        Ok(ChunkProof { position, chunk, indexes, tree, votes: header.votes })
+        Ok(ChunkProof { position, record, chunk, indexes, tree, votes: header.votes })
     }
 
     /// Like [`Self::read_certificate`], with the `proof` of the chunk at `position`.
     pub fn build_certificate(&self, position: Position, proof: &ChunkProof) -> Result<Certificate> {
-        let transfer = self.read_transfer(position, find_transfer(&proof.chunk, position)?)?;
+        let read_slice = |start| proof.record.read_outputs(position.get_transfer_index(), start);
+        let transfer = find_transfer(&proof.chunk, position)?.build_transfer(read_slice)?;
         let index = proof.indexes.iter().nth(position.get_transfer_index() % CHUNK_LENGTH);
         let index = index.ok_or(StoreError::MissingPayment(position))?;
         Ok(Certificate::new(transfer, &proof.tree, index, proof.votes.clone()))
     }
 
     /// Returns the payment at each of `positions`. Consecutive positions share the read of a chunk or
-    /// of a segment.
+    /// of a slice.
     pub fn read_payments(&self, positions: &[Position]) -> Result<Vec<Payment>> {
         let items = self.read_items(positions)?.into_iter().zip(positions);
         let payments = items.map(|(item, position)| match item {
@@ -117,20 +152,21 @@ impl RecordLog {
 
     /// Like [`Self::read_payments`], for positions that may be those of cancellations.
     pub fn read_items(&self, positions: &[Position]) -> Result<Vec<HistoryItem>> {
-        let get_segment =
-            |at: &Position| (at.get_transfer_index(), find_segment_start(at.get_output_index()));
+        let get_slice =
+            |at: &Position| (at.get_transfer_index(), find_slice_start(at.get_output_index()));
         let mut items = Vec::with_capacity(positions.len());
-        for in_chunk in positions.chunk_by(is_same_chunk) {
-            let chunk = self.read_chunk(in_chunk[0])?;
-            for in_segment in in_chunk.chunk_by(|a, b| get_segment(a) == get_segment(b)) {
-                let (first, stored) = (in_segment[0], find_transfer(&chunk, in_segment[0])?);
-                let (start, outputs) = match find_segment_start(first.get_output_index()) {
-                    Some(start) => (start, &self.read_segment(first, start)?[..]),
+        self.visit_chunks(positions, |record, chunk, in_chunk| {
+            for in_slice in in_chunk.chunk_by(|a, b| get_slice(a) == get_slice(b)) {
+                let (first, stored) = (in_slice[0], find_transfer(chunk, in_slice[0])?);
+                let (start, outputs) = match find_slice_start(first.get_output_index()) {
+                    Some(start) => {
+                        (start, &record.read_outputs(first.get_transfer_index(), start)?[..])
+                    }
                     None => (0, stored.head.get_outputs()),
                 };
                 let transfer_id = stored.compute_id(&self.network_id);
                 let (slot, vote_time) = (*stored.head.get_slot(), stored.get_vote_time());
-                for position in in_segment {
+                for position in in_slice {
                     let output = outputs.get(position.get_output_index() - start);
                     items.push(match stored.head.is_cancellation() {
                         true => HistoryItem::Cancellation { transfer_id, slot, vote_time },
@@ -144,47 +180,45 @@ impl RecordLog {
                     });
                 }
             }
-        }
+            Ok(())
+        })?;
         Ok(items)
     }
 
     /// Returns the vote time, in milliseconds, of the payment at each of `positions`.
     pub fn read_vote_times(&self, positions: &[Position]) -> Result<Vec<u64>> {
         let mut times_ms = Vec::with_capacity(positions.len());
-        for in_chunk in positions.chunk_by(is_same_chunk) {
-            let chunk = self.read_chunk(in_chunk[0])?;
+        self.visit_chunks(positions, |_, chunk, in_chunk| {
             for position in in_chunk {
-                times_ms.push(find_transfer(&chunk, *position)?.vote_time_ms);
+                times_ms.push(find_transfer(chunk, *position)?.vote_time_ms);
             }
-        }
+            Ok(())
+        })?;
         Ok(times_ms)
     }
 
-    fn read_transfer(&self, position: Position, stored: &StoredTransfer) -> Result<Transfer> {
-        let mut outputs = stored.head.get_outputs().to_vec();
-        for start in stored.iter_segment_starts() {
-            outputs.extend(self.read_segment(position, start)?);
+    /// Calls `visit_chunk` for each group of consecutive `positions` that share a chunk.
+    fn visit_chunks(
+        &self,
+        positions: &[Position],
+        mut visit_chunk: impl FnMut(&RecordReader, &Chunk, &[Position]) -> Result<()>,
+    ) -> Result<()> {
+        for in_record in positions.chunk_by(|a, b| a.get_record_number() == b.get_record_number()) {
+            let record = self.open_record(in_record[0].get_record_number())?;
+            for in_chunk in in_record.chunk_by(is_same_chunk) {
+                visit_chunk(
+                    &record,
+                    &record.read_chunk(in_chunk[0].get_transfer_index())?,
+                    in_chunk,
+                )?;
+            }
         }
-        Transfer::from_certified_parts(
-            *stored.head.get_slot(),
-            outputs,
-            stored.head.get_randomness(),
-        )
-        .map_err(StoreError::from_corruption)
-    }
-
-    fn read_chunk(&self, position: Position) -> Result<Chunk> {
-        let key = build_chunk_key(position.get_record_number(), position.get_transfer_index());
-        read_required(&self.chunks, key)
-    }
-
-    fn read_segment(&self, transfer: Position, start: usize) -> Result<Vec<Output>> {
-        read_required(&self.segments, transfer.with_output(start).0.to_be_bytes())
+        Ok(())
     }
 }
 
 fn is_same_chunk(first: &Position, second: &Position) -> bool {
-    let get_key = |at: &Position| build_chunk_key(at.get_record_number(), at.get_transfer_index());
+    let get_key = |at: &Position| (at.get_record_number(), at.get_transfer_index() / CHUNK_LENGTH);
     get_key(first) == get_key(second)
 }
 

@@ -6,18 +6,15 @@
 
 use std::{
     fs::{self, File},
-    io::{ErrorKind, Read},
-    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
 };
 
 use borsh::BorshDeserialize;
-use parking_lot::Mutex;
 use quorumpay_protocol::recovery::ArchiveCursor;
-use quorumpay_storage::{Magic, decode_envelope, encode_envelope};
+use quorumpay_storage::{Magic, OsDisk, decode_envelope, read_file};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Result, StoreError};
+use crate::store::{Result, StoreError};
 
 pub const END_NAME: &str = "synced_end";
 const END_MAGIC: Magic = *b"QPIE";
@@ -28,59 +25,11 @@ const TRAILER: [u8; 4] = *b"FJL\x03";
 /// The database panics at this sequence number.
 const SEQUENCE_END: u64 = 1 << 63;
 
-/// The file with the end of the last commit that a response may have shown.
-pub struct SyncedEnd {
-    file: File,
-    directory: PathBuf,
-    /// The highest journal number that the directory has had.
-    journal_number: Mutex<u64>,
-}
-
-impl SyncedEnd {
-    pub fn open(directory: &Path) -> Result<Self> {
-        let mut options = File::options();
-        let file =
-            options.write(true).create(true).truncate(false).open(directory.join(END_NAME))?;
-        File::open(directory)?.sync_all()?;
-        Ok(Self { file, directory: directory.into(), journal_number: Mutex::default() })
-    }
-
-    /// Returns `None` if the file is absent, as before format version 4, or damaged.
-    pub fn read_end(directory: &Path) -> Result<Option<ArchiveCursor>> {
-        let mut bytes = Vec::new();
-        match File::open(directory.join(END_NAME)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => 0,
-            file => file?.read_to_end(&mut bytes)?,
-        };
-        Ok(decode_envelope(END_MAGIC, END_NAME, &bytes).ok())
-    }
-
-    /// The log must be durable up to `end`.
-    pub fn write_end(&self, end: ArchiveCursor) -> Result<()> {
-        self.file.write_all_at(&encode_envelope(END_MAGIC, &end), 0)?;
-        Ok(self.file.sync_data()?)
-    }
-
-    /// Fails if the next start would not find the files that this process writes.
-    pub fn check_files(&self) -> Result<()> {
-        let get_identity = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
-        let actual = self.directory.join(END_NAME).metadata().map(get_identity).ok();
-        let mut journal_number = self.journal_number.lock();
-        if actual == Some(get_identity(self.file.metadata()?))
-            && ["keyspaces", "version"].iter().all(|name| self.directory.join(name).exists())
-        {
-            // A listing can miss both journals of a concurrent rotation, but not twice.
-            for _ in 0..2 {
-                if let Some((number, _)) = list_journals(&self.directory)?.pop()
-                    && number >= *journal_number
-                {
-                    *journal_number = number;
-                    return Ok(());
-                }
-            }
-        }
-        Err(StoreError::RemovedFiles(self.directory.clone()))
-    }
+/// Returns the end of the last commit that a response may have shown, or `None` if its file is absent, as
+/// before format version 4, or damaged.
+pub fn read_synced_end(directory: &Path) -> Result<Option<ArchiveCursor>> {
+    let bytes = read_file(&OsDisk::new(directory), END_NAME)?.unwrap_or_default();
+    Ok(decode_envelope(END_MAGIC, END_NAME, &bytes).ok())
 }
 
 /// Returns the number and the path of each journal. The last one is active.
@@ -98,10 +47,8 @@ fn list_journals(directory: &Path) -> Result<Vec<(u64, PathBuf)>> {
 /// Removes a torn write after `synced_end` from the active journal in `directory`, and fails if an
 /// earlier commit is damaged. Without `synced_end`, a torn write looks like damage in the last commit, so
 /// only the operator removes it.
-///
-/// Returns the number of the first record in each journal that has one.
-pub fn recover_journals(directory: &Path, synced_end: Option<ArchiveCursor>) -> Result<Vec<u64>> {
-    let (journals, mut first_records) = (list_journals(directory)?, Vec::new());
+pub fn recover_journals(directory: &Path, synced_end: Option<ArchiveCursor>) -> Result<()> {
+    let journals = list_journals(directory)?;
     let mut min_sequence = 0;
     for (index, (number, path)) in journals.iter().enumerate() {
         let bytes = fs::read(path)?;
@@ -115,7 +62,6 @@ pub fn recover_journals(directory: &Path, synced_end: Option<ArchiveCursor>) -> 
             min_sequence = sequence + 1;
             (rest, first_record) = (next, first_record.or(record_number));
         }
-        first_records.extend(first_record);
         let offset = bytes.len() - rest.len();
         // A journal is full and synced before the next one is created.
         let is_sealed = index + 1 < journals.len();
@@ -142,12 +88,12 @@ pub fn recover_journals(directory: &Path, synced_end: Option<ArchiveCursor>) -> 
         file.set_len(offset as u64)?;
         file.sync_all()?;
     }
-    Ok(first_records)
+    Ok(())
 }
 
 /// Returns the value that identifies the commit with `end` in a journal. The chain hash itself would
 /// not, because a source's cursor in a later commit can have it too.
-pub fn build_commit_tag(end: ArchiveCursor) -> [u8; 32] {
+fn build_commit_tag(end: ArchiveCursor) -> [u8; 32] {
     end.chain.0.map(|byte| !byte)
 }
 

@@ -12,34 +12,26 @@ use itertools::Itertools;
 use quorumpay_protocol::codec;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::{Result, StoreError, journal::END_NAME};
+use super::journal::END_NAME;
+use crate::store::{Result, StoreError};
 
 /// The keyspace with the names of the others.
 const CATALOG: &str = "0";
 const VERSION_HEADER: &[u8] = b"FJL\x03";
 
-/// Returns the database's entries in `directory`. A mount point has others, such as `lost+found`.
+/// Returns the database's entries in `directory`, without `version`. A mount point has others, such as `lost+found`.
 pub fn list_database_entries(directory: &Path) -> io::Result<Vec<DirEntry>> {
-    let is_database_name = |name: &str| {
-        name.ends_with(".jnl") || ["version", "lock", "keyspaces", END_NAME].contains(&name)
-    };
+    let is_database_name =
+        |name: &str| name.ends_with(".jnl") || ["lock", "keyspaces", END_NAME].contains(&name);
     fs::read_dir(directory)?
         .filter_ok(|entry| entry.file_name().to_str().is_some_and(is_database_name))
         .collect()
 }
 
-/// Returns whether `directory` exists, and has any entry of a database.
-pub fn has_database(directory: &Path) -> io::Result<bool> {
-    Ok(directory.try_exists()? && !list_database_entries(directory)?.is_empty())
-}
-
-/// Returns whether `directory` has a database, and fails unless that has `min_keyspace_count` keyspaces,
-/// a journal and only intact manifests.
-pub fn verify_manifests(directory: &Path, min_keyspace_count: usize) -> Result<bool> {
+/// Fails unless the database in `directory` has `min_keyspace_count` keyspaces, a journal and only intact
+/// manifests.
+pub fn verify_manifests(directory: &Path, min_keyspace_count: usize) -> Result<()> {
     let entries = list_database_entries(directory)?;
-    if entries.is_empty() {
-        return Ok(false);
-    }
     // Without a journal, the database would reuse the sequence numbers of its tables.
     if !entries.iter().any(|entry| entry.path().extension().is_some_and(|text| text == "jnl")) {
         return Err(StoreError::DamagedFile(directory.join("*.jnl")));
@@ -59,7 +51,7 @@ pub fn verify_manifests(directory: &Path, min_keyspace_count: usize) -> Result<b
             keyspace_count += 1;
         }
     }
-    (keyspace_count >= min_keyspace_count).then_some(true).ok_or(StoreError::DamagedFile(keyspaces))
+    (keyspace_count >= min_keyspace_count).then_some(()).ok_or(StoreError::DamagedFile(keyspaces))
 }
 
 /// In the format of fjall 3, `current` has the number of the manifest, its checksum and the checksum's type.

@@ -1,0 +1,122 @@
+//! The unit of the store's files: a value and its checksum.
+
+use std::io::ErrorKind;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use quorumpay_protocol::codec;
+use quorumpay_storage::File;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::Result;
+
+pub const CHECKSUM_BYTES: usize = size_of::<u64>();
+const LENGTH_BYTES: usize = size_of::<u64>();
+/// A commit's sync waits for at most this much of a background write.
+const SYNC_STEP_BYTES: usize = 4 << 20;
+
+/// Appends the checksum of `bytes[start..]`. `seed` names the block, so that it is valid nowhere else.
+pub fn append_checksum(bytes: &mut Vec<u8>, start: usize, seed: u64) {
+    bytes.extend(xxh3_64_with_seed(&bytes[start..], seed).to_le_bytes());
+}
+
+pub fn append_block(bytes: &mut Vec<u8>, seed: u64, value: &(impl BorshSerialize + ?Sized)) {
+    let start = bytes.len();
+    codec::encode_into(value, bytes);
+    append_checksum(bytes, start, seed);
+}
+
+/// Returns a block that starts with its length, and has the bytes that `append_payload` adds.
+pub fn build_frame(seed: u64, append_payload: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
+    let mut bytes = vec![0; LENGTH_BYTES];
+    append_payload(&mut bytes);
+    append_checksum(&mut bytes, LENGTH_BYTES, seed);
+    let length = (bytes.len() - LENGTH_BYTES) as u64;
+    bytes[..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
+    bytes
+}
+
+/// Returns the payload of the block of `length` bytes at `offset`, or `None` if that is short or damaged.
+pub fn read_block(
+    file: &dyn File,
+    offset: u64,
+    length: usize,
+    seed: u64,
+) -> Result<Option<Vec<u8>>> {
+    let mut bytes = vec![0; length];
+    match file.read_exact_at(&mut bytes, offset) {
+        Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(None),
+        result => result?,
+    }
+    let is_intact = bytes.split_last_chunk().is_some_and(|(payload, checksum)| {
+        xxh3_64_with_seed(payload, seed) == u64::from_le_bytes(*checksum)
+    });
+    bytes.truncate(length.saturating_sub(CHECKSUM_BYTES));
+    Ok(is_intact.then_some(bytes))
+}
+
+/// An intact result of [`build_frame`].
+pub struct Frame {
+    pub payload: Vec<u8>,
+    pub end: u64,
+}
+
+impl Frame {
+    /// Returns the frame at `offset`, or `None` if that is short or damaged.
+    pub fn read(file: &dyn File, offset: u64, seed: u64) -> Result<Option<Self>> {
+        let start = get_payload_offset(offset);
+        let Some(max_length) = file.get_length()?.checked_sub(start) else { return Ok(None) };
+        let mut length = [0; LENGTH_BYTES];
+        file.read_exact_at(&mut length, offset)?;
+        let length = u64::from_le_bytes(length);
+        if length > max_length {
+            return Ok(None);
+        }
+        let payload = read_block(file, start, length as usize, seed)?;
+        Ok(payload.map(|payload| Self { payload, end: start + length }))
+    }
+
+    pub fn decode<T: BorshDeserialize>(&self) -> Result<T> {
+        Ok(codec::decode(&self.payload)?)
+    }
+}
+
+pub fn get_payload_offset(frame_offset: u64) -> u64 {
+    frame_offset + LENGTH_BYTES as u64
+}
+
+/// Writes a new file from its start, and syncs it in steps.
+pub struct SequentialWriter {
+    file: Box<dyn File>,
+    offset: u64,
+    buffer: Vec<u8>,
+}
+
+impl SequentialWriter {
+    pub fn new(file: Box<dyn File>) -> Self {
+        Self { file, offset: 0, buffer: Vec::new() }
+    }
+
+    pub fn get_length(&self) -> u64 {
+        self.offset + self.buffer.len() as u64
+    }
+
+    pub fn append_bytes(&mut self, bytes: &[u8]) -> Result<()> {
+        self.buffer.extend_from_slice(bytes);
+        if self.buffer.len() >= SYNC_STEP_BYTES {
+            self.sync_buffer()?;
+        }
+        Ok(())
+    }
+
+    /// Returns the file, whose contents are durable.
+    pub fn finish(mut self) -> Result<Box<dyn File>> {
+        self.sync_buffer().map(|()| self.file)
+    }
+
+    fn sync_buffer(&mut self) -> Result<()> {
+        self.file.write_all_at(&self.buffer, self.offset)?;
+        self.offset = self.get_length();
+        self.buffer.clear();
+        Ok(self.file.sync()?)
+    }
+}
