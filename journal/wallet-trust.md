@@ -40,7 +40,7 @@ one request per transfer, which an indexer's default rate limits to 400 per seco
 A value's checksum cannot reveal a lost key. Checksummed buckets of key hashes would keep opening fast, but need a migration, and
 a corrupt page pointer can lead to an old bucket with a valid checksum. redb's Merkle checksums cover that, so the limit of 128 MiB
 on verifying them is deleted. Extrapolating 46 ms for 110,000 payments, opening after a million now takes about 0.4 s instead of
-0.8 ms. redb does not verify later reads, so the backend remembers one checksum per page.
+0.8 ms. redb does not verify later reads, so the backend remembers one checksum per page, and [now saves them](clients-behind-proxies.md#a-long-history).
 
 ## Output files
 
