@@ -21,10 +21,16 @@ In the second column the gateway has restarted, and 16 connected clients pay 2,0
 | | first connection | reconnection | p99 of the payers' worst second |
 | --- | --- | --- | --- |
 | Before, clients on 2 threads | 832 after 30 s | 9,148 after 30 s | 283 ms |
+| Only the gateway's changes, 2 threads | 25.1 s | not measured | |
+| Only the clients' backoff, 2 threads | 8.8 s | not measured | |
+| Before, clients on 6 threads | 2.7 s | not measured | |
 | After, clients on 2 threads | 13.6, 14.7, 24.9 s | 15.0, 17.8, 23.5 s | 21, 60 ms; one run has no figure |
 | After, clients on 6 threads | 6.1, 6.3 s | 7.2, 8.2 s | 45, 92 ms |
 
-With two threads, the clients' own CPU time is the limit. Separate machines are not measured.
+With two threads, the clients' own CPU time is the limit. Either side's change alone ends the collapse, and the gateway's also does for clients of 0.4.0.
+Neither is free: fast clients never collapsed, and now take 6 s instead of 2.7 s. In one run, the backoff alone was also faster than both together.
+The likely causes are that a refused client waits 2 s or more, and that slow handshakes keep their entries. The gateway's two changes were not measured separately,
+and neither were separate machines.
 
 ## Failures and rejected options
 
