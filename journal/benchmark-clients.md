@@ -11,7 +11,7 @@ connection to each validator. So no published rate described the product's own c
 | question | option | result |
 | --- | --- | --- |
 | What sends the bulk of the load? | A real wallet for each payment | Kept for `"sdk"` only. It encodes a store and verifies each certificate's quorum of signatures alone, where the generator verifies a batch's votes once. |
-| | A script of the wallet's actions | Chosen for `"wallet"`: `generator/wallets/emulation.rs`. The wallet's own code performs each action and verifies the replies. The submission takes the generator's bulk path. |
+| | A script of the wallet's actions | Chosen for `"wallet"`: `generator/wallets/emulation.rs`. The wallet's own code performs each action and verifies the replies. The submission takes the generator's bulk path, and [now](wallet-traffic-cost.md) each first preflight too. |
 | What runs the real wallet? | `Wallet::start` | Rejected. It hides the signed transfer until the receipt, but the audit needs every transfer that has left, also in a run without a quorum. |
 | | The harness polls `WalletMachine` | Chosen. It sees each action, counts it, and hands an open transfer to the generator at the end of the drain. |
 | How does a wallet become open? | A state query before the arrival | Rejected. It adds a request that no payment causes, and is outdated if the sender pays meanwhile. |

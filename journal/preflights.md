@@ -18,7 +18,7 @@ Only the first row below was built and measured. The others are arguments.
 | Absence of a recipient | A signed refusal of its existence | A predicate, which would need a correction for each new recipient |
 | Leaf | One per preflight, which covers the index of its first predicate | One per predicate: twice the hashes, and a cover in place of a path |
 | The account's signature | Of the slot, without an expiry | An `AccountQuery`, with its repeats for a wrong clock |
-| A displayed balance | Exact, or else the signed read as before | A range, within which a gateway could show a false balance |
+| A displayed balance | Exact, or else the signed read as before, which [reports](wallet-traffic-cost.md) have replaced | A range, within which a gateway could show a false balance |
 | A client with many wallets | Proofs of one batch share one message and one verification | 27 signature checks per proof |
 
 ## Gain
@@ -35,7 +35,7 @@ The new build also has other changes, and still had preflights in the window of 
 | p99 of the real wallets' payments, ms | 476, 574, 1,670 | 202, 302, 1,866 |
 | p99 of raw payments, ms | 62, 64, 140 | 48, 77, 576 |
 
-A default payment still takes four round trips, and its two proposals limit the rate.
+A default payment then still took four round trips, and its two proposals limited the rate.
 
 ## Cost to a validator
 

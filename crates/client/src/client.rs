@@ -232,13 +232,22 @@ impl Client {
         }
     }
 
-    /// Returns the verified answers to [`Operation::Propose`].
+    /// Returns the verified grant of [`Operation::ProposeInBatch`], or else the answers to [`Operation::Propose`].
     pub async fn submit_proposal(
         &self,
         signed: SignedProposal,
         awaits_all: bool,
     ) -> Result<AcceptorReport, Failure> {
-        match self.execute(Operation::Propose { signed: signed.into(), awaits_all }).await {
+        let signed = Box::new(signed);
+        let mut reply = self.execute(Operation::for_proposal(signed.clone(), awaits_all)).await;
+        if let Reply::Preflight(proof) = reply {
+            if let Some(report) = AcceptorReport::from_grant(self.0.network.get_committee(), proof)
+            {
+                return Ok(report);
+            }
+            reply = self.execute(Operation::Propose { signed, awaits_all }).await;
+        }
+        match reply {
             Reply::Acceptors(report) => Ok(report),
             reply => Err(get_failure(&reply)),
         }

@@ -44,6 +44,7 @@ pub struct Driver<T> {
     transfers: Transfers<T>,
     reads: Reads<T>,
     preflights: Preflights<T>,
+    proposals: Preflights<T>,
     queries: Queries<T>,
     expiries: Expiries<T>,
 }
@@ -60,7 +61,8 @@ impl<T: Clone> Driver<T> {
             evaluation_time: Duration::ZERO,
             transfers: Transfers::new(&network, &config),
             reads: Reads::new(&config),
-            preflights: Preflights::new(&config),
+            preflights: Preflights::new(&config, Component::Preflights),
+            proposals: Preflights::new(&config, Component::Proposals),
             queries: Queries::new(&config),
             expiries: Expiries::new(&config),
             context: Context::new(
@@ -120,6 +122,9 @@ impl<T: Clone> Driver<T> {
                 let answers = Answers::for_proposal(signed.proposal.clone(), awaits_all);
                 self.queries.start_query(context, tag, class, Request::Propose(signed), answers);
             }
+            Verified::ProposeInBatch(signed) => {
+                self.proposals.submit_proposal(context, tag, signed)
+            }
             Verified::SubmitExpiry(request) => {
                 self.expiries.submit_request(context, &self.transfers, tag, class, *request)
             }
@@ -148,7 +153,7 @@ impl<T: Clone> Driver<T> {
         let kind = match (component, &body) {
             // A cancelled or unsupported request says nothing about the others. Each query has its own backoff.
             (
-                Component::Queries,
+                Component::Queries | Component::Proposals,
                 Response::Rejected(Rejection::Overloaded | Rejection::Unsupported),
             ) => ResponseKind::Unserved,
             // A validator with expiry disabled still votes on transfers.
@@ -180,6 +185,7 @@ impl<T: Clone> Driver<T> {
             Component::Lookups => transfers.handle_lookup_response(context, validator, id, body),
             Component::Reads => self.reads.handle_response(context, validator, id, body),
             Component::Preflights => self.preflights.handle_response(context, validator, id, body),
+            Component::Proposals => self.proposals.handle_response(context, validator, id, body),
             Component::Queries => self.queries.handle_response(context, validator, id, body),
             Component::Expiries => self.expiries.handle_response(context, validator, id, body),
             Component::Status => context.peers.handle_status(now, validator, &body),
@@ -192,7 +198,10 @@ impl<T: Clone> Driver<T> {
         }
         // These are nearly all responses. The scan of the deliveries has a timer of its own.
         let needs_no_evaluation = (is_vote && transfers.voting.is_collecting_votes(context, id))
-            || (kind == ResponseKind::Useful && self.preflights.is_collecting_answers(context, id))
+            || (kind == ResponseKind::Useful
+                && [&self.preflights, &self.proposals]
+                    .iter()
+                    .any(|each| each.is_collecting_answers(id)))
             || (component == Component::Delivery && kind == ResponseKind::Useful);
         if has_changed_windows || !needs_no_evaluation {
             self.evaluation_time = Duration::ZERO;
@@ -220,6 +229,7 @@ impl<T: Clone> Driver<T> {
         self.transfers.lookups.handle_disconnected(validator);
         self.reads.handle_disconnected(validator);
         self.preflights.handle_disconnected(validator);
+        self.proposals.handle_disconnected(validator);
         self.queries.handle_disconnected(validator);
         self.expiries.handle_disconnected(validator);
     }
@@ -247,6 +257,7 @@ impl<T: Clone> Driver<T> {
         }
         self.transfers.poll(context);
         self.preflights.poll(context);
+        self.proposals.poll(context);
         self.reads.poll(context);
         self.queries.poll(context);
     }
@@ -293,6 +304,11 @@ impl<T: Clone> Driver<T> {
     /// Returns the time from which a poll sends the submitted preflights.
     pub fn get_next_preflight_time(&self) -> Duration {
         self.preflights.get_next_batch_time()
+    }
+
+    /// Returns the time from which a poll sends the proposals that wait for a batch.
+    pub fn get_next_proposal_time(&self) -> Duration {
+        self.proposals.get_next_batch_time()
     }
 
     /// While `is_held` is true, no new batch of preflights leaves.

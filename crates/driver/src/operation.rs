@@ -51,6 +51,10 @@ pub enum Operation {
     Preflight(SignedPreflight),
     /// Collects the votes on a revocation, a cancellation or a confirmation. Answered by [`Reply::Expiry`].
     SubmitExpiry(Box<ExpiryRequest>),
+    /// Sends a device's proposal together with others. Answered by [`Reply::Preflight`], for
+    /// [`Proposal::to_preflight`](quorumpay_protocol::proposal::Proposal::to_preflight). After a refusal,
+    /// [`Operation::Propose`] shows the cause.
+    ProposeInBatch(Box<SignedProposal>),
 }
 
 fn read_bounded_request(reader: &mut impl io::Read) -> io::Result<ReadRequest> {
@@ -70,6 +74,14 @@ pub fn check_address_count(address_count: usize) -> Result<(), String> {
 }
 
 impl Operation {
+    /// Returns the first operation for a device's proposal.
+    pub fn for_proposal(signed: Box<SignedProposal>, awaits_all: bool) -> Self {
+        match !awaits_all && signed.proposal.is_batchable() {
+            true => Self::ProposeInBatch(signed),
+            false => Self::Propose { signed, awaits_all },
+        }
+    }
+
     /// Returns whether an operation of this release has `variant_index` as its first byte.
     pub fn has_variant(variant_index: u8) -> bool {
         usize::from(variant_index) < Self::COUNT
@@ -84,7 +96,9 @@ impl Operation {
                 signed.preflight.iter_addresses().next().unwrap_or(&Address([0; 32]))
             }
             Self::QuerySlot { slot, .. } => &slot.sender,
-            Self::Propose { signed, .. } => &signed.proposal.slot.sender,
+            Self::Propose { signed, .. } | Self::ProposeInBatch(signed) => {
+                &signed.proposal.slot.sender
+            }
             Self::SubmitCertificate(certificate) => &certificate.transfer.get_slot().sender,
             Self::SubmitExpiry(request) => &request.get_slot().sender,
             Self::SubmitPayment(payment) => &payment.header.slot.sender,
@@ -154,6 +168,7 @@ pub(crate) enum Verified {
         signed: Box<SignedProposal>,
         awaits_all: bool,
     },
+    ProposeInBatch(Box<SignedProposal>),
     SubmitExpiry(Box<ExpiryRequest>),
     SubmitCertificate(CertifiedTransfer),
     SubmitPayment(Box<PaymentCertificate>),
@@ -174,6 +189,12 @@ pub fn verify_operations<T>(
         .collect();
     let mut results = verify_transfers(network, &transfers).into_iter();
     let mut preflight_results = verify_preflights(network, &operations).into_iter();
+    let proposals = operations.iter().filter_map(|(_, operation)| match operation {
+        Operation::Propose { signed, .. } | Operation::ProposeInBatch(signed) => Some(&**signed),
+        _ => None,
+    });
+    let mut proposal_results =
+        SignedProposal::verify_all(network.get_id(), &Vec::from_iter(proposals)).into_iter();
     let mut expiry_results = verify_expiries(network, &operations);
     let (mut valid, mut invalid) = (Vec::with_capacity(operations.len()), Vec::new());
     for (tag, operation) in operations {
@@ -205,10 +226,15 @@ pub fn verify_operations<T>(
                 .or_else(|error| proof.check_expiry(now).and(Err(error)))
                 .map(|()| Verified::QuerySlot { slot, proof, nonce, unix_time: now })
                 .map_err(|error| Reply::Failed(Failure::InvalidProof(error))),
-            Operation::Propose { signed, awaits_all } => match signed.verify(network.get_id()) {
-                true => Ok(Verified::Propose { signed, awaits_all }),
-                false => Err(Reply::Failed(Failure::InvalidProof(AccessError::InvalidSignature))),
-            },
+            Operation::Propose { .. } | Operation::ProposeInBatch(_)
+                if proposal_results.next() != Some(true) =>
+            {
+                Err(Reply::Failed(Failure::InvalidProof(AccessError::InvalidSignature)))
+            }
+            Operation::Propose { signed, awaits_all } => {
+                Ok(Verified::Propose { signed, awaits_all })
+            }
+            Operation::ProposeInBatch(signed) => Ok(Verified::ProposeInBatch(signed)),
             Operation::SubmitExpiry(request) => match expiry_results.next() {
                 Some(true) => Ok(Verified::SubmitExpiry(request)),
                 _ => Err(Reply::Failed(Failure::InvalidProof(AccessError::InvalidSignature))),

@@ -17,6 +17,7 @@ pub enum Component {
     Lookups,
     Reads,
     Preflights,
+    Proposals,
     Queries,
     Expiries,
     Status,
@@ -25,12 +26,13 @@ pub enum Component {
 }
 
 impl Component {
-    const ALL: [Self; 9] = [
+    const ALL: [Self; 10] = [
         Self::Voting,
         Self::Delivery,
         Self::Lookups,
         Self::Reads,
         Self::Preflights,
+        Self::Proposals,
         Self::Queries,
         Self::Expiries,
         Self::Status,

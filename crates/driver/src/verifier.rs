@@ -94,6 +94,10 @@ impl Verifier {
             (Operation::Preflight(signed), Reply::Preflight(proof)) => {
                 proof.verify(network.get_committee(), &signed.preflight).is_some()
             }
+            (Operation::ProposeInBatch(signed), Reply::Preflight(proof)) => {
+                let preflight = signed.proposal.to_preflight(network.get_id());
+                proof.verify(network.get_committee(), &preflight).is_some()
+            }
             (Operation::Propose { signed, .. }, Reply::Acceptors(report)) => {
                 report.verify(network, &signed.proposal, quorum)
             }

@@ -98,6 +98,7 @@ impl Request {
             | Self::Acknowledge(_)
             | Self::Repair(_)
             | Self::Propose(_)
+            | Self::ProposeBatch(_)
             | Self::DoubleSigning(_) => RequestClass::Query,
         }
     }
@@ -136,6 +137,7 @@ fn estimate_reply_cost(request: &Request) -> usize {
         | Request::QuerySignedSlotDetails { .. }
         | Request::ApplyPayment(_)
         | Request::Propose(_) => SLOT_STATUS_BYTES,
+        Request::ProposeBatch(batch) => batch.0.len() * SLOT_STATUS_BYTES,
         Request::ListRecords { limit, .. } => usize::from(*limit) * 4,
         Request::Audit { .. } | Request::ListLocks { .. } | Request::ListDecisions { .. } => {
             RECORD_BYTES

@@ -25,7 +25,7 @@ use crate::{
     evidence::{Accusation, DoubleSigningRequest, Evidence, Heartbeat},
     expiry::{ExpiryBatch, SlotDetails},
     issuer::OrderAcknowledgment,
-    preflight::{PreflightBatch, PreflightReply},
+    preflight::{PreflightBatch, PreflightReply, ProposalBatch},
     proposal::{AcceptorReport, SignedProposal},
     recovery::{
         ArchiveCursor, Attestation, Challenge, EntryPage, EntryQuery, Phase, RecoveryInput,
@@ -201,6 +201,9 @@ pub enum Request {
     },
     /// Stores key changes, up to the first invalid one. Answered by [`Response::Done`].
     SubmitKeyChanges(#[borsh(deserialize_with = "KeyChange::read_page")] Vec<Arc<KeyChange>>),
+    /// Does what [`Request::Propose`] does for each proposal. Answered by [`Response::Preflight`], for
+    /// [`ProposalBatch::to_preflights`].
+    ProposeBatch(Arc<ProposalBatch>),
 }
 
 impl Request {

@@ -12,9 +12,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_crypto::SignedDigest;
 
 use crate::{
-    Domain, FinalityProof, Hash, Network, NetworkId, Randomness, Sequence, Signature, Signed,
-    SigningKey, Slot, Statement, Transfer, TransferId,
+    Committee, Domain, FinalityProof, Hash, Network, NetworkId, Randomness, Sequence, Signature,
+    Signed, SigningKey, Slot, Statement, Transfer, TransferId,
     codec::{self, read_validator_list},
+    preflight::PreflightProof,
 };
 
 /// Ordered by `round`, and then by `nonce`.
@@ -185,12 +186,28 @@ impl SignedProposal {
     /// Returns whether the slot's sender has signed the proposal, and its transfer is for that slot and
     /// instance.
     pub fn verify(&self, network_id: &NetworkId) -> bool {
+        Self::verify_all(network_id, &[self])[0]
+    }
+
+    /// Returns the result of [`Self::verify`] for each of `proposals`, at a lower cost.
+    pub fn verify_all(network_id: &NetworkId, proposals: &[&Self]) -> Vec<bool> {
+        let signatures = proposals.iter().map(|Self { proposal, signature }| SignedDigest {
+            public_key: proposal.slot.sender.0,
+            digest: proposal.compute_digest(network_id),
+            signature: *signature,
+        });
+        let mut results = Vec::from_iter(proposals.iter().map(|each| each.is_consistent()));
+        let invalid_indexes = quorumpay_crypto::find_invalid(&Vec::from_iter(signatures));
+        invalid_indexes.into_iter().for_each(|index| results[index] = false);
+        results
+    }
+
+    fn is_consistent(&self) -> bool {
         let Proposal { slot, transfer, openings, terms, .. } = &self.proposal;
         openings.iter().all(|each| each.get_slot() == slot)
             && (transfer.iter()).all(|each| {
                 each.get_slot() == slot && (terms.is_decision || !each.is_cancellation())
             })
-            && verify_headers(network_id, slot, vec![self.compute_header(network_id)])
     }
 }
 
@@ -298,12 +315,29 @@ pub struct AcceptorReport {
     /// The latest one of each device that these validators hold.
     #[borsh(deserialize_with = "read_pause_requests")]
     pub pause_requests: Vec<PauseRequest>,
+    /// In place of the other fields, the proof that a quorum has granted the proposal in a batch: each has promised
+    /// its ballot, has accepted its transfer or else none, and holds no pause request. It is transmitted as a preflight's.
+    #[borsh(skip)]
+    pub grant: Option<Box<PreflightProof>>,
 }
 
 impl AcceptorReport {
+    /// Returns `None` if `proof` shows a refusal. It verifies nothing.
+    pub fn from_grant(committee: &Committee, proof: PreflightProof) -> Option<Self> {
+        (!proof.is_refused(committee))
+            .then(|| Self { grant: Some(proof.into()), ..Self::default() })
+    }
+
     /// Returns whether the report holds only valid answers to `proposal`, of at least `min_count`
     /// distinct validators.
     pub fn verify(&self, network: &Network, proposal: &Proposal, min_count: usize) -> bool {
+        if let Some(grant) = &self.grant {
+            let preflight = proposal.to_preflight(network.get_id());
+            return *self == Self { grant: self.grant.clone(), ..Self::default() }
+                && min_count <= network.get_committee().get_quorum()
+                && (grant.verify(network.get_committee(), &preflight))
+                    .is_some_and(|verified| verified.predicate.is_some());
+        }
         let signers = BTreeSet::from_iter(self.states.iter().map(|s| s.signer));
         let bodies = self.states.iter().map(|state| state.body);
         let headers = bodies.flat_map(|body| body.accepted.into_iter().chain([body.promised]));

@@ -7,6 +7,7 @@ use quorumpay_protocol::{
     access::{AccountQuery, DelegationBody, SlotProof, SlotQuery, TransferProof},
     limits::MAX_LIST_LENGTH,
     message::{ReadRequest, Request},
+    preflight::ProposalBatch,
     proposal::{Ballot, Proposal, ProposalTerms, ProposedTransfer, SignedProposal},
     recovery::{
         Attestation, Challenge, EntryCursor, EntryPage, EntryQuery, LockVote, Phase, RecoveryInput,
@@ -90,6 +91,10 @@ impl Generator<'_> {
                 _ => Request::ListDecisions { start: self.generate_integer() as u32 },
             },
             9 => Request::QuerySlots(self.generate_long_list(Self::generate_slot_query)),
+            10 if self.choose_rarely(3) => {
+                let proposals = [(); 2].map(|()| *self.generate_proposal());
+                Request::ProposeBatch(ProposalBatch(proposals.into()).into())
+            }
             10 if self.choose_rarely(2) => Request::Propose(self.generate_proposal()),
             10 => Request::GetCertificate(self.generate_slot_query()),
             11 => Request::SubmitProofs(self.generate_list(|this| {
@@ -162,6 +167,7 @@ impl Generator<'_> {
                 }
             }
             5 => Operation::ReadSigned { address, sequence, nonce: [0; 16] },
+            6 if self.choose_rarely(3) => Operation::ProposeInBatch(self.generate_proposal()),
             6 if self.choose_rarely(2) => Operation::Propose {
                 signed: self.generate_proposal(),
                 awaits_all: self.choose_rarely(2),

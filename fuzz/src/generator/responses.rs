@@ -52,6 +52,9 @@ impl Generator<'_> {
                 Response::Read(Self::sign_statement(signer, &read.compute_partial_hash(), reply))
             }
             Request::Preflight(batch) => self.generate_preflight_reply(signer, batch),
+            Request::ProposeBatch(batch) => {
+                self.generate_preflight_reply(signer, &batch.to_preflights(TEST.network.get_id()))
+            }
             Request::CancelDeferred => Response::Done,
             Request::GetHintDemand => Response::HintDemand { needs_hints: self.choose_rarely(2) },
             Request::Propose(signed) => {
@@ -66,6 +69,7 @@ impl Generator<'_> {
                     states: self.generate_list(|_| {
                         Self::sign_statement(signer, &signed.proposal.slot, state)
                     }),
+                    grant: None,
                     transfer: signed.proposal.transfer.clone().filter(|_| self.choose_rarely(4)),
                     pause_requests: Vec::from_iter(self.generate_option(|_| PauseRequest {
                         sequence: signed.proposal.slot.sequence,

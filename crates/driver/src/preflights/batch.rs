@@ -5,12 +5,12 @@ use std::{collections::BTreeMap, mem::take, ops::Range, sync::Arc, time::Duratio
 use quorumpay_protocol::{
     Sequence, ValidatorIndex,
     codec::get_encoded_length,
-    cost::RequestClass,
     message::{Request, Response},
     preflight::{
         AccountHint, AnswerList, Predicate, Preflight, PreflightBatch, PreflightProof,
-        PreflightReply, PreflightTree, ReportRequests, ReportTree,
+        PreflightReply, PreflightTree, ProposalBatch, ReportRequests, ReportTree,
     },
+    proposal::SignedProposal,
 };
 use quorumpay_sansio::Budget;
 
@@ -32,6 +32,8 @@ const SLOW_REPLY_TIMEOUT: Duration = Duration::from_millis(500);
 pub struct Entry<T> {
     pub tag: T,
     pub preflight: Preflight,
+    /// What the request has in place of `preflight`, in a batch of proposals.
+    pub proposal: Option<Box<SignedProposal>>,
     /// The lowest sequence of a [`Predicate::State`] that the client accepts.
     pub min_sequence: Sequence,
     pub correction_count: u8,
@@ -86,6 +88,7 @@ impl<T: Clone> OpenBatch<T> {
     pub fn start(
         context: &mut Context<T>,
         config: &DriverConfig,
+        component: Component,
         threshold: usize,
         mut entries: Vec<Entry<T>>,
     ) -> Self {
@@ -96,25 +99,40 @@ impl<T: Clone> OpenBatch<T> {
             is_guess && entry.correction_count == 0
         });
         let batch = PreflightBatch(entries.iter().map(|entry| entry.preflight.clone()).collect());
+        let proposals = entries.iter_mut().filter_map(|entry| Some(*entry.proposal.take()?));
+        let proposals = ProposalBatch(proposals.collect());
         let positions = batch.iter_indexed().map(|(first_index, _)| first_index).enumerate();
         let leaves = (entries.into_iter().zip(positions))
             .map(|(entry, (index, first_index))| Leaf { entry, index, first_index })
             .collect();
         // A predicate has at most half the length of the largest output.
-        let upload_time =
-            estimate_upload_time(config.output_upload_time, batch.count_predicates() / 2);
-        let mut round = Round::new(RequestClass::Preflight);
+        let transfers = proposals.0.iter().filter_map(|each| each.proposal.transfer.as_ref());
+        let output_count = batch.count_predicates() / 2
+            + transfers.map(|each| each.count_outputs()).sum::<usize>();
+        let upload_time = estimate_upload_time(config.output_upload_time, output_count);
+        let (tree, report_requests) = (batch.build_tree(), ReportRequests::new(&batch));
+        // The second phase of a ballot needs validators that have reserved its room in the first.
+        let (request, recipient_count) = match proposals.0.is_empty() {
+            true => (Request::Preflight(Arc::new(batch)), threshold),
+            false => (
+                Request::ProposeBatch(Arc::new(proposals)),
+                context.network.get_committee().get_size(),
+            ),
+        };
+        let request = context.encode_request(component, request);
+        let mut round = Round::new(request.class);
         if threshold < context.get_quorum() {
             round = round.spare_validators(context.peers.find_lagging(context.get_time()));
         }
+        let recipients = round.poll_recipients(context, recipient_count);
+        context.send_request(recipients, &request);
         Self {
             round,
             threshold,
-            tree: batch.build_tree(),
-            report_requests: ReportRequests::new(&batch),
+            request,
+            tree,
+            report_requests,
             report_trees: BTreeMap::new(),
-            request: context
-                .encode_request(Component::Preflights, Request::Preflight(Arc::new(batch))),
             leaves,
             start_time: context.get_time(),
             deadline: context.get_time() + upload_time + config.timeout,

@@ -1,7 +1,7 @@
 //! Preflights, which leave in one batch per tick.
 //!
 //! The driver corrects a refused predicate itself and puts it into a later batch, so a wrong guess costs the
-//! client no round trip of its own.
+//! client no round trip of its own. A second instance batches proposals, which validators answer in the same form.
 //!
 //! A displayed state and the existence of recipients need only f + 1 acceptances. In a large committee they
 //! first enter a **partial** batch, which spares the other validators, and so the slowest.
@@ -16,18 +16,24 @@ use batch::{Entry, OpenBatch, ReplyBudgets};
 use guesses::Guesses;
 use quorumpay_protocol::{
     Sequence, ValidatorIndex,
+    codec::get_encoded_length,
     cost::RequestClass,
     limits::{MAX_BATCH_OUTPUTS, MAX_VALIDATORS},
     message::Response,
-    preflight::{Predicate, Preflight},
+    preflight::{MAX_BATCH_PROPOSALS, Predicate, Preflight},
+    proposal::SignedProposal,
 };
 use quorumpay_sansio::Budget;
 
-use crate::{Announcements, DriverConfig, SpareVotes, batcher::Batcher, context::Context};
+use crate::{
+    Announcements, DriverConfig, SpareVotes, batcher::Batcher, context::Context, request::Component,
+};
 
 /// The predicates of a batch with several preflights. Each proof has the batch's refused sets, so it bounds
 /// their size, and a Merkle path to 10 hashes.
 const MAX_SHARED_PREDICATES: usize = 1024;
+/// An eighth of a validator's window for queries.
+const MAX_PROPOSAL_BATCH_BYTES: usize = 256 << 10;
 /// The preflights per second that one validator's lock may refuse although a quorum could accept them. The
 /// client then fetches that transfer instead of signing a second one. The hint may be false, and each costs
 /// every validator two signatures.
@@ -37,6 +43,7 @@ const REPORT_BUDGET: Budget = Budget::new(48 << 20, 8 << 20);
 
 pub struct Preflights<T> {
     config: DriverConfig,
+    component: Component,
     batcher: Batcher<Entry<T>>,
     partial_batcher: Batcher<Entry<T>>,
     /// The preflights of recipients alone since the last poll.
@@ -50,10 +57,15 @@ pub struct Preflights<T> {
 }
 
 impl<T: Clone> Preflights<T> {
-    pub fn new(config: &DriverConfig) -> Self {
+    pub fn new(config: &DriverConfig, component: Component) -> Self {
+        let class = match component {
+            Component::Proposals => RequestClass::Query,
+            _ => RequestClass::Preflight,
+        };
         Self {
             config: *config,
-            batcher: Batcher::new(RequestClass::Preflight, config.batch_delay),
+            component,
+            batcher: Batcher::new(class, config.batch_delay),
             partial_batcher: Batcher::new(RequestClass::Preflight, config.batch_delay),
             existence_entries: Vec::new(),
             is_batch_held: false,
@@ -73,16 +85,32 @@ impl<T: Clone> Preflights<T> {
     }
 
     pub fn submit_preflight(&mut self, now: Duration, tag: T, preflight: Preflight) {
-        let correction_deadline = now + self.config.timeout / 2;
-        let (predicate, min_sequence) = (preflight.get_predicate(), Sequence::ZERO);
-        let entry =
-            Entry { tag, preflight, min_sequence, correction_count: 0, correction_deadline };
-        match predicate {
+        let entry = self.create_entry(now, tag, preflight);
+        match entry.preflight.get_predicate() {
             Some(Predicate::State(guess)) => {
                 self.guesses.push_entry(Entry { min_sequence: guess.next_sequence, ..entry })
             }
             None => self.existence_entries.push(entry),
             _ => self.push_entry(entry),
+        }
+    }
+
+    pub fn submit_proposal(&mut self, context: &Context<T>, tag: T, signed: Box<SignedProposal>) {
+        let preflight = signed.proposal.to_preflight(context.network.get_id());
+        let weight = (get_encoded_length(&signed) / (MAX_PROPOSAL_BATCH_BYTES / MAX_BATCH_OUTPUTS))
+            .clamp(MAX_BATCH_OUTPUTS / MAX_BATCH_PROPOSALS, MAX_BATCH_OUTPUTS);
+        let entry = self.create_entry(context.get_time(), tag, preflight);
+        self.batcher.push_item(Entry { proposal: Some(signed), ..entry }, weight);
+    }
+
+    fn create_entry(&self, now: Duration, tag: T, preflight: Preflight) -> Entry<T> {
+        Entry {
+            tag,
+            preflight,
+            proposal: None,
+            min_sequence: Sequence::ZERO,
+            correction_count: 0,
+            correction_deadline: now + self.config.timeout / 2,
         }
     }
 
@@ -102,7 +130,7 @@ impl<T: Clone> Preflights<T> {
     }
 
     /// Returns whether the batch of `request_id` has nothing to do before a further answer or a timeout.
-    pub fn is_collecting_answers(&self, _: &Context<T>, request_id: u64) -> bool {
+    pub fn is_collecting_answers(&self, request_id: u64) -> bool {
         let position = self.batches.binary_search_by_key(&request_id, OpenBatch::get_id);
         position.is_ok_and(|position| self.batches[position].lacks_only_expected())
     }
@@ -141,7 +169,13 @@ impl<T: Clone> Preflights<T> {
         {
             let open_times = self.batches.iter().filter_map(|batch| batch.get_open_time(threshold));
             for entries in batcher.poll_batches(context, open_times) {
-                self.batches.push(OpenBatch::start(context, &self.config, threshold, entries));
+                self.batches.push(OpenBatch::start(
+                    context,
+                    &self.config,
+                    self.component,
+                    threshold,
+                    entries,
+                ));
             }
         }
     }

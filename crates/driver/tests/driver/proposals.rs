@@ -6,9 +6,12 @@ use quorumpay_driver::{DriverConfig, Failure, Operation, Reply};
 use quorumpay_protocol::{
     access::AccessError,
     message::{Rejection, Request, Response},
-    proposal::{Ballot, Proposal, ProposalTerms, ProposedTransfer, SignedProposal},
+    preflight::ProposalBatch,
+    proposal::{AcceptorReport, Ballot, Proposal, ProposalTerms, ProposedTransfer, SignedProposal},
     testing::TestNetwork,
 };
+
+use quorumpay_testkit::byzantine::PreflightMutation;
 
 use crate::{behavior::Behavior, simulation::Simulation};
 
@@ -135,4 +138,110 @@ fn only_a_repeated_first_phase_awaits_a_download_after_a_quorum_has_responded() 
     let (is_granted, latency) = propose_round(&mut simulation, 2, false);
     assert!(!is_granted && latency < Duration::from_secs(3), "{latency:?}");
     assert!(propose_round(&mut simulation, 3, false).0);
+}
+
+/// Returns a proposal of `account`, with a payment of `amount` if there is one.
+fn build_proposal(
+    simulation: &Simulation,
+    account: usize,
+    round: u64,
+    amount: Option<u64>,
+) -> Proposal {
+    let transfer = simulation.sign_transfer(account, 0, &[(1, amount.unwrap_or(1))]).transfer;
+    Proposal {
+        slot: *transfer.get_slot(),
+        ballot: Ballot { round, nonce: [0; 16] },
+        transfer: amount.map(|_| ProposedTransfer::new_payment(transfer)),
+        openings: None,
+        terms: ProposalTerms::default(),
+    }
+}
+
+/// Returns the valid grant of each of `proposals`, whose indexes are their accounts.
+fn propose_in_batch(
+    simulation: &mut Simulation,
+    proposals: &[Proposal],
+) -> Vec<Option<AcceptorReport>> {
+    let network = simulation.cluster.test.network.clone();
+    let tags = Vec::from_iter(proposals.iter().enumerate().map(|(account, proposal)| {
+        let signed =
+            proposal.clone().sign(network.get_id(), &TestNetwork::derive_account_key(account));
+        simulation.submit_operation(Operation::ProposeInBatch(signed.into()))
+    }));
+    simulation.run_until_idle();
+    let find_grant = |(tag, proposal)| {
+        let Reply::Preflight(proof) = simulation.get_reply(tag) else {
+            panic!("{tag} has no proof")
+        };
+        let report = AcceptorReport { grant: Some(proof.into()), ..AcceptorReport::default() };
+        report.verify(&network, proposal, network.get_committee().get_quorum()).then_some(report)
+    };
+    tags.into_iter().zip(proposals).map(find_grant).collect()
+}
+
+#[test]
+fn proposals_of_one_tick_cost_each_validator_one_signature() {
+    let mut simulation = Simulation::new(7);
+    for amount in [None, Some(1)] {
+        let build = |account| build_proposal(&simulation, account, 1, amount);
+        let proposals = Vec::from_iter((0..300).map(build));
+        assert!(propose_in_batch(&mut simulation, &proposals).iter().all(Option::is_some));
+    }
+    // Each phase has two batches, because one holds 256 proposals.
+    assert_eq!(simulation.count_requests(|_| true), 2 * 2 * 7);
+}
+
+#[test]
+fn batch_grants_nothing_that_hides_a_ballot_a_transfer_or_a_pause_request() {
+    let mut simulation = Simulation::new(7);
+    (0..2).for_each(|liar| simulation.cluster.set_mutation(liar, PreflightMutation::AcceptAll));
+    let terms = ProposalTerms { pause_ms: 10_000, ..ProposalTerms::default() };
+    let earlier = [
+        build_proposal(&simulation, 0, 1, None),
+        build_proposal(&simulation, 1, 3, None),
+        build_proposal(&simulation, 2, 1, Some(1)),
+    ];
+    propose_in_batch(&mut simulation, &earlier);
+    let pause = Proposal { terms, ..build_proposal(&simulation, 3, 1, None) }
+        .sign(simulation.cluster.test.network.get_id(), &TestNetwork::derive_account_key(3));
+    for index in 2..5 {
+        simulation.cluster.send_intercepted_request(index, Request::Propose(pause.clone().into()));
+    }
+    simulation.apply_transfer(2..5, &simulation.sign_transfer(4, 0, &[(1, 1)]));
+    let proposals = [0, 1, 2, 3, 4].map(|account| build_proposal(&simulation, account, 2, None));
+    let grants = propose_in_batch(&mut simulation, &proposals);
+    assert_eq!(
+        Vec::from_iter(grants.iter().map(Option::is_some)),
+        [true, false, false, false, false]
+    );
+
+    let (network, grant) = (&simulation.cluster.test.network, grants[0].clone().unwrap());
+    for other in [&earlier[0], &proposals[1], &build_proposal(&simulation, 0, 2, Some(1))] {
+        assert!(!grant.verify(network, other, 5));
+    }
+    let transfer = earlier[2].transfer.clone();
+    assert!(!AcceptorReport { transfer, ..grant }.verify(network, &proposals[0], 5));
+}
+
+#[test]
+fn preflight_cannot_prove_a_grant() {
+    let mut simulation = Simulation::new(4);
+    let network = simulation.cluster.test.network.clone();
+    let preflight = build_proposal(&simulation, 0, 1, None).to_preflight(network.get_id());
+    let tag = simulation.submit_operation(Operation::Preflight(preflight.into()));
+    simulation.run_until_idle();
+    let Reply::Preflight(proof) = simulation.get_reply(tag) else { panic!("no proof") };
+    assert_eq!(AcceptorReport::from_grant(network.get_committee(), proof), None);
+}
+
+#[test]
+fn validator_rejects_a_batch_with_the_proposal_of_another_key() {
+    let mut simulation = Simulation::new(4);
+    let proposals = [0, 1].map(|signer| *sign_proposal(&simulation, signer));
+    let request = Request::ProposeBatch(ProposalBatch(proposals.into()).into());
+    let rejection = Rejection::InvalidProof(AccessError::InvalidSignature);
+    assert_eq!(
+        simulation.cluster.send_intercepted_request(0, request),
+        Some(Response::Rejected(rejection))
+    );
 }

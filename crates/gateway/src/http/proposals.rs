@@ -8,6 +8,7 @@ use axum::{
 };
 use quorumpay_client::{Operation, Reply};
 use quorumpay_http::{EmptyQuery, Problem};
+use quorumpay_protocol::proposal;
 
 use super::{
     api::Api,
@@ -34,11 +35,30 @@ pub async fn submit_proposal(
     client.charge_operations(1)?;
     query?;
     let request: ProposalRequest = api.bodies.read_json(request).await?;
-    let operation =
-        Operation::Propose { signed: request.parse()?.into(), awaits_all: request.awaits_all };
-    let report = execute_operation(&client, operation, |reply| match reply {
-        Reply::Acceptors(report) => Some(AcceptorReport::new(&report)),
-        _ => None,
-    });
+    let (signed, awaits_all) = (Box::new(request.parse()?), request.awaits_all);
+    if request.accepts_grant
+        && let operation @ Operation::ProposeInBatch(_) =
+            Operation::for_proposal(signed.clone(), awaits_all)
+    {
+        let proof = execute_operation(&client, operation, |reply| match reply {
+            Reply::Preflight(proof) => Some(proof),
+            _ => None,
+        });
+        if let Some(report) = proposal::AcceptorReport::from_grant(
+            client.handle.get_network().get_committee(),
+            proof.await?,
+        ) {
+            return Ok(Json(AcceptorReport::new(&report)));
+        }
+    }
+    let report =
+        execute_operation(
+            &client,
+            Operation::Propose { signed, awaits_all },
+            |reply| match reply {
+                Reply::Acceptors(report) => Some(AcceptorReport::new(&report)),
+                _ => None,
+            },
+        );
     Ok(Json(report.await?))
 }

@@ -31,6 +31,10 @@ const READ_BYTES_PER_S: usize = 250_000 * 41;
 /// 200,000 preflights per second with a signature and a recipient: one before and after each payment at a
 /// gateway's highest rate.
 const PREFLIGHT_BYTES_PER_S: usize = 200_000 * PAYMENT_BYTES;
+/// A proposal costs every validator a signature check, a log entry and a table entry, like two payments.
+const BASE_PROPOSAL_COST: usize = 2 * PAYMENT_BYTES;
+/// 40,000 proposals of 250 bytes per second. An agreement has two.
+const PROPOSAL_BYTES_PER_S: usize = 40_000 * (BASE_PROPOSAL_COST + 250);
 /// 2,000 queries per second. Each costs every validator a signature: 5% of a core.
 const QUERY_BYTES_PER_S: usize = 2000 * (BASE_REQUEST_COST + 128);
 /// That of 27 votes. Shorter certificates would exceed the driver's budget, which has no fair queue.
@@ -40,7 +44,7 @@ const CERTIFICATE_BYTES_PER_S: usize = 1000 * MIN_CERTIFICATE_COST;
 /// A revocation costs every validator a signature check and a write of its own.
 const MIN_EXPIRY_COST: usize = 512;
 /// 2,000 revocations and their cancellations per second, whose proofs have 27 votes. Each pair also needs
-/// two proposals, which are queries.
+/// two proposals.
 const EXPIRY_BYTES_PER_S: usize = 2000 * (MIN_EXPIRY_COST + 2560);
 /// A budget with a longer debt is charged no more, so that one client cannot close a class for long.
 const MAX_DEBT_DURATION: Duration = Duration::from_secs(1);
@@ -57,6 +61,8 @@ pub enum Class {
     /// Any preflight but that of a displayed state, which is a read.
     Preflight,
     Read,
+    /// One that shares the validators' signatures with others.
+    Proposal,
     /// A signed read or a slot query, which goes to every validator alone.
     Query,
     /// A revocation, a cancellation or a confirmation.
@@ -66,12 +72,13 @@ pub enum Class {
 }
 
 impl Class {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Certificate,
         Self::Resubmission,
         Self::Payment,
         Self::Preflight,
         Self::Read,
+        Self::Proposal,
         Self::Query,
         Self::Expiry,
         Self::Restricted,
@@ -87,7 +94,11 @@ impl Class {
                 Some(Predicate::State(_) | Predicate::Report(_)) => (Self::Read, 0),
                 _ => (Self::Preflight, 0),
             },
-            Operation::ReadSigned { .. }
+            Operation::ProposeInBatch(signed) if signed.proposal.is_batchable() => {
+                (Self::Proposal, BASE_PROPOSAL_COST)
+            }
+            Operation::ProposeInBatch(_)
+            | Operation::ReadSigned { .. }
             | Operation::ReadSignedBatch(_)
             | Operation::Propose { .. }
             | Operation::QuerySlot { .. } => (Self::Query, BASE_REQUEST_COST),
@@ -105,7 +116,15 @@ impl Class {
     }
 
     pub fn is_restrictable(self) -> bool {
-        matches!(self, Self::Payment | Self::Preflight | Self::Read | Self::Query | Self::Expiry)
+        matches!(
+            self,
+            Self::Payment
+                | Self::Preflight
+                | Self::Read
+                | Self::Proposal
+                | Self::Query
+                | Self::Expiry
+        )
     }
 
     pub fn get_transfer_class(self) -> TransferClass {
@@ -118,6 +137,7 @@ impl Class {
             Self::Certificate => CERTIFICATE_BYTES_PER_S,
             Self::Preflight => PREFLIGHT_BYTES_PER_S,
             Self::Read => READ_BYTES_PER_S,
+            Self::Proposal => PROPOSAL_BYTES_PER_S,
             Self::Query => QUERY_BYTES_PER_S,
             Self::Expiry => EXPIRY_BYTES_PER_S,
             Self::Restricted => RESTRICTED_BYTES_PER_S,
@@ -158,6 +178,9 @@ impl Admission {
             // Their signatures too are verified together, just before their batch leaves.
             None if class == Class::Preflight => {
                 Some(budget_time.max(driver.get_next_preflight_time()))
+            }
+            None if class == Class::Proposal => {
+                Some(budget_time.max(driver.get_next_proposal_time()))
             }
             None => Some(budget_time),
             Some(0) => None,
@@ -221,6 +244,7 @@ impl Admission {
             | Class::Resubmission
             | Class::Preflight
             | Class::Read
+            | Class::Proposal
             | Class::Query
             | Class::Expiry => return None,
         };

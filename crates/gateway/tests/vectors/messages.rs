@@ -21,7 +21,7 @@ use quorumpay_protocol::{
         ApplyResult, AuditPage, Envelope, ReadReply, ReadRequest, RecordIds, RefusalReason,
         Rejection, Request, Response, SlotState, SlotStatus, Status, VoteReply,
     },
-    preflight::{Predicate, Preflight, PreflightProof},
+    preflight::{Predicate, Preflight, PreflightProof, ProposalBatch},
     proposal::{
         AcceptorReport, AcceptorState, Ballot, PauseRequest, Proposal, ProposalHeader,
         ProposalTerms, ProposedTransfer, SignedProposal,
@@ -164,6 +164,7 @@ fn list_requests(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Requ
         Request::QueryOrders(ReadRequest { nonce: [3; 16], addresses: vec![slot.sender] }),
         Request::ListKeyChanges { known: vec![build_key_change().proposal.compute_key_id()] },
         Request::SubmitKeyChanges(vec![build_key_change().into()]),
+        Request::ProposeBatch(ProposalBatch(vec![*build_proposal(signed)]).into()),
     ]
 }
 
@@ -245,6 +246,7 @@ fn build_acceptor_report(signed: &SignedTransfer) -> AcceptorReport {
     })];
     let pause_requests = vec![PauseRequest { sequence: Sequence(1), header }];
     AcceptorReport {
+        grant: None,
         states,
         transfer: Some(ProposedTransfer::new_payment(signed.transfer.clone())),
         pause_requests,
@@ -445,6 +447,7 @@ fn message_vectors_are_unchanged() {
         Operation::SubmitPayment(certificate.extract_payment(0).unwrap().into()),
         Operation::ReadSignedBatch(ReadRequest { nonce: [3; 16], addresses: vec![slot.sender] }),
         Operation::Propose { signed: build_proposal(&signed), awaits_all: true },
+        Operation::ProposeInBatch(build_proposal(&signed)),
         Operation::Preflight(Preflight::for_delivery([3; 16], &slot).into()),
     ];
     let finals = GatewayMessage::Final(FinalTransfers {

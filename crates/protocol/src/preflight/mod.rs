@@ -7,6 +7,7 @@
 mod answer_list;
 mod batch;
 mod proof;
+mod proposals;
 mod reports;
 
 use std::io;
@@ -15,6 +16,7 @@ pub use answer_list::AnswerList;
 pub use batch::{AccountHint, PreflightAnswer, PreflightBatch, PreflightReply, PreflightTree};
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use proof::{PreflightLeaf, PreflightProof, VerifiedPreflight};
+pub use proposals::{MAX_BATCH_PROPOSALS, ProposalBatch};
 use quorumpay_crypto::{SignedDigest, SigningKey};
 pub use reports::{ReportRequests, ReportTree, StateReport, StateReports, compute_medians};
 
@@ -45,12 +47,16 @@ pub enum Predicate {
     Report(
         #[borsh(serialize_with = "write_sequence", deserialize_with = "read_sequence")] Sequence,
     ),
+    /// The validator has granted the proposal with this digest, and has nothing else to tell its device. Only
+    /// the proposal's own [`ProposalBatch`] can meet it.
+    Granted(Hash),
 }
 
 impl Predicate {
     pub fn is_met_by(&self, AccountHint { state, is_locked }: &AccountHint) -> bool {
         match *self {
             Self::MinSequence(sequence) => state.next_sequence >= sequence,
+            Self::Granted(_) => false,
             _ if state.is_withheld() => false,
             Self::Unlocked { sequence, balance, is_exact } => {
                 !is_locked
@@ -65,7 +71,7 @@ impl Predicate {
     /// Returns the number of acceptances that prove the predicate. A displayed state needs one honest validator.
     pub fn get_threshold(&self, committee: &Committee) -> usize {
         match self {
-            Self::MinSequence(_) | Self::Unlocked { .. } | Self::Report(_) => {
+            Self::MinSequence(_) | Self::Unlocked { .. } | Self::Report(_) | Self::Granted(_) => {
                 committee.get_quorum()
             }
             Self::State(_) => committee.get_max_faulty() + 1,
@@ -133,7 +139,7 @@ impl Preflight {
     pub fn get_private_slot(&self) -> Option<Slot> {
         match self.account? {
             (sender, Predicate::Unlocked { sequence, .. }) => Some(Slot { sender, sequence }),
-            (_, Predicate::MinSequence(_) | Predicate::State(_) | Predicate::Report(_)) => None,
+            _ => None,
         }
     }
 

@@ -132,7 +132,7 @@ fn forge_response(
                 credit_count: value,
             }))
         }
-        (Request::Preflight(_), _) => {
+        (Request::Preflight(_) | Request::ProposeBatch(_), _) => {
             let fee = OpeningFee { amount: Amount(u64::MAX), account: Some(Address([1; 32])) };
             Box::new(match random.random_range(0..3) {
                 0 => PreflightMutation::ReplaceRecipients(random.random(), fee),

@@ -76,6 +76,7 @@ impl Checker {
                     Some(Predicate::Unlocked { sequence, balance, .. }) => {
                         maxima.next_sequence >= sequence && maxima.balance >= balance
                     }
+                    Some(Predicate::Granted(_)) => false,
                     Some(Predicate::State(state)) => {
                         history.has_durable_state(&[*address], &[state])
                     }

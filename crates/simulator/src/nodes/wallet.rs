@@ -14,6 +14,7 @@ use quorumpay_protocol::{
     expiry::{ExpiryRequest, SlotDetails},
     message::{Envelope, ReadReply, Rejection, Request, Response},
     preflight::Preflight,
+    proposal::{AcceptorReport, SignedProposal},
 };
 use quorumpay_validator::Role;
 use quorumpay_wallet::{
@@ -80,6 +81,8 @@ struct OpenAction {
     missing_reply_count: usize,
     /// The slots of the certificates, and the nonce of their preflights.
     delivery: Option<(Vec<Slot>, [u8; 16])>,
+    /// The proposal that is repeated alone if its batch refuses it.
+    proposal: Option<Box<SignedProposal>>,
 }
 
 struct Order {
@@ -506,7 +509,7 @@ impl WalletNode {
                 let signed =
                     proposal.sign(scenario.network.get_id(), &scenario.account_keys[self.account]);
                 let result = ActionResult::Propose(Err(Failure::Unreachable));
-                (result, vec![Operation::Propose { signed: signed.into(), awaits_all }])
+                (result, vec![Operation::for_proposal(signed.into(), awaits_all)])
             }
             Action::Preflight(preflight) => {
                 let scenario = &environment.scenario;
@@ -534,12 +537,22 @@ impl WalletNode {
             _ => OPERATION_TIMEOUT,
         };
         let missing_reply_count = operations.len();
+        let proposal = match operations.first() {
+            Some(Operation::ProposeInBatch(signed)) => Some(signed.clone()),
+            _ => None,
+        };
         for (item, operation) in operations.into_iter().enumerate() {
             self.send_operation(environment, item, operation);
         }
         let deadline = environment.scheduler.now + timeout;
-        self.action =
-            Some(OpenAction { result, deadline, state_query: None, missing_reply_count, delivery });
+        self.action = Some(OpenAction {
+            result,
+            deadline,
+            state_query: None,
+            missing_reply_count,
+            delivery,
+            proposal,
+        });
         Ok(())
     }
 
@@ -609,6 +622,18 @@ impl WalletNode {
         match (&mut action.result, reply) {
             (ActionResult::Submit(result), Reply::Outcome(outcome)) => *result = outcome,
             (ActionResult::SubmitExpiry(result), Reply::Expiry(outcome)) => *result = Ok(outcome),
+            (ActionResult::Propose(result), Reply::Preflight(proof)) => {
+                let committee = environment.scenario.network.get_committee();
+                let Some(report) = AcceptorReport::from_grant(committee, proof) else {
+                    if let Some(signed) = action.proposal.take() {
+                        action.deadline = environment.scheduler.now + OPERATION_TIMEOUT;
+                        let operation = Operation::Propose { signed, awaits_all: false };
+                        self.send_operation(environment, item, operation);
+                    }
+                    return Ok(());
+                };
+                *result = Ok(report);
+            }
             (ActionResult::Propose(result), Reply::Acceptors(report)) => *result = Ok(report),
             (ActionResult::QueryGateway { .. }, Reply::Failed(Failure::InvalidProof(error))) => {
                 action.deadline = environment.scheduler.now + OPERATION_TIMEOUT;
@@ -659,6 +684,7 @@ impl WalletNode {
             state_query: Some((state_query, BTreeMap::new())),
             missing_reply_count: 0,
             delivery: None,
+            proposal: None,
         });
     }
 

@@ -105,6 +105,10 @@ impl ResponseMutator {
             Request::Preflight(batch) => {
                 SigningContext::Preflight(batch.build_tree().get_batch_id(), batch.clone())
             }
+            Request::ProposeBatch(proposals) => {
+                let batch = proposals.to_preflights(self.network.get_id());
+                SigningContext::Preflight(batch.build_tree().get_batch_id(), batch.into())
+            }
             Request::QuerySignedSlot { query, nonce }
             | Request::QuerySignedSlotDetails { query, nonce } => {
                 SigningContext::Slot((*nonce, query.slot))

@@ -85,7 +85,7 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
         Request::QuerySignedSlot { query, .. } | Request::QuerySignedSlotDetails { query, .. } => {
             (get_slot_access(&[*query]), Query, Active, Reads)
         }
-        Request::Propose(_) => (Anyone, Query, Active, Writes),
+        Request::Propose(_) | Request::ProposeBatch(_) => (Anyone, Query, Active, Writes),
         Request::GetCertificate(query) => (get_slot_access(&[*query]), Query, AnyPhase, Reads),
         Request::SubmitProofs(_) | Request::ApplyPayment(_) | Request::Announce(_) => {
             (Anyone, Query, AnyPhase, Writes)

@@ -6,7 +6,7 @@
 use std::vec;
 
 use quorumpay_protocol::{
-    LockPosition, SignedTransfer, Slot,
+    Hash, LockPosition, SignedTransfer, Slot,
     message::{ApplyResult, Request},
     proposal::{Proposal, ProposalHeader},
 };
@@ -52,6 +52,8 @@ pub(crate) enum Task {
     AdoptPage(AdmissionPermit, PageResult),
     /// A proposal whose signature is verified.
     RecordProposal(AdmissionPermit, Box<(ProposalHeader, Proposal)>),
+    /// The same for a batch, with its id.
+    RecordProposals(AdmissionPermit, Hash, Vec<(ProposalHeader, Proposal)>),
     VoteOnExpiries(AdmissionPermit, ExpiryVerification),
 }
 
@@ -77,6 +79,7 @@ impl Task {
             | Self::FilterLocks { permit, .. }
             | Self::StoreProofs(permit, _)
             | Self::RecordProposal(permit, _)
+            | Self::RecordProposals(permit, ..)
             | Self::VoteOnExpiries(permit, _)
             | Self::AdoptPage(permit, _) => permit,
         }

@@ -29,7 +29,7 @@ use super::{
         network_entries::{acknowledge_orders, find_missing_entries},
         payment_certificates::apply_payment,
         preflights::answer_preflights,
-        proposals::{record_proposal, verify_proposal},
+        proposals::{record_proposal, record_proposals, verify_proposal, verify_proposals},
         record_queries::{RecordFormat, fetch_records, find_certificate, list_records},
         recovery::Recovery,
         repairs::{DamagedSlotSearch, relocate_refetched_slots, repair_damage},
@@ -416,6 +416,18 @@ impl Validator {
                     Err(rejection) => context.outbox.reject_request(context.now, permit, rejection),
                 }
             }
+            Task::RecordProposals(permit, batch_id, proposals) => {
+                match permit.policy.check_availability(availability) {
+                    Ok(()) => record_proposals(
+                        context,
+                        &mut self.archive_server,
+                        permit,
+                        batch_id,
+                        proposals,
+                    ),
+                    Err(rejection) => context.outbox.reject_request(context.now, permit, rejection),
+                }
+            }
             Task::VoteOnExpiries(permit, verification) => {
                 vote_on_expiries(context, availability, permit, verification)
             }
@@ -471,6 +483,7 @@ impl Validator {
             Request::CancelDeferred => {
                 context.outbox.send_reply_immediately(permit, ImmediateResponse::Done)
             }
+            Request::ProposeBatch(batch) => verify_proposals(context, server, permit, batch),
             Request::Propose(signed) => verify_proposal(context, server, permit, *signed),
             Request::QuerySlots(_) if sentinels::is_proposal_probe(&request) => {
                 context.outbox.send_reply_immediately(permit, ImmediateResponse::Done)
