@@ -133,6 +133,7 @@ impl FrameBuilder {
                 | Operation::Read { .. }
                 | Operation::ReadSigned { .. }
                 | Operation::Preflight(_)
+                | Operation::ProposeInBatch(_)
         ) {
             self.finish_frame();
         }

@@ -56,6 +56,8 @@ pub enum Domain {
     Approval = 48,
     KeyProposal = 49,
     KeyContents = 50,
+    StateReport = 52,
+    StateReportNode = 53,
 }
 
 impl Domain {

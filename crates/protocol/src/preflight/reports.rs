@@ -32,7 +32,7 @@ impl ReportRequests {
         let states: Vec<_> = self.0.iter().map(find_state).collect::<Option<_>>()?;
         let leaves = (self.0.iter().zip(&states))
             .map(|((index, nonce), state)| hash_report(*index as u16, nonce, state));
-        let tree = (!states.is_empty()).then(|| MerkleTree::build(Domain::PreflightNode, leaves));
+        let tree = (!states.is_empty()).then(|| MerkleTree::build(Domain::StateReportNode, leaves));
         Some(ReportTree { tree: tree?, states })
     }
 
@@ -58,7 +58,7 @@ impl ReportRequests {
 
 /// The nonce hides the state from the other clients of the batch.
 fn hash_report(first_index: u16, nonce: &[u8; 16], state: &AccountState) -> Hash {
-    Domain::Preflight.hash(&[&codec::encode(&(first_index, nonce, state))])
+    Domain::StateReport.hash(&[&codec::encode(&(first_index, nonce, state))])
 }
 
 /// The reported states of one validator.
@@ -100,7 +100,7 @@ impl StateReports {
         self.reports.len() == answers.len()
             && self.reports.iter().zip(answers).all(|(StateReport { state, path }, answer)| {
                 let leaf = (self.index.into(), hash_report(first_index, &preflight.nonce, state));
-                compute_path_root(Domain::PreflightNode, self.leaf_count.into(), leaf, path)
+                compute_path_root(Domain::StateReportNode, self.leaf_count.into(), leaf, path)
                     .is_some_and(|root| Some(root) == answer.body.report_root)
             })
     }
