@@ -49,7 +49,7 @@ Holds and signers change a checkpoint's row, which is what `CheckpointVersion` i
 
 ## Validator key versions
 
-An incarnation becomes (key version, recovery count).
+An incarnation becomes (key version, recovery count). [key-changes.md](key-changes.md) has what was built.
 
 | option | verdict |
 | --- | --- |
