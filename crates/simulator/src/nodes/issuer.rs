@@ -196,6 +196,7 @@ impl IssuerNode {
                     (order.state != OrderState::Unfrozen).then(|| build_list(order, *address))
                 });
             self.config_number += 1;
+            self.test.validator_keys.clone_from(&environment.scenario.validator_keys);
             self.config = self.test.sign_issuer_config(self.config_number, effective.collect());
             self.entries.push(self.config.clone());
             scheduler.coverage.increment(Counter::IssuerReconfigurations);

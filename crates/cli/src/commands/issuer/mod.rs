@@ -86,7 +86,7 @@ struct ClientArguments {
 
 impl ClientArguments {
     fn load_network(&self) -> CommandResult<Arc<Network>> {
-        Ok(Network::load(&self.auditor.network)?.into())
+        Ok(super::committee::load_current_network(&self.auditor.network)?.into())
     }
 
     /// Connects, and runs `operation` to its end.

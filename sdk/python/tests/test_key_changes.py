@@ -1,0 +1,47 @@
+"""A wallet and a payee that have only the original network file, after validators' key changes."""
+
+import shutil
+import subprocess
+
+from restartable_devnet import RestartableDevnet, start_devnet
+
+import quorumpay as qp
+
+
+def rotate_key(devnet: RestartableDevnet, seat: int) -> None:
+    directory, name = devnet.directory, f"validator-{seat}"
+
+    def run_command(arguments: str) -> None:
+        command = [devnet.binary, "committee", *arguments.split(), "--network", "current.toml"]
+        subprocess.run(command, cwd=directory, check=True, capture_output=True)
+
+    run_command(f"propose --seat {seat} --key new.key --output new.proposal")
+    for index in range(3):
+        key = f"--validator-key validator-{index}/key/key.toml"
+        run_command(f"approve --proposal new.proposal {key} --output {index}.approval")
+    run_command("submit --proposal new.proposal 0.approval 1.approval 2.approval")
+    run_command("update")
+    (directory / "new.key").replace(directory / name / "key/key.toml")
+    devnet.edit_config(name, "network.toml", "current.toml")
+    devnet.restart_process(name, "validator", "run")
+
+
+def test_wallet_pays_and_its_certificate_file_verifies_offline(tmp_path):
+    with start_devnet(tmp_path / "devnet") as devnet:
+        key = devnet.create_funded_key(1000)
+        shutil.copy(devnet.network_path, devnet.directory / "current.toml")
+        # Every quorum then has a new key.
+        for seat in (0, 1):
+            rotate_key(devnet, seat)
+        payment = qp.Payment(key="order", recipient=devnet.create_address(), amount=100)
+        # The second wallet returns the stored certificate, before any reply has named a new key.
+        for _ in range(2):
+            store = qp.SqliteStore(tmp_path / "wallet")
+            with (
+                qp.Client(qp.Network.load(devnet.network_path)) as client,
+                qp.Wallet(client, key, store, origin="generated") as wallet,
+            ):
+                receipt = wallet.pay(payment, timeout_s=60)
+            contents = receipt.certificate.extract_payments()[0].encode_file()
+            certificate = qp.decode_certificate_file(contents)
+            assert certificate.verify(qp.Network.load(devnet.network_path)) == receipt.transfer_id
