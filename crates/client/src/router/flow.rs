@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use quorumpay_sansio::{Backoff, BackoffTimer};
+use quorumpay_sansio::{Backoff, BackoffTimer, Budget};
 
 use crate::Operation;
 
@@ -18,6 +18,13 @@ const MIN_RATE_INTERVAL: Duration = Duration::from_millis(20);
 const FAST_GROWTH: f64 = 0.5;
 /// The growth for any other result: the share of a saturated flow that are shed resends.
 const SLOW_GROWTH: f64 = 0.125;
+
+/// A gateway has spare capacity while it returns this many results for each operation that it sheds.
+const RESULTS_PER_SHED: usize = 16;
+/// In results. Without any, it allows one shed per second.
+const SHED_BUDGET: Budget = Budget::new(RESULTS_PER_SHED as u64, RESULTS_PER_SHED);
+/// A longer debt is charged no more, so an overload that has ended is soon forgotten.
+const MAX_SHED_DEBT: Duration = Duration::from_secs(4);
 
 /// Fewer operations without a result may all be slow for reasons of their own, such as a gap.
 const MIN_STALL_OPERATIONS: usize = 8;
@@ -69,6 +76,7 @@ pub struct Flow {
     result_time: Option<Duration>,
     /// When a resend was last shed.
     shed_time: Option<Duration>,
+    shed_budget: Budget,
     /// The operations that were assigned since the last result.
     assigned_count: usize,
     /// The [`ServiceClock`] when `assigned_count` reached [`MIN_STALL_OPERATIONS`].
@@ -87,6 +95,7 @@ impl Default for Flow {
             min_rate_time: Duration::ZERO,
             result_time: None,
             shed_time: None,
+            shed_budget: SHED_BUDGET,
             assigned_count: 0,
             stall_start: None,
             suspension: BackoffTimer::new(SUSPENSION_BACKOFF),
@@ -100,6 +109,12 @@ impl Flow {
     pub fn get_resend_time(&self) -> Duration {
         let has_capacity = (self.in_flight_count + 1) as f64 <= self.window;
         if has_capacity { Duration::ZERO } else { self.min_rate_time }
+    }
+
+    /// Returns whether the gateway has room for the operations of another. The backlog alone does not tell,
+    /// because resends keep it empty while many operations are shed once.
+    pub fn has_spare_capacity(&self, now: Duration) -> bool {
+        self.backlog.is_empty() && self.shed_budget.is_available(now)
     }
 
     pub fn record_assignment(&mut self, clock: ServiceClock) {
@@ -124,6 +139,9 @@ impl Flow {
     /// takes back only what it has added, or a stream of shed replays would close the window.
     pub fn record_shed(&mut self, now: Duration, is_paced: bool) {
         self.shed_time = self.shed_time.max(is_paced.then_some(now));
+        if self.shed_budget.is_available(now + MAX_SHED_DEBT) {
+            self.shed_budget.withdraw_cost(now, RESULTS_PER_SHED);
+        }
         let decrease = if is_paced { 1.0 } else { self.take_unconfirmed_unit() };
         self.window = (self.window - decrease).max(0.0);
     }
@@ -137,6 +155,7 @@ impl Flow {
     /// `resend_time` is when the operation left the backlog, if it did.
     pub fn record_result(&mut self, now: Duration, resend_time: Option<Duration>) {
         self.result_time = Some(now);
+        self.shed_budget.deposit_cost(1);
         self.take_unconfirmed_unit();
         self.reset_stall();
         // An unused window says nothing about the gateway's capacity.

@@ -186,7 +186,7 @@ impl GatewaySet {
             index != preferred
                 && !self.latencies.is_slow(index)
                 // One that sheds has no room for more, however prompt its other results are.
-                && gateway.flows[class].backlog.is_empty()
+                && gateway.flows[class].has_spare_capacity(now)
                 && gateway.get_health(class) == Health::Usable
         };
         is_diverted

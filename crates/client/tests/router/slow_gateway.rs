@@ -78,3 +78,20 @@ fn prompt_refusals_attract_no_payments() {
     (1..GATEWAY_COUNT).for_each(|index| model.gateways[index].delay_millis = 100);
     assert!(measure_first_share(&mut model, 2, 3000) < 1.2 / GATEWAY_COUNT as f64);
 }
+
+#[test]
+fn faster_gateways_that_shed_get_no_further_payments() {
+    let send_ratios = [Some(0), None].map(|home_gateway| {
+        let mut model = start_model(home_gateway);
+        model.gateways[0].delay_millis = 200;
+        // Half of the slow gateway's load fits.
+        let window = if home_gateway.is_some() { 18 } else { 33 };
+        model.gateways[1..].iter_mut().for_each(|gateway| gateway.window = window);
+        model.run_load(5, 2000);
+        let send_count = model.count_sends();
+        let tags = model.run_load(5, 3000);
+        model.run_until_idle();
+        (model.count_sends() - send_count) as f64 / tags.len() as f64
+    });
+    assert!(send_ratios.iter().all(|ratio| *ratio < 1.15), "{send_ratios:?} sends per payment");
+}
