@@ -7,6 +7,7 @@ use std::{
 };
 
 use quorumpay_protocol::{TransferId, codec::get_encoded_length};
+use quorumpay_sansio::ClientId;
 use smallvec::SmallVec;
 
 use crate::{
@@ -24,6 +25,7 @@ const MAX_COPIED_BYTES: usize = 1 << 20;
 /// One submission of a transfer.
 pub struct Submitter<T> {
     pub tag: T,
+    pub client: ClientId,
     pub notify_spendable: bool,
     pub deadline: Duration,
 }

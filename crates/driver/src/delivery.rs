@@ -15,7 +15,7 @@ use quorumpay_protocol::{
     cost::RequestClass,
     message::{ApplyResult, Request, Response},
 };
-use quorumpay_sansio::Budget;
+use quorumpay_sansio::{Budget, ClientId, FairBudget};
 
 use crate::{
     CertifiedTransfer, Failure, Reply, ValidatorSet,
@@ -38,7 +38,9 @@ const ACKNOWLEDGMENT_TIMEOUT: Duration = Duration::from_millis(250);
 /// Retained outputs: over two seconds at 200,000 transfers/s, and about 150 MB.
 const MAX_RETAINED_WEIGHT: usize = 1 << 19;
 /// The record of a single transfer costs each validator q signature checks: at this rate, 10% of a core.
-const SINGLE_RECORD_BUDGET: Budget = Budget::new(1000, 1024);
+const SINGLE_RECORDS_PER_S: u64 = 1000;
+const SINGLE_RECORD_BURST: usize = 1024;
+const SINGLE_RECORD_BUDGET: Budget = Budget::new(SINGLE_RECORDS_PER_S, SINGLE_RECORD_BURST);
 /// How long a fetched certificate waits for the record of its batch, which another gateway is usually
 /// delivering. A validator that gets the certificate first archives the batch in two parts with new ids,
 /// and every relay fetches both as duplicates.
@@ -183,7 +185,7 @@ pub struct Deliveries<T> {
     scan_time: Duration,
     client_certificate_budget: Budget,
     /// For resubmissions of final transfers with `notify_spendable`.
-    replay_budget: Budget,
+    replay_budget: FairBudget,
     forwarding_budget: Budget,
     /// Ordered by send time, and bounded by `forwarding_budget`.
     forwarding_queue: VecDeque<ForwardedRecord>,
@@ -198,7 +200,7 @@ impl<T> Deliveries<T> {
             retained_weight: 0,
             scan_time: Duration::ZERO,
             client_certificate_budget: SINGLE_RECORD_BUDGET,
-            replay_budget: SINGLE_RECORD_BUDGET,
+            replay_budget: FairBudget::new(SINGLE_RECORDS_PER_S, SINGLE_RECORD_BURST),
             forwarding_budget: SINGLE_RECORD_BUDGET,
             forwarding_queue: VecDeque::new(),
         }
@@ -237,15 +239,36 @@ impl<T> Deliveries<T> {
         &mut self,
         context: &mut Context<T>,
         certified: &CertifiedTransfer,
-        mut subscribers: DeliverySubscribers<T>,
+        tag: T,
     ) {
-        let budget = match subscribers.acknowledged {
-            Some(_) => &mut self.client_certificate_budget,
-            None => &mut self.replay_budget,
-        };
-        if !budget.try_withdraw_cost(context.get_time(), 1) {
-            return subscribers.send_failure(context, Failure::Overloaded);
+        if !self.client_certificate_budget.try_withdraw_cost(context.get_time(), 1) {
+            return context.send_reply(tag, Reply::Failed(Failure::Overloaded));
         }
+        let subscribers = DeliverySubscribers { spendable: Vec::new(), acknowledged: Some(tag) };
+        self.deliver_single_record(context, certified, subscribers);
+    }
+
+    /// Delivers the certificate of a resubmitted transfer, if the share of any of `clients` allows it.
+    pub fn deliver_replay(
+        &mut self,
+        context: &mut Context<T>,
+        certified: &CertifiedTransfer,
+        spendable: Vec<T>,
+        mut clients: impl Iterator<Item = ClientId>,
+    ) {
+        let (now, mut subscribers) = (context.get_time(), DeliverySubscribers::new(spendable));
+        match clients.any(|client| self.replay_budget.try_withdraw_cost(now, client, 1)) {
+            true => self.deliver_single_record(context, certified, subscribers),
+            false => subscribers.send_failure(context, Failure::Overloaded),
+        }
+    }
+
+    fn deliver_single_record(
+        &mut self,
+        context: &mut Context<T>,
+        certified: &CertifiedTransfer,
+        subscribers: DeliverySubscribers<T>,
+    ) {
         let record = (certified.to_certificate().to_record())
             .and_then(|record| record.compute_hashes(context.network.get_id()))
             .expect("a certificate from a verified record is well formed");

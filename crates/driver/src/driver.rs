@@ -7,7 +7,7 @@ use quorumpay_protocol::{
     limits::LONG_REPLY_BYTES,
     message::{Envelope, Rejection, Request, Response},
 };
-use quorumpay_sansio::Timer;
+use quorumpay_sansio::{ClientId, Timer};
 
 use crate::{
     DriverConfig, DriverOutput, Failure, Reply, TransferClass, ValidatorSet, VerifiedOperation,
@@ -16,7 +16,6 @@ use crate::{
     candidate::{Candidate, Charge},
     context::Context,
     coordinate_hints::HintPolicy,
-    delivery::DeliverySubscribers,
     operation::Verified,
     peers::{Peers, ResponseKind},
     prefixes::PrefixPolicy,
@@ -76,22 +75,24 @@ impl<T: Clone> Driver<T> {
 
     /// Submits an operation of a client that is not restricted.
     pub fn submit_operation(&mut self, now: Duration, tag: T, operation: VerifiedOperation) {
-        self.submit_in_class(now, tag, operation, TransferClass::Regular);
+        self.submit_in_class(now, tag, operation, TransferClass::Regular, ClientId(0));
     }
 
-    /// `class` applies to transfers and to batched reads.
+    /// `class` applies to transfers and to batched reads. `client` gets a fair share of the deliveries for replays.
     pub fn submit_in_class(
         &mut self,
         now: Duration,
         tag: T,
         operation: VerifiedOperation,
         class: TransferClass,
+        client: ClientId,
     ) {
         let context = &mut self.context;
         (context.timer.now, self.evaluation_time) = (now, Duration::ZERO);
         match operation.0 {
             Verified::Submit { id, transfer, coordinate_hint, notify_spendable } => {
-                let submitter = Submitter { tag, notify_spendable, deadline: now + self.timeout };
+                let submitter =
+                    Submitter { tag, client, notify_spendable, deadline: now + self.timeout };
                 let charge =
                     Charge { class, byte_count: codec::get_encoded_length(&transfer) as u32 };
                 let candidate = Candidate { id, transfer, coordinate_hint, charge };
@@ -132,9 +133,7 @@ impl<T: Clone> Driver<T> {
                 self.transfers.deliveries.deliver_payment(context, payment, tag)
             }
             Verified::SubmitCertificate(certified) => {
-                let subscribers =
-                    DeliverySubscribers { spendable: Vec::new(), acknowledged: Some(tag) };
-                self.transfers.deliveries.deliver_certificate(context, &certified, subscribers);
+                self.transfers.deliveries.deliver_certificate(context, &certified, tag);
             }
         }
     }

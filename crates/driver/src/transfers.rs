@@ -347,8 +347,9 @@ impl<T: Clone> Transfers<T> {
             spendable.extend(notify_spendable.then(|| tag.clone()));
         }
         if !spendable.is_empty() {
-            let subscribers = DeliverySubscribers::new(spendable);
-            self.deliveries.deliver_certificate(context, certified, subscribers);
+            let waiting = submitters.iter().filter(|submitter| submitter.notify_spendable);
+            let clients = waiting.map(|submitter| submitter.client);
+            self.deliveries.deliver_replay(context, certified, spendable, clients);
         }
     }
 }

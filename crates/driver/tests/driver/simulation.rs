@@ -151,6 +151,7 @@ impl Simulation {
             tag,
             valid.pop().expect("the operation is valid").1,
             self.class,
+            quorumpay_sansio::ClientId(0),
         );
         tag
     }

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use foldhash::HashMap;
+pub use quorumpay_sansio::ClientId;
 use quorumpay_sansio::DecayingSum;
 
 /// Longer than a stall, so that the resubmissions after one do not dominate an honest client's work.
@@ -16,22 +17,6 @@ const HORIZON: Duration = Duration::from_secs(4);
 const MAX_UNPRODUCTIVE_RATIO: f64 = 1.0 / 3.0;
 /// Unproductive bytes that never restrict a client: 30 payments, more than a wallet resends.
 const FREE_BYTES: f64 = 5000.0;
-
-/// One connection. The upper bits are equal for all connections from one source address.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct ClientId(pub u64);
-
-impl ClientId {
-    const INDEX_MASK: u64 = (1 << 36) - 1;
-
-    pub const fn new(source_hash: u64, index: u64) -> Self {
-        Self(source_hash << Self::INDEX_MASK.count_ones() | index & Self::INDEX_MASK)
-    }
-
-    pub(super) fn get_source(self) -> u64 {
-        self.0 & !Self::INDEX_MASK
-    }
-}
 
 struct ClientRecord {
     admitted: DecayingSum,

@@ -171,7 +171,14 @@ impl<T: Clone + Send> GatewayMachine<T> {
         for (valid, mut invalid) in chunks {
             self.completions.append(&mut invalid);
             for (open, operation) in valid {
-                self.driver.submit_in_class(now, open, operation, class.get_transfer_class());
+                let client = open.client;
+                self.driver.submit_in_class(
+                    now,
+                    open,
+                    operation,
+                    class.get_transfer_class(),
+                    client,
+                );
             }
         }
         if self.admission.is_full_batch(now, class, cost) {

@@ -441,8 +441,7 @@ fn known_issue_one_user_restricts_the_others_behind_its_proxy() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: replays share one delivery budget")]
-fn known_issue_flood_of_replays_sheds_the_spendable_reply_of_another_client() {
+fn flood_of_replays_sheds_no_spendable_reply_of_another_client() {
     let (mut simulation, mut tags) = (Simulation::new(), Vec::new());
     let [flood, replay] = [0, 2].map(|sender| Operation::Submit {
         transfer: simulation.cluster.test.sign_transfer(sender, 0, &[(1, 1)]),
@@ -459,5 +458,5 @@ fn known_issue_flood_of_replays_sheds_the_spendable_reply_of_another_client() {
     }
     simulation.run_until_idle();
     tags.retain(|tag| simulation.replies[tag].1 != Reply::Spendable);
-    assert_eq!(tags.len(), 0, "known issue: replays share one delivery budget");
+    assert_eq!(tags.len(), 0, "resubmissions without `Spendable`");
 }
