@@ -28,6 +28,16 @@ A null protocol sent a request every 5 ms for 35 s and got 150 bytes back, throu
 
 Both ends select BBR, since votes and read replies travel the other way. Relays, indexers and clients keep the system's algorithm.
 
+## Result
+
+3 of 4 validators at 80 ms, 3 gateways, 1,000,000 accounts and 15,000 payments/s on 10 cores, with one validator's links losing 1% for 12 s. One run each; every audit passed.
+
+| ms | p50 | median of the seconds' p99 | worst second | worst second without loss |
+| --- | --: | --: | --: | --: |
+| Before, on a system with Reno | 2,523 | 11,141 | 16,777 | 98 |
+| Before, on a system with BBR | 106 | 315 | 434 | 365 |
+| Now, on a system with Reno | 98 | 250 | 295 | 108 |
+
 **Wrong measurement.** Eighteen flows through one emulator thread saturated it, and every option had over 550 ms without any loss. The table has at most four flows in an emulator.
 
 **Cost, not measured.** After a restart BBR probes for bandwidth for at least three round trips, which lengthens the queue of a saturated link.

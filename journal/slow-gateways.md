@@ -32,11 +32,23 @@ The p99 is the median of the per-second values, in ms. The figures of release 0.
 | Stopped for 180 of every 200 ms | 496 | 28 | 664, 39, 12, 14, 27, 33, 39, 28, 28, 23, 16, 26 |
 
 **Wrong guess:** that a slow gateway always yields samples. A sudden delay first makes it silent or suspended, and its operations complete elsewhere. When that ended, it got all its accounts back,
-which probably explains the two bold seconds. Such a timeout now counts as three slow samples, so only trials return. That fix is tested in the model, and the run was not repeated.
+which probably explains the two bold seconds. Such a timeout now counts as three slow samples, so only trials return. With that fix, a second run had a p99 of 9 ms without the fault,
+1,147 ms in its first second, and 9 or 10 ms in each of the other eleven.
+
+## Faster gateways that shed
+
+A gateway got no diverted payment while the client had a backlog for it. But resends kept that backlog empty, while many payments were shed once. Now each shed must also be paid for by 16 results.
+In the router's model, with 200 ms added to one gateway of six, and little room at the others:
+
+| | sends per payment, before and now | p99 in ms |
+| --- | --- | --- |
+| The slow gateway is the home gateway | 1.89, 1.07 | 361, 241 |
+| No home gateway | 1.20, 1.11 | 99, 240 |
+
+The second p99 is the price: the excess stays at the slow gateway, instead of being resent until a fast one has room.
 
 ## Limits
 
 - A client that only reads has no samples, and stays.
-- A gateway gets no diverted operation while it has shed others of that client, because it has no room for them.
 - A wallet that makes fewer than 16 payments in its lifetime stays too. A trial may cost it a handshake.
 - A recovered gateway gets its accounts back after up to 8 s and 256 payments.

@@ -16,6 +16,9 @@ use crate::context::Context;
 /// A batch costs a validator as much as 50 transfers, so larger batches relieve one that has a queue. The
 /// interval grows until a gateway has about this many in that queue, beyond the one in service.
 const QUEUED_BATCH_COUNT: u32 = 2;
+/// A slow validator that becomes needed gets all batches of the last round trips at once, each with its fixed
+/// cost. While that may happen, a round trip has only this many (journal/alternating-liars.md).
+const BATCHES_IN_TRANSIT: u32 = 4;
 /// A batch is not queued during its round trip, up to that between continents.
 const MAX_TRANSIT_TIME: Duration = Duration::from_millis(200);
 /// A gateway sends a quarter of its window at once, so a longer interval would limit its rate.
@@ -82,7 +85,15 @@ impl<I> Batcher<I> {
         let transit_time = round_trip.map_or(MAX_TRANSIT_TIME, |time| time.min(MAX_TRANSIT_TIME));
         // The oldest may be a lone transfer that waits for a lagging validator.
         let age = open_batches.nth(1).map_or(Duration::ZERO, |time| now.saturating_sub(time));
-        let interval = (age.saturating_sub(transit_time) / QUEUED_BATCH_COUNT).min(MAX_INTERVAL);
+        let mut interval = age.saturating_sub(transit_time) / QUEUED_BATCH_COUNT;
+        let transit_interval =
+            round_trip.map_or(Duration::ZERO, |_| transit_time / BATCHES_IN_TRANSIT);
+        if transit_interval > interval.max(FULL_BATCH_DELAY)
+            && context.peers.may_need_slow_validator(now)
+        {
+            interval = transit_interval;
+        }
+        let interval = interval.min(MAX_INTERVAL);
         self.next_batch_time = compute_batch_time(now, self.delay, interval);
         self.next_full_batch_time =
             compute_batch_time(now, FULL_BATCH_DELAY, interval).min(self.next_batch_time);

@@ -326,6 +326,11 @@ impl<T: Clone> Driver<T> {
         self.context.peers.get_active(now)
     }
 
+    /// Returns whether a quorum is possible without the slow validators, but not after a few more failures.
+    pub fn may_need_slow_validator(&self, now: Duration) -> bool {
+        self.context.peers.may_need_slow_validator(now)
+    }
+
     /// Returns how long the votes of `validator` take, if it has been asked within a second.
     pub fn estimate_vote_latency(
         &self,

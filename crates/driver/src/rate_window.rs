@@ -3,6 +3,9 @@
 //!
 //! While the latency is below that sum, the window exceeds what is open, and the rate can grow
 //! exponentially. Above it the window shrinks, and in a stall nothing leaves it, so nothing enters.
+//!
+//! That growth is slow unless the latency is far below the sum. So work that the window has limited, and that has
+//! met no queue, earns more: a **slow start** (journal/slow-start.md).
 
 use std::time::Duration;
 
@@ -17,25 +20,50 @@ const MAX_BASE_LATENCY: Duration = Duration::from_secs(1);
 /// allowance does not close the window. At a latency of 50 ms, the rate grows tenfold in 0.4 s.
 const RATE_HORIZON: Duration = Duration::from_millis(500);
 
+/// Work has met no queue if its latency is within this much of the base latency.
+const MAX_SLOW_START_DELAY: Duration = Duration::from_millis(100);
+
 pub struct RateWindow {
     size: DecayingSum,
     /// The clock of `size` at the last completion, and the time of that.
     last_completion: (Duration, Duration),
+    /// When the window last held work back.
+    limit_time: Option<Duration>,
 }
 
 impl Default for RateWindow {
     fn default() -> Self {
-        Self { size: DecayingSum::new(RATE_HORIZON), last_completion: Default::default() }
+        Self {
+            size: DecayingSum::new(RATE_HORIZON),
+            last_completion: Default::default(),
+            limit_time: None,
+        }
     }
 }
 
 impl RateWindow {
     /// Records completed work, whose latency would have been `base_latency` without queueing.
-    pub fn record_completion(&mut self, now: Duration, cost: usize, base_latency: Duration) {
-        let target_latency = base_latency.min(MAX_BASE_LATENCY) + QUEUEING_ALLOWANCE;
+    pub fn record_completion(
+        &mut self,
+        now: Duration,
+        cost: usize,
+        latency: Duration,
+        base_latency: Duration,
+    ) {
+        let mut target_latency = base_latency.min(MAX_BASE_LATENCY) + QUEUEING_ALLOWANCE;
+        let was_limited = self.limit_time.is_some_and(|time| time + latency >= now);
+        if was_limited && latency < base_latency + MAX_SLOW_START_DELAY {
+            // That adds `cost` once more, which doubles the window in each round trip.
+            target_latency += RATE_HORIZON;
+        }
         let time = self.get_clock(now);
         self.size.add_value(time, cost as f64 * target_latency.div_duration_f64(RATE_HORIZON));
         self.last_completion = (time, now);
+    }
+
+    /// Records that the window is too small for the waiting work.
+    pub fn record_limit(&mut self, now: Duration) {
+        self.limit_time = Some(now);
     }
 
     /// It starts at zero, so the caller adds a minimum.

@@ -60,14 +60,13 @@ fn latency_recovers_from_a_stall_with_every_liar() {
     });
 }
 
-fn build_congestion_scenario() -> Scenario {
-    let disturbance = Disturbance::NarrowLinks(SECOND);
-    Scenario { disturbance, has_mixed_traffic: true, ..Scenario::new(&[Behavior::Down; 3], 0.7) }
-}
-
 #[test]
 fn replays_do_not_sustain_the_congestion_of_a_link() {
-    let recovery_time = check_scenario(build_congestion_scenario()).recovery_time;
+    let (disturbance, scenario) =
+        (Disturbance::NarrowLinks(SECOND), Scenario::new(&[Behavior::Down; 3], 0.7));
+    let recovery_time =
+        check_scenario(Scenario { disturbance, has_mixed_traffic: true, ..scenario }).recovery_time;
+    assert!(recovery_time <= 5 * SECOND, "recovery takes {recovery_time:?}");
     assert!(!recovery_time.is_zero(), "the links were never congested");
 }
 
@@ -102,7 +101,7 @@ fn window_follows_a_tenfold_step_and_equal_scenarios_give_equal_results() {
 #[should_panic(expected = "known issue: seed")]
 fn known_issue_some_drawn_scenarios_miss_a_limit() {
     let is_failing = |seed: &u64| !run_scenario(&Scenario::draw(*seed)).is_within_limits();
-    let seed = [21, 31, 108, 128, 136, 155, 179, 188].into_par_iter().find_any(is_failing);
+    let seed = [11, 21, 31, 108, 128, 136, 155, 179, 188].into_par_iter().find_any(is_failing);
     assert!(seed.is_none(), "known issue: seed {seed:?} misses a limit");
 }
 
@@ -143,13 +142,6 @@ fn known_issue_mixed_traffic_cuts_the_goodput_under_overload() {
         assert!(run.vote_amplification <= 1.2, "{behavior:?}: {run}");
         assert!(run.goodput_ratio >= 0.9, "known issue: {run}");
     }
-}
-
-#[test]
-#[should_panic(expected = "known issue: recovery")]
-fn known_issue_congested_link_takes_over_5_s_to_recover() {
-    let recovery_time = check_scenario(build_congestion_scenario()).recovery_time;
-    assert!(recovery_time <= 5 * SECOND, "known issue: recovery takes {recovery_time:?}");
 }
 
 #[test]

@@ -41,6 +41,8 @@ const RETRY_BUDGET: Budget = Budget::new(250, 512);
 const DISPUTE_BUDGET: Budget = Budget::new(100, 512);
 /// A validator lags if its votes queue for this much longer than twice the median: a sync and a usual pause.
 const LAG_MARGIN: Duration = Duration::from_millis(15);
+/// With more prompt validators beyond a quorum, a slow one is unlikely to be needed soon.
+const MAX_PROMPT_SPARES: usize = 2;
 /// Half of a gateway's timeout.
 const MAX_QUERY_LATENCY: Duration = Duration::from_secs(1);
 
@@ -65,6 +67,16 @@ impl Peer {
         let failure_ratio = if window.is_failing() { 1.0 } else { self.refusal_ratio };
         let penalty_us = FAILURE_SCORE.as_micros() as f32 * failure_ratio;
         window.estimate_latency(now) + Duration::from_micros(penalty_us as u64)
+    }
+
+    fn has_certificate_backlog(&self) -> bool {
+        self.windows[RequestClass::Certificate as usize].has_measured_backlog()
+    }
+
+    /// The latency of its certificates already shows that a validator with such a backlog is slow.
+    fn is_probe_due(&self, now: Duration, class: RequestClass) -> bool {
+        self.windows[class as usize].is_probe_due(now)
+            && !(class == RequestClass::Vote && self.has_certificate_backlog())
     }
 
     fn is_available(&self, now: Duration, class: RequestClass) -> bool {
@@ -344,9 +356,7 @@ impl Peers {
         let distant = ranked.filter(|index| (useful - near).contains(*index));
         expected = expected | distant.take(limit - expected.len()).collect();
 
-        let is_probe_due = |index: &ValidatorIndex| {
-            self.get_peer(*index).windows[class as usize].is_probe_due(now)
-        };
+        let is_probe_due = |index: &ValidatorIndex| self.get_peer(*index).is_probe_due(now, class);
         let recipients = match expected.len() < count || self.spare_votes == SpareVotes::All {
             true => candidates,
             false => expected | (candidates - near).iter().filter(is_probe_due).collect(),
@@ -381,6 +391,14 @@ impl Peers {
         delays.sort_unstable();
         let max_delay = 2 * delays.get(delays.len() / 2).copied().unwrap_or_default() + LAG_MARGIN;
         self.connected.iter().filter(|index| get_delay(*index) > max_delay).collect()
+    }
+
+    /// Returns whether a quorum is possible without the slow validators, with at most [`MAX_PROMPT_SPARES`] spares.
+    pub fn may_need_slow_validator(&self, now: Duration) -> bool {
+        let has_backlog = |index: &ValidatorIndex| self.get_peer(*index).has_certificate_backlog();
+        let slow = self.find_lagging(now) | self.connected.iter().filter(has_backlog).collect();
+        let spare_count = (self.connected - slow).len().checked_sub(self.quorum);
+        !slow.is_empty() && spare_count.is_some_and(|count| count <= MAX_PROMPT_SPARES)
     }
 
     /// Returns the validators that are neither silent nor useless as voters.

@@ -15,7 +15,8 @@ use super::window::REQUEST_LIFETIME;
 const ACTIVE_INTERVAL: Duration = Duration::from_secs(5);
 /// For an inactive one, so that readiness returns soon.
 const INACTIVE_INTERVAL: Duration = Duration::from_secs(1);
-/// For one whose votes are delayed, so that a longer route is known within a second.
+/// For one whose votes are delayed or whose round trip has risen, so that a longer route, and the end of one,
+/// is known within a second.
 const DELAYED_INTERVAL: Duration = Duration::from_millis(250);
 /// Votes are delayed when they take this much longer than the round trip. A shorter delay is well
 /// within a gateway's queueing allowance, whatever its cause.
@@ -30,6 +31,7 @@ pub struct StatusProbe {
     is_outstanding: bool,
     active_until: Duration,
     round_trip: Option<Duration>,
+    min_round_trip: Option<Duration>,
     /// The request time and the round trip of the last response.
     last_sample: Option<(Duration, Duration)>,
 }
@@ -45,9 +47,13 @@ impl StatusProbe {
 
     /// Returns whether to send a request now. `vote_latency` is zero if no vote is awaited.
     pub fn poll_request(&mut self, timer: &mut Timer, vote_latency: Duration) -> bool {
+        let round_trip = self.round_trip.unwrap_or_default();
+        let has_risen = self.min_round_trip.is_some_and(|min| round_trip > min + MIN_VOTE_DELAY);
         let interval = if self.is_outstanding {
             REQUEST_LIFETIME
-        } else if vote_latency > self.round_trip.unwrap_or_default() + MIN_VOTE_DELAY {
+        } else if vote_latency > round_trip + MIN_VOTE_DELAY
+            || (has_risen && !vote_latency.is_zero())
+        {
             DELAYED_INTERVAL
         } else if self.is_active(timer.now) {
             ACTIVE_INTERVAL
@@ -69,6 +75,7 @@ impl StatusProbe {
         let previous = self.last_sample.replace((request_time, sample));
         let previous = previous.filter(|(time, _)| request_time < *time + 2 * DELAYED_INTERVAL);
         self.round_trip = Some(previous.map_or(sample, |(_, previous)| previous.min(sample)));
+        self.min_round_trip = Some(self.min_round_trip.map_or(sample, |min| min.min(sample)));
         self.is_outstanding = false;
         let is_active = match response {
             Response::Status(status) => status.phase == Phase::Active && !status.is_disk_full,

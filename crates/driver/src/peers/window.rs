@@ -128,6 +128,11 @@ impl Window {
         now >= self.resume_time && may_follow && !has_backlog && !self.is_full(now)
     }
 
+    /// Only responses count, because an old request may be lost.
+    pub fn has_measured_backlog(&self) -> bool {
+        !self.requests.is_empty() && self.get_average_latency() > self.backlog_latency
+    }
+
     pub fn is_probe_due(&self, now: Duration) -> bool {
         let interval = if self.requests.is_empty() { PROBE_INTERVAL } else { MAX_REORDERING };
         now >= self.last_request_time + interval
@@ -163,6 +168,9 @@ impl Window {
         self.requests.push_back(OpenRequest { id, cost, send_time: now });
         self.open_cost += cost;
         self.last_request_time = now;
+        if self.class == RequestClass::Vote && self.is_full(now) {
+            self.earned_window.record_limit(now);
+        }
     }
 
     /// Returns false if `id` is not an unanswered request of this window.
@@ -186,7 +194,7 @@ impl Window {
             if kind == ResponseKind::Obsolete && latency > self.backlog_latency {
                 self.bypassed_until = now + BYPASS_DURATION;
             }
-            self.earned_window.record_completion(now, request.cost, round_trip);
+            self.earned_window.record_completion(now, request.cost, latency, round_trip);
             self.failure_count = 0;
             self.record_latency(now, latency);
         } else if kind == ResponseKind::Rejected && now >= self.resume_time {

@@ -23,6 +23,8 @@ const MIN_WINDOW: usize = 256 * PAYMENT_BYTES;
 /// fills the window, and validators would idle for a round trip after each. A batch at the limit is full,
 /// and does not wait for a long batching delay (journal/full-batches.md).
 const MIN_BATCHES_PER_WINDOW: usize = 4;
+/// A slow validator that has been left out has no backlog, and looks prompt until it is needed again.
+const SLOW_GROWTH_DURATION: Duration = Duration::from_secs(5);
 /// Restricted clients together may waste 4,000 payments per second, and one for this many certified.
 const CERTIFIED_PER_RESTRICTED: usize = 8;
 const RESTRICTED_BYTES_PER_S: usize = 4000 * PAYMENT_BYTES;
@@ -150,6 +152,12 @@ pub struct Admission {
     max_window: usize,
     /// The window above its minimum.
     earned_window: RateWindow,
+    /// The same for the batch limit.
+    batch_window: RateWindow,
+    /// Until this time the rate may depend on liars, who can leave a slow validator with all open work. It then
+    /// grows slowly: without a slow start, and with batches that no claimed round trip enlarges
+    /// (journal/alternating-liars.md).
+    slow_growth_end: Duration,
     /// Indexed by [`Class`].
     budgets: [Option<Budget>; Class::ALL.len()],
 }
@@ -157,7 +165,13 @@ pub struct Admission {
 impl Admission {
     pub fn new(max_window: usize) -> Self {
         let budgets = Class::ALL.map(Class::create_budget);
-        Self { max_window, earned_window: RateWindow::default(), budgets }
+        Self {
+            max_window,
+            earned_window: RateWindow::default(),
+            batch_window: RateWindow::default(),
+            slow_growth_end: Duration::ZERO,
+            budgets,
+        }
     }
 
     pub fn get_window(&self, now: Duration) -> usize {
@@ -221,13 +235,30 @@ impl Admission {
         }
     }
 
+    /// Records that a quorum is possible without a slow validator, but has few spares.
+    pub fn record_slow_validator(&mut self, now: Duration) {
+        self.slow_growth_end = now + SLOW_GROWTH_DURATION;
+    }
+
+    /// Records that an admission has left payments in their queue.
+    pub fn record_limit(&mut self, now: Duration) {
+        if now >= self.slow_growth_end {
+            self.earned_window.record_limit(now);
+            self.batch_window.record_limit(now);
+        }
+    }
+
     pub fn record_certified(&mut self, now: Duration, record: &RecordStatistics) {
-        self.earned_window.record_completion(now, record.byte_count, record.base_latency);
+        let RecordStatistics { byte_count, latency, base_latency, .. } = *record;
+        self.earned_window.record_completion(now, byte_count, latency, base_latency);
+        let base_latency = if now < self.slow_growth_end { Duration::ZERO } else { base_latency };
+        self.batch_window.record_completion(now, byte_count, latency, base_latency);
         self.deposit_restricted(record.byte_count / CERTIFIED_PER_RESTRICTED);
     }
 
     fn get_batch_limit(&self, now: Duration) -> usize {
-        self.get_window(now).div_ceil(MIN_BATCHES_PER_WINDOW)
+        let window = (MIN_WINDOW + self.batch_window.get_size(now)).min(self.max_window);
+        window.div_ceil(MIN_BATCHES_PER_WINDOW)
     }
 
     /// Restricted clients have a window of their own, so they never take the room of others.

@@ -283,6 +283,12 @@ impl<T: Clone + Send> GatewayMachine<T> {
         if class == Class::Payment {
             let oldest_time = operations.iter().map(|(open, _)| open.arrival_time).min();
             self.payment_times = oldest_time.map(|time| (now, time));
+            if self.driver.may_need_slow_validator(now) {
+                self.admission.record_slow_validator(now);
+            }
+            if !self.queues[class as usize].is_empty() {
+                self.admission.record_limit(now);
+            }
         }
         self.set_verifying(class, true);
         let (network, unix_time) = (self.network.clone(), self.unix_time.unwrap_or(now));

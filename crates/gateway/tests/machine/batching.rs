@@ -70,9 +70,9 @@ fn interval_behind_slow_validators_lets_payments_fill_the_window() {
         let mut simulation = Simulation::new();
         simulation.run_for(500);
         simulation.queueing_delays_ms = [delay_ms; 4];
-        let mut max_window_use: f64 = 0.0;
+        let (mut max_window_use, mut tags) = (0.0_f64, Vec::new());
         for time_ms in 0..700 {
-            (0..10).for_each(|_| _ = simulation.submit_payment());
+            tags.extend((0..10).map(|_| simulation.submit_payment()));
             simulation.run_for(1);
             if time_ms >= 400 {
                 let machine = &simulation.machine;
@@ -81,7 +81,26 @@ fn interval_behind_slow_validators_lets_payments_fill_the_window() {
                 max_window_use = max_window_use.max(window_use);
             }
         }
-        // Admission leaves up to an eighth of the window unused.
-        assert!(max_window_use >= 0.875, "delay_ms {delay_ms}: {max_window_use} of the window");
+        // Admission leaves up to an eighth of the window unused, and more only if no payment waits for it.
+        if max_window_use < 0.875 {
+            simulation.run_until_idle();
+            let latency = simulation.get_max_final_latency(&tags[4000..]);
+            assert!(
+                latency < Duration::from_millis(delay_ms + 45),
+                "delay_ms {delay_ms}: {latency:?} with {max_window_use} of the window"
+            );
+        }
+    }
+}
+
+#[test]
+fn idle_gateway_admits_a_step_to_10_000_payments_per_second_behind_slow_validators() {
+    for delay_ms in [30, 60, 90] {
+        let mut simulation = Simulation::new();
+        simulation.run_for(500);
+        simulation.queueing_delays_ms = [delay_ms; 4];
+        let tags = run_payments(&mut simulation, 700, 10);
+        let latency = simulation.get_max_final_latency(&tags);
+        assert!(latency < Duration::from_millis(3 * delay_ms), "delay_ms {delay_ms}: {latency:?}");
     }
 }

@@ -1,0 +1,46 @@
+# Liars that help and refuse in turn
+
+## Problem
+
+Ten of the overload simulation's seeds 0 to 199 fell below 90% of the possible goodput for some 2 s, all with such a liar. [Earlier attempts](flow-control.md#what-the-simulator-found) changed the slow
+validator's window. Traces of the worst 2 s, which follow the end of the liar's help, showed what that validator did instead of useful votes:
+
+- It voted on batches that had only been sent to test it, behind up to 1.2 s of records.
+- It paid the fixed cost of dozens of batches of 10 to 20 transfers. A liar's late status had raised the round trip for 5 s, so the gateway saw no queue and kept its 5 ms.
+- That round trip also enlarged the window, and so other batches, to over 200 ms of its time each.
+
+## Rules
+
+| | rule |
+| --- | --- |
+| R | A round trip that has risen is measured again every 250 ms |
+| P | A validator whose certificates queue gets no probe batch |
+| A | A full batch is a quarter of the window without the base latency |
+| T | A round trip has at most four batches |
+
+Each row ran the 15 overloaded seeds that have this liar. A seed moves by several points with any change, so only the counts mean anything.
+
+| rules | seeds that pass | lowest goodput, % |
+| --- | --: | --: |
+| None | 6 | 83.4 |
+| R, P, A | 11 | 81.1 |
+| R, P, T | 9 | 81.8 |
+| R, A, T | 13 | 82.8 |
+| P, A, T | 13 | 86.5 |
+| All four | 14 | 88.1 |
+| All four, and batches of under 384 transfers | 12 | 88.1 |
+| All four, and a vote window of 60 ms after an obsolete vote | 13 | 88.7 |
+| All four, with rarer probes and a bypass of 1 s | 9 | 87.9 |
+| All four, with a sixth of the window for a batch | 15 | 92.8 |
+| The [slow start](slow-start.md); A and T only while a slow validator is a near spare | 11 | 83.5 |
+| **The same, and A holds for 5 s, without a slow start** | 13 | 87.5 |
+
+**The row that passes everything is rejected.** A sixth of the window is 33 ms of the rate, and the interval grows to 40 ms, so the gateway throttles itself whenever votes take over 66 ms beyond the round trip.
+That keeps every queue short, and the limit does not see the price: seed 171 fell from 3.5 times the slow validator's capacity to 1.1.
+
+A and T slow the growth of the rate and add up to a quarter of a round trip. So they apply only where a liar can pump: a quorum is possible without the slow validators, but has at most two spares.
+With f validators down that is never so.
+
+**Wrong guess:** that an unanswered certificate shows a backlog. A validator that had been silent then got no probe until those requests expired. Only measured latencies count.
+
+The rules were chosen on these seeds, and no others of their kind were run.
