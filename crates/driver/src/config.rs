@@ -31,6 +31,9 @@ pub struct DriverConfig {
     /// Whether a backlog of long replies cancels the deferred requests. Gateways turn it on; validators
     /// defer the requests of no other client (journal/explicit-messages.md).
     pub cancels_deferred_requests: bool,
+    /// Whether the driver asks each validator for its release, once per connection. Gateways turn it on for their
+    /// metrics; a relay must keep working with peers of 0.4.0, which would close the connection.
+    pub requests_releases: bool,
 }
 
 impl Default for DriverConfig {
@@ -46,6 +49,7 @@ impl Default for DriverConfig {
             truncates_addresses: false,
             monitors_activity: false,
             cancels_deferred_requests: false,
+            requests_releases: false,
         }
     }
 }

@@ -84,6 +84,12 @@ impl<T> Context<T> {
         }
     }
 
+    /// It bypasses the windows.
+    pub fn request_release(&mut self, validator: ValidatorIndex) {
+        let request = self.encode_request(Component::Notifications, Request::GetRelease);
+        self.push_frame(ValidatorSet::from_iter([validator]), &request);
+    }
+
     /// This bypasses the windows too.
     pub fn cancel_deferred_requests(&mut self, validator: ValidatorIndex) {
         let request = self.encode_request(Component::Notifications, Request::CancelDeferred);

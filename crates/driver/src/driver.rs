@@ -37,6 +37,7 @@ pub struct Driver<T> {
     timeout: Duration,
     monitors_activity: bool,
     cancels_deferred_requests: bool,
+    requests_releases: bool,
     /// Before this time a poll could find nothing to do. An input that may cause work sets it to zero.
     evaluation_time: Duration,
     context: Context<T>,
@@ -57,6 +58,7 @@ impl<T: Clone> Driver<T> {
             timeout: config.timeout,
             monitors_activity: config.monitors_activity,
             cancels_deferred_requests: config.cancels_deferred_requests,
+            requests_releases: config.requests_releases,
             evaluation_time: Duration::ZERO,
             transfers: Transfers::new(&network, &config),
             reads: Reads::new(&config),
@@ -189,8 +191,14 @@ impl<T: Clone> Driver<T> {
             Component::Expiries => self.expiries.handle_response(context, validator, id, body),
             Component::Status => context.peers.handle_status(now, validator, &body),
             Component::Notifications => {
-                if let Response::HintDemand { needs_hints } = body {
-                    context.hint_policy.record_demand(validator, needs_hints);
+                match body {
+                    Response::HintDemand { needs_hints } => {
+                        context.hint_policy.record_demand(validator, needs_hints)
+                    }
+                    Response::Release(release) => {
+                        context.output.releases.push((validator, release))
+                    }
+                    _ => {}
                 }
                 transfers.voting.double_votes.handle_response(validator, id, &body)
             }
@@ -217,6 +225,9 @@ impl<T: Clone> Driver<T> {
     pub fn handle_connected(&mut self, now: Duration, validator: ValidatorIndex) {
         self.evaluation_time = Duration::ZERO;
         self.context.peers.handle_connected(now, validator);
+        if self.requests_releases {
+            self.context.request_release(validator);
+        }
     }
 
     /// Requests that `validator` has not answered count as lost.

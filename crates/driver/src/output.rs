@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumpay_protocol::{ValidatorIndex, message::Request};
+use quorumpay_protocol::{
+    ValidatorIndex,
+    message::{Release, Request},
+};
 
 use crate::{Completion, ValidatorSet, peers::REQUEST_COST_IN_TRANSFERS};
 
@@ -84,6 +87,8 @@ pub struct DriverOutput<T> {
     pub records: Vec<RecordStatistics>,
     /// For each record that a quorum has now stored, the time since it was certified.
     pub delivery_latencies: Vec<Duration>,
+    /// What validators have claimed.
+    pub releases: Vec<(ValidatorIndex, Release)>,
 }
 
 impl<T> Default for DriverOutput<T> {
@@ -97,6 +102,7 @@ impl<T> Default for DriverOutput<T> {
             batches: Vec::new(),
             records: Vec::new(),
             delivery_latencies: Vec::new(),
+            releases: Vec::new(),
         }
     }
 }

@@ -119,6 +119,7 @@ impl Config {
         DriverConfig {
             monitors_activity: true,
             cancels_deferred_requests: true,
+            requests_releases: true,
             truncates_addresses: true,
             spare_votes: self.spare_votes.unwrap_or_default(),
             batch_delay: Duration::from_millis(batch_delay_ms.into()),

@@ -8,7 +8,7 @@ use quorumpay_client::{
     Completion, Failure, Outcome, Reply,
     driver::{Driver, DriverOutput},
 };
-use quorumpay_protocol::{Committee, ValidatorIndex, codec};
+use quorumpay_protocol::{Committee, ValidatorIndex, codec, message::Release};
 use tokio::sync::watch;
 
 use crate::{
@@ -16,6 +16,8 @@ use crate::{
     voter_monitor::VoterMonitor,
 };
 
+/// Bounds the series that a lying validator can create.
+const MAX_RELEASES_PER_VALIDATOR: usize = 8;
 /// How often the statistics of the validators are computed.
 const VOTER_STATISTICS_INTERVAL: Duration = Duration::from_secs(1);
 /// One latency sample for this many replies: a sample costs as much as the rest of a reply.
@@ -50,6 +52,7 @@ struct ValidatorMetrics {
     completed_quorums: Counter,
     vote_latency: Gauge,
     tail_share: Gauge,
+    releases: Vec<(Release, Gauge)>,
 }
 
 impl ValidatorMetrics {
@@ -59,7 +62,17 @@ impl ValidatorMetrics {
             completed_quorums: counter!("quorumpay_gateway_completed_quorums_total", &labels),
             vote_latency: gauge!("quorumpay_gateway_vote_latency_seconds", &labels),
             tail_share: gauge!("quorumpay_gateway_tail_share", &labels),
+            releases: Vec::new(),
         }
+    }
+
+    fn record_release(&mut self, index: ValidatorIndex, release: Release) {
+        let is_new = self.releases.iter().all(|(known, _)| *known != release);
+        if is_new && self.releases.len() < MAX_RELEASES_PER_VALIDATOR {
+            let labels = [("validator", index.to_string()), ("release", release.to_string())];
+            self.releases.push((release, gauge!("quorumpay_gateway_validator_release", &labels)));
+        }
+        self.releases.iter().for_each(|(known, gauge)| gauge.set(u8::from(*known == release)));
     }
 }
 
@@ -162,6 +175,9 @@ impl Telemetry {
             self.base_latency.set(record.base_latency);
             self.validators[usize::from(record.last_voter)].completed_quorums.increment(1);
             self.voter_monitor.record_quorum(now, record);
+        }
+        for &(validator, release) in &output.releases {
+            self.validators[usize::from(validator)].record_release(validator, release);
         }
         output.delivery_latencies.iter().for_each(|latency| self.delivery.record(*latency));
         self.record_replies(now, &output.completions);

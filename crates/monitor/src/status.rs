@@ -7,7 +7,7 @@ use futures::future::join_all;
 use quorumpay_client::{ConnectionError, ValidatorConnection};
 use quorumpay_protocol::{
     Network, ValidatorIndex,
-    message::{Rejection, Request, Response, Status},
+    message::{Rejection, Release, Request, Response, Status},
     recovery::Phase,
 };
 use serde::Serialize;
@@ -101,18 +101,25 @@ pub struct ValidatorStatus {
     pub lag: Option<u64>,
     /// The duration of the status request, which waits for the validator's running commit.
     pub round_trip_us: Option<u32>,
+    /// `None` also for release 0.4.0, which does not tell.
+    pub release: Option<String>,
 }
 
 struct Probe {
     status: Status,
     round_trip: Duration,
+    release: Option<Release>,
 }
 
 async fn probe_validator(connection: &ValidatorConnection) -> Result<Probe> {
     let start_time = Instant::now();
     let status = request_status(connection).await?;
     let round_trip = start_time.elapsed();
-    Ok(Probe { status, round_trip })
+    let release = match query_validator(connection, Request::GetRelease).await {
+        Ok(Response::Release(release)) => Some(release),
+        _ => None,
+    };
+    Ok(Probe { status, round_trip, release })
 }
 
 /// Asks all validators at once.
@@ -143,6 +150,7 @@ pub async fn fetch_network_status(network: &Network) -> NetworkStatus {
             .ok()
             .map(|probe| applied_count.saturating_sub(probe.status.applied_count)),
         round_trip_us: result.as_ref().ok().map(|probe| probe.round_trip.as_micros() as u32),
+        release: result.as_ref().ok().and_then(|probe| Some(probe.release?.to_string())),
         status: result.ok().map(|probe| probe.status),
     });
     NetworkStatus {

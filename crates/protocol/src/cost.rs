@@ -85,6 +85,7 @@ impl Request {
             | Self::CancelDeferred
             | Self::GetStatus
             | Self::GetHintDemand
+            | Self::GetRelease
             | Self::Audit { .. }
             | Self::Authorize(_)
             | Self::GetDelegation { .. }
@@ -170,6 +171,7 @@ fn estimate_reply_cost(request: &Request) -> usize {
         | Request::Recover(_)
         | Request::GetStatus
         | Request::GetHintDemand
+        | Request::GetRelease
         | Request::Authorize(_)
         | Request::GetDelegation { .. }
         | Request::ListCheckpoints

@@ -3,7 +3,7 @@
 //! Each frame is one [`Envelope`]. Every request gets one response with the same id, in any order,
 //! and no response leaves before the state that it depends on is durable.
 
-use std::sync::Arc;
+use std::{fmt, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -204,6 +204,8 @@ pub enum Request {
     /// Does what [`Request::Propose`] does for each proposal. Answered by [`Response::Preflight`], for
     /// [`ProposalBatch::to_preflights`].
     ProposeBatch(Arc<ProposalBatch>),
+    /// Answered by [`Response::Release`].
+    GetRelease,
 }
 
 impl Request {
@@ -319,6 +321,7 @@ pub enum Response {
     },
     /// Each follows those that its verification needs.
     KeyChanges(#[borsh(deserialize_with = "KeyChange::read_page")] Vec<Arc<KeyChange>>),
+    Release(Release),
 }
 
 impl CutQuery {
@@ -560,6 +563,28 @@ pub struct Status {
     /// The locks, plus the open slots with a revocation, a cancellation or a confirmation.
     pub lock_count: u64,
     pub proof_count: u64,
+}
+
+/// A program's major, minor and patch version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Release(pub [u16; 3]);
+
+impl Release {
+    pub fn get_current() -> Self {
+        let parts = [
+            env!("CARGO_PKG_VERSION_MAJOR"),
+            env!("CARGO_PKG_VERSION_MINOR"),
+            env!("CARGO_PKG_VERSION_PATCH"),
+        ];
+        Self(parts.map(|part| part.parse().expect("each part of the package version fits 16 bits")))
+    }
+}
+
+impl fmt::Display for Release {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [major, minor, patch] = self.0;
+        write!(formatter, "{major}.{minor}.{patch}")
+    }
 }
 
 /// A summary of some accounts. Summed over all pages, it does not depend on the account order.

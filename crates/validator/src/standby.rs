@@ -11,7 +11,7 @@ use std::{sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
     Incarnation, Network, SigningKey, ValidatorIndex,
-    message::{Envelope, Rejection, Request, Response, Status},
+    message::{Envelope, Rejection, Release, Request, Response, Status},
     recovery::{Phase, RecoveryInput},
 };
 use rand::SeedableRng;
@@ -78,6 +78,7 @@ impl Standby {
     fn serve_request(&mut self, now: Duration, role: Role, request: Request) -> Response {
         match request {
             Request::GetStatus => Response::Status(Self::STATUS),
+            Request::GetRelease => Response::Release(Release::get_current()),
             Request::Recover(_) | Request::GetDelegation { .. } | Request::SubmitKeyChanges(_)
                 if role != Role::Relay =>
             {

@@ -126,6 +126,7 @@ impl Generator<'_> {
                 checkpoint: CheckpointRank(self.generate_integer()),
             },
             18 if self.choose_rarely(4) => Request::GetHintDemand,
+            18 if self.choose_rarely(4) => Request::GetRelease,
             18 => Request::GetStatus,
             19 => Request::Audit {
                 start: self.generate_integer() as u32,

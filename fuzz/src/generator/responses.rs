@@ -5,8 +5,8 @@ use quorumpay_protocol::{
     LockPosition, PrefixedBatch, Sequence, Slot, ValidatorIndex,
     limits::MAX_ARCHIVE_LENGTH,
     message::{
-        ApplyResult, ReadReply, RecordIds, RefusalReason, Rejection, Request, Response, SlotStatus,
-        VoteReply,
+        ApplyResult, ReadReply, RecordIds, RefusalReason, Rejection, Release, Request, Response,
+        SlotStatus, VoteReply,
     },
     proposal::{AcceptorReport, AcceptorState, PauseRequest},
     recovery::{RecoveryTask, ReportStep},
@@ -56,6 +56,9 @@ impl Generator<'_> {
                 self.generate_preflight_reply(signer, &batch.to_preflights(TEST.network.get_id()))
             }
             Request::CancelDeferred => Response::Done,
+            Request::GetRelease => {
+                Response::Release(Release([0, self.generate_integer() as u16, 0]))
+            }
             Request::GetHintDemand => Response::HintDemand { needs_hints: self.choose_rarely(2) },
             Request::Propose(signed) => {
                 let promised = signed.compute_header(TEST.network.get_id());

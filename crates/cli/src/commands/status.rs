@@ -6,6 +6,7 @@ use quorumpay_monitor::checkpoints::list_checkpoints;
 use quorumpay_monitor::double_signing::{
     DoubleSigner, FAULT_BOUND_FINDING, exceeds_fault_bound, find_double_signers,
 };
+use quorumpay_monitor::latency::VoteLatencies;
 use quorumpay_monitor::status::{NetworkStatus, ValidatorStatus, fetch_network_status};
 use quorumpay_protocol::recovery::Phase;
 use tokio::runtime::Runtime;
@@ -15,6 +16,20 @@ use crate::{
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},
 };
+
+/// The title and the width of each column after the name and the state.
+const COLUMNS: [(&str, usize); 10] = [
+    ("RELEASE", 7),
+    ("RTT_MS", 7),
+    ("VOTE_MS", 8),
+    ("TAIL", 5),
+    ("APPLIED", 12),
+    ("LAG", 9),
+    ("DEFERRED", 9),
+    ("LOCKS", 8),
+    ("PROOFS", 8),
+    ("INCARNATION", 12),
+];
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -27,6 +42,7 @@ pub struct Arguments {
 struct Document<'a> {
     #[serde(flatten)]
     status: &'a NetworkStatus,
+    votes: &'a VoteLatencies,
     double_signers: Vec<DoubleSigner>,
     checkpoint: Option<CheckpointView>,
 }
@@ -36,11 +52,12 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let queries = async {
         tokio::join!(
             fetch_network_status(&network),
+            VoteLatencies::fetch(&network),
             find_double_signers(&network, None),
             list_checkpoints(&network)
         )
     };
-    let (status, double_signers, checkpoints) = Runtime::new()?.block_on(queries);
+    let (status, votes, double_signers, checkpoints) = Runtime::new()?.block_on(queries);
     let checkpoint = checkpoints
         .unwrap_or_default()
         .first()
@@ -49,9 +66,10 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let is_unsafe = exceeds_fault_bound(&network, &double_signers);
     findings.extend(is_unsafe.then(|| format!("FAILED: {FAULT_BOUND_FINDING}\n")));
     findings.extend(checkpoint.iter().map(|newest| format!("newest checkpoint, {newest}\n")));
+    findings.extend(describe_tail(&status, &votes));
     console.print_result(
-        &Document { status: &status, double_signers, checkpoint },
-        format_args!("{}\n{findings}{}", format_table(&status), summarize_status(&status)),
+        &Document { status: &status, votes: &votes, double_signers, checkpoint },
+        format_args!("{}\n{findings}{}", format_table(&status, &votes), summarize_status(&status)),
     )?;
     match status.tolerated_failures {
         0.. if !is_unsafe => Ok(()),
@@ -59,15 +77,16 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     }
 }
 
-fn format_table(status: &NetworkStatus) -> String {
+fn format_table(status: &NetworkStatus, votes: &VoteLatencies) -> String {
     let name_lengths = status.validators.iter().map(|validator| validator.name.chars().count());
     let width = name_lengths.max().unwrap_or(0).max("VALIDATOR".len());
     let format_row = |name: &str, state: &str, rest: &str| {
         format!("{:width$}  {state:12} {rest}\n", name.escape_debug().to_string())
     };
-    let header = ["APPLIED", "LAG", "DEFERRED", "LOCKS", "PROOFS", "INCARNATION"];
-    let mut table = format_row("VALIDATOR", "STATE", &format_cells(header));
-    for ValidatorStatus { name, status, error, has_other_version, lag, .. } in &status.validators {
+    let header = format_cells(COLUMNS.map(|(title, _)| Some(title.into())));
+    let mut table = format_row("VALIDATOR", "STATE", &header);
+    for (entry, vote) in status.validators.iter().zip(&votes.validators) {
+        let ValidatorStatus { name, status, error, has_other_version, .. } = entry;
         table += &match status {
             None => {
                 let state = if *has_other_version { "incompatible" } else { "unreachable" };
@@ -85,12 +104,16 @@ fn format_table(status: &NetworkStatus) -> String {
                     Phase::Replaced => "replaced",
                 };
                 let cells = format_cells([
-                    status.applied_count,
-                    lag.unwrap_or(0),
-                    status.deferred_count,
-                    status.lock_count,
-                    status.proof_count,
-                    status.incarnation.get_count().into(),
+                    entry.release.clone(),
+                    entry.round_trip_us.map(format_latency),
+                    vote.latency_us.map(format_latency),
+                    vote.tail_share.map(format_share),
+                    Some(status.applied_count.to_string()),
+                    entry.lag.map(|lag| lag.to_string()),
+                    Some(status.deferred_count.to_string()),
+                    Some(status.lock_count.to_string()),
+                    Some(status.proof_count.to_string()),
+                    Some(status.incarnation.get_count().to_string()),
                 ]);
                 format_row(name, state, &cells)
             }
@@ -99,8 +122,27 @@ fn format_table(status: &NetworkStatus) -> String {
     table
 }
 
-fn format_cells(cells: [impl std::fmt::Display; 6]) -> String {
-    cells.map(|cell| format!("{cell:>11}")).join(" ")
+fn format_cells(cells: [Option<String>; COLUMNS.len()]) -> String {
+    let cells = cells.iter().map(|cell| cell.as_deref().unwrap_or("-"));
+    Vec::from_iter(cells.zip(COLUMNS).map(|(cell, (_, width))| format!("{cell:>width$}"))).join(" ")
+}
+
+fn format_latency(latency_us: u32) -> String {
+    format!("{:.1}", f64::from(latency_us) / 1000.0)
+}
+
+fn format_share(share: f64) -> String {
+    format!("{:.0}%", 100.0 * share)
+}
+
+/// Returns a line that names the validator that sets the tail latency, if one does.
+fn describe_tail(status: &NetworkStatus, votes: &VoteLatencies) -> Option<String> {
+    let index = usize::from(votes.tail_validator?);
+    Some(format!(
+        "{} sets the tail latency: its vote completed the quorum of {} of the slowest batches\n",
+        status.validators[index].name.escape_debug(),
+        format_share(votes.validators[index].tail_share?)
+    ))
 }
 
 /// Describes the distance from the quorum in one line.

@@ -3,7 +3,11 @@
 use std::{process::Command, time::Duration};
 
 use quorumpay_client::{Route, VALIDATOR_OPTIONS, ValidatorConnection};
-use quorumpay_harness::workload::{Behavior, FaultKind};
+use quorumpay_harness::{
+    cluster::Impairment,
+    process_id::ProcessId,
+    workload::{Behavior, FaultKind},
+};
 use quorumpay_protocol::{
     BatchTree, ValidatorIndex, VoteBody, codec,
     evidence::{Acceptance, DoubleSigningRequest, Evidence},
@@ -14,7 +18,7 @@ use quorumpay_transport::{Listener, ListenerOptions};
 use serde_json::{Value, json};
 
 use crate::{
-    network::{TIMEOUT, TestCluster, settle_transfer},
+    network::{TIMEOUT, TestCluster, settle_transfer, wait_until},
     shell::{EXECUTABLE, expect_exit_code},
 };
 
@@ -95,6 +99,30 @@ async fn known_issue_status_counts_a_validator_that_refuses_every_vote() {
     let status = run_tool(&test, "status", 0).await;
     let failure_count = status["tolerated_failures"].as_u64().unwrap();
     assert_eq!(failure_count, 0, "known issue: `status` counts a liar as voting");
+}
+
+#[tokio::test]
+async fn status_shows_releases_and_names_the_needed_validator_with_a_long_route() {
+    let delay = Duration::from_millis(250);
+    let test = TestCluster::start_with_faults(4, &[100], &[(FaultKind::Delay { delay }, 2)]).await;
+    test.get_validator(0).kill().await.unwrap();
+    test.cluster
+        .set_impairment(ProcessId::validator(2), Impairment { is_partitioned: false, delay });
+    let (client, mut sequences) = (test.connect_client(Route::Gateways), 0..);
+    let status = wait_until(async || {
+        let transfer = test.keys.sign_transfer(0, sequences.next().unwrap(), &[(0, 1)]);
+        settle_transfer(&client, transfer).await;
+        let status = run_tool(&test, "status", 0).await;
+        let latency_us = status["votes"]["validators"][2]["latency_us"].as_u64();
+        (status["votes"]["tail_validator"] == 2 && latency_us > Some(250_000)).then_some(status)
+    })
+    .await;
+    let validators = &status["validators"];
+    assert!(validators[2]["round_trip_us"].as_u64() >= Some(500_000), "{status}");
+    assert_eq!(
+        [&validators[0]["release"], &validators[1]["release"]],
+        [&Value::Null, &json!(env!("CARGO_PKG_VERSION"))]
+    );
 }
 
 #[tokio::test]

@@ -19,7 +19,7 @@ use quorumpay_protocol::{
     issuer::{AccountAcknowledgment, Order, OrderAcknowledgment, OrderState, PendingDebit},
     message::{
         ApplyResult, AuditPage, Envelope, ReadReply, ReadRequest, RecordIds, RefusalReason,
-        Rejection, Request, Response, SlotState, SlotStatus, Status, VoteReply,
+        Rejection, Release, Request, Response, SlotState, SlotStatus, Status, VoteReply,
     },
     preflight::{Predicate, Preflight, PreflightProof, ProposalBatch},
     proposal::{
@@ -147,6 +147,7 @@ fn list_requests(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Requ
         Request::ReadAccounts(vec![slot.sender]),
         Request::CancelDeferred,
         Request::GetHintDemand,
+        Request::GetRelease,
         Request::PrefixedVote(truncate_sender(signed.clone())),
         Request::Propose(build_proposal(signed)),
         Request::Preflight(preflights::build_batch(Predicate::MinSequence(Sequence(1))).into()),
@@ -371,6 +372,7 @@ fn list_responses(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Res
         Response::Preflight(preflights::build_example_reply().into()),
         Response::Padding(vec![0; 2]),
         Response::HintDemand { needs_hints: true },
+        Response::Release(Release([0, 5, 1])),
         Response::ReportEntries(wrap_statement(build_entry_page(signed)).into()),
         Response::SlotDetails(vec![build_details(certificate)]),
         Response::SignedSlotDetails {

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use quorumpay_ledger::{InstallationPlan, Ledger};
 use quorumpay_protocol::{
     HintedBatch, Incarnation, NetworkEntry, ValidatorIndex,
-    message::{Rejection, Request, Response, Status},
+    message::{Rejection, Release, Request, Response, Status},
     recovery::Phase,
 };
 use rand::Rng;
@@ -624,6 +624,11 @@ impl Validator {
                 context
                     .outbox
                     .queue_reply_after_commit(permit, Response::HintDemand { needs_hints });
+            }
+            Request::GetRelease => {
+                context
+                    .outbox
+                    .queue_reply_after_commit(permit, Response::Release(Release::get_current()));
             }
             Request::GetStatus => {
                 let status = self.get_status();
