@@ -205,6 +205,7 @@ fn batch_grants_nothing_that_hides_a_ballot_a_transfer_or_a_pause_request() {
     let pause = Proposal { terms, ..build_proposal(&simulation, 3, 1, None) }
         .sign(simulation.cluster.test.network.get_id(), &TestNetwork::derive_account_key(3));
     for index in 2..5 {
+        simulation.cluster.get_node(index).advance_clock_to(simulation.now);
         simulation.cluster.send_intercepted_request(index, Request::Propose(pause.clone().into()));
     }
     simulation.apply_transfer(2..5, &simulation.sign_transfer(4, 0, &[(1, 1)]));
