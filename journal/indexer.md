@@ -8,6 +8,8 @@ shows it. The targets are a feed lag of 1 s at p99, and a history page in 10 ms 
 
 ## Store
 
+This is the store of releases 0.1 to 0.4. [Segments](indexer-segments.md) have replaced it.
+
 `experiments/indexer-store` inserts three random 24-byte keys per transfer from one thread, and syncs every 10,000
 transfers. One run of 20 s each, on a machine with a load average over 100, so only the ratios mean anything. RocksDB was
 not tried, because of its C++ build.

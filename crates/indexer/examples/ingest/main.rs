@@ -54,7 +54,7 @@ struct Options {
     #[arg(long, default_value_t = 600)]
     duration_s: u64,
     /// 0 keeps everything.
-    #[arg(long, default_value_t = 60)]
+    #[arg(long, default_value_t = 120)]
     retention_s: u32,
     #[arg(long, default_value_t = 4_000_000)]
     accounts: usize,
@@ -71,8 +71,9 @@ struct Options {
     /// Clients that request the merchant's largest history page with certificates, without a rate limit.
     #[arg(long, default_value_t = 0)]
     history_clients: usize,
-    /// Starts a second indexer, and kills the first after this time.
-    #[arg(long)]
+    /// Reads first from another indexer, and kills that after this time. It keeps only the merchant's
+    /// transfers, so that the two logs differ.
+    #[arg(long, conflicts_with = "addresses")]
     kill_after_s: Option<u64>,
     #[arg(long, hide = true)]
     indexer_config: Option<PathBuf>,
@@ -85,7 +86,12 @@ struct IndexerProcess {
 }
 
 impl IndexerProcess {
-    async fn create(options: &Options, keys: &TestNetwork, directory: &Path) -> Result<Self> {
+    async fn create(
+        options: &Options,
+        keys: &TestNetwork,
+        directory: &Path,
+        accounts: Option<Vec<String>>,
+    ) -> Result<Self> {
         fs::create_dir(directory)?;
         let [network, key, data, path] = ["network.toml", "indexer.key", "data", "indexer.toml"]
             .map(|name| directory.join(name));
@@ -105,6 +111,7 @@ impl IndexerProcess {
         let find_address = || TcpListener::bind("127.0.0.1:0")?.local_addr();
         let mut config = Config::new(network, key, data, HttpConfig::new(find_address()?));
         (config.public, config.retention_s) = (true, options.retention_s.try_into().ok());
+        config.accounts = accounts;
         config.admin.listen = find_address()?;
         config.http.max_client_rate = 100_000_000.try_into().ok();
         quorumpay_indexer::initialize_store(&config, &keys.network, false)?;
@@ -190,11 +197,17 @@ async fn run_benchmark(options: Options) -> Result<()> {
     let (archive, directory) = (Arc::<Mutex<Archive>>::default(), tempfile::tempdir()?);
     let keys = Arc::new(serve_archive(options.validators, &archive)?);
     let mut indexer =
-        IndexerProcess::create(&options, &keys, &directory.path().join("measured")).await?;
+        IndexerProcess::create(&options, &keys, &directory.path().join("measured"), None).await?;
+    let merchant = keys.network.format_address(&derive_address(0));
     let (mut targets, mut tasks) = (vec![indexer.config.http.listen], JoinSet::new());
     if let Some(delay_s) = options.kill_after_s {
-        let mut killed =
-            IndexerProcess::create(&options, &keys, &directory.path().join("killed")).await?;
+        let mut killed = IndexerProcess::create(
+            &options,
+            &keys,
+            &directory.path().join("killed"),
+            Some(vec![merchant.clone()]),
+        )
+        .await?;
         targets.insert(0, killed.config.http.listen);
         tokio::spawn(async move {
             sleep(Duration::from_secs(delay_s)).await;
@@ -208,8 +221,7 @@ async fn run_benchmark(options: Options) -> Result<()> {
         archive.clone(),
         statistics.clone(),
     ));
-    let (address, merchant) =
-        (indexer.config.http.listen, keys.network.format_address(&derive_address(0)));
+    let address = indexer.config.http.listen;
     let url =
         format!("http://{address}/v1/accounts/{merchant}/history?limit=1000&certificates=true");
     for _ in 0..options.history_clients {
