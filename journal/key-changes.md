@@ -52,3 +52,13 @@ Relays spread changes like the issuer's orders. That alone is not enough: a vali
 - The driver took a signature's index in the key table for its signer, and a vote without a key for a verified one. Both were true only with one key for each seat.
 - The driver counted a vote with an unknown key in its view as a forgery, and never asked that validator again for the batch. Every honest view has the new key within a second. It now retries.
 - We expected an indexer to learn enough from key mismatches. It keeps its connections, and never meets a seat that has moved, so it refused every later record until it polled too.
+
+## Figures
+
+`workloads/key-change.toml` has 7 validators, 1,000,000 accounts and 30,000 payments per second, and replaces six seats beside a liar. One run of the test profile, on 10 cores:
+
+| unfinished | p50 | p99 | maximum | slowest new holder, from an empty disk | audit |
+| ---: | ---: | ---: | ---: | ---: | --- |
+| 0 | 10.8 ms | 35 ms | 90 ms | 3.9 s | passed |
+
+A certificate file at n = 4 has 315 bytes before any change, and 1,739 with four. The cost without a change, and the delay of an uninformed gateway on a slow network, are not measured.

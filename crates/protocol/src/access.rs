@@ -327,7 +327,7 @@ impl Statement for DelegationBody {
 }
 
 impl Delegation {
-    /// Bounds the use of a leaked key, because a delegation cannot be revoked.
+    /// Bounds the use of a leaked key, because only its signer's key change revokes a delegation.
     pub const MAX_LIFETIME_DAYS: u64 = 366;
 
     /// Succeeds if the delegation grants access to `public_key` at `now`.

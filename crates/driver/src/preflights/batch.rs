@@ -184,6 +184,9 @@ impl<T: Clone> OpenBatch<T> {
             {
                 self.unverified.push(*reply)
             }
+            Response::Preflight(reply) if reply.answer.body.view.has_unknown_key(committee) => {
+                self.round.record_failure(validator)
+            }
             Response::Rejected(_) => self.round.record_failure(validator),
             _ => context.peers.record_forgery(validator),
         }
