@@ -34,7 +34,7 @@ A batch with a report adds 33 bytes to each answer of all its proofs. A gateway 
 ## Results
 
 `wallets` at 30,000 payments and 18,000 reads per second, with 10 validators of which 3 are down, 2 gateways and a million accounts. Everything shares 10 cores with IFMA, beside
-compilers that load the machine, and builds after the first lack LTO. Each row is **one run**. The first had saturated the cores, which enlarged its batches and lowered the gateways' cost.
+compilers that load the machine, and builds after the first lack LTO. Each of the first four rows is **one run**. The first had saturated the cores, which enlarged its batches and lowered the gateways' cost.
 
 | build | generator, µs per payment | gateways, µs | `finality` p99, ms | `retail` p99, ms |
 | --- | --: | --: | --: | --: |
@@ -42,13 +42,17 @@ compilers that load the machine, and builds after the first lack LTO. Each row i
 | The last five changes but the bulk path, with shared verification and fewer threads | 77 | 46 | 107 | 219 |
 | Also the bulk path, guesses and reports | 54 | 47 | 76 | 140 |
 | Raw clients | 30 | 41 | 31 | 31 |
+| The final build, two runs | 50, 51 | 44, 44 | 130, 77 | 253, 136 |
+| Raw clients, alternating with those | 25, 25 | 35, 39 | 92, 29 | 92, 29 |
 
 With 40 validators of which 13 are down, 15,000 payments and 19,500 skewed reads per second saturate those cores. From the second row's build to the third's, the generator's cost
 fell from 102 to 60 µs, the gateways' from 81 to 59, and their traffic from 13.9 to 11.7 kB per payment. With 10 validators and 100 ms of delay to a needed one, the reads' p99
 fell from 1,017 to 646 ms. These are single runs too.
 
 Partial batches, at half that rate with 40 validators, in two alternating runs: the gateways sent 11.6 and 11.3 kB per payment instead of 12.2 and 12.6. CPU time and latency differed less than
-the runs did (`retail` p99 of 339 and 260 ms against 546 and 161). Their purpose, the relief of a slow host, is not measured.
+the runs did (`retail` p99 of 339 and 260 ms against 546 and 161). Their relief of a slow host is not measured alone.
+
+With all these changes, one run of `cluster-wallets` on separate machines settled 145,000 payments/s, and its validators' profiles had no single signatures for reads.
 
 ## What remains
 
