@@ -35,3 +35,17 @@ and no signer may be active without the order. Seeds 0 to 2,499 passed at the fi
 
 ## Measurements
 
+`scripts/measure-freeze target/release/quorumpay 10000` freezes and unfreezes 10,000 of 200,000 senders, at 40 validators of which 13 are down. All processes share the cores, with TLS and `fdatasync`, in a
+release build without LTO. A time is that of the whole command: reading the file, the draft, two signatures, and q acknowledgments of each address at one sequence.
+
+| machine | payments/s | freeze | unfreeze | frozen accounts with a lock |
+| --- | ---: | --- | --- | --- |
+| 10 reserved cores, 7% idle | 10,000 | 1.30, 1.49, 1.33 s | 1.07, 0.65, 0.95 s | 31, 27, 33 |
+| 22 cores with a load average of 148 from other programs | 2,000 | 4.63, 4.20, 4.56 s | 3.62, 4.32, 2.48 s | 23, 16, 10 |
+
+Every payment completed after the unfreeze, and both audits passed.
+
+## What failed
+
+- The promise checker's final reads timed out. A transfer that only some validators have locked keeps a frozen account's slot open, so each validator that recovers withholds the account, as it does an
+  equivocator's. The checker now allows that, and the guide says so.

@@ -7,9 +7,9 @@ from time import monotonic
 from nacl.signing import SigningKey
 
 from .cluster import wait_until
-from .protocol import Slot, format_address
+from .protocol import Account, Slot, format_address
 from .record import Freeze, Intent
-from .senders import Senders, get_address
+from .senders import INITIAL_BALANCE, Senders, get_address
 
 RETRY_INTERVAL_S = 0.3
 
@@ -42,6 +42,8 @@ class FrozenOwner:
         """Offers one transfer to every validator and to gateways, from the freeze to the end."""
         senders = self.senders
         signed = senders.sign_next(self.key, [senders.draw_output()], Intent.FROZEN)
+        # A recovered validator withholds the account while its slot is open, as for an equivocator.
+        self.client.equivocator_accounts[get_address(self.key)] = Account(INITIAL_BALANCE, 0, 1)
         holders = senders.random.sample(self.client.network.validators, self.holder_count)
         await self.client.request_votes(holders, signed)
         if await wait_until(self.freeze_account):

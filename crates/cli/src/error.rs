@@ -195,6 +195,7 @@ fn classify_issuer_error(error: &quorumpay_issuer::Error) -> ErrorKind {
         | quorumpay_issuer::Error::InvalidFile { .. }
         | WrongNetwork { .. }
         | DifferentProposals
+        | MixedProposal
         | UnknownKey
         | VersionOverflow => ErrorKind::InvalidInput,
     }

@@ -31,8 +31,7 @@ pub fn list_order_lists(entries: impl IntoIterator<Item = NetworkEntry>) -> Vec<
         match entry {
             NetworkEntry::IssuerConfig(signed) => lists.extend_from_slice(&signed.config.baseline),
             NetworkEntry::Orders(signed) => lists.push(signed.list.clone()),
-            #[allow(unreachable_patterns, reason = "other kinds have no orders")]
-            _ => {}
+            NetworkEntry::KeyChange(_) => {}
         }
     }
     lists

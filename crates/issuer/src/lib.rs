@@ -46,6 +46,8 @@ pub enum Error {
     WrongNetwork { expected: NetworkId, actual: NetworkId },
     #[error("the files are no copies of one proposal")]
     DifferentProposals,
+    #[error("the proposal is neither one configuration nor only orders")]
+    MixedProposal,
     #[error("the key is not one that signs this proposal")]
     UnknownKey,
     #[error("another configuration is in force; draft the proposal again")]

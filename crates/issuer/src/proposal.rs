@@ -86,7 +86,13 @@ impl Proposal {
         Ok(Self { network_id: *network.get_id(), entries, keys, discard })
     }
 
-    pub fn check_network(&self, network: &Network) -> Result<(), Error> {
+    /// Fails unless the proposal is for `network`, and has only what a draft can have. So no signer signs an
+    /// entry that the commands print as something else.
+    pub fn check_contents(&self, network: &Network) -> Result<(), Error> {
+        let is_orders = |entry| matches!(entry, &NetworkEntry::Orders(_));
+        if self.find_config_id().is_none() && !self.entries.iter().all(is_orders) {
+            return Err(Error::MixedProposal);
+        }
         let (expected, actual) = (*network.get_id(), self.network_id);
         (expected == actual).then_some(()).ok_or(Error::WrongNetwork { expected, actual })
     }
@@ -140,7 +146,7 @@ impl Proposal {
         network: &Network,
         table: &mut NetworkEntryTable,
     ) -> Result<(), Error> {
-        self.check_network(network)?;
+        self.check_contents(network)?;
         for entry in &self.entries {
             let config_id = match entry {
                 NetworkEntry::Orders(signed) => signed.config_id,
@@ -178,8 +184,7 @@ fn get_signatures_mut(entry: &mut NetworkEntry) -> Option<&mut Vec<KeySignature>
     match entry {
         NetworkEntry::IssuerConfig(signed) => Some(&mut Arc::make_mut(signed).signatures),
         NetworkEntry::Orders(signed) => Some(&mut Arc::make_mut(signed).signatures),
-        #[allow(unreachable_patterns, reason = "the issuer signs no other kind")]
-        _ => None,
+        NetworkEntry::KeyChange(_) => None,
     }
 }
 
@@ -187,5 +192,45 @@ fn insert_signature(entry: &mut NetworkEntry, signature: KeySignature) {
     if let Some(signatures) = get_signatures_mut(entry) {
         signatures.retain(|each| each.public_key != signature.public_key);
         signatures.push(signature);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorumpay_protocol::testing::TestNetwork;
+
+    use super::*;
+
+    fn draft_freeze(test: &TestNetwork, entries: &[NetworkEntry]) -> Result<Proposal, Error> {
+        let (network, mut table) = (&test.network, NetworkEntryTable::default());
+        entries.iter().for_each(|entry| assert!(table.adopt_entry(network, entry).unwrap()));
+        let (addresses, time) = ([TestNetwork::derive_address(0)].into(), Duration::from_secs(1));
+        Proposal::draft_orders(network, &table, OrderState::Frozen, "case", &addresses, time)
+    }
+
+    #[test]
+    fn draft_outranks_an_order_from_a_later_clock() {
+        let test = TestNetwork::new(4, &[1]);
+        let config = test.sign_issuer_config(1, Vec::new());
+        let draft_after = |version| {
+            let list = TestNetwork::build_order_list(version, OrderState::Unfrozen, [0]);
+            let proposal = draft_freeze(&test, &[config.clone(), test.sign_orders(&config, list)])?;
+            Ok(list_order_lists(proposal.entries)[0].order.version)
+        };
+        let results = [5, 5000, u64::MAX].map(draft_after);
+        assert!(
+            matches!(results, [Ok(1000), Ok(5001), Err(Error::VersionOverflow)]),
+            "{results:?}"
+        );
+    }
+
+    #[test]
+    fn proposal_with_a_configuration_and_orders_is_refused() {
+        let test = TestNetwork::new(4, &[1]);
+        let config = test.sign_issuer_config(1, Vec::new());
+        let mut proposal = draft_freeze(&test, std::slice::from_ref(&config)).unwrap();
+        proposal.check_contents(&test.network).unwrap();
+        proposal.entries.push(config);
+        assert!(matches!(proposal.check_contents(&test.network), Err(Error::MixedProposal)));
     }
 }

@@ -58,7 +58,7 @@ pub struct SubmitArguments {
 
 pub fn load_proposal(network: &Network, path: &Path) -> CommandResult<Proposal> {
     let proposal = Proposal::load_file(path)?;
-    proposal.check_network(network)?;
+    proposal.check_contents(network)?;
     Ok(proposal)
 }
 

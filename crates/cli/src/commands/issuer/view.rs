@@ -99,6 +99,8 @@ impl fmt::Display for ConfigView {
 struct ListView {
     #[serde(flatten)]
     order: OrderView,
+    /// Usually the Unix time of the draft in milliseconds. A much higher one would outrank later orders.
+    version: u64,
     addresses: Vec<String>,
 }
 
@@ -120,6 +122,7 @@ impl ProposalView {
         let groups = lists.chunk_by(|a, b| (a.order, &a.reference) == (b.order, &b.reference));
         let orders = groups.map(|group| ListView {
             order: OrderView::new(Some(group[0].order.state), Some(&group[0].reference)),
+            version: group[0].order.version,
             addresses: group
                 .iter()
                 .flat_map(|list| &list.addresses)
@@ -140,8 +143,8 @@ impl fmt::Display for ProposalView {
             )?,
             None => formatter.write_str("orders:")?,
         }
-        for ListView { order, addresses } in &self.orders {
-            write!(formatter, "\n{} address(es) {order}", addresses.len())?;
+        for ListView { order, version, addresses } in &self.orders {
+            write!(formatter, "\n{} address(es) {order}, version {version}", addresses.len())?;
             if formatter.alternate() || addresses.len() <= MAX_SUMMARIZED_ADDRESSES {
                 addresses.iter().try_for_each(|address| write!(formatter, "\n  {address}"))?;
             }
