@@ -45,6 +45,15 @@ release build without LTO. A time is that of the whole command: reading the file
 
 Every payment completed after the unfreeze, and both audits passed.
 
+For the cost of a vote, `retail` ran for 8 s at 50,000 payments/s, with 4 validators and 400,000 accounts on the 10 cores. One executable alternated between no issuer and 10,000 frozen addresses that do not pay:
+
+| issuer | a validator's CPU time for each transfer, in µs |
+| --- | --- |
+| None | 8.64, 9.11, 8.79, 7.51 |
+| 10,000 orders | 8.19, 8.65, 8.39, 7.86 |
+
+The runs with orders are not slower, but runs of one kind differ by up to 20%, so this cannot resolve a cost of 2%. A vote adds one load from a 128 KiB filter, and for 1% of the senders a hash lookup.
+
 ## What failed
 
 - The promise checker's final reads timed out. A transfer that only some validators have locked keeps a frozen account's slot open, so each validator that recovers withholds the account, as it does an
