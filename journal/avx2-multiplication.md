@@ -37,3 +37,14 @@ no vector register survives a call.
 The first version gained nothing with hints: 4.1 to 4.5 µs against 3.9 to 4.1. LLVM reassociated the integer additions, computed all 50 halves first, and spilled them.
 An empty `asm!` block after each addition keeps the order. It had also ignored `#[inline(never)]`, which binds only a caller with the same target features, and the inlined
 point addition has 5,000 instructions.
+
+## On real processes
+
+With this kernel and [grouped certificates](state-thread.md#less-work-on-the-two-threads), on an idle machine without IFMA, `retail` with 40 validators had a p99 of 72, 77 and 66 ms. The earlier commit
+had 295, 536 and 1,025, on another day. A validator's cost at the peak fell from 9.9-10.4 to 6.5-7.0 µs. [Performance](../docs/performance.md#this-release-against-release-04) has the runs.
+
+**Wrong guess.** The new threads, the 4 ms between jobs and the pipelined commits were the suspects for that tail. None of them changed, so the machine was probably just saturated: it is now 19% idle,
+and a validator's cost in `retail` hardly fell, because the gateways spend the gain on shorter batch intervals.
+
+The raw `wallets` workload had also shown a p99 of 70 ms against an earlier 23 to 32, in runs that did not alternate. Alternating with release 0.4.0, that did not reproduce: 34 and 37 ms against 36 and 54
+with the old kernel and four validators, and 32, 32 and 103 against 34, 23 and 25 with the new one and ten. The median is 3.5 ms higher there, as the interval between jobs predicts, for 41% less CPU time.

@@ -61,7 +61,8 @@ The replay, with hints, 55% of each core taken, and compilers on the other cores
 
 | | vote p50, ms | vote p99.9 | direct vote p99 | proofs p99 | refused direct votes; lookups; reads, thousands |
 | --- | --- | --- | --- | --- | --- |
-| Before | 68, 62 | 180, 180 | 897, 535 | 700, 1,025 | 13, 8; 3.5, 3.0; 2.0, 1.6 |
-| After | 43, 30 | 174, 197 | 413, 362 | 970, 1,416 | 28, 28; 5.1, 4.7; 2.9, 2.9 |
+| Before | 68, 62, 65, 41, 65 | 180, 180, 177, 157, 353 | 897, 535, 1,449, 579, 516 | 700, 1,025, 1,521, 493, 2,230 | 4 to 13; 1.1 to 3.5; 0.6 to 2.0 |
+| After | 43, 30, **160,** 34, 48 | 174, 197, **626,** 90, 184 | 413, 362, 849, 328, 426 | 970, 1,416, 3,367, 4,891, 1,430 | 28 to 29; 4.7 to 5.3; 2.9 |
 
-The median vote takes about half as long, and **the tail is unchanged.** Such a host now refuses most of a flood's 30,000 direct votes, and most reads. With 25% taken, it refused nothing.
+The median run's p50 falls from 65 to 43 ms, and **its tail is unchanged.** The third run after the change settled only 177,000/s, with 12% more CPU time than the others; the machine was probably
+slower then, but that is not traced. Such a host now refuses most of a flood's 30,000 direct votes, and most reads, and its peers' proofs wait for seconds. With 25% taken, it refused nothing.

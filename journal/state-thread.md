@@ -45,3 +45,18 @@ With one state thread and the budget, before batches were prepared on workers. E
 The serial threads were thought to lose their cores to the workers. With half of each core taken, the state thread ran 30% of the time and waited 67%, and the socket thread 30% and 60%.
 Lowering the workers' priority changed neither figure. Both threads are saturated there, and the validator used only 1.6 of its 2 cores. So the next gain is less work on these two
 threads, such as the socket thread's verification of certificates. The backlog signal does not see a queue in front of that thread.
+
+## Less work on the two threads
+
+A profile of the replay with IFMA and hints, in percent of the validator: the gateways' workers 35, the state thread 24, the socket thread 16, the store 11, and the side threads 13. No function outside the
+signatures has over 5%. Wake-ups are about 11%, the allocator and copies 10%, and cache misses in the account table 12%. So no single change reaches 0.6 times the CPU time of release 0.4.0.
+
+| change | its own gain | kept |
+| --- | --- | --- |
+| Certificates that wait together share one verification, which the state thread's introduction had dropped | Two take 85 µs instead of 120 with IFMA, and 281 instead of 394 with AVX2. The replay's gateways are not synchronized, and seldom form a group | yes |
+| Workers hash a read's addresses to 64 bits, and the state thread records them only while another job runs | With preflights, that map had 14% of the state thread's samples. The profile was not repeated | yes |
+| The next log payload is reserved at 1.5 times the last one's length | Not measured. Copies were 7% of the state thread | yes |
+| Certificates are verified in the batches' job | Not built. The next batch's precheck, and reads, would miss their credits | no |
+| Jobs every 6 or 8 ms, or from 1,536 or 2,048 transfers; the socket thread sleeps for 1 or 2 ms before it polls, and the state thread for up to 1 | 14.3 to 17.3 s of CPU time in five single runs without hints, against 14.3 and 16.8 for the default: no gain beyond the noise. The vote's p50 was 18 to 33 ms against 11 and 16 | no |
+
+With preflights, the replay on a machine without IFMA now takes 4% more CPU time. Signatures are a larger share there, so that does not compare with the [earlier 16%](preflights.md#cost-to-a-validator).
