@@ -62,3 +62,8 @@ Relays spread changes like the issuer's orders. That alone is not enough: a vali
 | 0 | 10.8 ms | 35 ms | 90 ms | 3.9 s | passed |
 
 A certificate file at n = 4 has 315 bytes before any change, and 1,739 with four. The cost without a change, and the delay of an uninformed gateway on a slow network, are not measured.
+
+## Simulator
+
+Seed 1,758 reported lost transfers. A new holder had lost its archives, and a restart in its recovery returned it to the old key's log, as [designed](../docs/recovery.md#a-log-that-returns).
+The checker recognized such a return only by the phase `checking`, which a new key never has. It now also requires that log's locks and acknowledgments of the new holder.

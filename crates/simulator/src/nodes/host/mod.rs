@@ -261,15 +261,22 @@ impl Host {
         };
         trace!(scheduler, "validator {} starts: {:?}", self.index, parts.validator.get_status());
         scheduler.coverage.add(Counter::SnapshotsLoaded, self.disks.has_snapshot().into());
-        if parts.validator.get_status().phase == Phase::Checking {
+        let (status, seat) = (parts.validator.get_status(), to_validator_index(self.index));
+        let has_watermark = |lost: &LostLog| Some(lost.watermark) == watermark;
+        let returned_log = if status.phase == Phase::Checking {
             self.misplaced = None;
-            if let Some(lost) =
-                self.lost_log.take().filter(|lost| Some(lost.watermark) == watermark)
-            {
-                let ledger = parts.validator.get_ledger();
-                environment.checker.check_acknowledgments(self.index, &lost.state, ledger)?;
-                environment.checker.cancel_disk_loss(self.index, lost.state);
-            }
+            self.lost_log.take().filter(has_watermark)
+        } else {
+            // An intact log of an earlier key returns too, but starts a recovery at once.
+            let is_earlier = loss_policy == LossPolicy::Refuse
+                && status.incarnation.get_key_version()
+                    < self.network.get_committee().get_key_version(seat);
+            self.lost_log.take_if(|lost| is_earlier && has_watermark(lost))
+        };
+        if let Some(lost) = returned_log {
+            let ledger = parts.validator.get_ledger();
+            environment.checker.check_acknowledgments(self.index, &lost.state, ledger)?;
+            environment.checker.cancel_disk_loss(self.index, lost.state);
         }
         if scenario.is_honest(self.index) {
             environment.checker.check_restart(self.index, parts.validator.get_ledger())?;
