@@ -58,3 +58,5 @@ The runs with orders are not slower, but runs of one kind differ by up to 20%, s
 
 - The promise checker's final reads timed out. A transfer that only some validators have locked keeps a frozen account's slot open, so each validator that recovers withholds the account, as it does an
   equivocator's. The checker now allows that, and the guide says so.
+- With key changes, seed 1836 left the last unfreezes at no validator. The simulated issuer had stopped 0.5 s after signing them, while validators still rejected its configuration for an approver's
+  unknown key. It now resubmits until f + 1 have acknowledged them. The commands always resubmit until a quorum has.

@@ -119,7 +119,7 @@ impl IssuerNode {
         self.send_request(environment, &queried, Request::QueryOrders(self.query.clone()));
 
         let scheduler = &mut environment.scheduler;
-        if self.has_final_orders && self.find_stranded().is_some() {
+        if self.are_final_orders_acknowledged() && self.find_stranded().is_some() {
             self.end_time.get_or_insert(scheduler.now + FINAL_PERIOD);
         }
         if self.end_time.is_none_or(|time| scheduler.now < time) {
@@ -171,6 +171,18 @@ impl IssuerNode {
             "the seized balance is {balance}, and {stranded:?} is proven"
         );
         Ok(())
+    }
+
+    /// Like the real issuer, it resubmits until then: a validator rejects a configuration while it lacks an
+    /// approver's key. Relays must still reach the validators beyond these f + 1.
+    fn are_final_orders_acknowledged(&self) -> bool {
+        let is_final = |signed: &Signed<OrderAcknowledgment>| {
+            let mut targets = signed.body.accounts.iter().zip(&self.orders).skip(1);
+            targets.all(|(account, orders)| account.order.as_ref() == orders.last())
+        };
+        let signers = self.acknowledgments.values().filter(|held| held.iter().any(is_final));
+        self.has_final_orders
+            && signers.count() > self.test.network.get_committee().get_max_faulty()
     }
 
     fn find_stranded(&self) -> Option<Amount> {
