@@ -120,7 +120,7 @@ impl Archive {
                     if self.is_deferring { ApplyResult::Deferred } else { ApplyResult::Applied };
                 Response::Applied(vec![build_result(RecordId([0; 32])); records.len()])
             }
-            Request::GetStatus => response,
+            Request::GetStatus | Request::ListKeyChanges { .. } => response,
             _ => panic!("an indexer does not send {request:?}"),
         })
     }
