@@ -42,6 +42,7 @@ At 400,000 transfers/s. The log takes 92 bytes for each, and the indexes 44.
 | First | 20 s | 9.6 µs | 119, 270 ms | 58 s |
 | Expiry on four threads, and a fair lock for the snapshot | 15 s | 11.3 µs | 191, 471 ms | 3.1 s |
 | A new sequence skips the gap, and slots are inserted during the sync; mimalloc | 30 s | 8.6 µs | 93, 384 ms | 2.2 s |
+| The same for 130 s, which is long enough for merges | 95 s | 8.5 µs | 86, 211 ms | 6.5 s |
 
 The first version only seemed to keep up. The guess had been 0.3 cores for the expiry, but one thread managed 300,000 transfers/s. It therefore never released
 the lock that the snapshot only tried, so no segment was deleted and the start replayed everything. A profile of the second version had 45% of its CPU time
