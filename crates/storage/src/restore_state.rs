@@ -59,6 +59,11 @@ impl<'a> RestoreState<'a> {
         self.revert_renames(&discard_prefix).map(|()| true)
     }
 
+    /// Returns whether [`Self::undo_pending_restore`] has renames to revert, or an obsolete marker to remove.
+    pub fn is_pending(&self) -> io::Result<bool> {
+        Ok(find_pending_prefix(self.data)?.is_some() || self.find_revertible_prefix()?.is_some())
+    }
+
     /// The header loses its name first, and gets it back last. A second one belongs to a newer log.
     fn has_newer_log(&self, discard_prefix: &str) -> io::Result<bool> {
         Ok(has_file(self.data, HEADER_NAME)?

@@ -13,12 +13,12 @@ mod lost_files;
 mod machine;
 mod maintenance;
 mod migrations;
-mod record_count_marker;
 mod retention;
 mod round_robin;
 mod scrub;
 mod server;
 mod standby;
+mod start;
 mod store;
 
 pub use admin::{
@@ -40,4 +40,5 @@ pub use retention::{PruningWait, Retention};
 pub use scrub::{ScrubHost, Scrubber, Stopped};
 pub use server::{run, run_from_file};
 pub use standby::Standby;
-pub use store::{Committed, LedgerStore, LoggedCommit, LossPolicy, ValidatorComponents};
+pub use start::LossPolicy;
+pub use store::{Committed, LedgerStore, LoggedCommit, ValidatorComponents};

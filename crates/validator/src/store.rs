@@ -25,25 +25,16 @@ use rand_chacha::ChaCha20Rng;
 
 pub use self::commit::{Committed, LoggedCommit};
 use crate::{
-    Directory, Disks, Maintenance, OpenError, Retention, Scrubber, Settings, Validator,
-    disks::{LOCK_ARCHIVE, RECORD_ARCHIVE, count_archived_records},
+    Directory, Disks, LossPolicy, Maintenance, OpenError, Retention, Scrubber, Settings, Validator,
+    disks::{LOCK_ARCHIVE, RECORD_ARCHIVE},
     machine::{Archives, DuplicateMarker, EvidenceStore, StoredComponents},
     maintenance::ignore_full_disk,
     migrations,
-    record_count_marker::RecordCountMarker,
+    start::{RecordCountMarker, count_archived_records},
 };
 
 /// With less free space, `archive.truncated` could take a block that the replay needs.
 const MIN_FREE_BYTES_FOR_MARKER: u64 = 1 << 20;
-
-/// What [`LedgerStore::open`] does if a file is missing, outdated or unusable.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum LossPolicy {
-    /// Fails with [`OpenError::Incomplete`].
-    Refuse,
-    /// Starts a recovery. Until that completes, the log that the watermark names can return.
-    Recover,
-}
 
 /// The three parts of a running validator.
 pub struct ValidatorComponents {
@@ -141,35 +132,18 @@ impl LedgerStore {
             Ok(Ledger::from_genesis(network.clone(), open_genesis().map_err(OpenError::Genesis)?)?)
         };
         disks.resolve_archive_markers(loss_policy == LossPolicy::Recover)?;
-        let (genesis, intact_files) = thread::scope(|scope| {
+        let (genesis, facts) = thread::scope(|scope| {
             if get_loader_count(network.get_file().genesis.account_count as usize) == 1 {
-                return (load_genesis(), disks.find_intact_files());
+                return (load_genesis(), disks.inspect_files());
             }
-            // The disk is idle while a large genesis loads, and the search fills the page cache.
-            let search = scope.spawn(|| disks.find_intact_files());
-            (load_genesis(), search.join().expect("no file contents panic the search"))
+            // The disk is idle while a large genesis loads, and the inspection fills the page cache.
+            let inspection = scope.spawn(|| disks.inspect_files());
+            (load_genesis(), inspection.join().expect("no file contents panic the inspection"))
         });
         let genesis = genesis?;
-        let log_check = match intact_files.or_else(|error| disks.repair_files(error)) {
-            Ok(directories) => Ok(disks.reinstate_files(&directories)?),
-            Err(OpenError::Incomplete { directory, .. }) if loss_policy == LossPolicy::Recover => {
-                match disks.read_watermark()? {
-                    Some(_) => disks.retain_files(directory)?,
-                    // No log can return, so only records that this one lacks are worth a copy.
-                    None => disks.sync_directories()?,
-                }
-                match directory {
-                    // The watermark does not show a rollback that includes it.
-                    Directory::Archive => {
-                        disks.check_log(disks.count_original_records()?).map(drop)
-                    }
-                    Directory::Data | Directory::Watermark => Ok(()),
-                }
-            }
-            Err(error) => return Err(error),
-        };
-        let loaded =
-            log_check.and_then(|()| Self::load(genesis, index, disks, &settings, rng.random()));
+        let loaded = disks
+            .prepare_files(facts, loss_policy)?
+            .and_then(|()| Self::load(genesis, index, disks, &settings, rng.random()));
         let (mut ledger, mut store, log_bytes) = match loaded {
             Err(error @ OpenError::Incomplete { .. }) if loss_policy == LossPolicy::Recover => {
                 tracing::warn!(%error, "the stored state is unusable; recovering from genesis");

@@ -7,10 +7,7 @@ use quorumpay_protocol::Incarnation;
 use quorumpay_storage::{CommitPosition, StorageError, Uncommitted};
 
 use super::{LedgerStore, append_entries};
-use crate::{
-    Action, Commit, SnapshotRequest, machine::WatermarkUpdate,
-    record_count_marker::RecordCountMarker,
-};
+use crate::{Action, Commit, SnapshotRequest, machine::WatermarkUpdate, start::RecordCountMarker};
 
 /// A commit whose frame is durable, and whose actions still wait for the watermark.
 pub struct LoggedCommit {
