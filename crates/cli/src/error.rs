@@ -8,7 +8,7 @@ use quorumpay_protocol::{
 };
 use quorumpay_service::truncate_middle;
 use quorumpay_table::InvalidFile;
-use quorumpay_wallet::WalletError;
+use quorumpay_wallet::{PaymentUriError, WalletError};
 use serde::Serialize;
 use serde_json::json;
 
@@ -129,6 +129,7 @@ fn infer_kind(error: &(dyn std::error::Error + 'static)) -> Option<ErrorKind> {
         || error.is::<AddressError>()
         || error.is::<AmountError>()
         || error.is::<NetworkError>()
+        || error.is::<PaymentUriError>()
         || error.is::<OutputPathError>()
         || error.is::<ProtectedFileError>()
     {
@@ -145,6 +146,7 @@ fn classify_wallet_error(error: &WalletError) -> ErrorKind {
         | ZeroAmount
         | InvalidRecipient
         | ReservedMemo
+        | RefundExceeded { .. }
         | UntrustedFee
         | WrongNetwork { .. }
         | WrongDevice { .. }

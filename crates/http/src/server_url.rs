@@ -77,6 +77,11 @@ impl ServerUrl {
         }
     }
 
+    /// Returns the URL without its user information, for a request to that URL itself.
+    pub fn get_request_target(&self) -> &str {
+        self.url.as_str()
+    }
+
     /// Returns the URL of `route`, which is the text after `/v1/` and may have a query.
     pub fn build_request_url(&self, route: &str) -> String {
         let base = self.url[..url::Position::AfterPath].trim_end_matches('/');

@@ -1,5 +1,6 @@
 //! A client of the indexer's API. Pages are the indexer's claims: only a certificate is proof.
 
+mod source;
 mod stream;
 
 use std::{
@@ -13,12 +14,15 @@ use std::{
 };
 
 use quorumpay_http::{AccessFailure, ServerUrl, UrlError};
-use quorumpay_protocol::Network;
+use quorumpay_protocol::{CertificateFile, Network, TransferId};
 use reqwest::{RequestBuilder, StatusCode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::{sleep, timeout};
 
-pub use self::stream::FeedStream;
+pub use self::{
+    source::{FeedReader, IndexerClients},
+    stream::FeedStream,
+};
 use crate::{
     Credential,
     schema::{AccountCounts, FeedPage, FinalTransfer, HistoryPage},
@@ -157,6 +161,19 @@ impl IndexerClient {
         sequence: u64,
     ) -> Result<FinalTransfer, ClientError> {
         self.fetch_json(&format!("{address}/transfers/{sequence}"), (), self.timeout).await
+    }
+
+    /// Returns the unverified certificate of one output, which pays `address`.
+    pub async fn read_payment_certificate(
+        &self,
+        address: &str,
+        id: TransferId,
+        output_index: u16,
+    ) -> Result<CertificateFile, ClientError> {
+        let query = [("account", address), ("output_index", &output_index.to_string())];
+        let body =
+            self.fetch_body(&format!("transfers/{id}/certificate"), query, self.timeout).await?;
+        CertificateFile::decode(&body).map_err(|error| self.report_malformed(StatusCode::OK, error))
     }
 
     async fn fetch_json<T: DeserializeOwned>(

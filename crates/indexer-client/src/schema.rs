@@ -127,7 +127,7 @@ impl FeedEvent {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Direction {
     Debit,
@@ -154,7 +154,7 @@ impl HistoryEntry {
     }
 }
 
-fn decode_file(text: &str) -> anyhow::Result<CertificateFile> {
+pub(crate) fn decode_file(text: &str) -> anyhow::Result<CertificateFile> {
     Ok(CertificateFile::decode(&BASE64_STANDARD.decode(text)?)?)
 }
 
@@ -246,6 +246,16 @@ pub struct Gap {
     pub missing_transfer_count: Integer,
     /// The same for its credits. `credit_count` stays below the validators' by this number.
     pub missing_credit_count: Integer,
+}
+
+impl Gap {
+    /// Returns the numbers of transfers and of credits that a history with this gap does not list.
+    pub fn count_absent_payments(self) -> (u64, u64) {
+        (
+            self.expired_transfer_count.0.saturating_add(self.missing_transfer_count.0),
+            self.expired_credit_count.0.saturating_add(self.missing_credit_count.0),
+        )
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -26,8 +26,7 @@ mod retention;
 mod server;
 mod sources;
 mod store;
-mod vote_time;
 
 pub use config::Config;
+use quorumpay_indexer_client::vote_time;
 pub use server::{Indexer, initialize_store, run};
-pub use vote_time::compute_vote_time;

@@ -23,7 +23,7 @@ use crate::{
 };
 
 /// A slot report with two of the largest transfers takes 2.3 MB.
-const MAX_RESPONSE_BYTES: usize = 4 << 20;
+pub const MAX_RESPONSE_BYTES: usize = 4 << 20;
 /// The statements of 256 validators take 80 KB. A longer response earns a longer timeout, so a
 /// gateway may exceed its request by more only after the others have failed.
 const USUAL_RESPONSE_BYTES: usize = 96 << 10;
@@ -82,7 +82,7 @@ pub struct Client {
     pub network: Arc<Network>,
     urls: Vec<String>,
     ranking: GatewayRanking,
-    timeout: Duration,
+    pub timeout: Duration,
     /// By the index in `urls`.
     demotion_end_times: Mutex<Vec<Duration>>,
     latencies: Mutex<LatencyComparison>,
@@ -261,7 +261,7 @@ impl Client {
         Err(last_error)
     }
 
-    async fn fetch_key_changes(&self, address: Address) {
+    pub async fn fetch_key_changes(&self, address: Address) {
         self.try_gateways(address, Server::fetch_key_changes).await.ok();
     }
 
@@ -331,7 +331,7 @@ impl Client {
         })
     }
 
-    fn build_signer(&self, HostSigner { id, public_key }: HostSigner) -> Signer {
+    pub fn build_signer(&self, HostSigner { id, public_key }: HostSigner) -> Signer {
         Signer::External { host: self.host.clone(), wallet: id, address: Address(*public_key) }
     }
 

@@ -19,6 +19,7 @@ use crate::{
     SdkError,
     client::{Client, ClientCall, ClientOptions},
     host::{Event, Id, Response, convert_milliseconds},
+    readers::{Reader, ReaderOptions},
     values::{Bytes32, Value},
     wallet::{Wallet, WalletCall, WalletOptions},
 };
@@ -46,6 +47,20 @@ pub enum Input {
         id: Id,
         wallet: Id,
     },
+    OpenReader {
+        id: Id,
+        reader: Id,
+        options: ReaderOptions,
+    },
+    ReadNext {
+        id: Id,
+        reader: Id,
+    },
+    /// The connection closes once no `ReadNext` is in progress.
+    CloseReader {
+        id: Id,
+        reader: Id,
+    },
     Respond {
         id: Id,
         response: Response,
@@ -65,6 +80,7 @@ type Wallets = Mutex<HashMap<Id, Arc<Wallet>>>;
 pub struct Engine {
     client: Arc<Client>,
     wallets: Arc<Wallets>,
+    readers: Arc<Mutex<HashMap<Id, Arc<Reader>>>>,
     tasks: FuturesUnordered<BoxFuture<'static, ()>>,
 }
 
@@ -79,7 +95,12 @@ impl Wake for WakeFlag {
 impl Engine {
     pub fn new(network: Arc<Network>, options: ClientOptions) -> Result<Self, SdkError> {
         let client = Arc::new(Client::new(network, options)?);
-        Ok(Self { client, wallets: Arc::default(), tasks: FuturesUnordered::new() })
+        Ok(Self {
+            client,
+            wallets: Arc::default(),
+            readers: Arc::default(),
+            tasks: FuturesUnordered::new(),
+        })
     }
 
     /// Returns the gateways' URLs in the order that the account of `public_key` prefers.
@@ -90,6 +111,7 @@ impl Engine {
     /// Queues `input` for the next poll. Calls start in order.
     pub fn add_input(&mut self, input: Input) {
         let (client, wallets) = (self.client.clone(), self.wallets.clone());
+        let readers = self.readers.clone();
         match input {
             Input::CallClient { id, call } => {
                 self.start_call(id, async move { client.execute_call(call).await });
@@ -109,6 +131,20 @@ impl Engine {
                     opened.close().await;
                     wallets.lock().remove(&wallet);
                 }
+                Ok(Value::None)
+            }),
+            Input::OpenReader { id, reader, options } => self.start_call(id, async move {
+                let opened = Reader::open(client, options).await?;
+                readers.lock().insert(reader, opened.into());
+                Ok(Value::None)
+            }),
+            Input::ReadNext { id, reader } => self.start_call(id, async move {
+                let reader = readers.lock().get(&reader).cloned();
+                let reader = reader.ok_or(SdkError::report_malformed("the iterator is closed"))?;
+                reader.read_next(&client.network).await
+            }),
+            Input::CloseReader { id, reader } => self.start_call(id, async move {
+                readers.lock().remove(&reader);
                 Ok(Value::None)
             }),
             Input::Respond { id, response } => client.host.0.lock().handle_response(id, response),

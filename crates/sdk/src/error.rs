@@ -7,7 +7,7 @@ use quorumpay_protocol::{
     AddressError, AmountError, CertificateError, CertificateFile, NetworkError, TransferError,
     codec::DecodeError,
 };
-use quorumpay_wallet_core::{RequestError, WalletError};
+use quorumpay_wallet_core::{PaymentUriError, RequestError, WalletError};
 use serde::Serialize;
 use serde_bytes::ByteBuf;
 
@@ -54,6 +54,7 @@ convert_format_errors!(
     DecodeError,
     FieldError,
     NetworkError,
+    PaymentUriError,
     TransferError,
     serde_json::Error
 );
@@ -96,6 +97,7 @@ impl From<WalletError> for SdkError {
                 return Self::Wallet { code: "possible_repeat", detail };
             }
             QueueFull(_) | TooManyCertificates => "queue_full",
+            RefundExceeded { .. } => "refund_exceeded",
             RestoreUnconfirmed { .. } => "restore_unconfirmed",
             SignerFailed(_) => "signer_failed",
             Timeout(_) => "timeout",

@@ -7,6 +7,7 @@ use quorumpay_protocol::{
     access::{AccountQuery, QueryScope, TransferProof},
     codec,
 };
+use quorumpay_wallet_core::PaymentUri;
 // A forked child inherits the state of `rand::rng()`.
 use rand::{Rng, TryRngCore, rngs::OsRng};
 use serde::Deserialize;
@@ -17,8 +18,8 @@ use crate::{
     error::select_name,
     transport::format_authorization,
     values::{
-        AnyCertificate, Bytes32, Certificate, Credit, SignedTransfer, Transfer, Value,
-        VerifiedPayment,
+        AnyCertificate, Bytes32, Certificate, Credit, Payment, SignedTransfer, Transfer, Value,
+        VerifiedPayment, parse_expiry,
     },
 };
 
@@ -97,17 +98,51 @@ impl Function {
 #[cfg_attr(target_family = "wasm", serde(rename_all_fields = "camelCase"))]
 pub enum NetworkFunction {
     GetSummary {},
-    FormatAddress { public_key: Bytes32 },
-    ParseAddress { text: String },
-    ComputeTransferId { transfer: Transfer },
-    FormatTransferJson { transfer: Transfer },
-    ParseTransferJson { json: String },
-    FormatCertificateJson { certificate: Certificate },
-    ParseCertificateJson { json: String },
-    VerifyCertificate { certificate: AnyCertificate },
-    VerifyPayment { certificate: AnyCertificate, expected: Credit, output_index: Option<u16> },
-    ComputeQueryDigest { query: UnsignedQuery },
-    FormatQuery { query: UnsignedQuery, signature: ByteArray<64> },
+    FormatAddress {
+        public_key: Bytes32,
+    },
+    ParseAddress {
+        text: String,
+    },
+    FormatPaymentRequest {
+        recipient: String,
+        amount: u64,
+        reference: String,
+        expires_at_ms: Option<f64>,
+    },
+    ParsePaymentRequest {
+        uri: String,
+    },
+    ComputeTransferId {
+        transfer: Transfer,
+    },
+    FormatTransferJson {
+        transfer: Transfer,
+    },
+    ParseTransferJson {
+        json: String,
+    },
+    FormatCertificateJson {
+        certificate: Certificate,
+    },
+    ParseCertificateJson {
+        json: String,
+    },
+    VerifyCertificate {
+        certificate: AnyCertificate,
+    },
+    VerifyPayment {
+        certificate: AnyCertificate,
+        expected: Credit,
+        output_index: Option<u16>,
+    },
+    ComputeQueryDigest {
+        query: UnsignedQuery,
+    },
+    FormatQuery {
+        query: UnsignedQuery,
+        signature: ByteArray<64>,
+    },
 }
 
 /// An account's query for its history, or for the slot at `sequence`. Times are Unix times in seconds.
@@ -134,6 +169,16 @@ impl NetworkFunction {
                 Value::Text(network.format_address(&Address(*public_key)))
             }
             Self::ParseAddress { text } => Value::from_bytes(network.parse_address(&text)?.0),
+            Self::FormatPaymentRequest { recipient, amount, reference, expires_at_ms } => {
+                let (recipient, expiry) =
+                    (network.parse_address(&recipient)?, parse_expiry(expires_at_ms)?);
+                Value::Text(
+                    PaymentUri::new(recipient, Amount(amount), &reference, expiry)?.format(network),
+                )
+            }
+            Self::ParsePaymentRequest { uri } => {
+                Value::Payment(Payment::new(network, &PaymentUri::parse(network, &uri)?.into()))
+            }
             Self::ComputeTransferId { transfer } => {
                 Value::from_bytes(transfer.parse()?.compute_id(network.get_id()).0)
             }

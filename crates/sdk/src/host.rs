@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
     sync::Arc,
+    task::{Context, Poll},
     time::Duration,
 };
 
@@ -228,6 +229,10 @@ pub struct Responses {
 impl Responses {
     pub async fn receive_next(&mut self) -> Response {
         self.receiver.recv().await.unwrap_or(Response::Done)
+    }
+
+    pub fn poll_next(&mut self, context: &mut Context) -> Poll<Response> {
+        self.receiver.poll_recv(context).map(|response| response.unwrap_or(Response::Done))
     }
 }
 

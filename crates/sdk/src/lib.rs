@@ -6,6 +6,7 @@
 //! | `values`, `network`, `functions` | The formats, and everything that needs no I/O |
 //! | `engine`, `host` | Runs calls as futures, and turns their I/O into requests to the host |
 //! | `link`, `transport`, `server`, `client` | One HTTP request, one server's verified routes, and failover |
+//! | `readers` | The verified feed and history of indexers |
 //! | `wallet`, `store` | The wallet core, over that client and the host's key-value store |
 //!
 //! Values cross the boundary through Serde. In WebAssembly, the names of fields are in camel case.
@@ -18,6 +19,7 @@ mod host;
 mod key_changes;
 mod link;
 mod network;
+mod readers;
 mod server;
 mod store;
 mod transport;

@@ -68,10 +68,10 @@ struct Problem {
 }
 
 #[derive(Default)]
-struct HttpResponse {
-    status: u16,
-    headers: Vec<(String, String)>,
-    body: Vec<u8>,
+pub struct HttpResponse {
+    pub status: u16,
+    pub headers: Vec<(String, String)>,
+    pub body: Vec<u8>,
 }
 
 impl HttpResponse {
@@ -105,7 +105,15 @@ pub struct Transport<'a> {
 
 impl Transport<'_> {
     pub async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, RequestError> {
-        self.parse_response(self.exchange_bytes(path, None, None).await?)
+        self.get_json_with_credential(path, None).await
+    }
+
+    pub async fn get_json_with_credential<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        credential: Option<String>,
+    ) -> Result<T, RequestError> {
+        self.parse_response(self.exchange_bytes(path, None, credential).await?)
     }
 
     pub async fn post_json<T: DeserializeOwned>(
@@ -130,7 +138,7 @@ impl Transport<'_> {
             let query = sign_account_query(network_id, address, scope, time, |digest| {
                 signer.sign_digest(digest)
             });
-            self.exchange_bytes(path, None, Some(query.await?)).await
+            self.exchange_bytes(path, None, Some(format_authorization(query.await?))).await
         };
         let mut response = send_at(self.host.get_unix_time()).await?;
         // A device with a wrong clock must still pay. The server could keep a query for a future time,
@@ -154,7 +162,7 @@ impl Transport<'_> {
         self.report_error("invalid_reply", cause)
     }
 
-    fn report_error(&self, code: &str, cause: impl Display) -> RequestError {
+    pub fn report_error(&self, code: &str, cause: impl Display) -> RequestError {
         let cause = self.redact_text(cause.to_string());
         RequestError::new(code, format_args!("{}: {cause}", redact_url(self.url)))
     }
@@ -164,7 +172,7 @@ impl Transport<'_> {
         ServerUrl::parse(self.url, true).map(|url| url.redact_text(&text)).unwrap_or(text)
     }
 
-    fn parse_response<T: DeserializeOwned>(
+    pub fn parse_response<T: DeserializeOwned>(
         &self,
         response: HttpResponse,
     ) -> Result<T, RequestError> {
@@ -192,7 +200,7 @@ impl Transport<'_> {
     }
 
     /// Fails if a provider or a proxy has answered in place of the server, which always states its version.
-    fn check_access(&self, response: HttpResponse) -> Result<HttpResponse, RequestError> {
+    pub fn check_access(&self, response: HttpResponse) -> Result<HttpResponse, RequestError> {
         let failure =
             AccessFailure::from_response(response.status, |name| response.get_header(name));
         let Some(failure) = failure.filter(|_| response.get_header(VERSION_HEADER).is_none())
@@ -206,22 +214,32 @@ impl Transport<'_> {
         Err(error)
     }
 
-    async fn exchange_bytes(
+    pub fn build_request(
         &self,
         path: &str,
         body: Option<String>,
-        query: Option<AccountQuery>,
-    ) -> Result<HttpResponse, RequestError> {
+        credential: Option<String>,
+    ) -> Result<Request, RequestError> {
         let server_url = ServerUrl::parse(self.url, self.network.get_file().allow_plaintext)
             .map_err(|error| self.report_error("unreachable", error))?;
-        let mut headers = server_url.build_headers(query.map(format_authorization));
+        let mut headers = server_url.build_headers(credential);
         let other_headers = [
             self.protocol_version.map(|version| (VERSION_HEADER, version.into())),
             body.as_ref().map(|_| ("content-type", "application/json".into())),
         ];
         headers.extend(other_headers.into_iter().flatten());
         let (url, is_loopback) = (server_url.build_request_url(path), server_url.is_loopback());
+        Ok(Request::Http { url, is_loopback, headers, body })
+    }
+
+    async fn exchange_bytes(
+        &self,
+        path: &str,
+        body: Option<String>,
+        credential: Option<String>,
+    ) -> Result<HttpResponse, RequestError> {
         let sent_length = body.as_ref().map_or(0, String::len);
+        let http_request = self.build_request(path, body, credential)?;
         let request = self.link.open_request(sent_length as u64);
         let mut request = (self.host.run_until(self.host.get_time() + self.timeout, request).await)
             .ok_or_else(|| self.report_error("unreachable", "earlier requests are unanswered"))?;
@@ -229,8 +247,7 @@ impl Transport<'_> {
         if let Some((_, error)) = self.link.get_pause(start_time) {
             return Err(error);
         }
-        let mut responses =
-            self.host.start_request(Request::Http { url, is_loopback, headers, body });
+        let mut responses = self.host.start_request(http_request);
         let (mut response, max_length) =
             (HttpResponse::default(), sent_length + self.max_extra_bytes);
         while response.body.len() <= max_length {

@@ -1,5 +1,7 @@
 //! The protocol's types in the shape of the hosts' public types.
 
+use std::time::Duration;
+
 use quorumpay_driver as driver;
 use quorumpay_protocol::{
     self as protocol, AccountState, Address, Amount, CertificateFile, Memo, Network, Randomness,
@@ -9,7 +11,12 @@ use quorumpay_wallet_core::{self as core, RequestError, RestoreState, RetryReaso
 use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteArray, ByteBuf};
 
-use crate::{SdkError, network::NetworkSummary};
+use crate::{
+    SdkError,
+    error::select_name,
+    network::NetworkSummary,
+    readers::{FeedEvent, FinalPayment},
+};
 
 pub type Bytes32 = ByteArray<32>;
 
@@ -34,6 +41,9 @@ pub enum Value {
     SlotReport(SlotReport),
     Progress(Progress),
     PaymentQuote(PaymentQuote),
+    Payment(Payment),
+    FeedEvent(FeedEvent),
+    FinalPayments(Vec<FinalPayment>),
     UnfinishedPayments(Vec<UnfinishedPayment>),
     FailedPayments(Vec<FailedPayment>),
 }
@@ -387,6 +397,40 @@ impl From<core::Progress> for Progress {
             missing_transfer_count: progress.missing_transfer_count.try_into().unwrap_or(u32::MAX),
         }
     }
+}
+
+#[derive(Serialize)]
+#[cfg_attr(target_family = "wasm", serde(rename_all = "camelCase"))]
+pub struct Payment {
+    key: String,
+    recipient: String,
+    amount: u64,
+    memo: ByteBuf,
+    expires_at_ms: Option<f64>,
+}
+
+impl Payment {
+    pub fn new(network: &Network, request: &core::PaymentRequest) -> Self {
+        let core::Payment { key, output } = &request.payment;
+        Self {
+            key: key.as_str().into(),
+            recipient: network.format_address(&output.recipient),
+            amount: output.amount.0,
+            memo: ByteBuf::from(output.memo.as_bytes()),
+            expires_at_ms: request.expires_at.map(|time| time.as_millis() as f64),
+        }
+    }
+}
+
+/// Converts a host's expiry time, in milliseconds since the Unix epoch.
+pub fn parse_expiry(time_ms: Option<f64>) -> Result<Option<Duration>, SdkError> {
+    if time_ms.is_some_and(|time_ms| time_ms.is_nan() || time_ms < 0.0) {
+        let name = select_name("expires_at", "expiresAt");
+        return Err(SdkError::report_malformed(format_args!(
+            "{name} is not a valid time after 1970"
+        )));
+    }
+    Ok(time_ms.map(|time_ms| Duration::from_millis(time_ms.round() as u64)))
 }
 
 #[derive(Serialize)]

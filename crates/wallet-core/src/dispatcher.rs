@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::{
     Action, ActionResult, Effects, FailedPayment, IdempotencyKey, Payment, PaymentRequest,
-    PaymentStatus, PendingPayment, Progress, Receipt, RestorePolicy, Store, StoredTransfer,
+    PaymentStatus, PendingPayment, Progress, Receipt, Refund, RestorePolicy, Store, StoredTransfer,
     UnfinishedPayment, WalletError, WalletHandle, WalletMachine,
 };
 
@@ -24,6 +24,7 @@ type Responder<T> = oneshot::Sender<Result<T, WalletError>>;
 pub(crate) enum Command {
     Enqueue(Vec<PaymentRequest>),
     EnqueueWithDeadline(Payment, Duration),
+    Refund(Box<Refund>),
     ListUnfinished(oneshot::Sender<Vec<UnfinishedPayment>>),
     ListFailed(oneshot::Sender<Vec<FailedPayment>>),
     ReadTransfer(Sequence, oneshot::Sender<Option<StoredTransfer>>),
@@ -146,6 +147,7 @@ impl<S: Store> Dispatcher<S> {
                     requests.iter().for_each(|each| state.prefetch_payment(&each.payment))
                 }
                 Command::EnqueueWithDeadline(payment, _) => state.prefetch_payment(payment),
+                Command::Refund(refund) => state.prefetch_refund(&refund.payment),
                 Command::Cancel(keys) => keys.iter().for_each(|key| state.prefetch_number(key)),
                 Command::Import(certificates) => (certificates.iter())
                     .for_each(|each| state.prefetch_unresolved(each.transfer.get_slot().sequence)),
@@ -242,6 +244,10 @@ impl<S: Store> Dispatcher<S> {
             Command::EnqueueWithDeadline(payment, deadline) => {
                 let status = self.machine.enqueue_with_deadline(&payment, deadline)?;
                 return Ok(vec![self.add_waiter(payment.key, status)]);
+            }
+            Command::Refund(refund) => {
+                self.machine.register_refund(&refund)?;
+                return self.execute_command(Command::Enqueue(vec![refund.payment.into()]));
             }
             Command::ListUnfinished(responder) => {
                 drop(responder.send(self.machine.list_unfinished()))

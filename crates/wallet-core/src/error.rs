@@ -79,6 +79,11 @@ pub enum WalletError {
         if *.opening_fee == Amount::ZERO { "is".into() } else { format!("and opening fees of {} are", .opening_fee) }
     )]
     InsufficientFunds { amount: Amount, opening_fee: Amount, balance: Amount },
+    #[error(
+        "the refund of {amount} exceeds the {refundable} that remain of the payment of {original}; \
+         nothing was signed"
+    )]
+    RefundExceeded { amount: Amount, refundable: Amount, original: Amount },
     /// The wallet does not sign the payment again unless the call is repeated.
     #[error(
         "payment {0:?} may have been made, by another copy of this wallet or in a transfer whose \
@@ -192,7 +197,7 @@ fn describe_indeterminate(key: &Option<IdempotencyKey>) -> String {
 fn describe_repeat(missing_transfer_count: u64) -> String {
     match missing_transfer_count {
         0 => "it has paid the same recipient, amount and memo (an SDK store of a release before 0.3.0 \
-              counts as another copy)"
+              counts as another copy), or has refunded the same payment"
             .into(),
         count => format!("{count} of its transfers are not imported from an indexer yet"),
     }

@@ -7,7 +7,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::{
     FailedPayment, IdempotencyKey, Payment, PaymentQuote, PaymentRequest, Progress, Receipt,
-    RestorePolicy, RestoreState, StoredTransfer, UnfinishedPayment, WalletError,
+    Refund, RestorePolicy, RestoreState, StoredTransfer, UnfinishedPayment, WalletError,
     dispatcher::{Call, Command},
     pending_payment::{PendingPayment, ProgressReceiver, get_stop_reason},
 };
@@ -52,6 +52,12 @@ impl WalletHandle {
             .result
             .try_recv()
             .unwrap_or_else(|_| Err(WalletError::Timeout(self.get_progress()?.obstacle)))
+    }
+
+    /// Like [`Self::pay`], but fails with [`WalletError::RefundExceeded`] if this store's refunds of the
+    /// original payment would exceed it.
+    pub async fn refund(&self, refund: Refund) -> Result<Receipt, WalletError> {
+        self.send_command(Command::Refund(refund.into())).await?.remove(0).wait_for_receipt().await
     }
 
     /// Permits the payments with `keys`, which have failed with [`WalletError::PossibleRepeat`], until

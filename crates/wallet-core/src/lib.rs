@@ -10,8 +10,10 @@ mod handle;
 mod limits;
 mod machine;
 mod payment;
+mod payment_uri;
 mod pending_payment;
 mod prefetch;
+mod refund;
 mod request_window;
 mod signing;
 mod store;
@@ -32,7 +34,9 @@ pub use payment::{
     Expiry, FailedPayment, IdempotencyKey, Payment, PaymentQuote, PaymentRequest, PaymentStatus,
     Receipt, StoredTransfer, UnfinishedPayment,
 };
+pub use payment_uri::{PaymentUri, PaymentUriError};
 pub use pending_payment::PendingPayment;
+pub use refund::Refund;
 #[doc(hidden)]
 pub use request_window::join_with_slow_start;
 pub use signing::{

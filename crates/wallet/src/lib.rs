@@ -33,6 +33,7 @@ mod checked_file;
 mod directory;
 mod file_store;
 mod history_client;
+mod indexers;
 mod key_file;
 mod lock_status;
 mod network_time;
@@ -46,10 +47,15 @@ mod worker;
 
 pub use directory::WalletDirectory;
 pub use file_store::FileStore;
+pub use indexers::Indexers;
 pub use key_file::{KeyFile, generate_key};
 pub use lock_status::fetch_lock_status;
 pub use network_time::{fetch_gateway_time, fetch_network_time};
 pub use other_copies::{complete_copy_check, run_copy_check};
+pub use quorumpay_indexer_client::{
+    VerifiedEvent, VerifiedFeed, VerifiedHistory, VerifiedPayment,
+    schema::{Direction, StreamStart},
+};
 pub use quorumpay_wallet_core::*;
 pub use routes::RouteRotation;
 pub use signer::{Signer, SignerError};

@@ -101,11 +101,20 @@ export class Client {
     return this.executeSignedCall("fetch_certificate", key, { sequence });
   }
 
-  private async executeSignedCall<T>(name: string, key: Signer, values: object): Promise<T> {
+  /**
+   * Answers the core's requests to sign with `key`, until `id` is deleted from `engine.wallets`.
+   * @internal
+   */
+  registerSigner(key: Signer): { id: number; publicKey: Uint8Array } {
     const signer = { id: this.engine.allocateId(), publicKey: key.publicKey };
     this.engine.wallets.set(signer.id, async (request) =>
       request.type === "sign" ? { signature: await key.signDigest(request.digest) } : undefined,
     );
+    return signer;
+  }
+
+  private async executeSignedCall<T>(name: string, key: Signer, values: object): Promise<T> {
+    const signer = this.registerSigner(key);
     try {
       return await this.executeCall(name, { ...values, signer });
     } finally {

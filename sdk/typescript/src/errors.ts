@@ -57,6 +57,7 @@ export type WalletErrorCode =
   | "not_sent"
   | "possible_repeat"
   | "queue_full"
+  | "refund_exceeded"
   | "restore_unconfirmed"
   | "signer_failed"
   | "stopped"

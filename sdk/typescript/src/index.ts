@@ -30,6 +30,16 @@ export {
 } from "./errors.js";
 export type { WalletErrorCode } from "./errors.js";
 export { Network } from "./network.js";
+export { formatPaymentRequest, parsePaymentRequest } from "./payment-request.js";
+export type { PaymentRequest } from "./payment-request.js";
+export { followFeed, readHistory } from "./readers.js";
+export type {
+  FeedEvent,
+  FeedOptions,
+  FinalPayment,
+  HistoryOptions,
+  IndexerOptions,
+} from "./readers.js";
 export type { Store } from "./store.js";
 export { buildRandomizedTransfer, computeTransferId, signTransfer } from "./transfer.js";
 export type { Credit, Output, SignedTransfer, Transfer } from "./transfer.js";
@@ -40,6 +50,7 @@ export type {
   Payment,
   PaymentQuote,
   Progress,
+  Refund,
   UnfinishedPayment,
   WaitOptions,
   WalletOptions,

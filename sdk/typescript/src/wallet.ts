@@ -2,7 +2,7 @@
 
 import { type AnyCertificate, type Receipt, tagCertificate } from "./certificate.js";
 import type { Client } from "./client.js";
-import { buildError, type CoreError } from "./core.js";
+import { buildError, checkAmount, type CoreError } from "./core.js";
 import { type Signer, SigningKey } from "./crypto.js";
 import { Deferred, type WalletRequest } from "./engine.js";
 import { FormatError, GatewayError, type QuorumPayError, WalletError } from "./errors.js";
@@ -31,6 +31,19 @@ export interface Payment extends Credit {
   readonly key: string;
   /** From then on, the wallet ends the payment with the code `expired` if it still can. */
   readonly expiresAt?: Date;
+}
+
+/** A request to return a received payment, which `certificate` proves, to its sender. */
+export interface Refund {
+  readonly certificate: AnyCertificate;
+  /** The default is the certificate's first output. */
+  readonly outputIndex?: number;
+  /** The default names the received payment. Each partial refund needs its own. */
+  readonly key?: string;
+  /** The default is the whole payment. */
+  readonly amount?: bigint;
+  /** An address that replaces the sender. */
+  readonly recipient?: string;
 }
 
 /** A payment that the wallet holds. */
@@ -134,6 +147,26 @@ export class Wallet {
     return receipt.promise;
   }
 
+  /**
+   * Like `pay`, but throws `refund_exceeded` if the refunds would exceed their payment. The refund
+   * is stored at once, and `timeoutMs` ends only the wait.
+   */
+  async refund(
+    { certificate, outputIndex, key, amount, recipient }: Refund,
+    { timeoutMs }: WaitOptions = {},
+  ): Promise<Receipt> {
+    const refund = {
+      certificate: tagCertificate(certificate),
+      outputIndex,
+      key: key === undefined ? key : checkKey(key),
+      amount: amount === undefined ? amount : checkAmount(amount),
+      recipient,
+    };
+    const receipt = new Deferred<Receipt>();
+    await this.executeCall("refund", { timeoutMs, refund }, [receipt]);
+    return receipt.promise;
+  }
+
   /** Durably queues all of `payments` or none, and returns the promise of each one's receipt. */
   async enqueue(payments: readonly Payment[]): Promise<Promise<Receipt>[]> {
     const receipts = payments.map(() => new Deferred<Receipt>());
@@ -148,11 +181,7 @@ export class Wallet {
 
   /** Returns the payments that the wallet holds, in the order in which it will make them. */
   async listUnfinished(): Promise<UnfinishedPayment[]> {
-    const values: (UnfinishedPayment & { expiresAtMs?: number })[] =
-      await this.executeCall("list_unfinished");
-    return values.map(({ expiresAtMs, ...payment }) =>
-      expiresAtMs === undefined ? payment : { ...payment, expiresAt: new Date(expiresAtMs) },
-    );
+    return (await this.executeCall<UnfinishedPayment[]>("list_unfinished")).map(restoreExpiry);
   }
 
   /**
@@ -277,10 +306,22 @@ export class Wallet {
 
 function convertPayment(payment: Payment | undefined): [string, object, number | undefined] {
   if (!payment) throw new FormatError(`payment is ${String(payment)}, expected an object`);
-  const { expiresAt } = payment;
+  return [checkKey(payment.key), convertCredit(payment), convertExpiry(payment.expiresAt)];
+}
+
+/** Returns the milliseconds since the Unix epoch. */
+export function convertExpiry(expiresAt: Date | undefined): number | undefined {
   if (expiresAt !== undefined && !(expiresAt instanceof Date))
     throw new FormatError(`expiresAt is of type ${typeof expiresAt}, expected Date`);
-  return [checkKey(payment.key), convertCredit(payment), expiresAt?.getTime()];
+  return expiresAt?.getTime();
+}
+
+/** Replaces `expiresAtMs` in the core's form of a payment. */
+export function restoreExpiry<T extends Payment>(value: T & { expiresAtMs?: number }): T {
+  const { expiresAtMs, ...payment } = value;
+  return (
+    expiresAtMs === undefined ? payment : { ...payment, expiresAt: new Date(expiresAtMs) }
+  ) as T;
 }
 
 /** With a lone surrogate, two keys would share one UTF-8 encoding. */

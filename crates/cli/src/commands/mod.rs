@@ -24,6 +24,7 @@ mod status;
 mod validator;
 mod wallet;
 mod wallet_service;
+mod webhooks;
 
 use crate::{console::Console, error::CommandResult};
 
@@ -48,6 +49,8 @@ pub enum Command {
     Wallet(wallet::Arguments),
     /// Run a backend that holds many accounts, and pays from them through an HTTP API.
     WalletService(wallet_service::Arguments),
+    /// Follow the feed of incoming payments, and send each verified one to your endpoints.
+    Webhooks(webhooks::Arguments),
     /// Freeze, seize and recover accounts as the issuer.
     #[command(subcommand)]
     Issuer(issuer::Arguments),
@@ -95,6 +98,7 @@ impl Command {
             Self::Exporter(arguments) => exporter::run(arguments, console),
             Self::Wallet(arguments) => wallet::run(arguments, console),
             Self::WalletService(arguments) => wallet_service::run(arguments, console),
+            Self::Webhooks(arguments) => webhooks::run(arguments),
             Self::Issuer(arguments) => issuer::run(arguments, console),
             Self::Certificate(arguments) => certificate::run(arguments, console),
             Self::Genesis(arguments) => genesis::run(arguments, console),

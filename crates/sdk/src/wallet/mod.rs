@@ -12,10 +12,10 @@ use std::{
 };
 
 use futures::{FutureExt, future::Fuse};
-use quorumpay_protocol::{Address, SigningKey};
+use quorumpay_protocol::{Address, Amount, SigningKey};
 use quorumpay_wallet_core::{
     AccountKey, Dispatcher, IdempotencyKey, KeyOrigin, Payment, PaymentRequest, PendingPayment,
-    Progress, RestorePolicy, WalletError, WalletHandle, WalletMachine, describe_delay,
+    Progress, Refund, RestorePolicy, WalletError, WalletHandle, WalletMachine, describe_delay,
     initialize_store,
 };
 use serde::Deserialize;
@@ -24,11 +24,12 @@ use tokio::sync::Notify;
 use crate::{
     SdkError,
     client::Client,
-    error::select_name,
     host::{Event, Id, convert_milliseconds},
     store::HostStore,
     transport::Signer,
-    values::{AnyCertificate, Bytes32, Credit, FailedPayment, UnfinishedPayment, Value},
+    values::{
+        AnyCertificate, Bytes32, Credit, FailedPayment, UnfinishedPayment, Value, parse_expiry,
+    },
 };
 
 #[derive(Deserialize)]
@@ -52,12 +53,23 @@ pub struct WalletOptions {
 /// The idempotency key, the output, and the expiry in milliseconds since the Unix epoch.
 type HostPayment = (String, Credit, Option<f64>);
 
-/// A call of the host's `Wallet`. `Pay` and `Enqueue` also cause one event for each payment.
+#[derive(Deserialize)]
+#[cfg_attr(target_family = "wasm", serde(rename_all = "camelCase"))]
+pub struct HostRefund {
+    certificate: AnyCertificate,
+    output_index: Option<u16>,
+    key: Option<String>,
+    amount: Option<u64>,
+    recipient: Option<String>,
+}
+
+/// A call of the host's `Wallet`. `Pay`, `Refund` and `Enqueue` also cause one event for each payment.
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[cfg_attr(target_family = "wasm", serde(rename_all_fields = "camelCase"))]
 pub enum WalletCall {
     Pay { payment: HostPayment, timeout_ms: Option<f64> },
+    Refund { refund: Box<HostRefund>, timeout_ms: Option<f64> },
     Enqueue { payments: Vec<HostPayment> },
     PreparePayment { recipient: String, timeout_ms: Option<f64> },
     ListUnfinished {},
@@ -181,6 +193,11 @@ impl Wallet {
                 };
                 self.client.emit_receipt(id, 0, &receipt).await;
             }
+            WalletCall::Refund { refund, timeout_ms } => {
+                let refund = handle.refund(self.parse_refund(*refund)?);
+                let receipt = self.limit_wait(timeout_ms, refund).await?;
+                self.client.emit_receipt(id, 0, &receipt).await;
+            }
             WalletCall::Enqueue { payments } => {
                 let payments: Result<_, _> =
                     payments.iter().map(|payment| self.parse_payment(payment)).collect();
@@ -286,17 +303,24 @@ impl Wallet {
         (key, credit, expires_at_ms): &HostPayment,
     ) -> Result<PaymentRequest, SdkError> {
         let payment = Payment { key: key.parse()?, output: credit.parse(&self.client.network)? };
-        let parse_time = |time_ms: f64| {
-            (time_ms >= 0.0).then(|| Duration::from_millis(time_ms.round() as u64)).ok_or_else(
-                || {
-                    let name = select_name("expires_at", "expiresAt");
-                    SdkError::report_malformed(format_args!(
-                        "{name} is not a valid time after 1970"
-                    ))
-                },
-            )
-        };
-        Ok(PaymentRequest { payment, expires_at: expires_at_ms.map(parse_time).transpose()? })
+        Ok(PaymentRequest { payment, expires_at: parse_expiry(*expires_at_ms)? })
+    }
+
+    fn parse_refund(&self, refund: HostRefund) -> Result<Refund, SdkError> {
+        let HostRefund { certificate, output_index, key, amount, recipient } = refund;
+        let network = &self.client.network;
+        let mut refund = Refund::new(network, &certificate.parse()?, output_index)?;
+        if let Some(recipient) = recipient {
+            refund = refund.with_recipient(network.parse_address(&recipient)?);
+        }
+        match (key, amount) {
+            (None, None) => Ok(refund),
+            (Some(key), None) => Ok(refund.with_key(key.parse()?)),
+            (Some(key), Some(amount)) => Ok(refund.with_amount(key.parse()?, Amount(amount))),
+            (None, Some(_)) => {
+                Err(SdkError::report_malformed("a refund with `amount` needs `key`"))
+            }
+        }
     }
 }
 

@@ -29,6 +29,7 @@ mod ownership;
 mod pauses;
 mod payment_state;
 mod preflights;
+mod refunds;
 mod results;
 mod revocation;
 mod state;

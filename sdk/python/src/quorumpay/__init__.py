@@ -1,6 +1,6 @@
 """A QuorumPay wallet that pays exactly once, and offline verification of payments."""
 
-from ._session import FailedPayment, Payment, PaymentQuote, Progress, UnfinishedPayment
+from ._session import FailedPayment, Payment, PaymentQuote, Progress, Refund, UnfinishedPayment
 from .access import build_transfer_proof, sign_query
 from .amount import format_amount, parse_amount
 from .async_wallet import AsyncWallet
@@ -16,6 +16,8 @@ from .client import Account, Client, SlotReport, SupersededError
 from .crypto import AsyncSigner, Signer, SigningKey
 from .errors import FormatError, GatewayError, QuorumPayError, VerificationError, WalletError
 from .network import Network
+from .payment_request import format_payment_request, parse_payment_request
+from .readers import FeedEvent, FinalPayment, Reader, follow_feed, read_history
 from .store import SqliteStore, Store
 from .transfer import Output, SignedTransfer, Transfer
 from .wallet import Wallet
@@ -27,6 +29,8 @@ __all__ = [
     "Certificate",
     "Client",
     "FailedPayment",
+    "FeedEvent",
+    "FinalPayment",
     "FormatError",
     "GatewayError",
     "Network",
@@ -36,7 +40,9 @@ __all__ = [
     "PaymentQuote",
     "Progress",
     "QuorumPayError",
+    "Reader",
     "Receipt",
+    "Refund",
     "SignedTransfer",
     "Signer",
     "SigningKey",
@@ -52,8 +58,12 @@ __all__ = [
     "WalletError",
     "build_transfer_proof",
     "decode_certificate_file",
+    "follow_feed",
     "format_amount",
+    "format_payment_request",
     "parse_amount",
+    "parse_payment_request",
+    "read_history",
     "sign_query",
     "verify_payment",
 ]

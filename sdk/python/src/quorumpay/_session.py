@@ -14,7 +14,7 @@ from weakref import WeakValueDictionary
 from ._core import build_error, check_amount
 from ._receipts import ReceiptFuture
 from ._runtime import get_runtime, start_thread
-from .certificate import Receipt
+from .certificate import AnyCertificate, Receipt, tag_certificate
 from .client import Client
 from .crypto import AsyncSigner, Signer, SigningKey
 from .errors import FormatError, GatewayError, QuorumPayError, WalletError
@@ -56,6 +56,21 @@ class FailedPayment(Payment):
     """A stored payment that has ended with `error`."""
 
     error: QuorumPayError
+
+
+@dataclass(frozen=True, kw_only=True)
+class Refund:
+    """A request to return a received payment, which `certificate` proves, to its sender.
+
+    `output_index` defaults to the certificate's first output. A partial refund has an `amount` and
+    its own `key`. `recipient` replaces the sender.
+    """
+
+    certificate: AnyCertificate
+    output_index: int | None = None
+    key: str | None = None
+    amount: int | None = None
+    recipient: str | None = None
 
 
 @dataclass(frozen=True)
@@ -133,6 +148,18 @@ class Session:
         await self.execute_call("pay", timeout_s, [future], payment=_convert_payment(payment))
         return future.result()
 
+    async def refund(self, refund: Refund, timeout_s: float | None) -> Receipt:
+        if not isinstance(refund, Refund):
+            raise FormatError(f"refund is of type {type(refund).__name__}, expected Refund")
+        amount = None if refund.amount is None else check_amount(refund.amount)
+        value = vars(refund) | {
+            "certificate": tag_certificate(refund.certificate),
+            "amount": amount,
+        }
+        future = ReceiptFuture()
+        await self.execute_call("refund", timeout_s, [future], refund=value)
+        return future.result()
+
     async def enqueue(self, payments: Sequence[Payment]) -> list[Future[Receipt]]:
         futures = [ReceiptFuture() for _ in payments]
         for future in futures:
@@ -147,10 +174,7 @@ class Session:
 
     async def list_unfinished(self) -> list[UnfinishedPayment]:
         values = await self.execute_call("list_unfinished")
-        for value in values:
-            if (time_ms := value.pop("expires_at_ms")) is not None:
-                value["expires_at"] = datetime.fromtimestamp(time_ms / 1000, UTC)
-        return [UnfinishedPayment(**value) for value in values]
+        return [UnfinishedPayment(**restore_expiry(value)) for value in values]
 
     async def list_failed(self) -> list[FailedPayment]:
         values = await self.execute_call("list_failed")
@@ -215,8 +239,20 @@ def _convert_payment(payment: Payment) -> object:
         raise FormatError(f"payment is of type {type(payment).__name__}, expected Payment")
     amount = check_amount(payment.amount)
     credit = {"recipient": payment.recipient, "amount": amount, "memo": payment.memo}
-    if (expires_at := payment.expires_at) is None:
-        return payment.key, credit, None
+    return payment.key, credit, convert_expiry(payment.expires_at)
+
+
+def convert_expiry(expires_at: datetime | None) -> float | None:
+    """Returns the milliseconds since the Unix epoch."""
+    if expires_at is None:
+        return None
     if not isinstance(expires_at, datetime) or expires_at.utcoffset() is None:
         raise FormatError(f"expires_at is {expires_at!r}, expected a datetime with a time zone")
-    return payment.key, credit, expires_at.timestamp() * 1000
+    return expires_at.timestamp() * 1000
+
+
+def restore_expiry(value: dict[str, Any]) -> dict[str, Any]:
+    """Replaces `expires_at_ms` in the core's form of a payment."""
+    if (time_ms := value.pop("expires_at_ms")) is not None:
+        value["expires_at"] = datetime.fromtimestamp(time_ms / 1000, UTC)
+    return value

@@ -11,6 +11,7 @@ from ._session import (
     Payment,
     PaymentQuote,
     Progress,
+    Refund,
     Session,
     UnfinishedPayment,
 )
@@ -56,6 +57,9 @@ class AsyncWallet:
 
     async def pay(self, payment: Payment, timeout_s: float | None = None) -> Receipt:
         return await _start_call(self._session.pay(payment, timeout_s))
+
+    async def refund(self, refund: Refund, timeout_s: float | None = None) -> Receipt:
+        return await _start_call(self._session.refund(refund, timeout_s))
 
     async def enqueue(self, payments: Sequence[Payment]) -> list[asyncio.Future[Receipt]]:
         futures = await _start_call(self._session.enqueue(list(payments)))

@@ -2,7 +2,8 @@
 
 import asyncio
 import os
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any, Self
 
@@ -129,6 +130,11 @@ class Client:
         return Certificate._from_value(value)
 
     def _execute_signed_call(self, name: str, key: Signer, **arguments: object) -> Any:
+        with self._register_signer(key) as signer:
+            return self._execute_call(name, signer=signer, **arguments)
+
+    @contextmanager
+    def _register_signer(self, key: Signer) -> Iterator[object]:
         engine, sign_digest = self._engine, check_signer(key).sign_digest
 
         async def handle_request(request: Any) -> object:
@@ -138,8 +144,7 @@ class Client:
         signer_id = engine.allocate_id()
         engine.wallets[signer_id] = handle_request
         try:
-            signer = {"id": signer_id, "public_key": key.public_key}
-            return self._execute_call(name, signer=signer, **arguments)
+            yield {"id": signer_id, "public_key": key.public_key}
         finally:
             del engine.wallets[signer_id]
 

@@ -19,6 +19,7 @@ WalletErrorCode = Literal[
     "not_sent",
     "possible_repeat",
     "queue_full",
+    "refund_exceeded",
     "restore_unconfirmed",
     "signer_failed",
     "stopped",

@@ -12,6 +12,7 @@ from ._session import (
     Payment,
     PaymentQuote,
     Progress,
+    Refund,
     Session,
     UnfinishedPayment,
 )
@@ -69,6 +70,13 @@ class Wallet:
         One with `expires_at` is stored at once instead, and `timeout_s` ends only the wait.
         """
         return start_coroutine(self._session.pay(payment, timeout_s)).result()
+
+    def refund(self, refund: Refund, timeout_s: float | None = None) -> Receipt:
+        """Like `pay`, but raises `refund_exceeded` if the refunds would exceed their payment.
+
+        The refund is stored at once, and `timeout_s` ends only the wait.
+        """
+        return start_coroutine(self._session.refund(refund, timeout_s)).result()
 
     def enqueue(self, payments: Sequence[Payment]) -> list[Future[Receipt]]:
         """Durably queues all of `payments` or none."""

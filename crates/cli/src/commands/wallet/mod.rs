@@ -7,7 +7,9 @@ mod pay;
 mod payroll;
 mod pending;
 mod receive;
+mod refund;
 mod repeats;
+mod request;
 mod request_recovery;
 mod restore;
 mod resume;
@@ -15,7 +17,10 @@ mod session;
 mod sign_query;
 mod unreported;
 
-pub(super) use self::session::{Session, SessionArguments};
+pub(super) use self::{
+    session::{Session, SessionArguments},
+    sign_query::read_key,
+};
 use crate::{console::Console, error::CommandResult};
 
 #[derive(clap::Subcommand)]
@@ -30,8 +35,12 @@ pub enum Arguments {
     History(history::Arguments),
     /// Print an `Authorization` header value that opens the history at indexers for 30 minutes.
     SignQuery(sign_query::Arguments),
-    /// Make one payment and wait until it is final.
+    /// Print a payment request as a `quorumpay:` URI and a QR code.
+    Request(request::Arguments),
+    /// Make one payment, or pay a request, and wait until it is final.
     Pay(pay::Arguments),
+    /// Return all or part of a received payment, and never more in total.
+    Refund(refund::Arguments),
     /// Pay every row of a CSV file exactly once.
     Payroll(payroll::Arguments),
     /// List the unfinished payments, without making them.
@@ -58,6 +67,8 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
         Arguments::History(arguments) => history::run(arguments, console),
         Arguments::SignQuery(arguments) => sign_query::run(arguments, console),
         Arguments::Pay(arguments) => pay::run(arguments, console),
+        Arguments::Request(arguments) => request::run(arguments, console),
+        Arguments::Refund(arguments) => refund::run(arguments, console),
         Arguments::Payroll(arguments) => payroll::run(arguments, console),
         Arguments::Pending(arguments) => pending::list_payments(arguments, console),
         Arguments::Cancel(arguments) => pending::cancel_payments(arguments, console),

@@ -8,8 +8,8 @@ use std::{
 use anyhow::Context;
 use quorumpay_protocol::{Amount, CertificateFile, Memo, Output};
 use quorumpay_wallet::{
-    FileStore, IdempotencyKey, Payment, PaymentRequest, PaymentStatus, Receipt, WalletError,
-    WalletMachine,
+    FileStore, IdempotencyKey, Payment, PaymentRequest, PaymentStatus, PaymentUri, Receipt,
+    WalletError, WalletMachine,
 };
 use serde::Serialize;
 
@@ -35,12 +35,15 @@ const RESUME_ADVICE: &str = "`quorumpay wallet resume` makes each unfinished pay
 pub struct Arguments {
     #[command(flatten)]
     session: SessionArguments,
+    /// A payment request, in place of --to, --amount and --memo. The wallet pays it once, and not after its deadline.
+    #[arg(value_name = "URI", conflicts_with_all = ["to", "amount", "memo", "idempotency_key"])]
+    request: Option<String>,
     /// The recipient's address.
-    #[arg(long, value_name = "ADDRESS")]
-    to: String,
+    #[arg(long, value_name = "ADDRESS", required_unless_present = "request")]
+    to: Option<String>,
     /// A decimal amount with up to 6 decimal places, such as 12.50.
-    #[arg(long, allow_negative_numbers = true)]
-    amount: String,
+    #[arg(long, allow_negative_numbers = true, required_unless_present = "request")]
+    amount: Option<String>,
     /// Up to 64 bytes for the recipient. Validators and indexers can read them.
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
     #[arg(allow_hyphen_values = true, value_parser = parse_memo)]
@@ -49,9 +52,16 @@ pub struct Arguments {
     /// same result and pays nothing more.
     #[arg(long, value_name = "KEY")]
     idempotency_key: Option<IdempotencyKey>,
+    #[command(flatten)]
+    options: PaymentOptions,
+}
+
+/// The options that `pay` and `refund` share.
+#[derive(clap::Args)]
+pub struct PaymentOptions {
     /// Pay even if another copy of this restored wallet may have made the same payment.
     #[arg(long)]
-    allow_repeat: bool,
+    pub allow_repeat: bool,
     /// Write the payment's certificate to this file.
     #[arg(long, value_name = "OUT")]
     certificate: Option<PathBuf>,
@@ -62,6 +72,15 @@ pub struct Arguments {
     /// If the payment expires after it was signed, write the certificate that proves that to this file.
     #[arg(long, value_name = "OUT")]
     expiry_proof: Option<PathBuf>,
+}
+
+impl PaymentOptions {
+    pub fn check_paths(&self) -> CommandResult {
+        for path in self.certificate.iter().chain(&self.expiry_proof) {
+            check_output_path(path)?;
+        }
+        Ok(())
+    }
 }
 
 #[derive(Serialize)]
@@ -86,23 +105,38 @@ fn parse_memo(text: &str) -> Result<String, &'static str> {
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let session = Session::open(&arguments.session)?;
+    let options = &arguments.options;
+    options.check_paths()?;
+    if let Some(text) = &arguments.request {
+        let request = PaymentUri::parse(&session.network, text)?.into();
+        return make_payment(&session, session.open_machine()?, request, options, console);
+    }
+    let (to, amount) = arguments.to.zip(arguments.amount).expect("both are required without a URI");
     let output = Output {
-        recipient: session.network.parse_address(&arguments.to)?,
-        amount: arguments.amount.parse::<Amount>()?,
+        recipient: session.network.parse_address(&to)?,
+        amount: amount.parse::<Amount>()?,
         memo: Memo::new(arguments.memo.as_bytes())?,
     };
-    for path in arguments.certificate.iter().chain(&arguments.expiry_proof) {
-        check_output_path(path)?;
-    }
     let mut machine = session.open_machine()?;
-    let lifetime = arguments.expires_in.map(|seconds| Duration::from_secs(seconds.into()));
-    let unix_time = UNIX_EPOCH.elapsed()?;
-    let expires_at = lifetime.map(|lifetime| unix_time + lifetime);
-
     let payment = match arguments.idempotency_key {
         Some(key) => Payment { key, output },
-        None => select_payment(&mut machine, output, arguments.allow_repeat)?,
+        None => select_payment(&mut machine, output, options.allow_repeat)?,
     };
+    make_payment(&session, machine, payment.into(), options, console)
+}
+
+/// Makes `request` after the wallet's unfinished payments, and prints its result.
+pub fn make_payment(
+    session: &Session,
+    mut machine: WalletMachine<FileStore>,
+    request: PaymentRequest,
+    arguments: &PaymentOptions,
+    console: Console,
+) -> CommandResult {
+    let (payment, unix_time) = (request.payment, UNIX_EPOCH.elapsed()?);
+    let lifetime = arguments.expires_in.map(|seconds| Duration::from_secs(seconds.into()));
+    let own_expiry = lifetime.map(|lifetime| unix_time + lifetime);
+    let expires_at = request.expires_at.into_iter().chain(own_expiry).min();
     let payments = std::slice::from_ref(&payment);
     let statuses = machine.read_statuses(payments)?;
     let is_repeat = statuses != [PaymentStatus::Absent];
@@ -118,7 +152,7 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     }
     // This command has a new result for the key.
     machine.forget_failed(std::slice::from_ref(&payment.key));
-    run_after_payments(&session, machine, console, others, async |wallet, results| {
+    run_after_payments(session, machine, console, others, async |wallet, results| {
         let print_warning = || {
             console.print_notice(format_args!(
                 "warning: earlier payments are unfinished; {RESUME_ADVICE}"

@@ -13,6 +13,7 @@ impl<S: Store> State<S> {
             self.staged.write(StoreKey::TagPrefixLengths, &self.tag_prefix_lengths);
         }
         self.staged.write(StoreKey::KeyTag(tag), &true);
+        self.record_foreign_refunds(transfer);
         for output in transfer.split_opening_fee().0 {
             self.staged.write(StoreKey::TaggedOutput(tag, output), &true);
         }

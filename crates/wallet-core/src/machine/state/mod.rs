@@ -10,6 +10,7 @@ mod key_tags;
 mod migrations;
 mod provisional;
 mod queue;
+mod refunds;
 mod unconfirmed_keys;
 
 use std::{
@@ -25,8 +26,8 @@ pub use migrations::{StoreContents, StoreUpgrade, import_store};
 use queue::PaymentQueue;
 pub(super) use queue::QueueEnds;
 use quorumpay_protocol::{
-    Address, Amount, Certificate, CertificateFile, NetworkId, Output, Sequence, SignedTransfer,
-    Transfer, TransferId, codec, proposal::get_device_number,
+    Address, Amount, Certificate, CertificateFile, Memo, NetworkId, Output, Sequence,
+    SignedTransfer, Transfer, TransferId, codec, proposal::get_device_number,
 };
 
 use super::{
@@ -110,6 +111,10 @@ enum StoreKey<'a> {
     Revocation,
     /// How many of the account's last transfers this store has built, up to [`CLAIM_THRESHOLD`].
     OwnTransferCount,
+    /// The refunds that this store has accepted with this memo, which names a received payment.
+    Refunds(&'a Memo),
+    /// Present if another copy or device has made a refund with this memo.
+    ForeignRefund(&'a Memo),
 }
 
 /// The stored form of what keeps a wallet from signing although it has not proved to be outdated.
@@ -601,6 +606,7 @@ impl<S: Store> State<S> {
         for output in transfer.get_outputs() {
             self.staged.write(StoreKey::ForeignOutput(output), &transfer.get_slot().sequence);
         }
+        self.record_foreign_refunds(transfer);
         self.increment_foreign_revision();
     }
 

@@ -2,7 +2,6 @@
 
 mod reader;
 mod row;
-mod verifier;
 
 use std::{
     num::NonZeroUsize,
@@ -13,10 +12,7 @@ use anyhow::Context;
 use quorumpay_indexer_client::schema::{Gap, MAX_PAGE_LENGTH};
 use serde_json::{Value, json};
 
-use self::{
-    reader::{HistoryReader, count_absent_payments},
-    row::Row,
-};
+use self::{reader::HistoryReader, row::Row};
 use super::session::{Session, SessionArguments};
 use crate::{
     console::Console,
@@ -68,7 +64,7 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     }
     let print_result = |mut document: Value, text: String, gap: Option<Gap>| {
         if let Some(gap) = gap {
-            let (transfer_count, credit_count) = count_absent_payments(gap);
+            let (transfer_count, credit_count) = gap.count_absent_payments();
             console.print_notice(format_args!(
                 "the indexer states that it lacks {transfer_count} transfers and {credit_count} credits of the account"
             ));

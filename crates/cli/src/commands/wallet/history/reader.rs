@@ -8,14 +8,14 @@ use std::{
 use anyhow::anyhow;
 use quorumpay_http::redact_url;
 use quorumpay_indexer_client::{
-    ClientError, Credential, IndexerClient,
+    ClientError, Credential, HistoryVerifier, IndexerClient,
     schema::{Gap, MAX_PAGE_LENGTH},
 };
 use quorumpay_protocol::{AccountState, SigningKey};
 use quorumpay_service::read_unix_time;
 use tokio::runtime::Runtime;
 
-use super::{row::Row, verifier::HistoryVerifier};
+use super::row::Row;
 use crate::{
     commands::wallet::{
         session::Session,
@@ -151,33 +151,22 @@ impl<'a> HistoryReader<'a> {
             }
             remaining_count -= page.entries.len();
             self.gap = page.gap;
-            verifier.allows_gaps = self.allows_gap(rows.len());
-            let mut cancellations = page.cancellations.iter().peekable();
-            for index in 0..=page.entries.len() {
-                while let Some(next) = cancellations.next_if(|next| next.entry_index <= index) {
-                    let address = session.directory.get_address();
-                    (verifier.verify_cancellation(&session.network, address, next))
-                        .map_err(ReadError::Indexer)?;
-                }
-                let Some(entry) = page.entries.get(index) else { break };
-                verifier.verify_entry(&session.network, entry).map_err(ReadError::Indexer)?;
-                let row = Row::new(&session.network, &session.directory.get_address(), entry);
-                let row = row.map_err(ReadError::Indexer)?;
-                if read_limit > self.limit {
-                    rows.push(row)
-                } else {
-                    add_row(row)?
-                }
-                verifier.allows_gaps = self.allows_gap(rows.len());
-            }
-            if cancellations.next().is_some() {
-                return Err(ReadError::Indexer(anyhow!(
-                    "its page has a cancellation beyond its end"
-                )));
+            let (is_buffered, row_count) = (read_limit > self.limit, rows.len());
+            let allows_gap =
+                |index| self.allows_gap(if is_buffered { row_count + index } else { 0 });
+            let payments = verifier.verify_page(
+                &session.network,
+                session.directory.get_address(),
+                &page,
+                allows_gap,
+            );
+            for payment in payments.map_err(ReadError::Indexer)? {
+                let row = Row::new(&session.network, payment);
+                if is_buffered { rows.push(row) } else { add_row(row)? }
             }
             cursor = page.cursor;
             if cursor.is_none() {
-                self.check_whole_history(&verifier)?;
+                self.check_whole_history(&verifier, rows.len())?;
                 break;
             }
         }
@@ -202,9 +191,14 @@ impl<'a> HistoryReader<'a> {
         })
     }
 
-    fn check_whole_history(&self, verifier: &HistoryVerifier) -> Result<(), ReadError> {
-        let gap = self.gap.filter(|_| verifier.allows_gaps);
-        let (transfer_count, credit_count) = gap.map(count_absent_payments).unwrap_or_default();
+    fn check_whole_history(
+        &self,
+        verifier: &HistoryVerifier,
+        row_count: usize,
+    ) -> Result<(), ReadError> {
+        let gap = self.gap.filter(|_| self.allows_gap(row_count));
+        let (transfer_count, credit_count) =
+            gap.map(Gap::count_absent_payments).unwrap_or_default();
         self.check_counts(
             verifier.count_transfers().saturating_add(transfer_count),
             verifier.count_credits().saturating_add(credit_count),
@@ -233,16 +227,8 @@ impl<'a> HistoryReader<'a> {
     }
 
     fn check_counts(&self, transfer_count: u64, credit_count: u64) -> Result<(), ReadError> {
-        let expected = &self.expected;
-        if transfer_count >= expected.next_sequence.0 && credit_count >= expected.credit_count {
-            return Ok(());
-        }
-        Err(ReadError::Indexer(anyhow!(
-            "its history is incomplete: it has {transfer_count} of the {} transfers and \
-             {credit_count} of the {} credits that the validators count for the account",
-            expected.next_sequence,
-            expected.credit_count
-        )))
+        HistoryVerifier::check_counts(&self.expected, transfer_count, credit_count)
+            .map_err(ReadError::Indexer)
     }
 
     /// Signs each request anew, because an export can outlast a query.
@@ -275,12 +261,4 @@ impl<'a> HistoryReader<'a> {
 
 fn has_missing_payments(gap: Gap) -> bool {
     gap.missing_transfer_count.0 > 0 || gap.missing_credit_count.0 > 0
-}
-
-/// Returns the numbers of transfers and of credits that a history with `gap` does not list.
-pub fn count_absent_payments(gap: Gap) -> (u64, u64) {
-    (
-        gap.expired_transfer_count.0.saturating_add(gap.missing_transfer_count.0),
-        gap.expired_credit_count.0.saturating_add(gap.missing_credit_count.0),
-    )
 }

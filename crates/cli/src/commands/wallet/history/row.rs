@@ -2,12 +2,10 @@
 
 use std::fmt;
 
-use anyhow::{Result, ensure};
-use quorumpay_indexer_client::schema::{Direction, HistoryEntry};
-use quorumpay_protocol::{Address, Amount, Memo, Network, Sequence, TransferId};
+use quorumpay_indexer_client::{VerifiedPayment, schema::Direction};
+use quorumpay_protocol::{Amount, Memo, Network, Sequence, TransferId};
 use serde::Serialize;
 
-/// A history entry whose text has been validated, because the indexer is not trusted.
 #[derive(Serialize)]
 pub(super) struct Row {
     pub indexed_at: String,
@@ -25,25 +23,25 @@ pub(super) struct Row {
 }
 
 impl Row {
-    pub(super) fn new(network: &Network, account: &Address, entry: &HistoryEntry) -> Result<Self> {
-        let HistoryEntry { direction, payment, .. } = entry;
-        let (own, other) = match direction {
-            Direction::Debit => (&payment.sender, &payment.recipient),
-            Direction::Credit => (&payment.recipient, &payment.sender),
+    pub(super) fn new(network: &Network, payment: VerifiedPayment) -> Self {
+        let VerifiedPayment { direction, transfer_id, output_index, slot, output, date, .. } =
+            payment;
+        let counterparty = match direction {
+            Direction::Debit => output.recipient,
+            Direction::Credit => slot.sender,
         };
-        ensure!(network.parse_address(own)? == *account, "it lists a payment of {own}");
-        Ok(Self {
-            indexed_at: format!("{:.3}", payment.indexed_at),
-            direction: *direction,
-            amount: payment.amount.0,
-            counterparty: network.format_address(&network.parse_address(other)?),
-            memo: String::from_utf8_lossy(&payment.memo_hex).into(),
-            memo_hex: hex::encode(&payment.memo_hex),
-            transfer_id: TransferId(payment.transfer_id.0),
-            output_index: payment.output_index,
-            sequence: payment.sequence.into(),
-            memo_bytes: Memo::new(&payment.memo_hex)?,
-        })
+        Self {
+            indexed_at: format!("{date:.3}"),
+            direction,
+            amount: output.amount,
+            counterparty: network.format_address(&counterparty),
+            memo: String::from_utf8_lossy(output.memo.as_bytes()).into(),
+            memo_hex: hex::encode(output.memo.as_bytes()),
+            transfer_id,
+            output_index,
+            sequence: slot.sequence,
+            memo_bytes: output.memo,
+        }
     }
 }
 

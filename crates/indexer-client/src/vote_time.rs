@@ -10,12 +10,12 @@ pub fn compute_vote_time(proof: &FinalityProof) -> Timestamp {
 }
 
 /// Saturates in the year 9999, which only more than f faulty validators can cause.
-pub(crate) fn to_timestamp(time_ms: u64) -> Timestamp {
+pub fn to_timestamp(time_ms: u64) -> Timestamp {
     Timestamp::from_millisecond(time_ms.try_into().unwrap_or(i64::MAX)).unwrap_or(Timestamp::MAX)
 }
 
 /// The verified votes of one batch, in the order of their timestamps.
-pub(crate) struct SortedVotes<'a>(Vec<&'a VoteBody>);
+pub struct SortedVotes<'a>(Vec<&'a VoteBody>);
 
 impl<'a> SortedVotes<'a> {
     pub fn new(votes: &'a [Vote]) -> Self {

@@ -1,0 +1,199 @@
+//! `quorumpay webhooks`, against receivers that verify with the specification's own library.
+
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU16, Ordering::SeqCst},
+    },
+};
+
+use axum::{
+    Router,
+    http::{HeaderMap, StatusCode, header::LOCATION},
+    routing::post,
+};
+use base64::{Engine, prelude::BASE64_STANDARD};
+use quorumpay_protocol::{CertificateFile, Network};
+use rustix::process::Signal;
+use serde_json::Value;
+use standardwebhooks::Webhook;
+use tokio::net::TcpListener;
+
+use crate::{network::wait_until, shell::Shell};
+
+fn build_secret(byte: u8) -> String {
+    format!("whsec_{}", BASE64_STANDARD.encode([byte; 32]))
+}
+
+/// Records the id, the body and the response status of each request that has a valid signature.
+#[derive(Clone)]
+struct Receiver {
+    url: String,
+    status: Arc<AtomicU16>,
+    requests: Arc<Mutex<Vec<(String, Value, u16)>>>,
+}
+
+impl Receiver {
+    async fn start(secret: String, status: u16) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}/hook", listener.local_addr().unwrap());
+        let receiver = Self { url, status: Arc::new(status.into()), requests: Arc::default() };
+        let Self { status, requests, .. } = receiver.clone();
+        let handle_request = async move |headers: HeaderMap, body: String| {
+            let webhook = Webhook::new(&secret).unwrap();
+            webhook.verify(body.as_bytes(), &headers).unwrap();
+            assert!(webhook.verify(format!("{body} ").as_bytes(), &headers).is_err());
+            let (id, status) = (headers["webhook-id"].to_str().unwrap(), status.load(SeqCst));
+            requests.lock().unwrap().push((
+                id.into(),
+                serde_json::from_str(&body).unwrap(),
+                status,
+            ));
+            (StatusCode::from_u16(status).unwrap(), [(LOCATION, "/moved")])
+        };
+        let router =
+            Router::new().route("/hook", post(handle_request)).route("/moved", post("moved"));
+        tokio::spawn(axum::serve(listener, router).into_future());
+        receiver
+    }
+
+    fn format_config(&self, name: &str) -> String {
+        format!("[[endpoints]]\nname = {name:?}\nurl = {:?}\nsecret_file = \"secret\"\n", self.url)
+    }
+
+    /// Returns the reference of each request that got `status`.
+    fn list_references(&self, status: u16) -> Vec<String> {
+        let requests = self.requests.lock().unwrap();
+        let selected = requests.iter().filter(|request| request.2 == status);
+        selected.map(|(_, body, _)| body["data"]["reference"].as_str().unwrap().into()).collect()
+    }
+
+    async fn wait_for_attempts(&self, status: u16, reference: &str, count: usize) {
+        let count_attempts =
+            || self.list_references(status).iter().filter(|each| *each == reference).count();
+        wait_until(async || (count_attempts() >= count).then_some(())).await;
+    }
+}
+
+fn pay_order(shell: &Shell, address: &str, reference: &str) {
+    let treasury = "devnet/wallets/treasury";
+    shell.run_command(&format!(
+        "wallet pay --wallet {treasury} --to {address} --amount 2 --memo {reference}"
+    ));
+}
+
+const PATHS: &str = "network = \"devnet/network.toml\"\ndata_directory = \"outboxes\"\n";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_webhooks_are_retried_across_a_crash_and_delay_no_other_endpoint() {
+    let shell = Shell::start_devnet();
+    let shop = shell.create_wallet("shop");
+    // The receivers have different secrets, as during a rotation.
+    shell.write_file("secret", format!("{}\r\n\r\n{}\n", build_secret(1), build_secret(2)));
+    let healthy = Receiver::start(build_secret(1), 204).await;
+    let failing = Receiver::start(build_secret(2), 307).await;
+    let gone = Receiver::start(build_secret(2), 410).await;
+    let endpoints =
+        [healthy.format_config("a"), failing.format_config("b"), gone.format_config("c")];
+    shell.write_file("hooks.toml", format!("{PATHS}wallet = \"shop\"\n{}", endpoints.concat()));
+    let process = shell.spawn_command("webhooks --config hooks.toml");
+    pay_order(&shell, &shop, "first");
+    healthy.wait_for_attempts(204, "first", 1).await;
+    gone.wait_for_attempts(410, "first", 1).await;
+    failing.wait_for_attempts(307, "first", 3).await;
+    assert_eq!(gone.list_references(410), ["first"]);
+    assert!(shell.expect_error(1, "webhooks --config hooks.toml").contains("outboxes/a.redb"));
+    // The commit of the second payment also records the delivery of the first.
+    pay_order(&shell, &shop, "second");
+    healthy.wait_for_attempts(204, "second", 1).await;
+    drop(process);
+
+    pay_order(&shell, &shop, "third");
+    for receiver in [&failing, &gone] {
+        receiver.status.store(204, SeqCst);
+    }
+    let _process = shell.spawn_command("webhooks --config hooks.toml");
+    for receiver in [&healthy, &failing, &gone] {
+        for reference in ["first", "second", "third"] {
+            receiver.wait_for_attempts(204, reference, 1).await;
+        }
+    }
+    assert_eq!(healthy.list_references(204).iter().filter(|each| *each == "first").count(), 1);
+    let network = Network::load(&shell.get_path("devnet/network.toml")).unwrap();
+    let requests = failing.requests.lock().unwrap();
+    assert_eq!(BTreeSet::from_iter(requests.iter().map(|request| &request.0)).len(), 3);
+    for (id, body, _) in requests.iter() {
+        let data = &body["data"];
+        let file = BASE64_STANDARD.decode(data["certificate_file"].as_str().unwrap()).unwrap();
+        let transfer_id = CertificateFile::decode(&file).unwrap().verify(&network).unwrap();
+        assert_eq!(*id, format!("{transfer_id}_{}", data["output_index"]));
+        assert_eq!(
+            [&body["type"], &data["recipient"], &data["amount"]],
+            ["payment.received", &shop, "2.000000"]
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn webhooks_continue_at_a_private_indexer_when_the_first_is_killed() {
+    let shell = Shell::start_devnet();
+    let network = Network::load(&shell.get_path("devnet/network.toml")).unwrap();
+    // No other socket uses this loopback address, so its port stays free.
+    let listen = std::net::TcpListener::bind("127.0.0.77:0").unwrap().local_addr().unwrap();
+    let mut config: toml::Table = shell.read_file("devnet/indexer-0/config.toml").parse().unwrap();
+    config.retain(|key, _| ["network", "key"].contains(&key));
+    let options = format!(
+        "data_directory = \"second\"\ntoken_file = \"../../token\"\n[http]\nlisten = \"{listen}\"\n"
+    );
+    shell.write_file("devnet/indexer-0/second.toml", format!("{config}{options}"));
+    shell.write_file("token", "a".repeat(32));
+    shell.run_command("indexer init --config devnet/indexer-0/second.toml");
+    let _second = shell.spawn_command("indexer --config devnet/indexer-0/second.toml");
+
+    let addresses = ["shop", "till"].map(|name| shell.create_wallet(name));
+    let receiver = Receiver::start(build_secret(1), 200).await;
+    shell.write_file("secret", build_secret(1));
+    let indexers = format!(
+        "indexers = [{{ url = {:?} }}, {{ url = \"http://{listen}\", token_file = \"token\" }}]",
+        network.get_file().indexers[0]
+    );
+    let endpoint = receiver.format_config("shop");
+    shell.write_file(
+        "hooks.toml",
+        format!("{PATHS}addresses = {addresses:?}\n{indexers}\n{endpoint}"),
+    );
+    let _process = shell.spawn_command("webhooks --config hooks.toml");
+    pay_order(&shell, &addresses[0], "0");
+    receiver.wait_for_attempts(200, "0", 1).await;
+    shell.signal_processes("indexer", Signal::STOP);
+    pay_order(&shell, &addresses[1], "1");
+    shell.signal_processes("indexer", Signal::KILL);
+    pay_order(&shell, &addresses[0], "2");
+    for reference in ["1", "2"] {
+        receiver.wait_for_attempts(200, reference, 1).await;
+    }
+    assert_eq!(receiver.list_references(200).len(), 3);
+}
+
+#[test]
+fn invalid_configuration_names_its_cause() {
+    let shell = Shell::start_devnet();
+    shell.create_wallet("shop");
+    shell.write_file("secret", build_secret(1));
+    shell.write_file("short", "whsec_c2hvcnQ=");
+    let endpoint =
+        "[[endpoints]]\nname = \"a\"\nurl = \"http://127.0.0.1:0/\"\nsecret_file = \"secret\"\n";
+    let valid = format!("{PATHS}wallet = \"shop\"\n{endpoint}");
+    for (config, expected) in [
+        (valid.replace("\"secret\"", "\"short\""), "24 to 64 random bytes"),
+        (valid.replace("http:", "ftp:"), "does not start with https://"),
+        (valid.replace("\"a\"", "\"../a\""), "`name` must have"),
+        (valid.replace("wallet = \"shop\"", ""), "either `wallet`"),
+        (format!("{valid}{endpoint}"), "two endpoints have the name"),
+    ] {
+        shell.write_file("hooks.toml", config);
+        let message = shell.expect_error(1, "webhooks --config hooks.toml");
+        assert!(message.contains(expected) && !message.contains("c2hvcnQ"), "{message}");
+    }
+}

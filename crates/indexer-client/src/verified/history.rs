@@ -1,0 +1,148 @@
+//! An account's history, from the first indexer that proves all that the validators count.
+
+use std::{collections::HashSet, time::Duration};
+
+use anyhow::ensure;
+use quorumpay_protocol::{AccountState, Address, TransferId};
+
+use super::{HistoryVerifier, IndexerSource, VerifiedPayment, fetch_missing_keys};
+use crate::schema::{Direction, Gap, HistoryPage};
+
+/// Five times the target for an indexer's lag at the peak rate.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
+/// The interval at which an indexer polls its sources.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The position in one indexer's pages.
+struct Listing {
+    cursor: Option<String>,
+    verifier: HistoryVerifier,
+}
+
+/// Returns each debit and credit once, newest first. Another indexer lists the history anew, and so
+/// can add newer payments out of order. The memory grows with the entries that were read.
+pub struct VerifiedHistory<S> {
+    source: S,
+    address: Address,
+    expected: AccountState,
+    /// Whether an indexer's claim that entries have expired or are missing is accepted. Nothing proves it.
+    pub accepts_gap: bool,
+    indexer_index: usize,
+    listing: Option<Listing>,
+    returned: HashSet<(Direction, TransferId, u16)>,
+    is_finished: bool,
+}
+
+impl<S: IndexerSource> VerifiedHistory<S> {
+    /// `expected` is the state of `address` that a quorum of validators has signed.
+    pub fn new(source: S, address: Address, expected: AccountState) -> Self {
+        Self {
+            source,
+            address,
+            expected,
+            accepts_gap: false,
+            indexer_index: 0,
+            listing: None,
+            returned: HashSet::new(),
+            is_finished: false,
+        }
+    }
+
+    /// Returns the next payments, or `None` once the history has reached the validators' counts.
+    ///
+    /// It fails once each indexer has failed, with the last error. The next call tries them again.
+    pub async fn read_page(&mut self) -> Result<Option<Vec<VerifiedPayment>>, S::Error> {
+        let mut failure_count = 0;
+        while !self.is_finished {
+            match self.read_from_current_indexer().await {
+                Ok(mut payments) => {
+                    payments.retain(|each| {
+                        self.returned.insert((each.direction, each.transfer_id, each.output_index))
+                    });
+                    if !payments.is_empty() {
+                        return Ok(Some(payments));
+                    }
+                }
+                Err(error) => {
+                    self.indexer_index = (self.indexer_index + 1) % self.source.count_indexers();
+                    failure_count += 1;
+                    if failure_count == self.source.count_indexers() {
+                        return Err(error);
+                    }
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// After a failure or a cancellation, the next call starts a new listing.
+    async fn read_from_current_indexer(&mut self) -> Result<Vec<VerifiedPayment>, S::Error> {
+        let (index, address) =
+            (self.indexer_index, self.source.get_network().format_address(&self.address));
+        let mut listing = match self.listing.take() {
+            Some(listing) => listing,
+            None => {
+                self.wait_for_counts(&address).await?;
+                let mut verifier = HistoryVerifier::default();
+                verifier.expected_count = self.expected.next_sequence.0;
+                Listing { cursor: None, verifier }
+            }
+        };
+        let page = self.source.read_history(index, &address, listing.cursor.as_deref()).await?;
+        match self.verify_page(&mut listing.verifier, &page) {
+            Ok(payments) => {
+                self.is_finished = page.cursor.is_none();
+                self.listing = Some(Listing { cursor: page.cursor, ..listing });
+                Ok(payments)
+            }
+            Err(_) if fetch_missing_keys(&self.source).await => Ok(Vec::new()),
+            Err(cause) => Err(self.source.report_invalid(index, format_args!("{cause:#}"))),
+        }
+    }
+
+    fn verify_page(
+        &self,
+        verifier: &mut HistoryVerifier,
+        page: &HistoryPage,
+    ) -> anyhow::Result<Vec<VerifiedPayment>> {
+        let is_empty = page.entries.is_empty() && page.cancellations.is_empty();
+        ensure!(!is_empty || page.cursor.is_none(), "its page has a cursor and no entry");
+        let gap = page.gap.filter(|_| self.accepts_gap);
+        let payments =
+            verifier
+                .verify_page(self.source.get_network(), self.address, page, |_| gap.is_some())?;
+        if page.cursor.is_none() {
+            let (transfer_count, credit_count) =
+                gap.map(Gap::count_absent_payments).unwrap_or_default();
+            HistoryVerifier::check_counts(
+                &self.expected,
+                verifier.count_transfers().saturating_add(transfer_count),
+                verifier.count_credits().saturating_add(credit_count),
+            )?;
+        }
+        Ok(payments)
+    }
+
+    /// Waits until the indexer claims the expected counts.
+    async fn wait_for_counts(&self, address: &str) -> Result<(), S::Error> {
+        let (source, index) = (&self.source, self.indexer_index);
+        let deadline = source.get_time() + CATCH_UP_TIMEOUT;
+        loop {
+            let counts = source.read_counts(index, address).await?;
+            let gap = counts.gap.filter(|_| self.accepts_gap);
+            let credit_count = counts
+                .credit_count
+                .0
+                .saturating_add(gap.map_or(0, |gap| gap.missing_credit_count.0));
+            match HistoryVerifier::check_counts(
+                &self.expected,
+                counts.next_sequence.0,
+                credit_count,
+            ) {
+                Err(_) if source.get_time() < deadline => {}
+                result => return result.map_err(|cause| source.report_invalid(index, cause)),
+            }
+            source.sleep_until(source.get_time() + POLL_INTERVAL).await;
+        }
+    }
+}

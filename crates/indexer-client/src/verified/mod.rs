@@ -1,0 +1,68 @@
+//! The feed and the history of untrusted indexers. A certificate proves each payment that they return.
+
+mod certificates;
+mod feed;
+mod history;
+mod listing;
+
+use std::fmt::Display;
+
+use jiff::Timestamp;
+use quorumpay_protocol::{CertificateFile, Network, Output, Slot, TransferId};
+
+pub use self::{
+    feed::{VerifiedEvent, VerifiedFeed},
+    history::VerifiedHistory,
+    listing::HistoryVerifier,
+};
+use crate::{
+    FeedSource,
+    schema::{AccountCounts, Direction, HistoryPage},
+};
+
+/// One output of a final transfer. `transfer_id` and `output_index` identify it.
+#[derive(Clone, Debug)]
+pub struct VerifiedPayment {
+    pub direction: Direction,
+    pub transfer_id: TransferId,
+    pub output_index: u16,
+    pub slot: Slot,
+    pub output: Output,
+    /// The median timestamp of the votes that accept the transfer.
+    pub date: Timestamp,
+    /// For a credit, its certificate, which verifies offline and permits a refund.
+    pub certificate: Option<CertificateFile>,
+}
+
+/// The remaining I/O of [`VerifiedFeed`] and [`VerifiedHistory`]. `index` selects an indexer.
+pub trait IndexerSource: FeedSource {
+    fn get_network(&self) -> &Network;
+
+    /// Adds the validators' key changes to the network's committee, as far as it can get them.
+    fn fetch_key_changes(&self) -> impl Future<Output = ()> + Send;
+
+    fn read_counts(
+        &self,
+        index: usize,
+        address: &str,
+    ) -> impl Future<Output = Result<AccountCounts, Self::Error>> + Send;
+
+    /// Returns a page with certificates.
+    fn read_history(
+        &self,
+        index: usize,
+        address: &str,
+        cursor: Option<&str>,
+    ) -> impl Future<Output = Result<HistoryPage, Self::Error>> + Send;
+
+    /// Returns the error for a response that has failed its verification.
+    fn report_invalid(&self, index: usize, cause: impl Display) -> Self::Error;
+}
+
+/// Takes a failed verification, and returns whether a repeat has more of the validators' keys.
+async fn fetch_missing_keys(source: &impl IndexerSource) -> bool {
+    let committee = source.get_network().get_committee();
+    let change_count = committee.count_key_changes();
+    source.fetch_key_changes().await;
+    committee.count_key_changes() > change_count
+}

@@ -1,0 +1,148 @@
+//! An open feed or history of the host's `Client`.
+
+mod source;
+mod stream;
+
+use std::sync::Arc;
+
+use quorumpay_indexer_client::{
+    VerifiedFeed, VerifiedHistory, VerifiedPayment,
+    schema::{Direction, StreamStart},
+};
+use quorumpay_protocol::{Network, Sequence};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use tokio::sync::Mutex;
+
+use self::source::HostIndexers;
+use crate::{
+    SdkError,
+    client::{Client, HostSigner},
+    error::select_name,
+    values::Value,
+};
+
+#[derive(Deserialize)]
+#[cfg_attr(target_family = "wasm", serde(rename_all = "camelCase"))]
+pub struct ReaderOptions {
+    addresses: Vec<String>,
+    /// The key of the only address.
+    signer: Option<HostSigner>,
+    indexer_urls: Option<Vec<String>>,
+    token: Option<String>,
+    kind: ReaderKind,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[cfg_attr(target_family = "wasm", serde(rename_all_fields = "camelCase"))]
+enum ReaderKind {
+    Feed { cursor: Option<String>, start: StreamStart },
+    History { accept_missing_history: bool },
+}
+
+pub enum Reader {
+    Feed(Box<Mutex<VerifiedFeed<HostIndexers>>>),
+    History(Box<Mutex<VerifiedHistory<HostIndexers>>>),
+}
+
+impl Reader {
+    pub async fn open(client: Arc<Client>, options: ReaderOptions) -> Result<Self, SdkError> {
+        let ReaderOptions { addresses, signer, indexer_urls, token, kind } = options;
+        let addresses: Vec<_> = addresses
+            .iter()
+            .map(|text| client.network.parse_address(text))
+            .collect::<Result<_, _>>()?;
+        let &first = addresses
+            .first()
+            .ok_or(SdkError::report_malformed("the list of addresses is empty"))?;
+        let name = select_name("indexer_urls", "indexerUrls");
+        if token.is_some() && indexer_urls.is_none() {
+            let cause = format!("`token` needs `{name}`, so that other operators do not get it");
+            return Err(SdkError::report_malformed(cause));
+        }
+        let urls = indexer_urls.unwrap_or_else(|| client.network.get_file().indexers.clone());
+        if urls.is_empty() {
+            let cause = format!("no indexer: pass `{name}`, or add `indexers` to the network file");
+            return Err(SdkError::report_malformed(cause));
+        }
+        let signer = signer.map(|signer| client.build_signer(signer));
+        let source = HostIndexers::new(client.clone(), first, urls, signer, token);
+        Ok(match kind {
+            ReaderKind::Feed { cursor, start } => {
+                Self::Feed(Mutex::new(VerifiedFeed::new(source, &addresses, cursor, start)).into())
+            }
+            ReaderKind::History { accept_missing_history } => {
+                let state =
+                    client.try_gateways(first, |gateway| gateway.read_account(first, Sequence(0)));
+                let mut history = VerifiedHistory::new(source, first, state.await?);
+                history.accepts_gap = accept_missing_history;
+                Self::History(Mutex::new(history).into())
+            }
+        })
+    }
+
+    /// Returns an event of a feed, a page of a history, or nothing at the end of that.
+    pub async fn read_next(&self, network: &Network) -> Result<Value, SdkError> {
+        let convert = |payments: Vec<VerifiedPayment>| {
+            payments.into_iter().map(|payment| FinalPayment::new(network, payment)).collect()
+        };
+        Ok(match self {
+            Self::Feed(feed) => {
+                let event = feed.lock().await.read_event().await?;
+                Value::FeedEvent(FeedEvent {
+                    payments: convert(event.payments),
+                    cursor: event.cursor,
+                    is_current: event.is_current,
+                    has_missing_credits: event.has_missing_credits,
+                })
+            }
+            Self::History(history) => {
+                let page = history.lock().await.read_page().await?;
+                page.map(convert).map_or(Value::None, Value::FinalPayments)
+            }
+        })
+    }
+}
+
+#[derive(Serialize)]
+#[cfg_attr(target_family = "wasm", serde(rename_all = "camelCase"))]
+pub struct FeedEvent {
+    payments: Vec<FinalPayment>,
+    cursor: String,
+    is_current: bool,
+    has_missing_credits: bool,
+}
+
+#[derive(Serialize)]
+#[cfg_attr(target_family = "wasm", serde(rename_all = "camelCase"))]
+pub struct FinalPayment {
+    direction: Direction,
+    /// In hexadecimal.
+    transfer_id: String,
+    output_index: u16,
+    sender: String,
+    sequence: u64,
+    recipient: String,
+    amount: u64,
+    memo: ByteBuf,
+    date_ms: f64,
+    certificate_file: Option<ByteBuf>,
+}
+
+impl FinalPayment {
+    fn new(network: &Network, payment: VerifiedPayment) -> Self {
+        Self {
+            direction: payment.direction,
+            transfer_id: payment.transfer_id.to_string(),
+            output_index: payment.output_index,
+            sender: network.format_address(&payment.slot.sender),
+            sequence: payment.slot.sequence.0,
+            recipient: network.format_address(&payment.output.recipient),
+            amount: payment.output.amount.0,
+            memo: ByteBuf::from(payment.output.memo.as_bytes()),
+            date_ms: payment.date.as_millisecond() as f64,
+            certificate_file: payment.certificate.map(|file| file.encode().into()),
+        }
+    }
+}

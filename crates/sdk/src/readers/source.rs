@@ -1,0 +1,154 @@
+//! A reader's requests to indexers, through the host.
+
+use std::{fmt::Display, sync::Arc, time::Duration};
+
+use quorumpay_indexer_client::{
+    Credential, FeedSource, IndexerSource,
+    schema::{AccountCounts, FeedEvent, HistoryPage, MAX_PAGE_LENGTH, StreamRequest},
+};
+use quorumpay_protocol::{Address, Network, access::QueryScope};
+use quorumpay_wallet_core::{RequestError, sign_account_query};
+use serde::de::DeserializeOwned;
+
+use super::stream::EventStream;
+use crate::{
+    client::{Client, MAX_RESPONSE_BYTES},
+    link::Link,
+    transport::{Signer, Transport},
+};
+
+/// An indexer's own limit refills within a second.
+const RATE_LIMIT_DELAY: Duration = Duration::from_millis(250);
+
+pub struct HostIndexers {
+    client: Arc<Client>,
+    /// Selects the gateways.
+    address: Address,
+    links: Vec<(String, Link)>,
+    signer: Option<Signer>,
+    token: Option<String>,
+}
+
+impl HostIndexers {
+    pub fn new(
+        client: Arc<Client>,
+        address: Address,
+        urls: Vec<String>,
+        signer: Option<Signer>,
+        token: Option<String>,
+    ) -> Self {
+        let links = urls.into_iter().map(|url| (url, Link::new())).collect();
+        Self { client, address, links, signer, token }
+    }
+
+    fn build_transport(&self, index: usize) -> Transport<'_> {
+        let ((url, link), Client { host, network, timeout, .. }) =
+            (&self.links[index], &*self.client);
+        let (timeout, max_extra_bytes) = (*timeout, MAX_RESPONSE_BYTES);
+        Transport { link, host, network, url, timeout, max_extra_bytes, protocol_version: None }
+    }
+
+    /// A query for the history is never signed for a server's clock, which could make it last.
+    async fn build_credential(&self) -> Result<Option<String>, RequestError> {
+        let credential = match (&self.token, &self.signer) {
+            (Some(token), _) => Credential::Token(token.clone()),
+            (None, Some(signer)) => {
+                let (network_id, time) =
+                    (self.client.network.get_id(), self.client.host.get_unix_time());
+                let sign = |digest| signer.sign_digest(digest);
+                let query =
+                    sign_account_query(network_id, self.address, QueryScope::History, time, sign);
+                Credential::Query(query.await?)
+            }
+            (None, None) => return Ok(None),
+        };
+        Ok(Some(credential.to_string()))
+    }
+
+    /// Repeats the request after a rate limit, within the client's timeout.
+    async fn get_json<T: DeserializeOwned>(
+        &self,
+        index: usize,
+        path: &str,
+    ) -> Result<T, RequestError> {
+        let (transport, credential) = (self.build_transport(index), self.build_credential().await?);
+        let deadline = self.get_time() + transport.timeout;
+        loop {
+            match transport.get_json_with_credential(path, credential.clone()).await {
+                Err(error) if error.code == "rate_limited" && self.get_time() < deadline => {}
+                result => return result,
+            }
+            self.sleep_until(self.get_time() + RATE_LIMIT_DELAY).await;
+        }
+    }
+}
+
+impl FeedSource for HostIndexers {
+    type Stream = (usize, EventStream);
+    type Error = RequestError;
+
+    fn count_indexers(&self) -> usize {
+        self.links.len()
+    }
+
+    async fn open_stream(
+        &self,
+        index: usize,
+        request: &StreamRequest,
+    ) -> Result<Self::Stream, RequestError> {
+        let credential = self.build_credential().await?;
+        Ok((index, EventStream::open(self.build_transport(index), request, credential).await?))
+    }
+
+    async fn read_event(
+        &self,
+        (index, stream): &mut Self::Stream,
+    ) -> Result<Option<FeedEvent>, RequestError> {
+        stream.read_event(self.build_transport(*index)).await
+    }
+
+    fn get_time(&self) -> Duration {
+        self.client.host.get_time()
+    }
+
+    async fn sleep_until(&self, time: Duration) {
+        self.client.host.sleep_until(time).await;
+    }
+}
+
+impl IndexerSource for HostIndexers {
+    fn get_network(&self) -> &Network {
+        &self.client.network
+    }
+
+    async fn fetch_key_changes(&self) {
+        self.client.fetch_key_changes(self.address).await;
+    }
+
+    async fn read_counts(
+        &self,
+        index: usize,
+        address: &str,
+    ) -> Result<AccountCounts, RequestError> {
+        self.get_json(index, &format!("accounts/{address}/counts")).await
+    }
+
+    async fn read_history(
+        &self,
+        index: usize,
+        address: &str,
+        cursor: Option<&str>,
+    ) -> Result<HistoryPage, RequestError> {
+        let mut path =
+            format!("accounts/{address}/history?certificates=true&limit={MAX_PAGE_LENGTH}");
+        if let Some(cursor) = cursor {
+            path += "&cursor=";
+            path.extend(form_urlencoded::byte_serialize(cursor.as_bytes()));
+        }
+        self.get_json(index, &path).await
+    }
+
+    fn report_invalid(&self, index: usize, cause: impl Display) -> RequestError {
+        self.build_transport(index).report_invalid(cause)
+    }
+}

@@ -1,0 +1,14 @@
+//! Follows the feed of indexers, and sends each verified payment to the operator's endpoints as
+//! [Standard Webhooks](https://www.standardwebhooks.com) specifies.
+//!
+//! Each endpoint has its own feed, cursor and outbox, so one that fails delays no other.
+
+mod config;
+mod delivery;
+mod endpoint;
+mod message;
+mod outbox;
+mod server;
+
+pub use config::Config;
+pub use server::run;

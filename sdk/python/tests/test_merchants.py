@@ -1,0 +1,132 @@
+"""Payment requests, refunds, and the verified feed and history."""
+
+import asyncio
+import json
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import replace
+from datetime import UTC, datetime, timedelta
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from itertools import chain, islice
+
+import httpx
+import pytest
+from conftest import BALANCE, TIMEOUT_S, expect_error
+
+import quorumpay as qp
+
+
+@contextmanager
+def serve_altered_indexer(indexer_url: str) -> Iterator[str]:
+    """Forwards a page or the first event of a stream, with another amount for each payment."""
+
+    class Handler(BaseHTTPRequestHandler):
+        def forward_request(self) -> None:
+            body = self.rfile.read(int(self.headers.get("content-length", 0)))
+            options = {"json": json.loads(body or "null"), "trust_env": False}
+            text = ""
+            with httpx.stream(self.command, indexer_url + self.path, **options) as response:
+                for chunk in response.iter_text():
+                    if "\n\n" in (text := text + chunk):
+                        break
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(text.replace('"amount":"0', '"amount":"9').encode())
+
+        do_GET = do_POST = forward_request  # noqa: N815
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+def read_payments(feed: qp.Reader[qp.FeedEvent], count: int) -> list[qp.FinalPayment]:
+    return list(islice(chain.from_iterable(event.payments for event in feed), count))
+
+
+def test_request_is_paid_once_and_not_after_its_deadline(devnet, open_wallet) -> None:
+    network, deadline = (
+        devnet.network,
+        datetime.now(UTC).replace(microsecond=0) + timedelta(hours=1),
+    )
+    fields = {"recipient": devnet.create_address(), "amount": 100, "reference": "order #1 + é"}
+    uri = qp.format_payment_request(network, **fields, expires_at=deadline)
+    payment = qp.parse_payment_request(network, uri)
+    assert (payment.amount, payment.memo.decode()) == (100, fields["reference"])
+    assert payment.expires_at == deadline
+    with open_wallet() as wallet:
+        receipt = wallet.pay(payment, TIMEOUT_S)
+        reissued = qp.parse_payment_request(network, qp.format_payment_request(network, **fields))
+        assert wallet.pay(reissued, TIMEOUT_S) == receipt
+        late = uri.replace("order", "late").replace(f"={deadline.timestamp():.0f}", "=1")
+        with expect_error("expired"):
+            wallet.pay(qp.parse_payment_request(network, late), TIMEOUT_S)
+        assert wallet.synchronize(TIMEOUT_S).proven_balance == BALANCE - 100
+    with pytest.raises(qp.FormatError, match="another network"):
+        qp.parse_payment_request(network, uri + "0")
+
+
+def test_refunds_stay_within_the_payment_across_restarts(devnet, key, open_wallet) -> None:
+    [credit] = read_payments(qp.follow_feed(devnet.client, key), 1)
+    whole = qp.Refund(certificate=qp.decode_certificate_file(credit.certificate_file))
+    with open_wallet() as wallet:
+        receipt = wallet.refund(replace(whole, key="first", amount=600), TIMEOUT_S)
+    with open_wallet() as wallet:
+        assert wallet.refund(replace(whole, key="first", amount=600), TIMEOUT_S) == receipt
+        for excess in (whole, replace(whole, key="second", amount=BALANCE - 599)):
+            with expect_error("refund_exceeded"):
+                wallet.refund(excess, TIMEOUT_S)
+        with pytest.raises(qp.FormatError, match="needs `key`"):
+            wallet.refund(replace(whole, amount=1))
+        wallet.refund(replace(whole, key="second", amount=BALANCE - 600), TIMEOUT_S)
+        wallet.deliver_certificates(TIMEOUT_S)
+    history = list(qp.read_history(devnet.client, key))
+    assert [(each.direction, each.amount) for each in history] == [
+        ("debit", BALANCE - 600),
+        ("debit", 600),
+        ("credit", BALANCE),
+    ]
+    memo = f"refund {credit.transfer_id[:16].hex()}:0".encode()
+    assert (history[0].recipient, history[0].memo, history[2]) == (credit.sender, memo, credit)
+
+
+def test_readers_leave_an_indexer_that_alters_payments(devnet, key) -> None:
+    [honest_url] = devnet.network.indexer_urls
+    expected = list(qp.read_history(devnet.client, key))
+    with serve_altered_indexer(honest_url) as url:
+        for open_reader in (qp.follow_feed, qp.read_history):
+            with pytest.raises(qp.GatewayError, match="differs from the certificate"):
+                next(iter(open_reader(devnet.client, key, indexer_urls=[url])))
+        urls = [url, honest_url]
+        assert read_payments(qp.follow_feed(devnet.client, key, indexer_urls=urls), 1) == expected
+        assert list(qp.read_history(devnet.client, key, indexer_urls=urls)) == expected
+    with pytest.raises(qp.FormatError, match="`token` needs `indexer_urls`"):
+        list(qp.read_history(devnet.client, key, token="a" * 32))
+    with pytest.raises(qp.GatewayError, match="cursor"):
+        next(iter(qp.follow_feed(devnet.client, key, cursor="00")))
+
+
+def test_slow_reader_misses_nothing_and_resumes_from_its_cursor(
+    devnet, open_wallet, payment
+) -> None:
+    events, amounts = iter(qp.follow_feed(devnet.client, [payment.recipient])), []
+    cursor = next(events).cursor
+    with open_wallet() as wallet:
+        # Each payment has its own event, and the buffer holds 32.
+        for amount in range(1, 41):
+            wallet.pay(replace(payment, key=str(amount), amount=amount), TIMEOUT_S)
+            time.sleep(0.11)
+    while len(amounts) < 40:
+        amounts += [each.amount for each in next(events).payments]
+    assert sorted(amounts) == list(range(1, 41))
+
+    async def count_first_payments() -> int:
+        feed = qp.follow_feed(devnet.client, payment.recipient, cursor=cursor, start="latest")
+        return len((await anext(aiter(feed))).payments)
+
+    assert asyncio.run(count_first_payments()) == 40
