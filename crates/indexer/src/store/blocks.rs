@@ -13,6 +13,8 @@ pub const CHECKSUM_BYTES: usize = size_of::<u64>();
 const LENGTH_BYTES: usize = size_of::<u64>();
 /// A commit's sync waits for at most this much of a background write.
 const SYNC_STEP_BYTES: usize = 4 << 20;
+/// Far above the size of a commit at the peak rate.
+const MAX_SEARCHED_BYTES: u64 = 64 << 20;
 
 /// Appends the checksum of `bytes[start..]`. `seed` names the block, so that it is valid nowhere else.
 pub fn append_checksum(bytes: &mut Vec<u8>, start: usize, seed: u64) {
@@ -47,11 +49,15 @@ pub fn read_block(
         Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(None),
         result => result?,
     }
-    let is_intact = bytes.split_last_chunk().is_some_and(|(payload, checksum)| {
-        xxh3_64_with_seed(payload, seed) == u64::from_le_bytes(*checksum)
-    });
+    let is_intact = is_intact(&bytes, seed);
     bytes.truncate(length.saturating_sub(CHECKSUM_BYTES));
     Ok(is_intact.then_some(bytes))
+}
+
+fn is_intact(block: &[u8], seed: u64) -> bool {
+    block.split_last_chunk().is_some_and(|(payload, checksum)| {
+        xxh3_64_with_seed(payload, seed) == u64::from_le_bytes(*checksum)
+    })
 }
 
 /// An intact result of [`build_frame`].
@@ -73,6 +79,21 @@ impl Frame {
         }
         let payload = read_block(file, start, length as usize, seed)?;
         Ok(payload.map(|payload| Self { payload, end: start + length }))
+    }
+
+    /// Returns whether a frame with `seed` may start after `offset`. It does not search a long remainder.
+    pub fn may_follow(file: &dyn File, offset: u64, seed: u64) -> Result<bool> {
+        let length = file.get_length()? - offset;
+        if length > MAX_SEARCHED_BYTES {
+            return Ok(true);
+        }
+        let mut bytes = vec![0; length as usize];
+        file.read_exact_at(&mut bytes, offset)?;
+        let find_block = |start: usize| {
+            let (length, rest) = bytes[start..].split_first_chunk()?;
+            rest.get(..usize::try_from(u64::from_le_bytes(*length)).ok()?)
+        };
+        Ok((0..bytes.len()).filter_map(find_block).any(|block| is_intact(block, seed)))
     }
 
     pub fn decode<T: BorshDeserialize>(&self) -> Result<T> {

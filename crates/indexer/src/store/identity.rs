@@ -55,7 +55,8 @@ impl RecordLog {
 
     pub fn save_store_version(&self, source: ValidatorIndex, version: StoreVersion) -> Result<()> {
         self.save_metadata(&build_version_key(source), &Some(version))?;
-        self.sync_changes()
+        self.sync_changes()?;
+        self.check_files()
     }
 
     /// Returns whether a Parquet location has files of this store, so that an empty one is not that location.

@@ -1,4 +1,4 @@
-//! The conversion of a store of format version 4, whole and with damage that its database would hide.
+//! The conversion of stores of format versions 3 and 4, whole and with damage that their database would hide.
 
 use std::{
     fs,
@@ -7,6 +7,7 @@ use std::{
 
 use flate2::read::GzDecoder;
 use itertools::Itertools;
+use quorumpay_protocol::recovery::ArchiveCursor;
 use serde_json::json;
 
 use crate::support::{Fixture, MERCHANT};
@@ -21,11 +22,26 @@ const CURSORS: [&str; 3] = [
     "010500000000000000000200000000000000000000000300000000703625a1120f5371",
 ];
 
+/// Of release 0.3.0. The payments of accounts 1 and 2 to the merchant have expired. Then account 3 has paid it,
+/// and account 1 the amounts 101 to 140 in one transfer.
+const STORE_V3: &[u8] = include_bytes!("../fixtures/store-v3.tar.gz");
+/// The merchant's cursors: of its feed after 0, 2 and 3 payments, and of its history after 39 entries.
+const CURSORS_V3: [&str; 4] = [
+    "010000000000000000000000000000000000000000000000007458ad18e8937688",
+    "010100000000000000011000000000000002000000000000008e41e2331918a8e2",
+    "0102000000000000000110000100000000030000000000000047aceadcc5333efc",
+    "01030000000000000000010000000200000000ac6ac9b3a0dd999b",
+];
+
+fn replace_store(fixture: &Fixture, archive: &[u8]) {
+    fs::remove_dir_all(&fixture.config.data_directory).unwrap();
+    tar::Archive::new(GzDecoder::new(archive)).unpack(&fixture.config.data_directory).unwrap();
+}
+
 /// Replaces the store of the stopped indexer. Returns the journal, its contents, and the offset after each of
 /// the last three commits of records.
 fn unpack_store(fixture: &Fixture) -> (PathBuf, Vec<u8>, Vec<usize>) {
-    fs::remove_dir_all(&fixture.config.data_directory).unwrap();
-    tar::Archive::new(GzDecoder::new(STORE_V4)).unpack(&fixture.config.data_directory).unwrap();
+    replace_store(fixture, STORE_V4);
     let path = fixture.get_path("data/log/0.jnl");
     let bytes = fs::read(&path).unwrap();
     let find_end = |start: usize, part: &[u8]| {
@@ -37,6 +53,10 @@ fn unpack_store(fixture: &Fixture) -> (PathBuf, Vec<u8>, Vec<usize>) {
         |sender| find_end(find_end(0, &fixture.certify_payments([sender]).0.0), b"FJL\x03");
     let ends = [11, 12, 13].map(find_commit_end).into();
     (path, bytes, ends)
+}
+
+fn find_commit_start(journal: &[u8], end: usize) -> usize {
+    journal[..end - 1].windows(4).rposition(|bytes| bytes == b"FJL\x03").unwrap() + 4
 }
 
 async fn start_stopped() -> Fixture {
@@ -90,6 +110,63 @@ async fn store_keeps_its_gaps_and_cursors_and_an_interrupted_conversion_is_repea
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn store_of_version_3_keeps_its_gaps_cursors_and_payrolls() {
+    let mut fixture = start_stopped().await;
+    replace_store(&fixture, STORE_V3);
+    let expected = [3].into_iter().chain(101..=140).collect_vec();
+    assert_eq!(read_converted_feed(&mut fixture).await, expected);
+    fixture.restart_indexer();
+    assert_eq!(fixture.get_route(MERCHANT, &format!("feed?cursor={}", CURSORS_V3[0])).await.0, 410);
+    assert_eq!(fixture.read_feed(Some(CURSORS_V3[1])).await.0, expected);
+    assert_eq!(fixture.read_feed(Some(CURSORS_V3[2])).await.0, expected[1..]);
+    let (client, address) = (fixture.create_client(), fixture.format_address(MERCHANT));
+    let history = client.read_history(&address, Some(CURSORS_V3[3]), 100).await.unwrap();
+    itertools::assert_equal(history.entries.iter().map(|entry| entry.payment.amount.0.0), [101, 3]);
+    // Only the payment of account 4 is new.
+    fixture.publish_entries(1, [fixture.certify_payments(1..=4)]).await;
+    let (amounts, page) = fixture.read_feed(Some(CURSORS_V3[2])).await;
+    assert_eq!((&amounts[40..], page.credit_count.0), (&[4][..], 44));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn store_that_has_lost_the_outputs_of_a_payroll_is_refused() {
+    let fixture = start_stopped().await;
+    replace_store(&fixture, STORE_V3);
+    // As after the loss of the oldest journal, if only the other keyspaces were in tables.
+    let database = fjall::Database::builder(fixture.get_path("data/log")).open().unwrap();
+    let outputs = database.keyspace("outputs", Default::default).unwrap();
+    outputs.remove(outputs.last_key_value().unwrap().key().unwrap()).unwrap();
+    drop((outputs, database));
+    (0..2).for_each(|_| assert_is_refused(&fixture, "lost the synced record 2"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unsynced_commit_with_intact_framing_and_torn_contents_is_dropped() {
+    let mut fixture = start_stopped().await;
+    let (path, intact, ends) = unpack_store(&fixture);
+    // A source's cursor can have the same chain hash as the log.
+    let bytes = fs::read(path.with_file_name("synced_end")).unwrap();
+    let end: ArchiveCursor =
+        quorumpay_storage::decode_envelope(*b"QPIE", "synced_end", &bytes).unwrap();
+    let first = &intact[..intact.windows(4).position(|bytes| bytes == b"FJL\x03").unwrap() + 4];
+    let mut torn = first.to_vec();
+    torn[first.len() - 23..first.len() - 13].fill(0);
+    fs::write(&path, [&intact[..ends[2]], &torn, &end.chain.0, first].concat()).unwrap();
+    assert_eq!(read_converted_feed(&mut fixture).await, [11, 12, 13]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_version_file_is_refused_in_the_log_and_ignored_in_the_indexes() {
+    let mut fixture = start_stopped().await;
+    unpack_store(&fixture);
+    fs::write(fixture.get_path("data/log/version"), "invalid").unwrap();
+    assert_is_refused(&fixture, "log/version is missing, incomplete or damaged");
+    unpack_store(&fixture);
+    fs::write(fixture.get_path("data/indexes/version"), "invalid").unwrap();
+    assert_eq!(read_converted_feed(&mut fixture).await, [11, 12, 13]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn damaged_synced_commit_is_refused_and_nothing_is_cut() {
     let mut fixture = start_stopped().await;
     let (path, intact, ends) = unpack_store(&fixture);
@@ -112,6 +189,12 @@ async fn damaged_synced_commit_is_refused_and_nothing_is_cut() {
         assert_is_refused(&fixture, "0.jnl is damaged");
         assert!(fs::read(&path).unwrap() == damaged, "offset {offset}");
     }
+    // The database reserves this bit of the last commit's sequence number.
+    let mut damaged = intact[..ends[2]].to_vec();
+    let start = find_commit_start(&intact, ends[2]);
+    damaged[start + 12] ^= 0x80;
+    fs::write(&path, &damaged).unwrap();
+    assert_is_refused(&fixture, "0.jnl is damaged");
     fs::write(&path, &intact[..ends[1]]).unwrap();
     assert_is_refused(&fixture, "lost the synced record 4");
 
@@ -125,10 +208,13 @@ async fn damage_without_a_synced_end_is_refused_and_only_the_operator_drops_the_
     let mut fixture = start_stopped().await;
     let (path, intact, ends) = unpack_store(&fixture);
     fs::remove_file(path.with_file_name("synced_end")).unwrap();
+    let start = find_commit_start(&intact, ends[2]);
+    let command = format!("truncate --size {start} {}", path.display());
     for (offset, expected) in [
         (ends[0] - 1, "0.jnl is damaged"),
         (ends[0], "0.jnl is damaged"),
-        (ends[2] - 1, "truncate --size"),
+        (ends[1] - 1, "0.jnl is damaged"),
+        (ends[2] - 1, &command),
     ] {
         let mut damaged = intact[..ends[2]].to_vec();
         damaged[offset] ^= 0x40;
@@ -136,7 +222,13 @@ async fn damage_without_a_synced_end_is_refused_and_only_the_operator_drops_the_
         assert_is_refused(&fixture, expected);
         assert!(fs::read(&path).unwrap() == damaged, "offset {offset}");
     }
-    fs::write(&path, &intact[..ends[1]]).unwrap();
+    fs::write(&path, &intact[..ends[2] - 20]).unwrap();
+    assert_is_refused(&fixture, &command);
+    // The last commit of a sealed journal was synced.
+    fs::write(path.with_file_name("1.jnl"), []).unwrap();
+    assert_is_refused(&fixture, "0.jnl is damaged");
+    fs::remove_file(path.with_file_name("1.jnl")).unwrap();
+    fs::write(&path, &intact[..start]).unwrap();
     assert_eq!(read_converted_feed(&mut fixture).await, [11, 12]);
 }
 

@@ -97,10 +97,11 @@ async fn damaged_commit_without_a_watermark_is_dropped_only_by_the_operator() {
     fs::remove_file(path.with_file_name("watermark")).unwrap();
     let id = fixture.certify_payments([3]).0;
     let offset = intact.windows(32).position(|bytes| bytes == id.0).unwrap();
-    let start = starts.into_iter().rfind(|start| *start < offset).unwrap();
+    let start = *starts.iter().rfind(|start| **start < offset).unwrap();
+    let end = starts.into_iter().find(|start| *start > offset).unwrap_or(intact.len());
     let mut damaged = intact.clone();
     damaged[offset] ^= 0x40;
-    for bytes in [&damaged, &intact[..offset]] {
+    for bytes in [&damaged[..end], &intact[..offset]] {
         fs::write(&path, bytes).unwrap();
         assert_is_refused(&fixture, &format!("truncate --size {start} {}", path.display()));
         assert!(fs::read(&path).unwrap() == bytes);
@@ -110,6 +111,40 @@ async fn damaged_commit_without_a_watermark_is_dropped_only_by_the_operator() {
     assert_eq!(fixture.read_feed(None).await.0, [1, 2]);
     fixture.archives[0].lock().is_rejecting = false;
     fixture.wait_for_credits(3, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damage_before_a_later_commit_or_segment_is_refused_without_a_watermark() {
+    let mut fixture = Fixture::start();
+    let (path, intact, starts) = write_segment(&mut fixture).await;
+    fs::remove_file(path.with_file_name("watermark")).unwrap();
+    let assert_damage_is_refused = |offset: usize| {
+        let mut damaged = intact.clone();
+        damaged[offset] ^= 0x40;
+        fs::write(&path, &damaged).unwrap();
+        assert_is_refused(&fixture, ".records is damaged");
+        assert!(fs::read(&path).unwrap() == damaged, "offset {offset}");
+    };
+    for (start, end) in starts.into_iter().tuple_windows() {
+        [start, start + 7, start + 20, end - 1].into_iter().for_each(assert_damage_is_refused);
+    }
+    fs::write(path.with_file_name("0000000002.records"), []).unwrap();
+    assert_damage_is_refused(intact.len() - 1);
+    fs::write(&path, &intact).unwrap();
+    fixture.restart_indexer();
+    assert_eq!(fixture.read_feed(None).await.0, [1, 2, 3]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn emptied_segment_is_refused_after_every_record_has_expired() {
+    let mut fixture = Fixture::start();
+    fixture.publish_entries(0, [fixture.certify_payments([1])]).await;
+    fixture.expire_payments().await;
+    fixture.stop_indexer().await;
+    for path in list_files(&fixture, "data/log", "records") {
+        fs::write(path, []).unwrap();
+    }
+    assert_is_refused(&fixture, "the store is corrupt");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -245,8 +280,8 @@ async fn new_and_existing_stores_are_private() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn indexer_whose_files_are_removed_fails_and_acknowledges_nothing() {
-    for name in ["", "/0000000001.records", "/watermark"].map(|name| format!("data/log{name}")) {
-        let mut fixture = Fixture::start();
+    for name in ["", "/0000000001.records", "/watermark", "/snapshot"] {
+        let (mut fixture, name) = (Fixture::start(), format!("data/log{name}"));
         fixture.stop_indexer().await;
         let indexer = fixture.open_indexer().unwrap();
         fs::rename(fixture.get_path(&name), fixture.get_path("removed")).unwrap();

@@ -188,7 +188,14 @@ impl RecordLog {
                     return Err(StoreError::DamagedJournal { path, offset });
                 }
                 (true, _) if shown_count.is_none() => {
-                    return Err(StoreError::UnconfirmedTornWrite { path, offset });
+                    // A commit is synced before the next one is written.
+                    return Err(
+                        match Frame::may_follow(&*file, position.offset, position.commit_count + 1)?
+                        {
+                            true => StoreError::DamagedJournal { path, offset },
+                            false => StoreError::UnconfirmedTornWrite { path, offset },
+                        },
+                    );
                 }
                 (false, true) => {
                     position = CommitPosition {
