@@ -24,6 +24,19 @@ a request instead, which behind a balancer reaches the right indexer.
 With 4 real validators, a reader of 30,000 credits/s moved to a second indexer after a SIGKILL. It ended at the validators' count of 603,000, with 116,000 repeats.
 The first attempt had no repeats and showed nothing: both indexers had stored the same order, so the cursor was exact.
 
+### Indexers that were never complete
+
+The first version marked an indexer complete whenever it was current, which includes payments that it has only counted in a gap. A reader that moved from such an indexer
+to a whole one ended with 22,441 of 53,974 credits, on 4 real validators, and the second reported nothing missing. An indexer with one source overstated its progress too, with scripted validators.
+
+| option | verdict |
+| --- | --- |
+| No marks while any account has a gap | A store that started after pruning would never issue a useful cursor, for any account |
+| Hold a cursor's time while its accounts have a gap | Not enough: after a fill, a lagging reader gets the old marks before the payments that filled it |
+| The same until the reader has passed the last fill, unless its time is after the checkpoint's | Chosen. A reader that came from a whole indexer, or started with `latest`, is not held |
+
+Fewer sources than a quorum now give no marks. The price is repeats, or a 410, in place of a silent omission.
+
 ## Sets
 
 A stored registration would exist at one indexer, and need a lifetime and a quota. So the request of each connection carries the addresses. Up to 16 use the index.

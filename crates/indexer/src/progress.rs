@@ -37,8 +37,11 @@ pub async fn record_progress(
             Err(error) => return error,
         };
         let local_time_ms = read_unix_time().as_millis() as u64;
+        // Fewer sources than a quorum can all lack a final transfer.
         let complete = pending.take_if(|(time, _)| {
-            sources.is_current() && sources.has_records_listed_at(*time, |_| true)
+            sources.is_following_quorum()
+                && sources.is_current()
+                && sources.has_records_listed_at(*time, |_| true)
         });
         pending.get_or_insert((Instant::now(), local_time_ms.min(vote_time_ms)));
         let marks = {

@@ -141,6 +141,10 @@ impl Sources {
         followed.count() >= self.complete_count
     }
 
+    pub fn is_following_quorum(&self) -> bool {
+        self.complete_count == self.network.get_committee().get_quorum()
+    }
+
     /// Returns whether the store or its gaps have every transfer that a quorum had applied
     /// [`CURRENT_DURATION`] ago. With fewer sources than a quorum, it refers to all of theirs.
     pub fn is_current(&self) -> bool {

@@ -267,8 +267,8 @@ struct Subscription {
 struct StreamState {
     cursor: StreamCursor,
     heartbeat_time: Instant,
-    /// The time of the store's last comparison with a checkpoint, and whether a credit was missing then.
-    gap: Option<(u64, bool)>,
+    /// The time of a checkpoint of which no credit is missing. Only another comparison changes that.
+    complete_checkpoint_s: Option<u64>,
 }
 
 impl Subscription {
@@ -282,7 +282,8 @@ impl Subscription {
         let resolve =
             move |store: &HistoryStore| store.resolve_stream_cursor(&accounts, cursor, start);
         let cursor = self.api.store.run_feed_read(resolve).await?;
-        let state = StreamState { cursor, heartbeat_time: Instant::now(), gap: None };
+        let state =
+            StreamState { cursor, heartbeat_time: Instant::now(), complete_checkpoint_s: None };
         let draining = self.api.draining.clone().cancelled_owned();
         let events = stream::unfold(Some((self, state)), async |stream| {
             let (subscription, mut state) = stream?;
@@ -330,12 +331,10 @@ impl Subscription {
                 return Ok::<_, Problem>((None, next, batch.has_more, batch.cost));
             }
             let comparison = store.get_log().load_comparison()?;
-            let has_missing_credits = match next.gap {
-                _ if comparison.incomplete_account_count == 0 => false,
-                Some((time_s, was_missing)) if time_s == comparison.time_s => was_missing,
-                _ => store.has_missing_credits(&accounts),
-            };
-            next.gap = Some((comparison.time_s, has_missing_credits));
+            let has_missing_credits = comparison.incomplete_account_count > 0
+                && next.complete_checkpoint_s != Some(comparison.time_s)
+                && store.has_missing_credits(&accounts);
+            next.complete_checkpoint_s = (!has_missing_credits).then_some(comparison.time_s);
             next.heartbeat_time = Instant::now() + HEARTBEAT_INTERVAL;
             let payments =
                 batch.payments.into_iter().map(|item| convert_payment(&api.network, item));

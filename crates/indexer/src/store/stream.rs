@@ -110,6 +110,7 @@ impl HistoryStore {
         if !accounts.0.iter().all(|account| self.filter.contains_account(account)) {
             return Err(QueryError::FilteredAccount);
         }
+        let gap_end_ms = self.load_gap_end_ms()?;
         let (start, end) = (self.log.lock_start(), self.get_published_count());
         let number = match (cursor, default) {
             (None, StreamStart::Oldest) => start.get_record_count(),
@@ -125,10 +126,14 @@ impl HistoryStore {
                 self.progress_marks.lock().count_delivered_records(cursor.complete_time_ms)
             }
         };
-        let time_ms = cursor.map_or(0, |cursor| cursor.complete_time_ms);
+        let time_ms = match (cursor, default) {
+            (Some(cursor), _) => cursor.complete_time_ms,
+            (None, StreamStart::Oldest) => 0,
+            (None, StreamStart::Latest) => gap_end_ms,
+        };
         let next =
             self.skip_expired(accounts, Position::new(number, 0, 0), start.get_record_count())?;
-        self.build_stream_cursor(next, time_ms)
+        self.build_stream_cursor(accounts, next, time_ms)
     }
 
     /// Returns the credits of `accounts` that follow `cursor`, which is one of this log.
@@ -165,7 +170,7 @@ impl HistoryStore {
         Ok(StreamBatch {
             payments: self.log.read_payments(&positions)?,
             certificate_files,
-            cursor: self.build_stream_cursor(next, cursor.complete_time_ms)?,
+            cursor: self.build_stream_cursor(accounts, next, cursor.complete_time_ms)?,
             has_more: next < end,
             cost: cost + length,
         })
@@ -238,14 +243,37 @@ impl HistoryStore {
         Ok((positions, next, scanned_count / SCANS_PER_DELIVERY))
     }
 
+    /// Returns a time after that of the checkpoint which includes all missing payments.
+    fn load_gap_end_ms(&self) -> Result<u64> {
+        Ok(self.log.load_comparison()?.time_s.saturating_mul(1000).saturating_add(1))
+    }
+
+    /// Returns whether a reader at `next`, which is complete up to `time_ms`, may lack a credit of a gap.
+    fn may_lack_gap_credit(
+        &self,
+        accounts: &StreamAccounts,
+        next: Position,
+        time_ms: u64,
+    ) -> Result<bool> {
+        Ok(time_ms < self.load_gap_end_ms()?
+            && ((self.log.load_comparison()?.incomplete_account_count > 0
+                && self.has_missing_credits(accounts))
+                || next.get_record_number() < self.log.load_fill_end()?))
+    }
+
     fn build_stream_cursor(
         &self,
+        accounts: &StreamAccounts,
         next: Position,
         min_time_ms: u64,
     ) -> Result<StreamCursor, QueryError> {
         let chain = self.read_cursor_chain(next)?.ok_or(CursorError::Expired)?;
         let time_ms = self.progress_marks.lock().find_complete_time_ms(next.get_record_number());
-        Ok(StreamCursor { next, chain, complete_time_ms: time_ms.max(min_time_ms) })
+        // The marks count a gap as complete, but another indexer may have its payments.
+        let is_advancing =
+            time_ms > min_time_ms && !self.may_lack_gap_credit(accounts, next, min_time_ms)?;
+        let complete_time_ms = if is_advancing { time_ms } else { min_time_ms };
+        Ok(StreamCursor { next, chain, complete_time_ms })
     }
 
     fn read_cursor_chain(&self, next: Position) -> Result<Option<[u8; 16]>> {

@@ -8,14 +8,14 @@ use quorumpay_indexer_client::{
     schema::{FeedEvent, MAX_STREAM_ADDRESSES, StreamRequest, StreamStart},
 };
 use quorumpay_protocol::{
-    Address, CertificateFile,
+    Address, CertificateFile, ValidatorIndex,
     access::{AccountQuery, QueryScope},
     testing::TestNetwork,
 };
 use quorumpay_service::read_unix_time;
 use tokio::time::{sleep, timeout};
 
-use crate::support::{Fixture, MERCHANT, TIMEOUT};
+use crate::support::{ArchiveEntry, Fixture, MERCHANT, TIMEOUT};
 
 /// Returns a request for the merchant and for `extra_count` addresses without payments.
 fn build_request(fixture: &Fixture, extra_count: usize) -> StreamRequest {
@@ -104,10 +104,7 @@ async fn open_stream_delivers_new_payments() {
 #[tokio::test(flavor = "multi_thread")]
 async fn reader_continues_at_another_indexer_and_misses_no_late_payment() {
     let [mut first, second] = [Fixture::start(), Fixture::start()];
-    let certify_now = |sender: usize| {
-        let transfer = second.keys.sign_transfer(sender, 0, &[(MERCHANT, sender as u64)]);
-        second.certify_at(read_unix_time().as_millis() as u64, &[transfer])
-    };
+    let certify_now = |sender| certify_now(&second, sender, &[MERCHANT]);
     let mut reader = FeedReader::new(
         vec![first.create_client(), second.create_client()],
         build_request(&first, 0),
@@ -140,6 +137,99 @@ async fn reader_continues_at_another_indexer_and_misses_no_late_payment() {
     second.append_everywhere(&[certify_now(500)]);
     let amounts = read_until(&mut reader, 500).await;
     assert!(amounts.contains(&3) && !amounts.contains(&1), "{amounts:?}");
+}
+
+/// Returns the amounts up to the end of the log, and the cursor of each event.
+async fn read_to_end(fixture: &Fixture, request: &StreamRequest) -> (Vec<u64>, Vec<String>) {
+    let (mut request, mut amounts, mut cursors) = (request.clone(), Vec::new(), Vec::new());
+    loop {
+        let mut stream = fixture.create_client().open_stream(&request).await.unwrap();
+        let event = stream.read_event().await.unwrap();
+        amounts.extend(list_amounts(&event));
+        cursors.push(event.cursor.clone());
+        if event.payments.is_empty() {
+            return (amounts, cursors);
+        }
+        request.cursor = Some(event.cursor);
+    }
+}
+
+/// Returns a current record in which `sender` pays each of `recipients` its own index.
+fn certify_now(fixture: &Fixture, sender: usize, recipients: &[usize]) -> ArchiveEntry {
+    let outputs = recipients.iter().map(|recipient| (*recipient, sender as u64)).collect_vec();
+    let transfer = fixture.keys.sign_transfer(sender, 0, &outputs);
+    fixture.certify_at(read_unix_time().as_millis() as u64, &[transfer])
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn next_indexer_delivers_a_payment_that_a_gap_or_a_single_source_has_omitted() {
+    const BYSTANDER: usize = 2000;
+    let [mut with_gap, mut with_one_source, next] = [(); 3].map(|()| Fixture::start());
+    let omitted = [certify_now(&next, 1, &[MERCHANT])];
+    next.append_everywhere(&omitted);
+    with_gap.stop_indexer().await;
+    with_gap.append_everywhere(&omitted);
+    (0..4).for_each(|source| with_gap.prune_archive(source, 1));
+    with_gap.restart_indexer();
+    with_gap.wait_for_credits(0, 1).await;
+    with_one_source.stop_indexer().await;
+    with_one_source.config.sources = Some([ValidatorIndex(0)].into());
+    with_one_source.restart_indexer();
+
+    let request = build_request(&next, 0);
+    let continue_at_next = async |request: &StreamRequest, cursor: &String| {
+        read_to_end(&next, &StreamRequest { cursor: Some(cursor.clone()), ..request.clone() })
+            .await
+            .0
+    };
+    let read_across = async |first: &Fixture, request: &StreamRequest| {
+        continue_at_next(request, read_to_end(first, request).await.1.last().unwrap()).await
+    };
+    // The gap must not hold back the cursor of an account that misses nothing.
+    let addresses = vec![next.format_address(BYSTANDER)];
+    let bystander_request = StreamRequest { addresses, ..StreamRequest::default() };
+    for sender in 2.. {
+        assert!(sender < 500, "the next indexer repeats the bystander's whole feed");
+        let entries = [certify_now(&next, sender, &[BYSTANDER])];
+        for fixture in [&with_gap, &with_one_source, &next] {
+            fixture.append_everywhere(&entries);
+        }
+        next.publish_entries(0, []).await;
+        if !read_across(&with_gap, &bystander_request).await.contains(&2) {
+            break;
+        }
+    }
+    assert_eq!(read_across(&with_gap, &request).await, [1], "after a gap");
+    assert_eq!(read_across(&with_one_source, &request).await, [1], "after one source");
+    let latest_request = StreamRequest { start: StreamStart::Latest, ..request.clone() };
+    assert_eq!(read_across(&with_gap, &latest_request).await, [0; 0]);
+
+    // The first event ends within the payroll, and so before the payment that fills the gap.
+    with_gap.publish_entries(0, [certify_now(&next, 600, &[MERCHANT; 1001])]).await;
+    with_gap.publish_entries(0, omitted).await;
+    let cursors = read_to_end(&with_gap, &request).await.1;
+    assert_eq!(continue_at_next(&request, &cursors[0]).await, [1], "before the fill");
+    assert_eq!(continue_at_next(&request, &cursors[1]).await, [0; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn open_stream_reports_its_filled_gap_although_another_account_has_one() {
+    let mut fixture = Fixture::start();
+    fixture.stop_indexer().await;
+    let entries = [certify_now(&fixture, 1, &[MERCHANT]), certify_now(&fixture, 2, &[3])];
+    fixture.append_everywhere(&entries);
+    (0..4).for_each(|source| fixture.prune_archive(source, 2));
+    fixture.restart_indexer();
+    fixture.wait_for_credits(0, 1).await;
+    let mut stream =
+        fixture.create_client().open_stream(&build_request(&fixture, 0)).await.unwrap();
+    assert!(stream.read_event().await.unwrap().has_missing_credits);
+    fixture.publish_entries(0, [entries[0].clone()]).await;
+    let mut event = stream.read_event().await.unwrap();
+    while event.payments.is_empty() {
+        event = stream.read_event().await.unwrap();
+    }
+    assert!(!event.has_missing_credits);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -207,13 +297,13 @@ async fn private_stream_needs_a_query_of_each_address_and_ends_when_one_expires(
         sign_query(MERCHANT, AccountQuery::DEFAULT_LIFETIME - Duration::from_secs(4));
     let mut stream = client.open_stream(&request).await.unwrap();
     stream.read_event().await.unwrap();
-    let read_to_end = async {
+    let read_until_error = async {
         loop {
             if let Err(error) = stream.read_event().await {
                 return error;
             }
         }
     };
-    let error = timeout(TIMEOUT, read_to_end).await.unwrap();
+    let error = timeout(TIMEOUT, read_until_error).await.unwrap();
     assert!(matches!(error, ClientError::Problem { status: 401, .. }), "{error}");
 }

@@ -9,6 +9,7 @@ use super::{MAX_PENDING_CHANGES, RecordLog, Result, commits::Change};
 use crate::number_set::{NumberSet, read_ranges, write_ranges};
 
 const COMPARISON_KEY: &str = "comparison";
+const FILL_END_KEY: &str = "fill_end";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AccountGap {
@@ -110,8 +111,14 @@ impl RecordLog {
         self.save_metadata(COMPARISON_KEY, &comparison)
     }
 
-    /// Returns the reduced gaps. The caller holds `gap_lock` until it has committed them.
-    pub(super) fn fill_gaps(&self, fill: &GapFill) -> Result<Vec<Change>> {
+    /// Returns the record count after the last commit that has reduced a gap. It changes before the gaps.
+    pub fn load_fill_end(&self) -> Result<u64> {
+        self.load_metadata(FILL_END_KEY)
+    }
+
+    /// Returns the reduced gaps of the commit that ends at `record_count`. The caller holds `gap_lock` until
+    /// it has committed them.
+    pub(super) fn fill_gaps(&self, fill: &GapFill, record_count: u64) -> Result<Vec<Change>> {
         let (mut gaps, mut comparison) = (BTreeMap::new(), self.load_comparison()?);
         let mut reduce_gap = |account: Address, get_count: fn(&mut AccountGap) -> &mut u64| {
             let gap = match gaps.entry(account) {
@@ -135,7 +142,8 @@ impl RecordLog {
                 },
             );
         }
-        let mut changes = Vec::new();
+        let mut changes =
+            vec![Change::Metadata(FILL_END_KEY.into(), Some(codec::encode(&record_count)))];
         for (account, mut gap) in gaps {
             if gap.missing_transfer_count == 0 {
                 gap.missing_end = Sequence::ZERO;

@@ -204,7 +204,8 @@ impl RecordLog {
             .collect();
         let changes_gaps = !fill.transfers.is_empty() || fill.needs_comparison;
         let _gap_lock = changes_gaps.then(|| self.gap_lock.lock());
-        let changes = if changes_gaps { self.fill_gaps(fill)? } else { Vec::new() };
+        let changes =
+            if changes_gaps { self.fill_gaps(fill, end.get_record_count())? } else { Vec::new() };
         self.use_writer(|writer| {
             // A snapshot takes the writer before it starts, and so has all slots of its sealed segments, and
             // again before it ends, and so has only durable ones.
