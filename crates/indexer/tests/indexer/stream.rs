@@ -195,7 +195,8 @@ async fn next_indexer_delivers_a_payment_that_a_gap_or_a_single_source_has_omitt
             fixture.append_everywhere(&entries);
         }
         next.publish_entries(0, []).await;
-        if !read_across(&with_gap, &bystander_request).await.contains(&2) {
+        // Payment 20 is about 2 s after the omitted one, which exceeds the lag between the indexers' marks.
+        if sender > 20 && !read_across(&with_gap, &bystander_request).await.contains(&20) {
             break;
         }
     }
