@@ -55,7 +55,8 @@ fn parse_rows(text: &str, prefix: AddressPrefix) -> Result<BTreeSet<Address>, St
     if text.contains('\0') {
         return Err("it is no text file; save a workbook as CSV".into());
     }
-    let mut addresses = BTreeSet::new();
+    let (mut addresses, address_start) = (BTreeSet::new(), format!("{}1", prefix.as_str()));
+    let is_fragment = |word: &str| word.to_ascii_lowercase().starts_with(&address_start);
     for (number, row) in (1..).zip(text.lines().flat_map(|line| line.split('\r'))) {
         let words =
             row.split(|each: char| !each.is_ascii_alphanumeric()).filter(|word| !word.is_empty());
@@ -68,6 +69,9 @@ fn parse_rows(text: &str, prefix: AddressPrefix) -> Result<BTreeSet<Address>, St
             [word] => {
                 let address = prefix.parse_address(word);
                 addresses.insert(address.map_err(|error| format!("row {number}: {error}"))?);
+            }
+            [] if words.clone().any(is_fragment) => {
+                return Err(format!("row {number} has an incomplete address"));
             }
             [] if addresses.is_empty() || words.count() == 0 => {}
             [] => return Err(format!("row {number} has no address")),
@@ -100,7 +104,9 @@ mod tests {
         }
         for (text, cause) in [
             (format!("{}\n{b}", &a[1..]), "row 1: "),
-            (format!("{a}\n{}", &b[..20]), "row 2 has no address"),
+            (format!("{a}\n{}", &b[20..40]), "row 2 has no address"),
+            (format!("{a}\n{}", &b[..20]), "row 2 has an incomplete"),
+            (format!("address\n{} {}\n{b}", &a[..30], &a[30..]), "row 2 has an incomplete"),
             (format!("{a},{b}"), "row 1 has several"),
             ("address\n".into(), "it has no address"),
             ("PK\x03\x04\0".into(), "it is no text file"),
