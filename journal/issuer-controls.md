@@ -56,6 +56,13 @@ The runs with orders are not slower, but runs of one kind differ by up to 20%, s
 
 ## What failed
 
+- `recover` paid twice in two ways, both shown on a devnet.
+  - Two devices of the treasury that name different recipients at once each paid 10 for a stranded 10, because idempotency keys belong to one store, and another device's payment is a repeat only if its
+    output is equal. A reservation, whose output depends only on the account and the earlier sum, now precedes the reissue. It costs one transfer, and a destroyed device needs `--allow-repeat`.
+    Comparing only the memo would cost neither, but puts the issuer's memo format into every wallet's repeat check.
+  - A new first treasury paid every earlier reissue again. A seizure in the baseline now needs `--earlier-reissues`, even if only the keys have changed. Listing the former treasuries in the configuration
+    would spare that case, at the cost of a field that validators never use.
+- An address file's first address was skipped as a header if a space had split it, or if it had fewer than 40 characters. A word that starts like an address is now an error there.
 - The promise checker's final reads timed out. A transfer that only some validators have locked keeps a frozen account's slot open, so each validator that recovers withholds the account, as it does an
   equivocator's. The checker now allows that, and the guide says so.
 - With key changes, seed 1836 left the last unfreezes at no validator. The simulated issuer had stopped 0.5 s after signing them, while validators still rejected its configuration for an approver's

@@ -2,9 +2,12 @@
 //!
 //! The treasury's certificates are the only record: each reissue has a memo that names the seized account. So
 //! no file can disagree with the payments, whenever a command is killed.
+//!
+//! Two devices of the treasury detect a repeat only if its recipient and amount are equal. So a **reservation**
+//! precedes each reissue: a payment of the treasury to itself that is equal on all devices, and that only one makes.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorumpay_crypto::{SignedDigest, verify_signature};
+use quorumpay_crypto::{SignedDigest, sha256, verify_signature};
 use quorumpay_protocol::{
     Address, Amount, Domain, Hash, Memo, Network, Output, Sequence, Signature, SigningKey,
     limits::MAX_MEMO_BYTES,
@@ -65,17 +68,18 @@ impl Reissue {
     }
 
     /// Waits for the unfinished payments of `treasury`, and adds up the reissues among all of its transfers.
-    /// A restored wallet lacks the earlier ones, for which `earlier_sum` then stands.
+    /// `earlier_sum` stands for those of a former treasury, and for those before a restore, which require it.
     pub async fn sum_payments(
         &self,
         treasury: &WalletHandle,
         earlier_sum: Option<Amount>,
     ) -> Result<Amount, Error> {
-        let (end, mut sum) = (treasury.synchronize().await?.next_sequence, 0u64);
+        let end = treasury.synchronize().await?.next_sequence;
+        let mut sum = earlier_sum.unwrap_or_default().0;
         for sequence in (0..end.0).rev() {
             let Some(stored) = treasury.read_transfer(Sequence(sequence)).await? else {
-                let earlier_sum = earlier_sum.ok_or(Error::MissingTransfer(sequence))?;
-                return Ok(Amount(sum.saturating_add(earlier_sum.0)));
+                earlier_sum.ok_or(Error::MissingTransfer(sequence))?;
+                break;
             };
             let outputs = stored.certificate.transfer.get_outputs().iter();
             let reissues = outputs.filter(|output| output.memo.as_bytes() == self.memo.as_bytes());
@@ -97,5 +101,15 @@ impl Reissue {
             format!("{} after {reissued}", self.memo).parse().expect("it has at most 92 bytes");
         let memo = Memo::new(self.memo.as_bytes()).expect("it has MAX_MEMO_BYTES");
         Some(Payment { key, output: Output { recipient, amount, memo } })
+    }
+
+    /// Returns the reservation of the reissue that follows the `reissued` sum. Its memo is unique too, because
+    /// a restored wallet compares only outputs.
+    pub fn plan_reservation(&self, reissued: Amount, treasury: Address) -> Payment {
+        let hash = hex::encode(sha256(&[self.memo.as_bytes(), &reissued.0.to_le_bytes()]));
+        let name = &format!("reservation {hash}")[..MAX_MEMO_BYTES];
+        let memo = Memo::new(name.as_bytes()).expect("it has MAX_MEMO_BYTES");
+        let key = name.parse().expect("a key can be as long as a memo");
+        Payment { key, output: Output { recipient: treasury, amount: Amount(1), memo } }
     }
 }

@@ -165,6 +165,54 @@ fn killed_repeated_and_restored_recover_reissues_once() {
 }
 
 #[test]
+fn two_devices_of_the_treasury_reissue_once() {
+    let shell = Shell::start_devnet();
+    let seize = |name, coins| {
+        let address = shell.create_funded_wallet(name, coins);
+        shell.run_command(&format!("issuer seize {address} --reference case-11 {KEYS}"));
+        address
+    };
+    let (lost, large) = (seize("lost", 10), seize("large", 600_000_000));
+    shell.run_command(&format!("wallet export {TREASURY} --key-file treasury.pem"));
+    shell.run_command("wallet restore --wallet second --key-file treasury.pem");
+    let devices = [(TREASURY, "a"), ("--wallet second --earlier-reissues 0", "b")]
+        .map(|(options, name)| format!("{options} --to {}", shell.create_wallet(name)));
+    let build_commands =
+        |address| devices.each_ref().map(|device| format!("issuer recover {address} {device}"));
+    for mut process in build_commands(&lost).map(|command| shell.spawn_command(&command)) {
+        let exit_code = process.0.wait().unwrap().code();
+        assert!(matches!(exit_code, Some(0 | 11)), "{exit_code:?}");
+    }
+    for command in build_commands(&lost) {
+        assert_eq!(shell.run_command(&command)["reissued_earlier"], "10.000000");
+    }
+
+    // The treasury's balance covers only the reservation, so the first device stops after that.
+    let [first, second] = build_commands(&large);
+    shell.expect_error(5, &first);
+    assert!(shell.expect_error(11, &second).contains("has reserved this reissue"));
+    shell.expect_error(5, &first);
+    shell.expect_error(5, &format!("{second} --allow-repeat"));
+}
+
+#[test]
+fn new_treasury_counts_the_reissues_of_the_former_one() {
+    let shell = Shell::start_devnet();
+    let [lost, successor] = ["lost", "successor"].map(|name| shell.create_funded_wallet(name, 10));
+    let recover = format!("issuer recover {lost} --to {}", shell.create_funded_wallet("new", 1));
+    shell.run_command(&format!("{recover} {TREASURY} {KEYS} --reference case-12"));
+    shell.run_command(&format!("{} --output next", build_configure_command(&shell, &successor)));
+    shell.run_command(&format!("issuer submit next {}", approve_config(&shell, "next")));
+    shell.run_command(&format!("wallet pay {TREASURY} --to {lost} --amount 4"));
+    let recover = format!("{recover} --wallet successor");
+    for expected in ["4.000000", "0.000000"] {
+        assert!(shell.expect_error(11, &recover).contains("--earlier-reissues"));
+        let result = shell.run_command(&format!("{recover} --earlier-reissues 10"));
+        assert_eq!(result["reissued"], expected);
+    }
+}
+
+#[test]
 fn new_configuration_keeps_or_discards_the_orders() {
     let shell = Shell::start_devnet();
     let [kept, stolen, seized] = ["a", "b", "c"].map(|name| shell.create_wallet(name));

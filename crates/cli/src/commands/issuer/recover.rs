@@ -44,9 +44,12 @@ pub struct Arguments {
     /// The reason for that seizure, in at most 128 bytes.
     #[arg(long, value_name = "TEXT", requires = "signing_key")]
     reference: Option<String>,
-    /// For a restored wallet, the sum of this account's reissues in the transfers that it lacks.
+    /// The sum of this account's reissues that the wallet lacks: those of a former treasury, and those before a restore.
     #[arg(long, value_name = "AMOUNT")]
     earlier_reissues: Option<Amount>,
+    /// Pay even if another store of the treasury has reserved this reissue. Use it only if that store is destroyed.
+    #[arg(long)]
+    allow_repeat: bool,
     /// Write the proof of the seizure to this file.
     #[arg(long, value_name = "OUT")]
     proof: Option<PathBuf>,
@@ -57,7 +60,7 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let auditor =
         AuditorArguments { network: arguments.session.network.clone(), key: arguments.key.clone() };
     let client = ClientArguments { auditor, timeout: session.timeout.as_secs() as u32 };
-    let network = &session.network;
+    let (network, treasury) = (&session.network, session.directory.get_address());
     let (address, recipient) = match (&arguments.request, &arguments.address, &arguments.to) {
         (Some(path), ..) => RecoveryRequest::load_file(path)?.verify(network)?,
         (None, Some(address), Some(to)) => {
@@ -70,7 +73,10 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     // A seizure is final, so everything that can fail locally precedes it.
     let (keys, machine) = (load_signing_keys(&arguments.signing_key)?, session.open_machine()?);
     let (proof, stranded) = client.run_client(network, async |mut client| {
-        check_accounts(&client, session.directory.get_address(), address, recipient)?;
+        check_accounts(&client, treasury, address, recipient)?;
+        if arguments.earlier_reissues.is_none() {
+            check_baseline(&client, address)?;
+        }
         let order = client.get_table().get_orders().get_order(&address);
         if order.is_none_or(|order| order.state != OrderState::Seized) {
             let reference = arguments.reference.as_ref().ok_or_else(|| {
@@ -102,6 +108,11 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
         })?;
         let (mut paid, mut transfer_id) = (Amount::ZERO, None);
         if let Some(payment) = reissue.plan_payment(reissued, stranded, recipient) {
+            let reservation = reissue.plan_reservation(reissued, treasury);
+            if arguments.allow_repeat {
+                wallet.confirm_repeats(vec![reservation.key.clone(), payment.key.clone()]).await?;
+            }
+            wallet.pay_with_timeout(reservation, session.timeout).await.map_err(explain_reservation)?;
             paid = payment.output.amount;
             transfer_id = Some(wallet.pay_with_timeout(payment, session.timeout).await?.transfer_id);
         }
@@ -118,6 +129,34 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
         });
         Ok(console.print_result(&document, text)?)
     })
+}
+
+fn explain_reservation(error: WalletError) -> CommandError {
+    match error {
+        WalletError::PossibleRepeat { missing_transfer_count: 0, .. }
+        | WalletError::Indeterminate(_) => CommandError::new(
+            ErrorKind::NotConfirmed,
+            "another store of the treasury has reserved this reissue",
+        )
+        .with_note(
+            "Repeat the command there. Only if that store is destroyed, pass --allow-repeat",
+        ),
+        error => error.into(),
+    }
+}
+
+/// Fails if the seizure of `address` precedes the configuration, which does not name the former treasuries.
+fn check_baseline(client: &IssuerClient, address: Address) -> CommandResult {
+    let (_, config) = client.get_table().get_orders().get_config().ok_or(Error::NoIssuer)?;
+    let mut seizures = config.baseline.iter().filter(|list| list.order.state == OrderState::Seized);
+    if seizures.any(|list| list.addresses.contains(&address)) {
+        let memo = Reissue::new(client.get_network(), &address).get_memo().to_owned();
+        let problem = "the account was seized under an earlier configuration, whose first treasury may have been another";
+        return Err(CommandError::new(ErrorKind::NotConfirmed, problem).with_note(format!(
+            "Pass --earlier-reissues with the sum of the former treasuries' payments with the memo {memo:?}, or 0"
+        )));
+    }
+    Ok(())
 }
 
 fn check_accounts(
