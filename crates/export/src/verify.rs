@@ -1,6 +1,6 @@
 //! Verifies a whole export without any validator.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use quorumpay_protocol::{CheckpointRank, recovery::ArchiveCursor};
 use serde::Serialize;
 
@@ -32,7 +32,8 @@ pub struct Discontinuity {
 pub fn verify_export(config: &Config) -> Result<ExportSummary> {
     let objects = ObjectStore::open(&config.store).context("configuration table `store`")?;
     let store = SegmentStore { objects, network: config.load_network()?.into() };
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(async {
         let (mut summary, mut end) = (ExportSummary::default(), ArchiveCursor::default());
         let (mut next_number, mut listed_omission) = (0, CheckpointRank::ZERO);
         while let numbers @ [.., last] = &store.list_segments(next_number).await?[..] {
@@ -63,5 +64,12 @@ pub fn verify_export(config: &Config) -> Result<ExportSummary> {
         }
         summary.checkpoint_count = verify_checkpoints(&store.objects, &store.network).await?;
         Ok(summary)
-    })
+    });
+    match result {
+        Err(error) if store.network.get_committee().has_missing_key_hint() => bail!(
+            "a signature is by a key that the network file lacks; run `quorumpay committee update`. \
+             If the file is current, {error:#}"
+        ),
+        result => result,
+    }
 }
