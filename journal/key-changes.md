@@ -69,3 +69,17 @@ Seed 1,758 reported lost transfers. A new holder had lost its archives, and a re
 The checker recognized such a return only by the phase `checking`, which a new key never has. It now also requires that log's locks and acknowledgments of the new holder.
 
 In seed 1,836 the simulated issuer stopped 0.5 s after its last orders, although every validator had refused them: a new key had approved their configuration, and its change had not spread yet. It now resubmits until they are acknowledged.
+
+## Two keys with one version
+
+We took 16 bits of a hash for a unique version. That holds between honest proposers only: `committee propose` gave two keys one version after 331 and 630 runs, and every operator approved both.
+At n = 4, two validators then stored one key and the third the other. No recovery completed, because a report with the other change is invalid, and payments stopped with the one faulty seat.
+A later change of that seat did not help.
+
+| option | verdict |
+| --- | --- |
+| A version with the whole hash | 32 bytes for each changed seat in every vote. |
+| The lower key wins a collision | Certificates with the other key's vote would stop verifying. |
+| **Each approver records the versions that it has approved** | Chosen. Two quorums share an honest operator, as for votes. Its price is a file that the operator must keep. |
+
+An approver also requires the next counter. It had accepted 65,535, after which no proposal could replace that holder.

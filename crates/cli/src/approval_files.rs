@@ -35,7 +35,7 @@ pub struct ApproverArguments {
     pub network: PathBuf,
     /// The key file of a validator.
     #[arg(long, value_name = "FILE")]
-    validator_key: PathBuf,
+    pub validator_key: PathBuf,
     /// The approval file to write. It ends in .approval, and holds no secret.
     #[arg(long, value_name = "FILE")]
     output: PathBuf,

@@ -1,9 +1,9 @@
 //! `quorumpay committee` on a devnet, whose servers and wallets keep the original network file.
 
-use std::fs;
+use std::{collections::HashMap, fs};
 
 use quorumpay_harness::cluster::Ports;
-use quorumpay_protocol::Network;
+use quorumpay_protocol::{KeyProposal, Network, SigningKey, ValidatorIndex, testing::TestNetwork};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -76,6 +76,19 @@ async fn original_network_file_works_after_every_seat_has_a_new_key() {
     };
     pay_shop("before", "");
 
+    let key = shell.run_command("delegation keygen --key exporter.key")["public_key"].clone();
+    let path = "devnet/validator-0/config.toml";
+    shell.write_file(path, format!("history_keys = [{key}]\n{}", shell.read_file(path)));
+    for (name, network) in [("exporter", "devnet/network.toml"), ("verifier", "current.toml")] {
+        let config = format!(
+            "network = {network:?}\nkey = 'exporter.key'\nvalidator = 0\nsegment_interval_s = 1\n\
+             store.location = 'export'"
+        );
+        shell.write_file(&format!("{name}.toml"), config);
+    }
+    shell.run_command("exporter init --config exporter.toml");
+    let _exporter = shell.spawn_command("exporter run --config exporter.toml");
+
     let mut holders = Vec::new();
     for seat in 0..3 {
         let submission = approve_change(&shell, seat, "");
@@ -127,9 +140,59 @@ async fn original_network_file_works_after_every_seat_has_a_new_key() {
     })
     .await;
 
+    wait_until(async || {
+        let summary = shell.run_command("exporter verify --config verifier.toml");
+        (summary["transfer_count"] == 4).then_some(())
+    })
+    .await;
+    let message = shell.expect_error(1, "exporter verify --config exporter.toml");
+    assert!(message.contains("a key that the network file lacks"), "{message}");
+
     drop(holders);
     assert_eq!(shell.read_file("devnet/network.toml"), original);
     for name in ["before", "gateway", "direct", "http"] {
         shell.run_command(&format!("certificate verify {name}.certificate"));
     }
+}
+
+#[test]
+fn approver_refuses_a_second_proposal_for_a_version_and_a_skipped_counter() {
+    let (shell, test) = (Shell::new(), TestNetwork::new(4, &[1]));
+    let file = test.network.get_file();
+    let mut keys = Vec::from_iter((0..5).map(|index| SigningKey::from_seed(&[index; 32])));
+    let (new_key, mut file) = (keys.pop().unwrap(), file.clone());
+    for (entry, key) in file.validators.iter_mut().zip(keys) {
+        entry.public_key = key.get_public_key();
+    }
+    shell.write_file("current.toml", file.to_toml());
+    quorumpay_service::write_key_file(&shell.get_path("validator.key"), &[0; 32]).unwrap();
+    let network = Network::new(file).unwrap();
+    let sign_proposal = |counter, name| {
+        let committee = network.get_committee();
+        KeyProposal::sign(committee, ValidatorIndex(3), counter, &new_key, Some(name), None)
+    };
+    let mut proposals = HashMap::new();
+    let find_collision = |index| {
+        let proposal = sign_proposal(1, format!("operator {index}"));
+        Some((proposals.insert(proposal.compute_key_id().version, proposal.clone())?, proposal))
+    };
+    let (first, second) = (0..).find_map(find_collision).unwrap();
+    let build_command = |name: &str, proposal: &KeyProposal| {
+        shell.write_file(&format!("{name}.proposal"), toml::to_string(proposal).unwrap());
+        format!(
+            "committee approve {CURRENT} --proposal {name}.proposal --validator-key validator.key \
+             --output {name}.approval"
+        )
+    };
+
+    for _ in 0..2 {
+        shell.run_command(&build_command("first", &first));
+    }
+    let message = shell.expect_error(4, &build_command("second", &second));
+    assert!(message.contains("the approval of another proposal for key version 1."), "{message}");
+    assert!(!shell.get_path("second.approval").exists());
+    let last = sign_proposal(u16::MAX, "operator".into());
+    let message = shell.expect_error(4, &build_command("last", &last));
+    assert!(message.contains("`counter` is 65535, expected 1"), "{message}");
+    shell.run_command(&build_command("other", &sign_proposal(1, "other".into())));
 }

@@ -1,11 +1,14 @@
 //! The offline steps of a key change: its proposal, and each operator's approval.
 
-use std::path::{Path, PathBuf};
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, ensure};
-use quorumpay::approval_files::ApproverArguments;
-use quorumpay_protocol::{KeyProposal, Network, ValidatorIndex};
-use quorumpay_service::{load_or_generate_key_file, load_toml};
+use quorumpay::approval_files::{ApproverArguments, load_validator_key};
+use quorumpay_protocol::{Hash, KeyId, KeyProposal, Network, ValidatorIndex};
+use quorumpay_service::{create_private_file, load_or_generate_key_file, load_toml};
 
 use super::NetworkArgument;
 use crate::{
@@ -43,6 +46,10 @@ pub struct ApproveArguments {
     /// The file that `committee propose` has written.
     #[arg(long, value_name = "FILE")]
     proposal: PathBuf,
+    /// Where this operator records each key version that it approves. Always use the same one
+    /// [default: the directory of --validator-key]
+    #[arg(long, value_name = "DIRECTORY")]
+    record_directory: Option<PathBuf>,
 }
 
 pub fn write_proposal(arguments: ProposeArguments, console: Console) -> CommandResult {
@@ -71,7 +78,36 @@ pub fn approve_proposal(arguments: &ApproveArguments, console: Console) -> Comma
     let proposal = load_proposal(&network, &arguments.proposal)?;
     console.print_notice(describe_proposal(&network, &proposal));
     let digest = proposal.compute_digest(network.get_committee());
+    let key_path = &arguments.approver.validator_key;
+    load_validator_key(&network, key_path)?;
+    let directory = arguments.record_directory.clone().unwrap_or(key_path.with_file_name(""));
+    record_approval(&directory, proposal.compute_key_id(), &digest)?;
     arguments.approver.write_approval(&network, &digest, console)
+}
+
+/// Durably binds `id` to `digest`, and fails if it is bound to another. A proposer finds two keys with one version
+/// in about 300 attempts, and validators that store different ones refuse each other's reports for ever. Two
+/// quorums of approvers share an honest one, which refuses the second proposal here.
+fn record_approval(directory: &Path, id: KeyId, digest: &Hash) -> CommandResult {
+    let path = directory.join(format!("approved-{}-{}", id.seat, id.version));
+    let text = hex::encode(digest);
+    let is_same_proposal = match create_private_file(&path, &text) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+            fs::read(&path).map(|recorded| recorded == text.as_bytes())
+        }
+        result => result.map(|()| true),
+    };
+    let describe_failure =
+        || format!("cannot record the approval in {}; see --record-directory", path.display());
+    if !is_same_proposal.with_context(describe_failure)? {
+        let message = format!(
+            "{} records the approval of another proposal for {id}, and two would split the \
+             network; ask for a proposal with another key",
+            path.display()
+        );
+        return Err(CommandError::new(ErrorKind::VerificationFailed, message));
+    }
+    Ok(())
 }
 
 /// Reads a proposal that would give its seat a new current key, or has done so.
@@ -101,6 +137,13 @@ fn check_proposal(network: &Network, proposal: &KeyProposal) -> anyhow::Result<(
         proposal.counter > current.get_counter(),
         "seat {} has key version {current} already; run `committee update`, and propose again",
         id.seat
+    );
+    // A holder that skipped to the highest counter could never be replaced.
+    ensure!(
+        proposal.counter - 1 == current.get_counter(),
+        "`counter` is {}, expected {}; run `committee update`, or ask for another proposal",
+        proposal.counter,
+        current.get_counter() + 1
     );
     for (seat, other) in committee.iter_indexes().zip(network.list_validators()) {
         let is_repeated = proposal.name.as_ref() == Some(&other.name)
