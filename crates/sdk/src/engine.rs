@@ -180,13 +180,16 @@ impl Engine {
         id: Id,
         call: impl Future<Output = Result<Value, SdkError>> + Send + 'static,
     ) {
-        let host = self.client.host.clone();
+        let client = self.client.clone();
         self.tasks.push(Box::pin(async move {
             let event = match call.await {
                 Ok(value) => Event::Return { id, value },
-                Err(error) => Event::Error { id, index: None, error },
+                Err(mut error) => {
+                    client.complete_proof(&mut error).await;
+                    Event::Error { id, index: None, error }
+                }
             };
-            host.emit_event(event);
+            client.host.emit_event(event);
         }));
     }
 }

@@ -1,10 +1,23 @@
 //! Fetches key changes from a gateway once a reply has needed one.
 
 use quorumpay_http::schema;
-use quorumpay_protocol::limits::KEY_CHANGE_PAGE_LENGTH;
+use quorumpay_protocol::{CertificateFile, limits::KEY_CHANGE_PAGE_LENGTH};
 use quorumpay_wallet_core::RequestError;
 
-use crate::server::Server;
+use crate::{SdkError, client::Client, server::Server};
+
+impl Client {
+    /// Attaches the key changes that the proof of an expiry needs, so that it verifies offline.
+    pub async fn complete_proof(&self, error: &mut SdkError) {
+        let SdkError::Expired { proof: Some(bytes), .. } = error else { return };
+        let mut file = CertificateFile::decode(bytes).expect("the proof is an encoded file");
+        let committee = self.network.get_committee();
+        if !file.get_proof_mut().attach_key_changes(committee) {
+            self.fetch_key_changes(file.get_slot().sender).await;
+        }
+        *bytes = file.with_key_changes(committee).encode().into();
+    }
+}
 
 impl Server<'_> {
     /// Runs `operation`, and repeats it if it has failed for lack of a key change.

@@ -464,7 +464,7 @@ pub struct FailedPayment {
     recipient: String,
     amount: u64,
     memo: ByteBuf,
-    error: SdkError,
+    pub error: SdkError,
 }
 
 impl FailedPayment {

@@ -2,7 +2,9 @@
 
 import shutil
 import subprocess
+from datetime import UTC, datetime, timedelta
 
+from conftest import expect_error
 from restartable_devnet import RestartableDevnet, start_devnet
 
 import quorumpay as qp
@@ -45,3 +47,29 @@ def test_wallet_pays_and_its_certificate_file_verifies_offline(tmp_path):
             contents = receipt.certificate.extract_payments()[0].encode_file()
             certificate = qp.decode_certificate_file(contents)
             assert certificate.verify(qp.Network.load(devnet.network_path)) == receipt.transfer_id
+
+
+def test_proof_of_an_expiry_verifies_offline(tmp_path, proxy):
+    with start_devnet(tmp_path / "devnet") as devnet:
+        key = devnet.create_funded_key(1000)
+        shutil.copy(devnet.network_path, devnet.directory / "current.toml")
+        for seat in (0, 1):
+            rotate_key(devnet, seat)
+        proxy.gateway_url = devnet.network.gateway_urls[0]
+        proxy.drop_submissions(is_forwarded=False)
+        expires_at = datetime.now(UTC) + timedelta(seconds=3)
+        recipient = devnet.create_address()
+        payment = qp.Payment(key="order", recipient=recipient, amount=100, expires_at=expires_at)
+        # The second wallet returns the stored proof, before any reply has named a new key.
+        for _ in range(2):
+            store = qp.SqliteStore(tmp_path / "wallet")
+            with (
+                qp.Client(qp.Network.load(devnet.network_path), [proxy.url]) as client,
+                qp.Wallet(client, key, store, origin="generated") as wallet,
+            ):
+                with expect_error("expired") as caught:
+                    wallet.pay(payment, timeout_s=60)
+                [failed] = wallet.list_failed()
+            for error in (caught.value, failed.error):
+                proof = qp.decode_certificate_file(error.proof)
+                proof.verify(qp.Network.load(devnet.network_path))

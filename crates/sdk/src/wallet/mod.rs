@@ -219,7 +219,11 @@ impl Wallet {
             WalletCall::ListFailed {} => {
                 let payments = handle.list_failed().await?;
                 let values = payments.iter().map(|payment| FailedPayment::new(network, payment));
-                return Ok(Value::FailedPayments(values.collect()));
+                let mut values = Vec::from_iter(values);
+                for value in &mut values {
+                    self.client.complete_proof(&mut value.error).await;
+                }
+                return Ok(Value::FailedPayments(values));
             }
             WalletCall::ForgetFailed { keys } => handle.forget_failed(parse_keys(&keys)?).await?,
             WalletCall::Synchronize { timeout_ms } => {
@@ -335,11 +339,11 @@ fn emit_results(client: &Arc<Client>, id: Id, payments: Vec<PendingPayment>) {
         let emit_result = async move {
             match payment.wait_for_receipt().await {
                 Ok(receipt) => client.emit_receipt(id, index, &receipt).await,
-                Err(error) => client.host.emit_event(Event::Error {
-                    id,
-                    index: Some(index),
-                    error: error.into(),
-                }),
+                Err(error) => {
+                    let mut error = error.into();
+                    client.complete_proof(&mut error).await;
+                    client.host.emit_event(Event::Error { id, index: Some(index), error });
+                }
             }
         };
         let mut task = emit_result.boxed();
