@@ -34,6 +34,7 @@ from .protocol import (
     compute_batch_id,
     compute_transfer_id,
     decode_account,
+    decode_key_change,
     decode_vote,
     decode_votes,
     encode_payment_certificate,
@@ -69,6 +70,7 @@ APPLY_PAYMENT_REQUEST, PREFIXED_VOTE_REQUEST = 24, 26
 REJECTED_RESPONSE, VOTE_RESPONSE, APPLIED_RESPONSE, READ_RESPONSE = 0, 2, 3, 4
 UNRESOLVED_PREFIX = 10
 PAYMENT_FILE_VARIANT = b"\x01"
+KEY_CHANGES_MESSAGE = b"\x03"
 REPLY_MESSAGE = 1
 GET_CERTIFICATE_REQUEST, CERTIFICATE_RESPONSE = b"\x05", 6
 TRANSFER_PROOF = b"\x01"
@@ -88,8 +90,17 @@ def parse_account(body: Json) -> Account:
     return Account(parse_amount(body["balance"]), *counts)
 
 
+def skip_key_changes(frame: bytes) -> bytes:
+    """Removes what a gateway sends before a reply. A validator's frame starts with the id 0."""
+    if not frame.startswith(KEY_CHANGES_MESSAGE):
+        return frame
+    decoder = Decoder(frame[1:])
+    decoder.read_list(lambda: decode_key_change(decoder))
+    return skip_key_changes(decoder.data[decoder.offset :])
+
+
 async def call_server(endpoint: str, key: bytes, protocol: bytes, request: bytes) -> Decoder | None:
-    """Sends `request` with the id 0, and returns the first frame, or None for silence.
+    """Sends `request` with the id 0, and returns its reply, or None for silence.
 
     Each call has a connection of its own, so that none spans a fault.
     """
@@ -99,10 +110,11 @@ async def call_server(endpoint: str, key: bytes, protocol: bytes, request: bytes
         with open_connection(endpoint, key, protocol, CALL_TIMEOUT_S) as connection:
             connection.receive_bytes(4)
             connection.send_bytes(encode_integer(8 + len(request), 4) + bytes(8) + request)
-            while not (size := Decoder(connection.receive_bytes(4)).read_integer(4)):
-                if monotonic() > deadline:
-                    raise TimeoutError(f"the server at {endpoint} sent only keepalives")
-            return connection.receive_bytes(size)
+            while monotonic() < deadline:
+                size = Decoder(connection.receive_bytes(4)).read_integer(4)
+                if frame := skip_key_changes(connection.receive_bytes(size)):
+                    return frame
+            raise TimeoutError(f"the server at {endpoint} sent no reply")
 
     try:
         return Decoder(await asyncio.to_thread(exchange_frames))
@@ -257,7 +269,8 @@ class Client:
 
     async def send_to_validator(self, validator: int, request: bytes) -> Decoder | None:
         """Returns the response, from its variant number on, or None for silence."""
-        server = self.cluster.validator_endpoints[validator], self.network.validator_keys[validator]
+        *_, current_key = self.network.get_seat_keys(validator).values()
+        server = self.cluster.validator_endpoints[validator], current_key
         decoder = await call_server(*server, b"quorumpay-validator/3", request)
         if decoder and decoder.read_integer(8) != 0:
             raise ProtocolError(f"validator {validator} sent the frame {decoder.data.hex()}")

@@ -44,6 +44,7 @@ def count_coverage(record: Record) -> dict[str, int]:
         "votes on abandoned transfers": voted[Intent.ABANDONED],
         "cancellations": sum(not transfer.outputs for transfer, _ in decisions),
         "confirmations": sum(proof.leaf_count >= CONFIRMATION_FLAG for _, proof in decisions),
+        "votes by later keys": sum(entry.vote.key_version > 0 for entry in record.direct_votes),
         "votes on frozen transfers": voted[Intent.FROZEN],
         "frozen results": results["refused/frozen"],
         "votes on prefixed batches": resolutions[True],

@@ -35,6 +35,7 @@ class Domain(IntEnum):
     PARTIAL_READ_REQUEST = 34
     REVOCATION = 40
     CONFIRMATION = 41
+    KEY_CONTENTS = 50
 
 
 def compute_hash(domain: Domain, *parts: bytes) -> bytes:

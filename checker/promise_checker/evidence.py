@@ -16,7 +16,7 @@ from .protocol import (
     compute_transfer_id,
     find_proof_error,
 )
-from .record import DISK_LOSSES, Payment, Record, SignedRead
+from .record import DISK_LOSSES, KEY_CHANGES, Payment, Record, SignedRead
 
 
 class Claim(NamedTuple):
@@ -107,7 +107,7 @@ class Evidence:
         return [
             fault.start
             for fault in faults
-            if fault.process == process and fault.kind in DISK_LOSSES
+            if fault.process == process and fault.kind in DISK_LOSSES + KEY_CHANGES
         ]
 
 

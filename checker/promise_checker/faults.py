@@ -10,9 +10,10 @@ from time import monotonic
 from nacl.signing import SigningKey
 
 from .cluster import wait_until
+from .key_changes import replace_key
 from .protocol import SignedTransfer, assemble_certificate
 from .pruning import FLIPPED_BYTE_OFFSET, SNAPSHOT_FILES, PruningObserver, flip_bit
-from .record import DISK_LOSSES, Fault, Intent, Round
+from .record import DISK_LOSSES, KEY_CHANGES, Fault, Intent, Round
 from .senders import Senders
 
 BEHAVIORS = (
@@ -44,6 +45,8 @@ PRUNING_ROUND_KINDS = (*ABSENCES, "kill_exporter")
 # A lock moves to the lock archive after 5 s.
 MIN_ABSENCE_S = 5
 PARITY_BLOCK_SIZE = 4096
+# They follow the shuffled rounds. The second exceeds f faults.
+KEY_ROUND_KINDS = ("rotate_key", "lie_and_replace_holder")
 # A run ends with one round of each, in which f + 1 validators start with that setting misspelled.
 MISCONFIGURATIONS = ("wrong_archive_directory", "wrong_data_directory")
 SERVICE_FAULTS = (
@@ -82,11 +85,11 @@ class FaultInjector:
         self.random = random
         self.duration_s = duration_s
         self.kinds: tuple[str, ...] = ROUND_KINDS
-        self.final_kinds: tuple[str, ...] = MISCONFIGURATIONS
+        self.final_kinds: tuple[str, ...] = KEY_ROUND_KINDS + MISCONFIGURATIONS
         if self.record.has_pruning:
             self.kinds += PRUNING_ROUND_KINDS
             # By then a snapshot covers the first archived lock, so a restart does not rewrite it.
-            self.final_kinds = ("flip_bits", *MISCONFIGURATIONS)
+            self.final_kinds = ("flip_bits", *self.final_kinds)
         max_round_count = len(self.kinds + self.final_kinds) + int(duration_s / MIN_ROUND_S)
         self.pruning = PruningObserver(senders, max_round_count if self.record.has_pruning else 0)
         self.keys: list[SigningKey] = senders.create_keys(max_round_count * KEYS_PER_ROUND)
@@ -111,6 +114,9 @@ class FaultInjector:
         elif kind == "lie_and_lose_disk":
             faults = [("sign_everything", index) for index in liars]
             faults += [(self.random.choice(DISK_LOSSES), index) for index in targets]
+        elif kind == "lie_and_replace_holder":
+            faults = [("sign_everything", index) for index in liars]
+            faults += [("replace_holder", index) for index in targets]
         elif kind in MISCONFIGURATIONS:
             faults = [(kind, index) for index in self.random.sample(honest, network.max_faulty + 1)]
         elif kind == "lie":
@@ -139,7 +145,12 @@ class FaultInjector:
     async def damage_files(self, kind: str, name: str) -> None:
         directory, config = self.cluster.directory / name, self.cluster.get_config_path(name)
         data, backup = directory / "data", directory / "backup"
+        if kind in KEY_CHANGES:
+            await replace_key(self.cluster, self.record.network, int(name.partition("-")[2]))
         match kind:
+            case "replace_holder":
+                shutil.rmtree(data)
+                (directory / "key/watermark").unlink()
             case "wipe":
                 shutil.rmtree(data)
                 data.mkdir()
@@ -260,7 +271,7 @@ class FaultInjector:
         for name in (name for fault, name in others if fault in ("rollback", "restore")):
             await self.create_backup(name)
             await asyncio.sleep(hold_s / 2)
-        if kind == "lie_and_lose_disk":
+        if kind in ("lie_and_lose_disk", "lie_and_replace_holder"):
             # Otherwise relays would restore, before the recovery ends, what the targets forget.
             for index in set(self.record.network.validators) - set(targets):
                 background.append(await self.inject_fault("pause", f"relay-{index}"))
@@ -268,7 +279,8 @@ class FaultInjector:
         sender = await self.apply_only_at(targets)
         await self.read_account(targets, sender)
         faults = [await self.inject_fault(*entry) for entry in others]
-        start, has_quorum = monotonic(), kind not in OUTAGE_ROUND_KINDS + MISCONFIGURATIONS
+        outage_kinds = (*OUTAGE_ROUND_KINDS, "lie_and_replace_holder", *MISCONFIGURATIONS)
+        start, has_quorum = monotonic(), kind not in outage_kinds
 
         async def has_new_payment() -> bool:
             transfers = self.senders.final_transfers[-1:]

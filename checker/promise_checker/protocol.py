@@ -7,7 +7,7 @@ signature on which the two differ.
 import functools
 import tomllib
 from collections.abc import Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
@@ -41,6 +41,8 @@ OPENING_FEE = 10_000
 OPENING_FEE_MEMO = b"quorumpay:opening-fee"
 TRUNCATED_ACCOUNT = b"\x01"
 CERTIFICATE_FILE_HEADER = b"QPCF\2"
+KEY_CHANGE_FILE_HEADER = b"QPCF\3"
+APPROVAL_SIZE = 69
 
 
 class Slot(NamedTuple):
@@ -143,6 +145,10 @@ class Vote(NamedTuple):
     def incarnation(self) -> int:
         return dict(self.view).get(self.signer, 0)
 
+    @property
+    def key_version(self) -> int:
+        return self.incarnation >> 32
+
 
 class Proof(NamedTuple):
     leaf_count: int
@@ -171,6 +177,12 @@ class Receipt(NamedTuple):
     proof: Proof
 
 
+class SeatKey(NamedTuple):
+    seat: int
+    version: int
+    public_key: bytes
+
+
 @dataclass(frozen=True)
 class Network:
     """The part of a network file that determines the network id and the committee id."""
@@ -180,6 +192,8 @@ class Network:
     address_prefix: str
     supply: int
     validator_keys: tuple[bytes, ...]
+    later_keys: list[SeatKey] = field(default_factory=list, compare=False)
+    """The keys that the checker has proposed, in that order."""
 
     @staticmethod
     def load(path: Path) -> "Network":
@@ -199,6 +213,11 @@ class Network:
         committee_id = compute_hash(Domain.COMMITTEE, network_id, epoch, encode_list(keys))
         return Network(network_id, committee_id, file["address_prefix"], supply, keys)
 
+    def get_seat_keys(self, seat: int) -> dict[int, bytes]:
+        """Returns the keys of `seat` by version, with the current one last."""
+        later = {key.version: key.public_key for key in self.later_keys if key.seat == seat}
+        return {0: self.validator_keys[seat], **later}
+
     @property
     def validators(self) -> range:
         return range(len(self.validator_keys))
@@ -210,6 +229,12 @@ class Network:
     @property
     def quorum(self) -> int:
         return len(self.validator_keys) - self.max_faulty
+
+
+def compute_key_version(seat: int, counter: int, public_key: bytes) -> int:
+    """The proposal changes neither the name nor the endpoint."""
+    contents = bytes([seat]), encode_integer(counter, 2), public_key, b"\0\0"
+    return counter << 16 | Decoder(compute_hash(Domain.KEY_CONTENTS, *contents)).read_integer(2)
 
 
 @functools.cache
@@ -296,13 +321,17 @@ def encode_accounts(accounts: Iterable[Account]) -> bytes:
 
 
 @functools.lru_cache(maxsize=1 << 16)
-def is_signed(network: Network, domain: Domain, context: bytes, statement: bytes) -> bool:
+def is_signed(
+    network: Network, domain: Domain, context: bytes, statement: bytes, key_version: int
+) -> bool:
     """Verifies the encoding of a `Signed<T>`: a signer index, a body and a signature."""
     if statement[0] not in network.validators:
         return False
+    if (key := network.get_seat_keys(statement[0]).get(key_version)) is None:
+        return False
     message = compute_hash(domain, network.committee_id, context, statement[:-64])
     try:
-        VerifyKey(network.validator_keys[statement[0]]).verify(message, statement[-64:])
+        VerifyKey(key).verify(message, statement[-64:])
     except BadSignatureError:
         return False
     return True
@@ -323,7 +352,7 @@ def find_votes_error(
     if not are_compatible(votes):
         return f"the views {[vote.view for vote in votes]} are incompatible"
     for vote in votes:
-        if not is_signed(network, domain, context, vote.encoding):
+        if not is_signed(network, domain, context, vote.encoding, vote.key_version):
             return f"the signature of validator {vote.signer} is invalid"
     return None
 
@@ -404,9 +433,14 @@ def decode_account(decoder: Decoder) -> Account:
     return Account(*(decoder.read_varint() for _ in range(3)))
 
 
+def decode_incarnation(decoder: Decoder) -> int:
+    """Returns the key version in the high 32 bits, and the count in the low ones."""
+    return decoder.read_integer(4) or decoder.read_varint() << 32 | decoder.read_integer(4)
+
+
 def decode_view(decoder: Decoder) -> tuple[tuple[int, int], ...]:
     entry_count = decoder.read_varint()
-    return tuple((decoder.read_integer(1), decoder.read_integer(4)) for _ in range(entry_count))
+    return tuple((decoder.read_integer(1), decode_incarnation(decoder)) for _ in range(entry_count))
 
 
 def decode_vote(decoder: Decoder, earlier_sets: list[bytes]) -> Vote:
@@ -428,6 +462,30 @@ def decode_votes(data: bytes) -> tuple[Vote, ...]:
     return votes
 
 
+def decode_key_change(decoder: Decoder) -> tuple[int, int]:
+    """Returns the seat and the version of a change that has no name and no endpoint."""
+    seat, counter, public_key = (
+        decoder.read_integer(1),
+        decoder.read_integer(2),
+        decoder.read_hash(),
+    )
+    _options_and_signature = decoder.read_bytes(2 + 64)
+    decoder.read_list(lambda: decoder.read_bytes(APPROVAL_SIZE))
+    return seat, compute_key_version(seat, counter, public_key)
+
+
+def decode_file_votes(decoder: Decoder, has_key_changes: bool) -> tuple[Vote, ...]:
+    """Reads the end of a certificate file, which must have the change of each later key."""
+    earlier_sets: list[bytes] = []
+    votes = decoder.read_list(lambda: decode_vote(decoder, earlier_sets))
+    changes = decoder.read_list(lambda: decode_key_change(decoder)) if has_key_changes else ()
+    decoder.require_end()
+    for vote in votes:
+        if vote.key_version and (vote.signer, vote.key_version) not in changes:
+            raise ProtocolError(f"a certificate file lacks the key change of seat {vote.signer}")
+    return votes
+
+
 def decode_output(decoder: Decoder) -> Output:
     recipient, amount = decoder.read_hash(), decoder.read_varint()
     return Output(recipient, amount, decoder.read_bytes(decoder.read_integer(1)))
@@ -437,7 +495,7 @@ def decode_receipts(network: Network, file: bytes) -> list[Receipt]:
     """Returns the payments that a certificate file of either variant discloses."""
     decoder = Decoder(file)
     magic, variant, kind = decoder.read_bytes(5), decoder.read_integer(1), decoder.read_integer(1)
-    if magic != CERTIFICATE_FILE_HEADER or variant > 1 or kind > 1:
+    if magic not in (CERTIFICATE_FILE_HEADER, KEY_CHANGE_FILE_HEADER) or variant > 1 or kind > 1:
         raise ProtocolError(f"a certificate file starts with {file[:7]!r}")
     slot, output_count = Slot(decoder.read_hash(), decoder.read_varint()), decoder.read_varint()
     nonce = decoder.read_bytes(NONCE_SIZE if kind == 1 and output_count == 1 else 0)
@@ -456,5 +514,6 @@ def decode_receipts(network: Network, file: bytes) -> list[Receipt]:
         transfer_id = hash_header(network, Header(kind, slot, output_count, nonce), root)
     leaf_count, leaf_index = decoder.read_integer(2), decoder.read_integer(2)
     path = decoder.read_list(decoder.read_hash)
-    proof = Proof(leaf_count, leaf_index, path, decode_votes(file[decoder.offset :]))
+    votes = decode_file_votes(decoder, magic == KEY_CHANGE_FILE_HEADER)
+    proof = Proof(leaf_count, leaf_index, path, votes)
     return [Receipt(slot, transfer_id, index, output, proof) for index, output in outputs.items()]

@@ -200,8 +200,10 @@ class PruningObserver:
 
     async def read_export(self, name: str) -> None:
         config = self.cluster.get_config_path(name)
+        verifier_config = config.with_name("verifier.toml")
+        verifier_config.write_text(config.read_text().replace("network.toml", "current.toml"))
         try:
-            await self.cluster.run_command("exporter", "verify", "--config", config)
+            await self.cluster.run_command("exporter", "verify", "--config", verifier_config)
         except RuntimeError as error:
             self.record.export_errors.append(str(error))
         for path in config.parent.glob("store/checkpoints/*/certificate"):

@@ -19,7 +19,10 @@ def check_read_signatures_verify(evidence: Evidence) -> Iterator[str]:
         context = compute_hash(domain, request)
         accounts = read.accounts | dict.fromkeys(read.withheld, WITHHELD_ACCOUNT)
         reply = bytes([read.validator]) + encode_accounts(accounts.values()) + read.signature
-        if not is_signed(evidence.network, Domain.READ_REPLY, context, reply):
+        if not any(
+            is_signed(evidence.network, Domain.READ_REPLY, context, reply, version)
+            for version in evidence.network.get_seat_keys(read.validator)
+        ):
             yield f"validator {read.validator} at {read.end:.3f}: the signature is invalid"
 
 

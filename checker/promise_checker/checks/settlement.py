@@ -55,7 +55,7 @@ def check_one_vote_per_slot(evidence: Evidence) -> Iterator[str]:
 
 
 def check_incarnation_follows_disk_loss(evidence: Evidence) -> Iterator[str]:
-    """An honest validator's incarnation changes after a disk loss, and never after a crash."""
+    """An honest validator's incarnation changes after a disk loss or a key change, not a crash."""
     losses = {
         index: evidence.list_disk_losses(f"validator-{index}")
         for index in evidence.network.validators
@@ -74,7 +74,7 @@ def check_honest_votes_are_valid(evidence: Evidence) -> Iterator[str]:
         if vote.signer in evidence.record.liars:
             continue
         batch_id = compute_batch_id(evidence.get_id(transfer), Proof(1, 0, (), ()))
-        if not is_signed(evidence.network, Domain.VOTE, batch_id, vote.encoding):
+        if not is_signed(evidence.network, Domain.VOTE, batch_id, vote.encoding, vote.key_version):
             yield f"validator {vote.signer}, {transfer.slot}: the signature is invalid"
         intent = evidence.record.signings[transfer].intent
         if intent in (Intent.OVERDRAFT, Intent.FORGERY) and not vote.refused:
