@@ -18,9 +18,10 @@ use quorumpay_protocol::{
 };
 use quorumpay_validator::Role;
 use quorumpay_wallet::{
-    AccountKey, Action, ActionResult, Expiry, ExpiryStep, KeyOrigin, MemoryStore, Payment,
-    PaymentRequest, PaymentStatus, Receipt, RestorePolicy, RestoreState, SlotAccess, StateQuery,
-    StateReply, Store, WalletError, WalletMachine, WriteBatch, initialize_store, sign_expiry_step,
+    AccountKey, Action, ActionResult, Expiry, ExpiryStep, IdempotencyKey, KeyOrigin, MemoryStore,
+    Payment, PaymentRequest, PaymentStatus, Receipt, RestorePolicy, RestoreState, SlotAccess,
+    StateQuery, StateReply, Store, WalletError, WalletMachine, WriteBatch, initialize_store,
+    sign_expiry_step,
 };
 use rand::Rng;
 
@@ -127,6 +128,8 @@ pub struct WalletNode {
     enqueued_count: usize,
     /// The orders that it has cancelled.
     cancelled_positions: BTreeSet<usize>,
+    /// The unfinished payments that its store had at the opening.
+    loaded_keys: BTreeSet<IdempotencyKey>,
     /// The slots for which any process has sent a revocation.
     revoked_slots: BTreeSet<Slot>,
     action: Option<OpenAction>,
@@ -200,6 +203,7 @@ impl WalletNode {
             orders,
             enqueued_count: 0,
             cancelled_positions: BTreeSet::new(),
+            loaded_keys: BTreeSet::new(),
             revoked_slots: BTreeSet::new(),
             action: None,
             action_count: 0,
@@ -243,6 +247,7 @@ impl WalletNode {
         (self.action, self.enqueued_count) = (None, 0);
         self.is_restored = self.device != Some(Device::Importer);
         self.cancelled_positions.clear();
+        self.loaded_keys = self.machine.iter_unfinished().map(|each| each.key.clone()).collect();
     }
 
     /// Restores an imported key, with the checker as the indexer. No store of a simulation has a copy, so a
@@ -353,7 +358,7 @@ impl WalletNode {
         position: usize,
         result: Result<Receipt, WalletError>,
     ) -> Checked {
-        let Order { payment, is_finished, is_dropped, cancel_time, .. } =
+        let Order { payment, is_finished, is_dropped, cancel_time, expires_at, .. } =
             &mut self.orders[position];
         let counter = match &result {
             Ok(receipt) => {
@@ -408,6 +413,16 @@ impl WalletNode {
             {
                 *is_dropped = true;
                 Counter::WalletRefusals
+            }
+            // Another device has cancelled a slot before the opening, so the application repeats the payment.
+            Err(WalletError::Indeterminate(key))
+                if self.device.is_some() && self.loaded_keys.remove(key) =>
+            {
+                let request = PaymentRequest { payment: payment.clone(), expires_at: *expires_at };
+                let statuses = self.machine.enqueue_requests(&[request]);
+                let is_unused = matches!(statuses.as_deref(), Ok([PaymentStatus::Absent]));
+                require!(is_unused, ExactlyOnce, "the repeated {key:?} has {statuses:?}");
+                return Ok(());
             }
             Err(error) => {
                 let is_overdraft = payment.output.amount.0 == OVERDRAFT_AMOUNT;

@@ -9,7 +9,7 @@ use quorumpay_protocol::Certificate;
 
 use super::{
     InFlight, WalletMachine,
-    payment_state::{PaymentEvent, QueuedPayment},
+    payment_state::{PaymentEvent, PaymentState, QueuedPayment},
 };
 use crate::{
     IdempotencyKey, Payment, PaymentStatus, Store, WalletError, limits::MAX_QUEUED_PAYMENTS,
@@ -119,7 +119,15 @@ impl<S: Store> WalletMachine<S> {
                 self.state.resolve_transfer(transfer_id, certificate, is_from_other_device)?;
             self.state.import_last_certificate(transfer_id, certificate);
             let is_foreign = self.state.remove_missing_sequence(sequence) && !is_own;
-            if is_foreign && is_from_other_device {
+            if is_foreign && transfer.is_cancellation() {
+                if sequence >= self.state.blocking_sequence
+                    && self.copy_check.may_precede_opening(sequence)
+                {
+                    self.refuse_repeats(|each| {
+                        each.is_loaded && each.state == PaymentState::Blocked
+                    });
+                }
+            } else if is_foreign && is_from_other_device {
                 self.record_followed_transfer(transfer);
             } else if is_foreign {
                 self.state.record_foreign_outputs(transfer);

@@ -33,6 +33,8 @@ pub(super) struct CopyCheck {
     pending_sequence: Option<Sequence>,
     /// The owned slot that the check has found unused, and then revoked.
     revoked_sequence: Option<Sequence>,
+    /// The first slot that a quorum has shown without a revocation or a decision.
+    undecided_sequence: Option<Sequence>,
     /// Present while the check runs.
     attempts: Option<Attempts>,
 }
@@ -122,6 +124,17 @@ impl CopyCheck {
         if balance == Amount::ZERO || (slot.has_pending && slot.has_proposal) {
             self.status = CopyStatus::Verified;
         }
+    }
+
+    /// Takes the proof that no store has cancelled the slot with `sequence` yet.
+    pub fn record_undecided_slot(&mut self, sequence: Sequence) {
+        self.undecided_sequence.get_or_insert(sequence);
+    }
+
+    /// Returns whether the cancellation with `sequence` may be older than the wallet's opening. It names no author,
+    /// so a newer copy may then have cancelled any payment that the store had.
+    pub fn may_precede_opening(&self, sequence: Sequence) -> bool {
+        self.undecided_sequence.is_none_or(|undecided| sequence < undecided)
     }
 
     pub fn record_revocation(&mut self, sequence: Sequence) {

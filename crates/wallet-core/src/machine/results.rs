@@ -378,6 +378,7 @@ impl<S: Store> WalletMachine<S> {
         let certificate = Arc::new(certificate);
         let transfer = &certificate.transfer;
         let is_from_other_device = self.is_from_other_device(transfer);
+        let may_be_cancellation_of_copy = self.may_be_cancellation_of_copy(transfer);
         // If the wallet has built the transfer since its opening, no earlier copy has got past its slot.
         if (self.state.get_open_transfer() == Some(transfer) || transfer.is_cancellation())
             && self.count_signed_payments() > self.state.queue.count_loaded()
@@ -416,6 +417,9 @@ impl<S: Store> WalletMachine<S> {
         });
         self.state.record_expiry_proof(&certificate);
         self.state.withdraw_signed_payments();
+        if may_be_cancellation_of_copy {
+            self.refuse_repeats(|each| each.is_loaded && !each.state.is_ending());
+        }
         if !self.state.queue.get_cancelling_keys().is_empty() {
             self.start_copy_check();
         }

@@ -13,7 +13,7 @@ use std::{sync::Arc, time::Duration};
 
 use quorumpay_driver::{ExpiryOutcome, Refusal};
 use quorumpay_protocol::{
-    Sequence, SignedTransfer,
+    Sequence, SignedTransfer, Transfer,
     codec::get_encoded_length,
     expiry::Revocation,
     proposal::{AcceptorReport, Ballot, Proposal, ProposalTerms, ProposedTransfer},
@@ -32,6 +32,8 @@ pub(super) struct Revoker {
     next_step: Step,
     /// Whether a state query precedes that step. It follows each failure, and finds the cause.
     needs_query: bool,
+    /// Whether the store lacked this revocation at its opening.
+    is_new: bool,
     /// The highest round of the decision's instance that this store has used or seen.
     round: u64,
     /// Those of the latest call that waits for the slot, until they are used up.
@@ -94,6 +96,7 @@ impl<S: Store> WalletMachine<S> {
         }
         if !self.state.is_revoked() {
             self.state.set_revocation(None);
+            self.revoker.is_new = true;
             (self.failure_count, self.retry_time) = Default::default();
         }
     }
@@ -101,6 +104,15 @@ impl<S: Store> WalletMachine<S> {
     /// Returns whether the wallet is closing its next slot, before which it makes no payment.
     pub fn is_revoking(&self) -> bool {
         self.state.is_revoked() && !self.restore.is_stopped()
+    }
+
+    /// Returns whether a newer copy may have cancelled loaded payments by the `certified` transfer of the next slot.
+    /// A store that has stored the revocation before its opening, and has the decision, has only been interrupted.
+    pub(super) fn may_be_cancellation_of_copy(&self, certified: &Transfer) -> bool {
+        let sequence = certified.get_slot().sequence;
+        let is_new = self.revoker.is_new && self.revoker.sequence == sequence;
+        let is_resumed = !is_new && self.state.get_decision().is_some();
+        certified.is_cancellation() && !is_resumed && self.copy_check.may_precede_opening(sequence)
     }
 
     /// Forgets an action in flight that would complete a transfer of the revoked slot. The caller then returns
@@ -233,6 +245,9 @@ impl<S: Store> WalletMachine<S> {
         }
         match step {
             Step::Promise { candidate, .. } => {
+                if report.transfer.is_none() {
+                    self.copy_check.record_undecided_slot(proposal.slot.sequence);
+                }
                 let decision = report.transfer.unwrap_or(candidate);
                 self.advance_revocation(Step::Accept(proposal.ballot, decision));
             }
@@ -247,6 +262,10 @@ impl<S: Store> WalletMachine<S> {
     /// Takes a state query of the open slot. A store finishes any revocation that it sees, because the one that
     /// sent it may be gone.
     pub(super) fn record_slot_evidence(&mut self, verified: &VerifiedAccountState) {
+        let quorum = self.network.get_committee().get_quorum();
+        if !verified.is_revoked && verified.disclosed_count >= quorum {
+            self.copy_check.record_undecided_slot(self.state.header.next_sequence);
+        }
         if !verified.is_revoked && !self.state.is_revoked() {
             return;
         }

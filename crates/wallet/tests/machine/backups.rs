@@ -121,16 +121,84 @@ fn known_issue_backup_that_misses_a_lock_races_a_relay() {
     model.run_machine(&mut backup).remove(0).1.unwrap();
 }
 
-/// The same journal entry shows that a backup cannot tell this from a fence.
-#[test]
-#[should_panic(expected = "the backup has made a cancelled payment")]
-fn known_issue_backup_makes_a_payment_that_its_newer_copy_has_cancelled() {
-    let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+/// Returns a backup with the payment "a", which its newer copy has then cancelled by closing the slot.
+fn cancel_after_backup(model: &mut Model, is_signed: bool) -> Machine {
+    let store = create_store(KeyOrigin::Generated);
     let mut newer = model.open_default(store.clone());
-    model.sign_payments(&mut newer, &[build_payment("a", 1)]);
-    let mut backup = model.open_default(store.copy_contents());
+    newer.enqueue(&[build_payment("a", 1)]).unwrap();
+    newer.commit_changes().unwrap();
+    if is_signed {
+        model.sign_payments(&mut newer, &[]);
+    }
+    let backup = model.open_default(store.copy_contents());
     newer.prepare_cancellation(&["a".parse().unwrap()]).unwrap();
-    assert!(matches!(model.run_machine(&mut newer)[..], [(_, Err(WalletError::Cancelled(_)))]));
-    model.run_machine(&mut backup);
-    assert!(model.get_paid_memos().is_empty(), "the backup has made a cancelled payment");
+    let results = model.run_actions(&mut newer, if is_signed { 4 } else { 6 }).unwrap();
+    let results = [results, newer.poll(model.now).unwrap().results].concat();
+    assert!(matches!(results[..], [(_, Err(WalletError::Cancelled(_)))]), "{results:?}");
+    backup
+}
+
+#[test]
+fn backup_makes_no_payment_that_its_newer_copy_may_have_cancelled() {
+    for flags in 0..4 {
+        let [is_signed, is_applied] = [1, 2].map(|mask| flags & mask != 0);
+        let mut model = Model::new(100);
+        model.distributes_certificates = is_applied;
+        let mut backup = cancel_after_backup(&mut model, is_signed);
+        backup.enqueue(&[build_payment("b", 1)]).unwrap();
+        let results = model.run_machine(&mut backup);
+        assert!(
+            matches!(results[..], [(_, Err(WalletError::Indeterminate(_))), (_, Ok(_))]),
+            "flags={flags}: {results:?}"
+        );
+        assert_eq!(model.get_paid_memos(), ["b"], "flags={flags}");
+        assert_eq!(backup.list_failed()[0].payment, build_payment("a", 1));
+        // The key is free, as in the newer copy.
+        pay_key(&mut model, &mut backup, "a").unwrap();
+    }
+}
+
+#[test]
+fn imported_cancellation_ends_the_blocked_payment_of_a_backup() {
+    let mut model = Model::new(100);
+    let mut backup = cancel_after_backup(&mut model, false);
+    (model.is_pruned, model.has_indexer) = (true, false);
+    assert!(matches!(model.run_machine(&mut backup)[..], [(_, Err(WalletError::Blocked(_)))]));
+    backup.import_certificate(&model.certified[&0]).unwrap();
+    let results = model.run_machine(&mut backup);
+    assert!(matches!(results[..], [(_, Err(WalletError::Indeterminate(_)))]), "{results:?}");
+    assert!(model.get_paid_memos().is_empty());
+}
+
+#[test]
+fn reopened_owner_makes_its_payment_unless_the_fence_precedes_its_first_query() {
+    for has_queried in [false, true] {
+        let (mut model, [store, other_store]) = defaults::create_phones();
+        let mut other = model.open_default(other_store);
+        defaults::restore_wallet(&mut model, &mut other);
+        let mut owner = model.open_default(store.clone());
+        model.sign_payments(&mut owner, &[build_payment("a", 1)]);
+        let mut owner = model.open_default(store);
+        model.run_actions(&mut owner, has_queried.into()).unwrap();
+        pay_key(&mut model, &mut other, "b").unwrap();
+        let (_, result) = model.run_machine(&mut owner).remove(0);
+        assert_eq!(result.is_ok(), has_queried, "{result:?}");
+        owner.enqueue(&[build_payment("a", 1)]).unwrap();
+        model.run_machine(&mut owner);
+        assert_eq!(model.get_paid_memos(), ["b", "a"]);
+    }
+}
+
+#[test]
+fn wallet_that_restarts_during_its_own_cancellation_makes_its_other_payment() {
+    for action_count in 0..=4 {
+        let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+        let mut machine = model.open_default(store.clone());
+        model.sign_payments(&mut machine, &[build_payment("a", 1), build_payment("b", 1)]);
+        machine.prepare_cancellation(&["a".parse().unwrap()]).unwrap();
+        machine.commit_changes().unwrap();
+        model.run_actions(&mut machine, action_count).unwrap();
+        model.run_machine(&mut model.open_default(store));
+        assert_eq!(model.get_paid_memos(), ["b"], "action_count={action_count}");
+    }
 }

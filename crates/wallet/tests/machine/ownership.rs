@@ -200,6 +200,12 @@ fn three_phones_pay_each_key_once_in_any_interleaving() {
         model.apply_certificates();
         for phone in &mut phones {
             model.run_actions(phone, 200).unwrap();
+            // A fence before an opening ends the stored payments, and the application repeats them.
+            for failed in phone.list_failed() {
+                assert!(matches!(failed.to_error(), WalletError::Indeterminate(_)), "seed={seed}");
+                assert_eq!(phone.enqueue(&[failed.payment]).unwrap(), [PaymentStatus::Absent]);
+            }
+            model.run_actions(phone, 200).unwrap();
         }
         let mut paid = model.get_paid_memos();
         paid.sort_unstable();

@@ -130,7 +130,10 @@ fn payment_that_was_stored_before_the_first_state_query_follows_another_phone() 
     phone.commit_changes().unwrap();
     let mut other = model.open_machine(second).unwrap();
     pay_key(&mut model, &mut other, "b").unwrap();
-    model.run_machine(&mut model.open_machine(first).unwrap());
+    // The fence precedes the opening, so the payment needs a repeat, but no restore.
+    let mut phone = model.open_machine(first).unwrap();
+    assert!(matches!(model.run_machine(&mut phone)[..], [(_, Err(WalletError::Indeterminate(_)))]));
+    pay_key(&mut model, &mut phone, "a").unwrap();
     assert_eq!(model.get_paid_memos(), ["b", "a"]);
 }
 
