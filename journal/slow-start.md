@@ -30,3 +30,5 @@ This change alone, in virtual time, with a step to 10,000 payments/s at one gate
 It has not run on separate machines.
 
 `interval_behind_slow_validators_lets_payments_fill_the_window` required a full window, which a window that has outgrown its load never is. It now accepts an emptier one only if no payment waits for admission.
+That left its case of 60 ms without effect: the load filled 29% of the window, and the case passed with batches of a sixth or an eighth of it. The test now also offers twice the load, which must fill the window.
+Those two mutations then reach only 75% and 84% at 60 ms.

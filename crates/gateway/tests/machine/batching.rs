@@ -1,6 +1,6 @@
 //! The batching delay adds latency to payments, and does not limit their rate.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use quorumpay_client::driver::TransferClass;
 
@@ -64,30 +64,47 @@ fn full_batches_leave_5_ms_apart_until_the_window_is_full() {
     assert_eq!(batch_counts, [1, 2, 3, 4, 4]);
 }
 
+/// Submits `count_per_ms` payments in each millisecond up to the end of `measured_ms`, while votes take `delay_ms`.
+/// Returns the tags and the highest share of the window that is open, both within `measured_ms`.
+fn measure_window_use(
+    delay_ms: u64,
+    count_per_ms: usize,
+    measured_ms: Range<usize>,
+) -> (Simulation, Vec<usize>, f64) {
+    let mut simulation = Simulation::new();
+    simulation.run_for(500);
+    simulation.queueing_delays_ms = [delay_ms; 4];
+    let (mut max_window_use, mut tags) = (0.0_f64, Vec::new());
+    for time_ms in 0..measured_ms.end {
+        tags.extend((0..count_per_ms).map(|_| simulation.submit_payment()));
+        simulation.run_for(1);
+        if measured_ms.contains(&time_ms) {
+            let machine = &simulation.machine;
+            let open_bytes = machine.get_driver().get_open_bytes(TransferClass::Regular);
+            let window_use = open_bytes as f64 / machine.get_window(simulation.now) as f64;
+            max_window_use = max_window_use.max(window_use);
+        }
+    }
+    (simulation, tags.split_off(measured_ms.start * count_per_ms), max_window_use)
+}
+
 #[test]
 fn interval_behind_slow_validators_lets_payments_fill_the_window() {
+    // Admission leaves up to an eighth of the window unused.
+    const MIN_WINDOW_USE: f64 = 0.875;
     for delay_ms in [60, 90, 120, 150] {
-        let mut simulation = Simulation::new();
-        simulation.run_for(500);
-        simulation.queueing_delays_ms = [delay_ms; 4];
-        let (mut max_window_use, mut tags) = (0.0_f64, Vec::new());
-        for time_ms in 0..700 {
-            tags.extend((0..10).map(|_| simulation.submit_payment()));
-            simulation.run_for(1);
-            if time_ms >= 400 {
-                let machine = &simulation.machine;
-                let open_bytes = machine.get_driver().get_open_bytes(TransferClass::Regular);
-                let window_use = open_bytes as f64 / machine.get_window(simulation.now) as f64;
-                max_window_use = max_window_use.max(window_use);
-            }
-        }
-        // Admission leaves up to an eighth of the window unused, and more only if no payment waits for it.
-        if max_window_use < 0.875 {
+        // This load exceeds the window at every delay.
+        let (_, _, window_use) = measure_window_use(delay_ms, 20, 100..400);
+        assert!(window_use >= MIN_WINDOW_USE, "delay_ms {delay_ms}: {window_use} of the window");
+
+        // The window can outgrow this one, and no payment may then wait for admission.
+        let (mut simulation, tags, window_use) = measure_window_use(delay_ms, 10, 400..700);
+        if window_use < MIN_WINDOW_USE {
             simulation.run_until_idle();
-            let latency = simulation.get_max_final_latency(&tags[4000..]);
+            let latency = simulation.get_max_final_latency(&tags);
             assert!(
                 latency < Duration::from_millis(delay_ms + 45),
-                "delay_ms {delay_ms}: {latency:?} with {max_window_use} of the window"
+                "delay_ms {delay_ms}: {latency:?} with {window_use} of the window"
             );
         }
     }
