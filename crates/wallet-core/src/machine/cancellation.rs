@@ -301,9 +301,7 @@ impl<S: Store> WalletMachine<S> {
             return Err(RetryReason::CompetingDevice);
         }
         if is_verified && self.may_have_owning_copy() {
-            self.revoke_next_slot();
-            self.revoker.start_attempts();
-            self.copy_check.record_revocation(proposal.slot.sequence);
+            self.close_owned_slot();
             return Ok(());
         }
         self.copy_check.set_status(if is_verified {

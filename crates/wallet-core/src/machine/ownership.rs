@@ -11,7 +11,7 @@
 //! An owner closes its slot in the same way before it reports a payment as unpaid, unless it knows that it has no
 //! newer copy. `quorumpay_model::ownership` checks these rules.
 
-use super::{WalletMachine, devices::has_claim};
+use super::{RestoreState, WalletMachine, devices::has_claim};
 use crate::Store;
 
 /// A store claims the next slot once it has built this many consecutive certified transfers. The store of a
@@ -73,6 +73,24 @@ impl<S: Store> WalletMachine<S> {
             && self.state.is_number_automatic()
             && !self.restore.is_stopped()
             && !(self.is_agreement_required && self.state.queue.get_cancelling_keys().is_empty())
+    }
+
+    /// Returns whether that check needs only a preflight before it closes the slot. Every validator's lock and
+    /// proposal could reveal a copy that signs a cancelled payment again, but no copy signs an expired one.
+    pub(super) fn is_checking_by_preflight(&self) -> bool {
+        self.is_checking_copies()
+            && self.restore == RestoreState::NotNeeded
+            && self.may_have_owning_copy()
+            && self.state.get_open_transfer().is_none()
+            && !self.state.is_revoked()
+            && self.state.queue.has_overdue_payments()
+    }
+
+    /// Ends the check for a newer copy by a certificate for the owned slot.
+    pub(super) fn close_owned_slot(&mut self) {
+        self.revoke_next_slot();
+        self.revoker.start_attempts();
+        self.copy_check.record_revocation(self.state.header.next_sequence);
     }
 
     /// Returns whether the ballot that is due would propose a new transfer for a foreign slot. Any store may

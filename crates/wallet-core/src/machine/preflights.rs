@@ -80,11 +80,16 @@ impl<S: Store> WalletMachine<S> {
             && self.can_preflight_slot()
     }
 
-    /// Returns whether a preflight can replace the next state query. A cancellation needs the locks of the
-    /// validators beyond a quorum too, because relays complete a transfer from a single lock.
+    /// A cancellation needs the locks of the validators beyond a quorum too, because relays complete a transfer
+    /// from a single lock.
+    fn needs_all_locks(&self) -> bool {
+        self.is_checking_copies() && !self.is_checking_by_preflight()
+    }
+
+    /// Returns whether a preflight can replace the next state query.
     pub(super) fn can_preflight_slot(&self) -> bool {
         self.restore == RestoreState::NotNeeded
-            && !self.is_checking_copies()
+            && !self.needs_all_locks()
             && !self.preflights.is_suspended
             && !self.state.is_revoked()
             && !self.is_next_slot_used()
@@ -142,7 +147,7 @@ impl<S: Store> WalletMachine<S> {
         let proven = verified.predicate.filter(|_| sequence == self.state.header.next_sequence);
         match proven {
             // The cancellation began while the preflight was in flight.
-            _ if self.is_checking_copies() => {}
+            _ if self.needs_all_locks() => {}
             Some(Predicate::Unlocked { balance, is_exact, .. })
                 if is_exact || self.is_lower_bound_enough(balance) =>
             {

@@ -70,12 +70,9 @@ impl<S: Store> WalletMachine<S> {
                 let report = self.verify_report(&proposal, report);
                 self.handle_decision_report(proposal, report)
             }
-            (Some(InFlight::SubmitExpiry(step)), ActionResult::SubmitExpiry(outcome)) => {
-                let outcome =
-                    outcome.map_err(|failure| RetryReason::UnansweredExpiry(failure.to_string()));
-                self.handle_expiry_outcome(now, &step, outcome)
-                    .inspect_err(|_| self.route_failure_count += 1)
-            }
+            (Some(InFlight::SubmitExpiry(step)), ActionResult::SubmitExpiry(outcome)) => self
+                .handle_expiry_outcome(now, &step, outcome)
+                .inspect_err(|_| self.route_failure_count += 1),
             (Some(InFlight::FetchCertificates), ActionResult::FetchCertificates(certificates)) => {
                 self.handle_lookup(now, Ok(certificates))
             }
@@ -322,6 +319,9 @@ impl<S: Store> WalletMachine<S> {
         self.state.header.proven_balance = balance;
         if !is_cancelling {
             self.refuse_unfunded_payments(now, balance, queue_ends);
+        }
+        if self.is_checking_by_preflight() {
+            self.close_owned_slot();
         }
         self.failure_count = 0;
         if !self.is_retrying_ballot() {

@@ -11,7 +11,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use quorumpay_driver::{ExpiryOutcome, Refusal};
+use quorumpay_driver::{ExpiryOutcome, Failure, Refusal};
 use quorumpay_protocol::{
     Sequence, SignedTransfer, Transfer,
     codec::get_encoded_length,
@@ -30,7 +30,7 @@ use crate::{Store, WalletError};
 pub(super) struct Revoker {
     sequence: Sequence,
     next_step: Step,
-    /// Whether a state query precedes that step. It follows each failure, and finds the cause.
+    /// Whether a state query precedes that step. It finds the cause of a failure.
     needs_query: bool,
     /// Whether the store lacked this revocation at its opening.
     is_new: bool,
@@ -198,14 +198,16 @@ impl<S: Store> WalletMachine<S> {
         &mut self,
         now: Duration,
         step: &ExpiryStep,
-        outcome: Result<ExpiryOutcome, RetryReason>,
+        outcome: Result<ExpiryOutcome, Failure>,
     ) -> Result<(), RetryReason> {
         let slot = self.get_next_slot();
         if *step.get_slot() != slot {
             return Ok(());
         }
         self.revoker.restart_steps();
-        match outcome? {
+        // A state query would fail likewise, and costs each validator a connection and two signatures.
+        self.revoker.needs_query = !matches!(outcome, Err(Failure::Overloaded | Failure::NoQuorum));
+        match outcome.map_err(|failure| RetryReason::UnansweredExpiry(failure.to_string()))? {
             ExpiryOutcome::Closed(certificate) => self.handle_certificate(now, certificate),
             ExpiryOutcome::Revoked(proof) => {
                 let is_valid = matches!(step, ExpiryStep::Revoke(_))

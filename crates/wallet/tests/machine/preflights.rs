@@ -62,6 +62,22 @@ pub fn trace_payment(
 }
 
 #[test]
+fn expiry_of_a_reopened_owner_needs_no_state_query_even_after_failures() {
+    let (mut model, _, mut machine) = open_wallet(100);
+    let request = PaymentRequest { payment: build_payment("a", 1), expires_at: Some(model.now) };
+    machine.enqueue_requests(&[request]).unwrap();
+    let mut failures = vec![Failure::Overloaded, Failure::NoQuorum];
+    let names = trace_with(&mut model, &mut machine, |_, action| {
+        let failure = failures.pop_if(|_| matches!(action, Action::SubmitExpiry(_)))?;
+        Some(ActionResult::SubmitExpiry(Err(failure)))
+    });
+    let expected = ["preflight", "expiry", "expiry", "expiry", "propose", "propose", "expiry"];
+    assert_eq!(names[..expected.len()], expected);
+    assert!(matches!(machine.list_failed()[0].to_error(), WalletError::Expired(_)));
+    assert!(model.certified[&0].transfer.is_cancellation());
+}
+
+#[test]
 fn owner_needs_a_preflight_only_for_what_it_has_not_proven() {
     let (mut model, store, mut machine) = open_wallet(100);
     let (one_request, two_requests) = (vec!["submit"], vec!["preflight", "submit"]);
