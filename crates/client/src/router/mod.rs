@@ -74,6 +74,8 @@ pub struct GatewayRouter {
     set: GatewaySet,
     /// Those whose last connection or attempt has failed. A slow handshake is no failure.
     failed_gateways: BTreeSet<usize>,
+    /// Those whose connection the caller resets after an abort, which is no failure either.
+    reset_gateways: BTreeSet<usize>,
     network: Arc<Network>,
     verifier: Verifier,
     /// By the tag on the wire.
@@ -99,6 +101,7 @@ impl GatewayRouter {
             config: config.clone(),
             set: GatewaySet::new(&network, config.home_gateway),
             failed_gateways: BTreeSet::new(),
+            reset_gateways: BTreeSet::new(),
             verifier: Verifier::new(network.clone()),
             network,
             operations: HashMap::default(),
@@ -144,6 +147,7 @@ impl GatewayRouter {
             gateways.extend(open.is_uploading(&mut self.set).then_some(open.gateway));
             open.detach_from_flow(&mut self.set);
         }
+        self.reset_gateways.extend(&gateways);
         gateways
     }
 
@@ -155,10 +159,12 @@ impl GatewayRouter {
                 connection.start_waiting(now);
                 self.replace_link(index, Link::Connected(connection));
                 self.failed_gateways.remove(&index);
+                self.reset_gateways.remove(&index);
             }
             RouterEvent::Disconnected(index) => {
                 self.replace_link(index, Link::Reconnecting);
-                if self.failed_gateways.insert(index) && self.have_all_failed() {
+                let is_failure = !self.reset_gateways.remove(&index);
+                if is_failure && self.failed_gateways.insert(index) && self.have_all_failed() {
                     self.end_operations_with_fallback();
                 }
             }

@@ -1,5 +1,6 @@
 //! The gateway router against modelled gateways, in virtual time.
 
+mod aborts;
 mod failover;
 mod model;
 mod overload;
