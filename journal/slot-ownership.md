@@ -95,9 +95,22 @@ A store with a device number, which always agrees, is safe.
 
 ### It makes a cancelled payment
 
-The cancellation of an unsigned payment may send nothing, so no backup can learn of it. That of a signed one leaves a certificate, but the same one as a fence by another
-store, after which an owner must sign its payments again. Ending them as `indeterminate` instead would fail a phone's payment whenever a second phone pays while it is closed.
-An author in the cancellation would give a slot several cancellations, which can split the validators, and still leave the unsigned case. So both remain limits of a backup.
+The cancellation of a signed payment leaves the same certificate as a fence by another store, after which an owner should sign its payments again.
+
+| option | result |
+| --- | --- |
+| Always sign again | Our first choice. The backup paid a payment that its user had seen as `cancelled`. |
+| An author in the cancellation | A slot would have several cancellations, which can split the validators. |
+| Never sign again | Every fence would fail the payment that an open phone is making. |
+| Keep the payment queued until a confirmation | It would block all later payments of an ordinary phone. |
+| Sign again if the call is repeated after the opening | `wallet resume` repeats every stored payment, so the backup would pay silently. |
+| **End the loaded payments as `indeterminate` if the cancellation may precede the opening** | Chosen. Their keys are free, as after a cancellation, so one repeat pays. |
+
+A quorum without a revocation, or without an accepted decision, proves that a slot's cancellation and all later ones follow the opening. A store that had the revocation and has the
+decision was only interrupted, so one wallet alone never needs a repeat. The cost falls on a device that is closed with unfinished payments while another closes a slot. In the first seed of
+`three_phones_pay_each_key_once_in_any_interleaving`, which reopens a phone after one in 30 actions, that was 2 of 30 payments.
+
+The cancellation of an unsigned payment may send nothing, so no backup can learn of it. Closing a slot for each would need the network and a funded account, and that case remains.
 
 ## Wrong guess
 
