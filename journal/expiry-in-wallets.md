@@ -33,12 +33,39 @@ Unless stated otherwise, the runs used the development profile, on 10 reserved c
 Simulator seeds 0 to 999 have 2,525 expired and 1,267 cancelled payments, 270 proofs of expiry, 44 confirmations by wallets, and 16 revocations that another
 store finished. No expired or cancelled payment was paid.
 
-With slot ownership, `workloads/expiry.toml` no longer clears: about 5,000 payments were open at the drain's end on 10 reserved cores. A build from before the owner's
-check closed every slot stalls in the same way after the first outage. A gateway was idle meanwhile, and the generator's one load thread never slept. It runs 1,142 wallets that each connect to every
-validator for a state query. With a tenth of the descriptors, and so of those wallets, new payments resumed after 2 s. We have not profiled that thread.
-
 In `workloads/expiry-after-signing.toml`, a delay of three validators and their restart gave no confirmation at first: the gateway's open batch completed the transfers. The workload now
 restarts the gateways and pauses the holders' relays too.
+
+## A stall after each outage
+
+With slot ownership, `workloads/expiry.toml` stopped paying after its first outage. The gateways were idle, and the generator's thread was saturated. These runs used a release build without LTO.
+
+| build | open at the drain's end | the generator's profile |
+| --- | --: | --- |
+| Before | 7,679 | TCP and TLS handshakes, with 15,000 descriptors |
+| An owner's expiry needs no state query | 4,369 | Loading root certificates for HTTP, and handshakes |
+| A reset after an abort is no failure | 0 | |
+
+**Wrong guess:** that the state queries of the check for a newer copy were the cause. A log of each action showed 436 preflights that failed as `Unreachable` within 0.3 s, just after the outage.
+Some payments were signed just before their expiry time, and aborting their submissions reset the shared connections. The client took that for the failure of all gateways, and ended every open
+preflight. Each of those wallets opened a client for its next route, and a connection to every validator. That delayed the others, so more payments expired in transit. The last fix is not measured alone.
+
+The client now ignores the disconnection that it has caused. If the gateway is really gone, a preflight then waits for its timeout of 10 s before the wallet uses the validators directly.
+
+## 10,000 expiries
+
+The check for a newer copy sent a signed read, a slot query and a query of the proposals, which every validator signs singly. They can reveal a copy that would sign a cancelled payment again. But
+no copy signs an expired one, and an owner closes the slot anyway, so its expiry now takes one preflight and the four steps, all in batches. A cancellation by the user keeps the three queries.
+
+The times of the last result, with two gateways on 10 cores, in each run:
+
+| build | 4 validators, signed | unsigned | 40 validators, signed | unsigned |
+| --- | --- | --- | --- | --- |
+| Single proposals (other profiles and loads) | 5.6 s | 13.1 s | None in 34 s | |
+| Batched proposals | 1.5 s | 7.5 s | 7.6 s | None in 60 s, with the start |
+| Also a preflight for the check | 1.8 s | 2.3 and 1.8 s | 10.2 s | 10.3, 9.1, 9.6 and 8.2 s |
+
+The signed payments of the last two rows take the same steps, so their difference is noise.
 
 ## Failures
 

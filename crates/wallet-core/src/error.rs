@@ -86,9 +86,9 @@ pub enum WalletError {
     RefundExceeded { amount: Amount, refundable: Amount, original: Amount },
     /// The wallet does not sign the payment again unless the call is repeated.
     #[error(
-        "payment {0:?} may have been made, by another copy of this wallet or in a transfer whose \
-         certificate is pruned, and this copy will not sign it again. Restore the wallet, and repeat \
-         the payment under the same idempotency key or check the account's history"
+        "payment {0:?} may have been made or cancelled by another copy of this wallet, or made in a transfer \
+         whose certificate is pruned, and this copy will not sign it again. Restore the wallet if needed, and \
+         repeat the payment under the same idempotency key or check the account's history"
     )]
     Indeterminate(IdempotencyKey),
     /// A cancellation named a key that the store lacks. It has dropped the payments of its other keys.
