@@ -168,7 +168,8 @@ class FaultInjector:
                     flip_bit(path, FLIPPED_BYTE_OFFSET)
                     flip_bit(path, FLIPPED_BYTE_OFFSET + PARITY_BLOCK_SIZE)
                 else:
-                    flip_bit(data / "log.header", -1)
+                    for header in data.glob("log.header*"):
+                        flip_bit(header, -1)
             case "flip_bits":
                 self.pruning.flip_bits(data)
             case "delete_watermark":

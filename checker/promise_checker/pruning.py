@@ -21,7 +21,7 @@ FLIPPED_BYTE_OFFSET = 100
 SNAPSHOT_FILES = "snapshot.[0-9]*[0-9]"
 FLIPPED_FILES = (
     SNAPSHOT_FILES,
-    "snapshot.base.*[0-9]",
+    "snapshot.base.[0-9]*",
     "archive.locks.data.*",
     "archive.records.data.*",
     "checkpoint.*[0-9]",

@@ -8,10 +8,12 @@ use std::{
     io::{self, Read, Write},
     os::unix::fs::{MetadataExt, PermissionsExt, fchown},
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use anyhow::Context;
 use quorumpay_protocol::genesis;
+use quorumpay_storage::{Generations, OsDisk};
 use rustix::fs::{XattrFlags, fgetxattr, fremovexattr, fsetxattr};
 use tempfile::NamedTempFile;
 
@@ -233,9 +235,16 @@ fn check_replaceable(path: &Path) -> anyhow::Result<()> {
 
 fn describe_protected_directory(path: &Path) -> Option<&'static str> {
     let path = fs::canonicalize(path).ok()?;
-    PROTECTED_DIRECTORIES.into_iter().find_map(|(names, description)| {
-        names.iter().all(|name| path.with_file_name(name).is_file()).then_some(description)
-    })
+    // The files of a validator that has recovered have a generation's suffix.
+    let disk = Arc::new(OsDisk::new(path.parent()?));
+    let views = [Generations::for_log(disk.clone()), Generations::for_archives(disk)]
+        .map(|generations| generations.open_view(generations.find_newest().unwrap_or(0)));
+    let has_file = |name: &&str| {
+        path.with_file_name(name).is_file() || views.iter().any(|view| view.has_marker_file(name))
+    };
+    PROTECTED_DIRECTORIES
+        .into_iter()
+        .find_map(|(names, description)| names.iter().all(has_file).then_some(description))
 }
 
 /// Returns no bytes unless `path` is a regular file: reading a pipe would block.

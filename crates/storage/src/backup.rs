@@ -20,15 +20,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::archive::{ArchiveNames, PinnedArchive};
 use crate::disk::{
-    choose_discard_prefix, copy_file, discard_files, open_required, read_required, replace_file,
-    visit_contents,
+    copy_file, open_if_present, open_required, read_required, replace_file, visit_contents,
 };
 use crate::format::{MANIFEST_MAGIC, compute_checksum, decode_envelope, encode_envelope};
 use crate::log::{
     FILE_PREFIXES, FrameReader, HEADER_NAME, get_segment_name, open_start, read_header,
 };
 use crate::{
-    CommitPosition, Disk, File, LogDisks, OpenMode, RestoreState, Result, SnapshotReader,
+    CommitPosition, Disk, File, LogDisks, OpenMode, RESTORED_MARKER_NAME, Result, SnapshotReader,
     StorageError,
 };
 
@@ -115,24 +114,14 @@ pub fn create_backup(
     Ok(manifest.get_summary())
 }
 
-/// The step that [`restore_backup`] takes next.
-pub enum RestoreStep<'a> {
-    /// It reverts an earlier, interrupted restore, and removes that one's pending markers.
-    Revert,
-    /// It renames the original files, with this prefix `discarded.N.`.
-    Discard(&'a str),
-    /// It copies the backup. The undo of the restore removes each `archive.*` from here on.
-    Copy,
-}
-
-/// Verifies `backup`, renames the existing log, snapshot and `archives` to
-/// `discarded.N.*`, and copies the backup into their directories. A damaged or incomplete backup
-/// changes nothing. The caller holds the locks on `disks`. `prepare_restore` is called before each step.
+/// Verifies `backup`, calls `prepare_restore`, and copies the backup into `disks` and `archives`, which are
+/// views of a new [generation](crate::Generations). A damaged or incomplete backup changes nothing. The caller
+/// holds the locks on `disks`.
 pub fn restore_backup(
     backup: &dyn Disk,
     disks: &LogDisks,
     archives: &[(&dyn Disk, &str)],
-    prepare_restore: impl Fn(RestoreStep) -> Result<()>,
+    prepare_restore: impl FnOnce() -> Result<()>,
 ) -> Result<BackupSummary> {
     let manifest = verify_backup(backup)?;
     let restore_files = |disk: &dyn Disk, prefixes: &[&str]| -> Result<()> {
@@ -143,22 +132,11 @@ pub fn restore_backup(
         }
         Ok(disk.sync_directory()?)
     };
-    let state = RestoreState::new(&*disks.data, archives.iter().map(|(disk, _)| *disk));
-    prepare_restore(RestoreStep::Revert)?;
-    state.undo_pending_restore()?;
-    state.remove_pending_markers()?;
-    let new_prefix = choose_discard_prefix(state.get_disks(), &[""])?;
-    prepare_restore(RestoreStep::Discard(&new_prefix))?;
-    state.mark_pending(&new_prefix)?;
-    // The marker exists exactly while no original file has its name, which an operator needs to know
-    // to undo an interrupted restore.
-    discard_files(&*disks.data, &[HEADER_NAME], &new_prefix)?;
-    discard_files(&*disks.data, &FILE_PREFIXES, &new_prefix)?;
-    for &(disk, name) in archives {
-        discard_files(disk, &[&ArchiveNames::new(name).prefix], &new_prefix)?;
+    if open_if_present(&*disks.data, HEADER_NAME, OpenMode::Read)?.is_some() {
+        return Err(StorageError::AlreadyExists(HEADER_NAME.into()));
     }
-    state.mark_restored(&new_prefix)?;
-    prepare_restore(RestoreStep::Copy)?;
+    prepare_restore()?;
+    replace_file(&*disks.data, RESTORED_MARKER_NAME, &[])?;
     for &(disk, name) in archives {
         restore_files(disk, &[&ArchiveNames::new(name).prefix])?;
     }

@@ -30,7 +30,8 @@ pub fn check_damaged_files(input: &[u8]) {
     mutate_files([&disk, &backup], input);
 
     let restore_and_read = || {
-        restore_backup(&backup, &disks, &[(&disk, ARCHIVE_NAME)], |_| Ok(()))?;
+        let disks = LogDisks { data: Arc::new(machine.create_disk()), ..disks.clone() };
+        restore_backup(&backup, &disks, &[(&*disks.data, ARCHIVE_NAME)], || Ok(()))?;
         read_log(&disks).and(read_archive(&disks.data))
     };
     for result in [read_log(&disks), read_archive(&disks.data), restore_and_read()] {

@@ -36,16 +36,14 @@ mod error;
 mod format;
 #[cfg(feature = "testing")]
 pub mod fuzzing;
+mod generation;
 mod log;
+mod migrations;
 mod parity;
-mod restore_state;
-mod retained;
 mod snapshot;
 
 pub use archive::{Archive, ArchiveEntry, ArchiveReader, ArchiveStart, EntryState, Segment};
-pub use backup::{
-    BackupSource, BackupSummary, EntryCounter, RestoreStep, create_backup, restore_backup,
-};
+pub use backup::{BackupSource, BackupSummary, EntryCounter, create_backup, restore_backup};
 pub use disk::{
     BLOCK_SIZE, Disk, File, FileLock, OpenMode, OsDisk, OverlayDisk, overwrite_damaged_bytes,
     read_file, remove_if_present, replace_file, replace_or_overwrite_file,
@@ -54,11 +52,11 @@ pub use disk::{
 pub use disk::{DiskImage, MemoryDisk, MemoryMachine};
 pub use error::{Result, StorageError};
 pub use format::{MAX_PAYLOAD_SIZE, Magic, decode_envelope, encode_envelope};
+pub use generation::Generations;
 pub use log::{
     CommitPosition, Durable, Inspection, Integrity, Log, LogConfig, LogDisks, LogScan, LogScrubber,
     LossReason, RESTORED_MARKER_NAME, Replay, SegmentAllocator, Uncommitted, WATERMARK_NAME,
     WatermarkQueue, get_frame_size, repair_log,
 };
-pub use restore_state::{RestoreState, open_reverted_view};
-pub use retained::RetainedFiles;
+pub use migrations::{RestoreState, RetainedFiles, open_reverted_view};
 pub use snapshot::{SnapshotReader, SnapshotWriter, list_snapshot_files, repair_snapshot};

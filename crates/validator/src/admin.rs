@@ -28,7 +28,8 @@ pub fn check_directories(config: &Config) -> Result<StoredState> {
     directories.list_existing()?;
     let disks = directories.get_disks();
     ensure!(!DuplicateMarker::open(disks.watermark.clone())?.is_set(), DUPLICATE_MESSAGE);
-    if let Err(StorageError::Missing(_)) = Log::check_header(&*disks.data)
+    if let Err(StorageError::Missing(_)) =
+        Log::check_header(&*disks.select_newest()?.get_disks().data)
         && let Err(StorageError::Missing(_)) = Log::read_watermark(&*disks.watermark)
     {
         return Ok(StoredState::Absent);

@@ -49,12 +49,13 @@ impl Disks {
                 Log::inspect(&copy.get_log_disks())?.first_chunk,
             )?)
         };
+        let (files, watermark) = (self.select_newest()?, self.read_watermark()?);
         // During a recovery, the watermark names another log.
-        let (is_recovering, watermark) = (self.has_retained_archives()?, self.read_watermark()?);
+        let (is_recovering, disks) = (files.is_pending, files.get_disks());
         let source = BackupSource {
-            data: &self.data,
+            data: &disks.data,
             commit_count: watermark.filter(|_| !is_recovering).map(|end| end.get_commit_count()),
-            archives: self.get_archives().map(|(_, name)| (&self.archive, name)).into(),
+            archives: self.get_archives().map(|(_, name)| (&disks.archive, name)).into(),
             referenced_archive: Some(LOCK_ARCHIVE),
             count_entries: |_, first_chunk| {
                 let log = LedgerLoader::read_snapshot_log(first_chunk).map_err(io::Error::other)?;
@@ -71,7 +72,7 @@ impl Disks {
         .map_err(Into::into)
     }
 
-    /// Replaces the files of a stopped validator by those of `backup`.
+    /// Writes the files of `backup` as a new generation of a stopped validator.
     pub fn restore_backup(
         &self,
         backup: Arc<dyn Disk>,
@@ -86,18 +87,7 @@ impl Disks {
         {
             return Err(error);
         }
-        let backup = &*backup;
-        let (log_disks, archives) = (self.get_log_disks(), self.get_archives());
-        quorumpay_storage::restore_backup(backup, &log_disks, &archives, |step| {
-            self.prepare_restore(step)
-        })
-        .and_then(|summary| {
-            // Beside the original archives, this count would refuse their intact log.
-            self.mark_archives_rebuilt(count_archived_records(backup)?)?;
-            // The backup's log header may have an earlier format.
-            Log::upgrade_format(&log_disks).map(|()| summary)
-        })
-        .map_err(OpenError::Storage)
+        self.write_restored_generation(&*backup).map_err(OpenError::Storage)
     }
 
     /// Fails if the snapshot or the log names another network than `network_id`.

@@ -25,12 +25,12 @@ use rand_chacha::ChaCha20Rng;
 
 pub use self::commit::{Committed, LoggedCommit};
 use crate::{
-    Directory, Disks, LossPolicy, Maintenance, OpenError, Retention, Scrubber, Settings, Validator,
+    Disks, LossPolicy, Maintenance, OpenError, Retention, Scrubber, Settings, Validator,
     disks::{LOCK_ARCHIVE, RECORD_ARCHIVE},
     machine::{Archives, DuplicateMarker, EvidenceStore, StoredComponents},
     maintenance::ignore_full_disk,
     migrations,
-    start::{RecordCountMarker, count_archived_records},
+    start::{RecordCountMarker, Selection, count_archived_records},
 };
 
 /// With less free space, `archive.truncated` could take a block that the replay needs.
@@ -46,7 +46,7 @@ pub struct ValidatorComponents {
 
 /// The writer of the log and the archives.
 pub struct LedgerStore {
-    disks: Disks,
+    files: Selection,
     log: Mutex<Log>,
     watermark: WatermarkQueue,
     /// Of records and of locks.
@@ -131,7 +131,7 @@ impl LedgerStore {
         let load_genesis = || -> Result<Ledger, OpenError> {
             Ok(Ledger::from_genesis(network.clone(), open_genesis().map_err(OpenError::Genesis)?)?)
         };
-        disks.resolve_archive_markers(loss_policy == LossPolicy::Recover)?;
+        migrations::resolve_archive_markers(disks, loss_policy)?;
         let (genesis, facts) = thread::scope(|scope| {
             if get_loader_count(network.get_file().genesis.account_count as usize) == 1 {
                 return (load_genesis(), disks.inspect_files());
@@ -141,16 +141,17 @@ impl LedgerStore {
             (load_genesis(), inspection.join().expect("no file contents panic the inspection"))
         });
         let genesis = genesis?;
-        let loaded = disks
-            .prepare_files(facts, loss_policy)?
-            .and_then(|()| Self::load(genesis, index, disks, &settings, rng.random()));
+        let (mut files, log_check) = disks.prepare_files(facts, loss_policy)?;
+        let loaded = log_check
+            .and_then(|()| Self::load(genesis, index, &mut files, &settings, rng.random()));
         let (mut ledger, mut store, log_bytes) = match loaded {
             Err(error @ OpenError::Incomplete { .. }) if loss_policy == LossPolicy::Recover => {
                 tracing::warn!(%error, "the stored state is unusable; recovering from genesis");
-                Self::reset(load_genesis()?, disks, &settings, rng.random())?
+                Self::reset(load_genesis()?, &mut files, &settings, rng.random())?
             }
             result => result?,
         };
+        let disks = &files.get_disks();
         ledger.merge_key_changes().map_err(OpenError::KeyChange)?;
         let (log, [records, locks]) = (store.log.get_mut(), store.archives.get_mut());
         let archives = Archives {
@@ -188,11 +189,12 @@ impl LedgerStore {
     fn load(
         genesis: Ledger,
         index: ValidatorIndex,
-        disks: &Disks,
+        files: &mut Selection,
         settings: &Settings,
         nonce: u64,
     ) -> Result<Loaded, OpenError> {
         tracing::info!("loaded the genesis");
+        let disks = files.get_disks();
         let (snapshot, mut replay) = Log::open(&disks.get_log_disks(), settings.log, nonce)?;
         let snapshot_bytes = snapshot.as_ref().map(SnapshotReader::count_bytes).transpose()?;
         let mut loader = LedgerLoader::new(genesis, snapshot_bytes.unwrap_or(0));
@@ -213,15 +215,15 @@ impl LedgerStore {
         let [(_, snapshot_record_count), (_, snapshot_lock_count)] = ends;
         // This is the first modification, so both archives are checked before it.
         Log::upgrade_format(&disks.get_log_disks())?;
-        if !disks.has_retained_archives()? && disks.has_unlogged_records(snapshot_record_count)? {
+        if !files.is_pending && disks.has_unlogged_records(snapshot_record_count)? {
             tracing::warn!(
                 "the archives have records that the log lacks; keeping them as `discarded.*`"
             );
-            disks.retain_files(Directory::Data)?;
+            files.fork_archives()?;
         }
+        let (disks, is_rebuilt) = (files.get_disks(), files.is_pending);
         // The records after the snapshot are the only evidence of a rollback that includes the watermark.
         let archived_count = count_archived_records(&*disks.archive)?;
-        let is_rebuilt = disks.has_rebuilt_archives()?;
         let is_full = disks
             .archive
             .get_free_bytes()
@@ -276,22 +278,21 @@ impl LedgerStore {
             tracing::warn!(%reason, "the log may lack votes that were sent; recovering");
             ledger.set_recovering(true);
         } else {
-            disks.remove_retained_files()?;
+            files.discard_other_generations()?;
         }
-        let store = Self::new(disks, retention, log, records, locks);
+        let store = Self::new(files, retention, log, records, locks);
         store.retention.set_snapshot_record_count(snapshot_record_count);
         Ok((ledger, store, log_bytes))
     }
 
     fn reset(
         mut ledger: Ledger,
-        disks: &Disks,
+        files: &mut Selection,
         settings: &Settings,
         nonce: u64,
     ) -> Result<Loaded, OpenError> {
-        Log::upgrade_format(&disks.get_log_disks())?;
-        // Without a watermark, nothing has recorded the length of the archives yet.
-        disks.mark_archives_rebuilt(0)?;
+        files.prepare_reset()?;
+        let disks = files.get_disks();
         RecordCountMarker::for_truncated_archives(&*disks.archive).remove_file()?;
         let log = Log::reset(&disks.get_log_disks(), settings.log, nonce)?;
         let records = Archive::reset(disks.archive.clone(), RECORD_ARCHIVE)?;
@@ -299,11 +300,11 @@ impl LedgerStore {
         ledger.record_network_id();
         ledger.set_recovering(true);
         let retention = Retention::new([&records, &locks], disks.archive.clone(), settings)?;
-        Ok((ledger, Self::new(disks, retention, log, records, locks), 0))
+        Ok((ledger, Self::new(files, retention, log, records, locks), 0))
     }
 
     fn new(
-        disks: &Disks,
+        files: &Selection,
         retention: Retention,
         log: Log,
         records: Archive,
@@ -313,7 +314,7 @@ impl LedgerStore {
         let commit_count = log.get_position().get_commit_count().into();
         let status = Arc::new(StoreStatus { commit_count, ..StoreStatus::default() });
         let (watermark, archives) = (log.get_watermark_queue(), [records, locks].into());
-        Self { disks: disks.clone(), log: log.into(), watermark, archives, retention, status }
+        Self { files: files.clone(), log: log.into(), watermark, archives, retention, status }
     }
 }
 

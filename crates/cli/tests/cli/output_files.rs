@@ -69,6 +69,12 @@ fn output_option_refuses_the_files_of_a_validator() {
         let message = shell.expect_error(3, &format!("{command} --output {}", path.display()));
         assert!(message.contains("a validator's"), "{message}");
     }
+    for (directory, name) in [("data", "log.header@2"), ("archive", "archive.records.index@2")] {
+        fs::create_dir(shell.get_path(directory)).unwrap();
+        shell.write_file(&format!("{directory}/{name}"), "recovered");
+        let message = shell.expect_error(3, &format!("{command} --output {directory}/{name}"));
+        assert!(message.contains(&format!("a validator's {directory} directory")), "{message}");
+    }
 }
 
 #[test]

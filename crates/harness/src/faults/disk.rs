@@ -1,9 +1,9 @@
 //! Faults of a validator's data directory. Its key and its watermark are elsewhere, and stay.
 
-use std::fs;
+use std::{fs, sync::Arc};
 
-use anyhow::Result;
-use quorumpay_storage::RESTORED_MARKER_NAME;
+use anyhow::{Context, Result};
+use quorumpay_storage::{Generations, OsDisk, RESTORED_MARKER_NAME};
 use quorumpay_validator::{Config, create_backup, restore_backup};
 use tempfile::TempDir;
 use tokio::task::spawn_blocking;
@@ -38,7 +38,11 @@ impl DataCopy {
     pub async fn restore(self) -> Result<()> {
         let restore = move || {
             restore_backup(&self.config, self.directory.path())?;
-            Ok(fs::remove_file(self.config.data_directory.join(RESTORED_MARKER_NAME))?)
+            let logs = Generations::for_log(Arc::new(OsDisk::new(&self.config.data_directory)));
+            let mut numbers = logs.list_numbers()?;
+            let restored = logs.open_view(numbers.pop().context("the restore has written no log")?);
+            numbers.into_iter().try_for_each(|number| logs.discard_files(number, &[]))?;
+            Ok(restored.remove_file(RESTORED_MARKER_NAME)?)
         };
         spawn_blocking(restore).await?
     }

@@ -49,7 +49,14 @@ fn run_scrub(cluster: &mut Cluster) {
     assert!(cluster.nodes[0].get_components().scrubber.run_pass(&mut UnpacedHost).is_ok());
 }
 
+/// Returns `name` with the suffix that it has after a recovery.
+fn resolve_name(cluster: &Cluster, name: &str) -> String {
+    let names = cluster.nodes[0].archive.list_files().unwrap();
+    names.into_iter().find(|actual| actual.split('@').next() == Some(name)).unwrap()
+}
+
 fn erase_index_records(cluster: &Cluster, name: &str, numbers: Range<u64>) {
+    let name = &resolve_name(cluster, name);
     let file = cluster.nodes[0].archive.open_file(name, OpenMode::Write).unwrap();
     for number in numbers {
         file.write_all_at(&[0; INDEX_RECORD_BYTES as usize], (number + 1) * INDEX_RECORD_BYTES)
@@ -217,8 +224,9 @@ fn recover_validator(cluster: &mut Cluster, index: usize) -> bool {
 
 fn write_files(cluster: &Cluster, image: &DiskImage, names: &[&str]) {
     for name in names {
-        let file = cluster.nodes[0].archive.open_file(name, OpenMode::Write).unwrap();
-        file.write_all_at(&image[*name], 0).unwrap();
+        let actual_name = &resolve_name(cluster, name);
+        let file = cluster.nodes[0].archive.open_file(actual_name, OpenMode::Write).unwrap();
+        file.write_all_at(image.get(actual_name).unwrap_or_else(|| &image[*name]), 0).unwrap();
     }
 }
 
@@ -263,8 +271,9 @@ fn destroyed_lock_or_abstention_is_refetched_and_blocks_no_recovery() {
         let mut cluster = start_with_locks();
         assert!(!is_abstaining || recover_validator(&mut cluster, 0));
         let expected = cluster.nodes[0].archive.save_image();
-        for offset in [10, expected[LOCK_FILES[0]].len() as u64 - 10] {
-            cluster.nodes[0].archive.corrupt_byte(LOCK_FILES[0], offset);
+        let name = &resolve_name(&cluster, LOCK_FILES[0]);
+        for offset in [10, expected[name].len() as u64 - 10] {
+            cluster.nodes[0].archive.corrupt_byte(name, offset);
         }
         erase_index_records(&cluster, LOCK_FILES[1], index_numbers);
         run_scrub(&mut cluster);
@@ -320,7 +329,7 @@ fn start_with_adjacent_locks() -> (Cluster, Vec<SignedTransfer>) {
 fn destroy_lock_entries(cluster: &Cluster) {
     let mut image = cluster.nodes[0].archive.save_image();
     for (name, start) in LOCK_FILES.into_iter().zip([0, INDEX_RECORD_BYTES as usize]) {
-        image.get_mut(name).unwrap()[start..].fill(0);
+        image.get_mut(&resolve_name(cluster, name)).unwrap()[start..].fill(0);
     }
     write_files(cluster, &image, &LOCK_FILES);
 }

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use quorumpay_storage::{CommitPosition, Disk, DiskImage, Log, MemoryDisk, MemoryMachine};
+use quorumpay_storage::{
+    CommitPosition, Disk, DiskImage, Generations, Log, MemoryDisk, MemoryMachine,
+};
 use quorumpay_validator::{Disks, LedgerStore};
 use rand::{Rng, seq::IndexedRandom};
 
@@ -141,7 +143,9 @@ impl SimulatedDisks {
 
     /// Returns whether the data disk has a complete snapshot, whose name ends with its number.
     pub fn has_snapshot(&self) -> bool {
-        let names = self.data.list_files().unwrap_or_default();
+        let logs = Generations::for_log(Arc::new(self.data.clone()));
+        let names =
+            logs.find_newest().and_then(|number| logs.list_names(number)).unwrap_or_default();
         names.iter().any(|name| {
             name.strip_prefix("snapshot.").is_some_and(|number| number.parse::<u64>().is_ok())
         })

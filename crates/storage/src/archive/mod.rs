@@ -26,7 +26,7 @@ pub use repair::EntryState;
 
 use crate::disk::{copy_prefix, ignore_absence, open_if_present, open_required, visit_contents};
 use crate::format::{check_payload_size, compute_checksum, encode_envelope};
-use crate::retained::discard_unretained_files;
+use crate::generation::discard_unshared_files;
 use crate::{Disk, OpenMode, Result};
 
 /// A year at 10 MB/s is 73,000 files, and a file is far below any file system's size limit.
@@ -161,7 +161,7 @@ impl Archive {
     }
 
     /// Replaces the two files that [`Self::open`] would modify by copies of their first
-    /// `durable_count` entries, so that [`RetainedFiles`](crate::RetainedFiles) keeps the later ones.
+    /// `durable_count` entries, so that a generation that shares them keeps the later ones.
     /// The first `durable_count` entries are synced afterwards.
     pub fn detach(disk: Arc<dyn Disk>, name: &str, durable_count: u64) -> Result<()> {
         let names = ArchiveNames::new(name);
@@ -202,7 +202,7 @@ impl Archive {
 
     /// Renames the files of the archive `name` to `discarded.N.*`, and starts an empty one.
     pub fn reset(disk: Arc<dyn Disk>, name: &str) -> Result<Self> {
-        discard_unretained_files(&*disk, &[&ArchiveNames::new(name).prefix])?;
+        discard_unshared_files(&*disk, &[&ArchiveNames::new(name).prefix], &[])?;
         Self::open(disk, name, 0)
     }
 

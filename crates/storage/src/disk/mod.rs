@@ -124,7 +124,7 @@ pub fn replace_or_overwrite_file(disk: &dyn Disk, name: &str, contents: &[u8]) -
     match replace_file(disk, name, contents).map_err(StorageError::from) {
         Err(error) if error.is_disk_full() => {
             let file = disk.open_file(name, OpenMode::Write)?;
-            // A retained file must keep its contents.
+            // A file that another generation shares must keep its contents.
             if file.get_link_count()? > 1 {
                 return Err(error);
             }
@@ -233,19 +233,6 @@ pub(crate) fn choose_discard_prefix(disks: &[&dyn Disk], prefixes: &[&str]) -> i
                 .all(|prefix| !has_prefix(&format!("{unused}{prefix}")))
         })
         .expect("a directory has finitely many files"))
-}
-
-/// Durably puts `new_prefix` before the name of each file that starts with one of `prefixes`.
-pub(crate) fn discard_files(
-    disk: &dyn Disk,
-    prefixes: &[&str],
-    new_prefix: &str,
-) -> io::Result<()> {
-    let names = disk.list_files()?;
-    for name in names.iter().filter(|name| prefixes.iter().any(|prefix| name.starts_with(prefix))) {
-        disk.rename_file(name, &format!("{new_prefix}{name}"))?;
-    }
-    disk.sync_directory()
 }
 
 /// A reusable buffer for writes in [`OpenMode::Direct`].

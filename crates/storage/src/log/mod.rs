@@ -36,7 +36,7 @@ use crate::disk::{
     replace_or_overwrite_file,
 };
 use crate::format::{LOG_HEADER_MAGIC, decode_envelope, decode_header, encode_envelope};
-use crate::retained::discard_unretained_files;
+use crate::generation::discard_unshared_files;
 use crate::snapshot::SNAPSHOT_PREFIX;
 use crate::{BLOCK_SIZE, Disk, File, OpenMode, Result, SnapshotReader, StorageError};
 
@@ -111,17 +111,10 @@ impl Log {
     /// Renames the files of the log and its snapshots to `discarded.N.*`, and starts an empty log
     /// with the log id `nonce`. The caller must treat this like [`Integrity::Lost`].
     ///
-    /// [`RESTORED_MARKER_NAME`] stays, so that the undo of that restore removes the new log too.
+    /// [`RESTORED_MARKER_NAME`] stays, so that the restore can still be undone.
     pub fn reset(disks: &LogDisks, config: LogConfig, nonce: u64) -> Result<Self> {
         let watermark = read_watermark(&*disks.watermark)?;
-        let prefixes: &[&str] =
-            match open_if_present(&*disks.data, RESTORED_MARKER_NAME, OpenMode::Read)? {
-                Some(_) => {
-                    &[HEADER_NAME, segments::SEGMENT_PREFIX, segments::SPARE_NAME, SNAPSHOT_PREFIX]
-                }
-                None => &FILE_PREFIXES,
-            };
-        discard_unretained_files(&*disks.data, prefixes)?;
+        discard_unshared_files(&*disks.data, &FILE_PREFIXES, &[RESTORED_MARKER_NAME])?;
         replace_file(&*disks.data, HEADER_NAME, &encode_envelope(LOG_HEADER_MAGIC, &nonce))?;
         Self::resume(disks, config, nonce, watermark, 0, CommitPosition::new_initial(nonce), false)
     }

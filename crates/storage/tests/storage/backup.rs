@@ -75,11 +75,14 @@ impl<F: Fn() + Send + Sync> Disk for HookDisk<F> {
 
 /// Restores `backup` over another log, and checks that it holds `commit_count` commits.
 fn check_restore(backup: &dyn Disk, commit_count: u64) {
-    let target = Fixture::new(2);
+    let mut target = Fixture::new(2);
     target.create_log(3);
+    let error = expect_error(restore_backup(backup, &target.disks, &[], || Ok(())));
+    assert!(matches!(error, StorageError::AlreadyExists(_)), "{error}");
+    target.disks.data = Generations::for_log(target.disks.data).open_view(1);
     let archive_disk = target.machine.create_disk();
     let summary =
-        restore_backup(backup, &target.disks, &[(&archive_disk, "a")], |_| Ok(())).unwrap();
+        restore_backup(backup, &target.disks, &[(&archive_disk, "a")], || Ok(())).unwrap();
     assert_eq!(summary.commit_count, commit_count);
     let expected = make_payloads(0..commit_count as u8);
     assert!(target.restart() == (expected.clone(), Integrity::Lost(LossReason::Restored)));
@@ -294,12 +297,12 @@ fn restore_of_a_damaged_backup_changes_nothing() {
         backup.load_image(&image);
         backup.corrupt_byte(name, 9);
         assert!(
-            expect_error(restore_backup(&backup, &source.disks, &archives, |_| Ok(())))
+            expect_error(restore_backup(&backup, &source.disks, &archives, || Ok(())))
                 .is_data_loss()
         );
         backup.remove_file(name).unwrap();
         assert!(
-            expect_error(restore_backup(&backup, &source.disks, &archives, |_| Ok(())))
+            expect_error(restore_backup(&backup, &source.disks, &archives, || Ok(())))
                 .is_data_loss()
         );
     }
@@ -309,12 +312,13 @@ fn restore_of_a_damaged_backup_changes_nothing() {
 #[test]
 fn interrupted_restore_is_never_intact_with_old_contents() {
     for operation_count in 0.. {
-        let (source, mut writer) = create_source();
+        let (mut source, mut writer) = create_source();
         let backup = source.machine.create_disk();
         create_backup(&describe_source(&source.disks.data, &[]), &backup, || Ok(())).unwrap();
         writer.commit_payloads(1);
+        source.disks.data = Generations::for_log(source.disks.data).open_view(1);
         source.machine.lose_power_after(operation_count);
-        let result = restore_backup(&backup, &source.disks, &[], |_| Ok(()));
+        let result = restore_backup(&backup, &source.disks, &[], || Ok(()));
         source.machine.power_cycle();
         match source.open_log() {
             Ok((_, payloads, Integrity::Intact)) => assert!(payloads == make_payloads(0..27)),
@@ -339,17 +343,18 @@ fn restore_is_undone_as_the_runbook_says_after_an_interruption_at_any_step() {
         let expected = source.data.save_image();
         source.data.load_image(&expected);
         source.machine.lose_power_after(operation_count);
+        let disks = LogDisks {
+            data: Generations::for_log(data.clone()).open_view(1),
+            ..source.disks.clone()
+        };
+        let archives = &*Generations::for_archives(data.clone()).open_view(1);
         let result =
-            restore_backup(&backup, &source.disks, &[(&**data, "a"), (&**data, "b")], |_| Ok(()));
+            restore_backup(&backup, &disks, &[(archives, "a"), (archives, "b")], || Ok(()));
         source.machine.power_cycle();
 
         let mut image = source.data.save_image();
-        if image.contains_key(RESTORED_MARKER_NAME) {
-            image.retain(|name, _| name.starts_with("discarded."));
-        }
-        image.retain(|name, _| !name.starts_with("discarded.1.restore.pending"));
-        let undo = |(name, bytes): (String, _)| (name.replace("discarded.1.", ""), bytes);
-        assert!(DiskImage::from_iter(image.into_iter().map(undo)) == expected, "{operation_count}");
+        image.retain(|name, _| !name.ends_with("@1"));
+        assert!(image == expected, "{operation_count}");
         if result.is_ok() {
             break;
         }

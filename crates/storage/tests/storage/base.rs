@@ -111,6 +111,6 @@ fn backup_holds_the_base() {
     [7, 9].into_iter().for_each(|row_count| _ = write_base(&mut log, row_count).unwrap());
     let backup = source.machine.create_disk();
     create_backup(&describe_source(&source.disks.data, &[]), &backup, || Ok(())).unwrap();
-    restore_backup(&backup, &target.disks, &[], |_| Ok(())).unwrap();
+    restore_backup(&backup, &target.disks, &[], || Ok(())).unwrap();
     assert!(target.restart().0 == build_chunks(9));
 }

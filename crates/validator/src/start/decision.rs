@@ -2,40 +2,32 @@
 //!
 //! Invariant: a validator resumes only on a log that contains every commit that has released an output.
 //!
-//! The first row that applies decides. A *file set* is one version of the log and one of the archives.
+//! A *file set* is one [generation](super::generations) of the log and one of the archives. The candidates are, from
+//! oldest to newest: each log that no restore has replaced; the newest committed archives, and the pending ones after
+//! them. The first row that applies decides.
 //!
 //! | # | condition | [`Decision`] |
 //! | --- | --- | --- |
-//! | 1 | The operator has undone a restore, no log is retained, and the present file set is intact. | `Resume` on it |
-//! | 2 | In [`SEARCH_ORDER`], a file set is intact. | `Resume` on it |
-//! | 3 | Before such a set, a file has an error that is no loss, such as a denied permission or a newer format. | `Exit` |
-//! | 4 | A restore has stopped while it renamed files. | `RevertRestore`, and decide again |
-//! | 5 | No local repair has been tried. | `TryRepair`, and decide again |
-//! | 6 | q other validators have not attested that they are active: [`LossPolicy::Refuse`]. | `Standby` |
-//! | 7 | Otherwise. | `Recover` |
+//! | 1 | A file set is intact. | `Resume` on the oldest |
+//! | 2 | Before such a set, a file has an error that is no loss, such as a denied permission or a newer format. | `Exit` |
+//! | 3 | A restore of release 0.4.0 has stopped while it renamed files. | `RevertRestore`, and decide again |
+//! | 4 | No local repair has been tried. | `TryRepair`, and decide again |
+//! | 5 | q other validators have not attested that they are active: [`LossPolicy::Refuse`]. | `Standby` |
+//! | 6 | Otherwise. | `Recover` |
 //!
-//! A file set is **intact** if it meets all of these. The first that the present set fails is its [`Defect`].
+//! A file set is **intact** if it meets all of these. The first that the newest set fails is its [`Defect`].
 //!
 //! | # | condition | directory of the defect |
 //! | --- | --- | --- |
 //! | a | The log's header and snapshot are readable. | data |
 //! | b | The watermark is readable. | watermark |
 //! | c | The log is not restored, and passes through the watermark's position: [`quorumpay_storage::Replay`]. It has the snapshot of each checkpoint that it has installed. | data |
-//! | d | The log has [`RecordCounts::get_minimum`] records, because a record is archived only after its commit. | archive |
+//! | d | The log has [`ArchiveFacts::min_record_count`] records, because a record is archived only after its commit. | archive |
 //! | e | Both archives exist, unless the log is empty, and have the entries that its snapshot counts. | archive |
 //!
 //! `Resume` is no permission to vote: the attestations of the phase `checking` follow.
 
-use self::Version::{Present, Retained};
 use crate::{Directory, OpenError};
-
-/// Retained files come first, because the present ones are then those of an incomplete recovery.
-const SEARCH_ORDER: [FileSet; 4] = [
-    FileSet { log: Retained, archives: Retained },
-    FileSet { log: Retained, archives: Present },
-    FileSet { log: Present, archives: Retained },
-    FileSet::PRESENT,
-];
 
 /// What [`crate::LedgerStore::open`] does if a file is missing, outdated or unusable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,47 +39,16 @@ pub enum LossPolicy {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Version {
-    /// The files with the ordinary names.
-    Present,
-    /// The files `retained.*`, which a recovery has kept for the present watermark.
+pub(crate) enum Generation {
+    /// The files `retained.*` of an incomplete recovery of release 0.3.0 or 0.4.0.
     Retained,
+    Numbered(u32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct FileSet {
-    pub log: Version,
-    pub archives: Version,
-}
-
-impl FileSet {
-    pub const PRESENT: Self = Self { log: Present, archives: Present };
-}
-
-/// A value for each [`Version`] that exists.
-pub(crate) struct Versions<T> {
-    pub present: T,
-    pub retained: Option<T>,
-}
-
-impl<T> Versions<T> {
-    pub fn get_value(&self, version: Version) -> Option<&T> {
-        match version {
-            Present => Some(&self.present),
-            Retained => self.retained.as_ref(),
-        }
-    }
-
-    pub fn into_value(self, version: Version) -> Option<T> {
-        match version {
-            Present => Some(self.present),
-            Retained => self.retained,
-        }
-    }
-
-    pub fn map_values<U>(&self, convert: impl Fn(&T) -> U) -> Versions<U> {
-        Versions { present: convert(&self.present), retained: self.retained.as_ref().map(convert) }
-    }
+    pub log: Generation,
+    pub archives: ArchiveFacts,
 }
 
 /// Everything that a start depends on.
@@ -98,37 +59,27 @@ pub(crate) struct Facts {
     pub is_repair_tried: bool,
 }
 
+/// The candidates, from oldest to newest. Neither list is empty.
 pub(crate) struct FileFacts {
-    pub counts: RecordCounts,
-    /// An error if the log fails one of the conditions a to c.
-    pub logs: Versions<Result<LogFacts, OpenError>>,
+    /// With an error if the log fails one of the conditions a to c.
+    pub logs: Vec<(Generation, Result<LogFacts, OpenError>)>,
+    pub archives: Vec<ArchiveFacts>,
 }
 
 pub(crate) struct LogFacts {
     pub record_count: u64,
-    /// Condition e for this log and each version of the archives.
-    pub archives: Versions<Result<(), OpenError>>,
+    /// Condition e for this log and each of [`FileFacts::archives`].
+    pub archive_checks: Vec<Result<(), OpenError>>,
 }
 
-/// The evidence of a rollback that includes the watermark.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct RecordCounts {
-    /// The length of the record archive before the present recovery or restore, or else its present length.
-    pub original: u64,
-    /// The length of the present record archive, if the undo of a restore has put it back.
-    pub after_undo: Option<u64>,
-    /// The count in the markers of the present archives, if a recovery or a restore has written them.
-    pub rebuilt: Option<u64>,
-}
-
-impl RecordCounts {
-    /// Returns the number of records that a log needs beside `archives`.
-    pub fn get_minimum(self, archives: Version) -> u64 {
-        match archives {
-            Retained => self.original,
-            Present => self.after_undo.unwrap_or(self.original).max(self.rebuilt.unwrap_or(0)),
-        }
-    }
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct ArchiveFacts {
+    pub generation: Generation,
+    /// Whether an incomplete recovery or a restore has written them.
+    pub is_pending: bool,
+    /// The evidence of a rollback that includes the watermark: the length of committed archives. For pending
+    /// ones, the greatest length that the recovery or the restore has found.
+    pub min_record_count: u64,
 }
 
 /// Why a file set is not intact.
@@ -146,49 +97,65 @@ impl From<Defect> for OpenError {
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Decision {
-    /// Gives the file set the ordinary names, and replays its log.
+    /// Replays the log, and then discards all other generations.
     Resume(FileSet),
-    /// Fails with [`Facts::into_error`].
-    Exit(FileSet),
+    /// Fails with [`Facts::into_error`] of the log and the archives at these indexes.
+    Exit([usize; 2]),
     /// Gives the files that the restore has renamed their names back.
     RevertRestore,
     /// Corrects flipped bits, and blocks that parity covers, if that makes a file set intact.
     TryRepair(Defect),
     /// Writes nothing, and collects attestations.
     Standby(Defect),
-    /// Retains the files of the watermark's log. It then continues the intact prefix of the present log, or
-    /// starts from the genesis if that fails condition a, d or e.
+    /// Continues the intact prefix of the newest log, beside pending archives. It starts from the genesis if that
+    /// log fails condition a, d or e. A log that contains the watermark's position is never modified for that.
     Recover(Defect),
 }
 
 pub(crate) fn decide_start(facts: &Facts, loss_policy: LossPolicy) -> Decision {
-    if let Ok(FileFacts { counts, logs }) = &facts.files
-        && counts.after_undo.is_some()
-        && logs.retained.is_none()
-        && facts.check_file_set(FileSet::PRESENT).is_ok()
-    {
-        // The retained archives are the restored ones, which may fit the log too.
-        return Decision::Resume(FileSet::PRESENT);
-    }
-    let mut defects = Vec::new();
-    for files in SEARCH_ORDER {
-        match facts.check_file_set(files) {
-            Ok(()) => return Decision::Resume(files),
-            Err(Failure::Error) => return Decision::Exit(files),
-            Err(Failure::Defect(defect)) => defects.push((files, defect)),
-            Err(Failure::Absent) => {}
-        }
-    }
-    let (_, mut defect) = defects.pop().expect("the present file set is last, and never absent");
-    if let Some((_, retained)) = defects.iter().find(|(files, _)| files.log == Retained) {
-        defect.reason += &format!("; the retained log cannot return: {}", retained.reason);
-    }
+    let defect = match find_intact_files(facts) {
+        Ok(decision) => return decision,
+        Err(defect) => defect,
+    };
     match loss_policy {
         _ if facts.has_pending_restore => Decision::RevertRestore,
         _ if !facts.is_repair_tried => Decision::TryRepair(defect),
         LossPolicy::Refuse => Decision::Standby(defect),
         LossPolicy::Recover => Decision::Recover(defect),
     }
+}
+
+/// Rows 1 and 2. Otherwise it returns the defect of the newest file set.
+fn find_intact_files(facts: &Facts) -> Result<Decision, Defect> {
+    let FileFacts { logs, archives } = match &facts.files {
+        Ok(files) => files,
+        Err(error) => return get_defect(error).map_or(Ok(Decision::Exit([0, 0])), Err),
+    };
+    let mut defects = Vec::new();
+    for (log_index, (generation, log)) in logs.iter().enumerate() {
+        for (archive_index, &archives) in archives.iter().enumerate() {
+            let result = log.as_ref().map_err(get_defect).and_then(|log| {
+                check_record_count(log.record_count, archives.min_record_count).map_err(Some)?;
+                log.archive_checks[archive_index].as_ref().map_err(get_defect)
+            });
+            match result {
+                Ok(()) => return Ok(Decision::Resume(FileSet { log: *generation, archives })),
+                Err(None) => return Ok(Decision::Exit([log_index, archive_index])),
+                Err(Some(defect)) => defects.push(defect),
+            }
+        }
+    }
+    let mut defect = defects.pop().expect("neither list of candidates is empty");
+    if logs.len() > 1 {
+        defect.reason += &format!("; the retained log cannot return: {}", defects[0].reason);
+    }
+    Err(defect)
+}
+
+/// Returns `None` for an error that is no loss.
+fn get_defect(error: &OpenError) -> Option<Defect> {
+    let OpenError::Incomplete { directory, reason } = error else { return None };
+    Some(Defect { directory: *directory, reason: reason.clone() })
 }
 
 /// Condition d.
@@ -203,44 +170,13 @@ pub(crate) fn check_record_count(record_count: u64, min_count: u64) -> Result<()
     Err(Defect { directory: Directory::Archive, reason })
 }
 
-enum Failure {
-    /// The file set names a version that does not exist.
-    Absent,
-    Defect(Defect),
-    Error,
-}
-
-impl From<&OpenError> for Failure {
-    fn from(error: &OpenError) -> Self {
-        match error {
-            OpenError::Incomplete { directory, reason } => {
-                Self::Defect(Defect { directory: *directory, reason: reason.clone() })
-            }
-            _ => Self::Error,
-        }
-    }
-}
-
 impl Facts {
-    fn check_file_set(&self, files: FileSet) -> Result<(), Failure> {
-        let FileFacts { counts, logs } = match &self.files {
-            Err(_) if files != FileSet::PRESENT => return Err(Failure::Absent),
-            result => result.as_ref()?,
-        };
-        let log = logs.get_value(files.log).ok_or(Failure::Absent)?.as_ref()?;
-        let archives = log.archives.get_value(files.archives).ok_or(Failure::Absent)?;
-        check_record_count(log.record_count, counts.get_minimum(files.archives))
-            .map_err(Failure::Defect)?;
-        archives.as_ref().map_err(Failure::from).copied()
-    }
-
-    /// Returns the error of [`Decision::Exit`] with `files`.
-    pub fn into_error(self, files: FileSet) -> OpenError {
-        let message = "`Decision::Exit` names a file set that exists and has an error";
+    /// Returns the error of [`Decision::Exit`].
+    pub fn into_error(self, [log_index, archive_index]: [usize; 2]) -> OpenError {
         self.files
-            .and_then(|facts| facts.logs.into_value(files.log).expect(message))
-            .and_then(|log| log.archives.into_value(files.archives).expect(message))
-            .expect_err(message)
+            .and_then(|mut files| files.logs.swap_remove(log_index).1)
+            .and_then(|mut log| log.archive_checks.swap_remove(archive_index))
+            .expect_err("`Decision::Exit` names a file set with an error")
     }
 }
 

@@ -1,14 +1,10 @@
 //! Reads the [`Facts`] of a start. It modifies nothing, and the validator may be running.
 
-use std::sync::Arc;
-
 use quorumpay_ledger::{ChangeLog, Changes, LedgerLoader};
-use quorumpay_storage::{Disk, Inspection, Integrity, Log};
+use quorumpay_storage::{Inspection, Integrity, Log};
 
-use super::decision::{Facts, FileFacts, FileSet, LogFacts, RecordCounts, Version, Versions};
-use crate::{Directory, Disks, OpenError, disks::read_snapshot_log};
-
-type DiskVersions = Versions<Arc<dyn Disk>>;
+use super::decision::{Facts, FileFacts, LogFacts};
+use crate::{Directory, Disks, OpenError, disks::read_snapshot_log, migrations};
 
 /// A log that contains the watermark's position.
 pub(super) struct MatchingLog {
@@ -19,57 +15,26 @@ pub(super) struct MatchingLog {
 
 impl Disks {
     pub(crate) fn inspect_files(&self) -> Facts {
-        let (has_pending_restore, files) = match self.get_restore_state().is_pending() {
-            Ok(is_pending) => (is_pending, self.inspect_versions()),
+        let (has_pending_restore, files) = match migrations::has_pending_restore(self) {
+            Ok(is_pending) => (is_pending, self.inspect_generations()),
             Err(error) => (false, Err(error.into())),
         };
         Facts { files, has_pending_restore, is_repair_tried: false }
     }
 
-    fn inspect_versions(&self) -> Result<FileFacts, OpenError> {
+    fn inspect_generations(&self) -> Result<FileFacts, OpenError> {
         // They are read before the log, which a running validator extends first.
-        let counts = self.read_record_counts()?;
-        let [logs, archives] = self.open_versions()?;
-        let logs = logs.map_values(|data| {
-            let log = Self { data: data.clone(), ..self.clone() }.inspect_log()?;
-            let archives = archives.map_values(|archive| {
+        let archives = self.list_archives()?;
+        let inspect_log = |data| {
+            let log = Self { data, ..self.clone() }.inspect_log()?;
+            let checks = archives.iter().map(|(_, archive)| {
                 Self { archive: archive.clone(), ..self.clone() }.check_archives_of(&log)
             });
-            Ok(LogFacts { record_count: log.record_count, archives })
-        });
-        Ok(FileFacts { counts, logs })
-    }
-
-    pub(super) fn read_record_counts(&self) -> Result<RecordCounts, OpenError> {
-        Ok(RecordCounts {
-            original: self.count_original_records()?,
-            after_undo: self.count_records_after_undo()?,
-            rebuilt: self.read_marked_count(&*self.archive)?,
-        })
-    }
-
-    /// Returns the versions of the log and of the archives. Without a watermark, no retained file can return.
-    fn open_versions(&self) -> Result<[DiskVersions; 2], OpenError> {
-        let (watermark, [log, archives]) = (self.read_watermark()?, self.get_retained_files());
-        let [log, archives] = match watermark {
-            Some(_) => [log.open_view(watermark)?, archives.open_view(watermark)?],
-            None => [None, None],
+            Ok(LogFacts { record_count: log.record_count, archive_checks: checks.collect() })
         };
-        Ok([
-            Versions { present: self.data.clone(), retained: log },
-            Versions { present: self.archive.clone(), retained: archives },
-        ])
-    }
-
-    /// Returns a view in which `files` have the ordinary names. A version that a running validator has
-    /// reinstated meanwhile is the present one.
-    pub(super) fn open_file_set(&self, files: FileSet) -> Result<Self, OpenError> {
-        let select_disk = |versions: DiskVersions, version: Version| {
-            versions.get_value(version).unwrap_or(&versions.present).clone()
-        };
-        let [logs, archives] = self.open_versions()?;
-        let (data, archive) = (select_disk(logs, files.log), select_disk(archives, files.archives));
-        Ok(Self { data, archive, ..self.clone() })
+        let logs =
+            self.list_logs()?.into_iter().map(|(id, data)| (id, inspect_log(data))).collect();
+        Ok(FileFacts { logs, archives: archives.into_iter().map(|(facts, _)| facts).collect() })
     }
 
     /// Conditions a to c.

@@ -2,19 +2,22 @@
 //! and this module executes the result: on the disks for a start, and in memory for `validator check`.
 
 mod decision;
+mod generations;
 mod inspection;
-mod markers;
 mod record_count_marker;
 
 use std::io;
 
 use quorumpay_protocol::NetworkId;
-use quorumpay_storage::{SnapshotReader, open_reverted_view};
+use quorumpay_storage::SnapshotReader;
 
 pub use self::decision::LossPolicy;
-use self::decision::{Decision, Facts, FileSet, Version, check_record_count, decide_start};
-pub(crate) use self::{markers::count_archived_records, record_count_marker::RecordCountMarker};
-use crate::{Directory, Disks, OpenError};
+use self::decision::{Decision, Facts, FileSet, check_record_count, decide_start};
+pub(crate) use self::{
+    generations::{Selection, count_archived_records},
+    record_count_marker::RecordCountMarker,
+};
+use crate::{Directory, Disks, OpenError, migrations};
 
 /// Bounds the checks of a running validator that a newer snapshot has made inconclusive.
 const MAX_CHECK_REPETITIONS: usize = 8;
@@ -35,36 +38,46 @@ enum Start {
 }
 
 impl Disks {
-    /// Executes the decision on `facts`, up to the replay. After an inner [`OpenError::Incomplete`], the
-    /// present log is unusable, and a recovery starts from the genesis.
+    /// Executes the decision on `facts`, up to the replay. With an inner [`OpenError::Incomplete`], the
+    /// selected log is unusable, and a recovery starts from the genesis.
     pub(crate) fn prepare_files(
         &self,
         facts: Facts,
         loss_policy: LossPolicy,
-    ) -> Result<Result<(), OpenError>, OpenError> {
-        let directory = match self.clone().find_start(facts, loss_policy, Target::Disks)?.1 {
-            Start::Resume(files) => return Ok(Ok(self.reinstate_files(files)?)),
+    ) -> Result<(Selection, Result<(), OpenError>), OpenError> {
+        let start = self.clone().find_start(facts, loss_policy, Target::Disks)?.1;
+        // A killed process may have changed a generation without a sync.
+        [&self.data, &self.archive].into_iter().try_for_each(|disk| disk.sync_directory())?;
+        let directory = match start {
+            Start::Resume(files) => return Ok((self.select_for_resumption(files)?, Ok(()))),
             Start::Recover(directory) => directory,
         };
-        match self.read_watermark()? {
-            Some(_) => self.retain_files(directory)?,
-            // No log can return, so only records that this one lacks are worth a copy.
-            None => self.sync_directories()?,
+        let mut files = self.select_newest()?;
+        files.keeps_log = directory == Directory::Archive;
+        // Without a watermark no log can return, so only records that this one lacks are worth a copy.
+        if self.read_watermark()?.is_none() {
+            return Ok((files, Ok(())));
         }
+        let min_count = files.prepare_recovery()?;
         if directory != Directory::Archive {
-            return Ok(Ok(()));
+            return Ok((files, Ok(())));
         }
-        // The replay compares the log only with the watermark, which a rollback may include. The markers
-        // now also have the counts of other archive directories, so `facts` are outdated.
-        let counts = self.read_record_counts()?;
-        let min_count = counts.get_minimum(Version::Present).max(counts.original);
-        Ok(self.inspect_log().and_then(|log| Ok(check_record_count(log.record_count, min_count)?)))
+        // The replay compares the log only with the watermark, which a rollback may include.
+        let log = files.get_disks().inspect_log();
+        Ok((files, log.and_then(|log| Ok(check_record_count(log.record_count, min_count)?))))
+    }
+
+    pub(crate) fn can_resume(&self) -> bool {
+        matches!(decide_start(&self.inspect_files(), LossPolicy::Refuse), Decision::Resume(_))
     }
 
     /// Fails wherever a start in the network `network_id` would, and for any damaged archive entry. It
     /// modifies nothing, and the validator may be running.
     pub fn verify_files(&self, network_id: &NetworkId) -> Result<(), OpenError> {
-        let read_position = || Some(SnapshotReader::open_newest(&self.data).ok()??.get_position());
+        let read_position = || {
+            let data = self.select_newest().ok()?.get_disks().data;
+            Some(SnapshotReader::open_newest(&data).ok()??.get_position())
+        };
         let mut repetitions = 0..MAX_CHECK_REPETITIONS;
         let (disks, start) = loop {
             let (position, overlay) = (read_position(), self.create_overlay());
@@ -96,7 +109,10 @@ impl Disks {
                 Decision::Standby(defect) => return Err(defect.into()),
                 Decision::Exit(files) => return Err(facts.into_error(files)),
                 Decision::RevertRestore => {
-                    self = self.revert_restore(target)?;
+                    match target {
+                        Target::Disks => migrations::revert_restore(&self)?,
+                        Target::Memory => self = migrations::open_reverted_overlay(&self)?,
+                    }
                     facts = Facts { has_pending_restore: false, ..self.inspect_files() };
                 }
                 Decision::TryRepair(defect) => {
@@ -110,34 +126,20 @@ impl Disks {
         }
     }
 
-    fn revert_restore(&self, target: Target) -> io::Result<Self> {
-        let state = self.get_restore_state();
-        if let Target::Memory = target {
-            // A newer log may have made the marker obsolete.
-            let Some(prefix) = state.find_revertible_prefix()? else { return Ok(self.clone()) };
-            let data = open_reverted_view(&self.data, &prefix)?;
-            let archive = open_reverted_view(&self.archive, &prefix)?;
-            return Ok(Self { data, archive, ..self.clone() }.create_overlay());
-        }
-        if state.undo_pending_restore()? {
-            tracing::warn!("undid a restore that was interrupted before it had copied a file");
-        }
-        Ok(self.clone())
+    fn repair_newest_files(&self) -> bool {
+        self.select_newest().is_ok_and(|files| files.get_disks().try_repair())
     }
 
     /// Returns the repaired directories. It modifies nothing unless that makes a file set intact.
     fn repair_files(&self, reason: &str, target: Target) -> io::Result<Option<Self>> {
         let trial = self.create_overlay();
-        let can_resume = || {
-            matches!(decide_start(&trial.inspect_files(), LossPolicy::Refuse), Decision::Resume(_))
-        };
-        if !trial.try_repair() || !can_resume() {
+        if !trial.repair_newest_files() || !trial.can_resume() {
             return Ok(None);
         }
         if let Target::Memory = target {
             return Ok(Some(trial));
         }
-        if !self.try_repair() {
+        if !self.repair_newest_files() {
             return Err(io::Error::other(format!("cannot write the repair: {reason}")));
         }
         tracing::warn!(reason, "repaired a damaged file; check the disk");

@@ -18,9 +18,11 @@ const REBUILT_NAME: &str = "archive.rebuilt";
 /// that it names, because the recovered log may have fewer records.
 const RECOVERED_NAME: &str = "archive.recovered";
 /// The length of the record archive before a start truncated it to the snapshot, until the replay has
-/// appended those records again, or while a restore renames it. It applies to every watermark, and does not
+/// appended those records again. It applies to every watermark, and does not
 /// mark the archives as rebuilt.
 const TRUNCATED_NAME: &str = "archive.truncated";
+/// A generation gets one of these before any other file, and loses it after all others.
+pub(crate) const PENDING_NAMES: [&str; 2] = [REBUILT_NAME, RECOVERED_NAME];
 
 pub(crate) struct RecordCountMarker<'a> {
     disk: &'a dyn Disk,
@@ -28,7 +30,7 @@ pub(crate) struct RecordCountMarker<'a> {
 }
 
 impl<'a> RecordCountMarker<'a> {
-    /// Marks the archives on `disk` as rebuilt. Its name has their prefix, so it is moved and retained with them.
+    /// Marks the archives on `disk` as rebuilt. Its name has their prefix, so it belongs to their generation.
     pub fn for_archives(disk: &'a dyn Disk) -> Self {
         Self { disk, name: REBUILT_NAME }
     }
@@ -55,6 +57,14 @@ impl<'a> RecordCountMarker<'a> {
         Ok(read_file(disk, REBUILT_NAME)?.is_some() || read_file(disk, RECOVERED_NAME)?.is_some())
     }
 
+    /// Returns whether the archives on `disk` belong to a recovery or a restore that has not replaced `watermark`.
+    pub fn is_pending(disk: &dyn Disk, watermark: Option<CommitPosition>) -> io::Result<bool> {
+        let recovered = RecordCountMarker::for_recovered_archives(disk).read_contents()?;
+        let is_committed = read_file(disk, REBUILT_NAME)?.is_none()
+            && recovered.is_some_and(|(position, _)| position != watermark.unwrap_or_default());
+        Ok(!is_committed && Self::has_archive_marker(disk)?)
+    }
+
     /// Holds the maximum over all archive directories of one recovery.
     pub fn for_watermark(disk: &'a dyn Disk) -> Self {
         Self { disk, name: "original-record-count" }
@@ -79,12 +89,6 @@ impl<'a> RecordCountMarker<'a> {
             return self.disk.sync_directory();
         }
         replace_file(self.disk, self.name, &encode_envelope(MAGIC, &contents))
-    }
-
-    /// Copies the marker, if it exists, to its name with `prefix`.
-    pub fn copy_file(&self, prefix: &str) -> io::Result<()> {
-        let Some(bytes) = read_file(self.disk, self.name)? else { return Ok(()) };
-        replace_file(self.disk, &format!("{prefix}{}", self.name), &bytes)
     }
 
     pub fn remove_file(&self) -> io::Result<()> {

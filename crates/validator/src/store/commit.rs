@@ -7,7 +7,7 @@ use quorumpay_protocol::Incarnation;
 use quorumpay_storage::{CommitPosition, StorageError, Uncommitted};
 
 use super::{LedgerStore, append_entries};
-use crate::{Action, Commit, SnapshotRequest, machine::WatermarkUpdate, start::RecordCountMarker};
+use crate::{Action, Commit, SnapshotRequest, machine::WatermarkUpdate};
 
 /// A commit whose frame is durable, and whose actions still wait for the watermark.
 pub struct LoggedCommit {
@@ -42,7 +42,7 @@ impl LedgerStore {
         let WatermarkUpdate { recorded_incarnation, has_been_active } = commit.watermark;
         let completes_recovery = has_been_active && !log.is_complete();
         if completes_recovery {
-            RecordCountMarker::bind_to_watermark(&*self.disks.archive)?;
+            self.files.prepare_completion()?;
             log.mark_complete()?;
         }
         log.set_incarnation(recorded_incarnation.map(|Incarnation(number)| number));
@@ -74,7 +74,7 @@ impl LedgerStore {
             self.record_reachability(is_segment_reachable);
         }
         if logged.completes_recovery {
-            self.disks.remove_retained_files()?;
+            self.files.discard_other_generations()?;
         }
         let [records, locks] = &mut *self.archives.lock();
         records.set_data_file_size(self.retention.get_segment_bytes());

@@ -10,7 +10,7 @@ use quorumpay_protocol::{
     recovery::Phase,
 };
 use quorumpay_storage::{
-    Disk, Log, MemoryDisk, MemoryMachine, OpenMode, RestoreState, remove_if_present, replace_file,
+    Disk, DiskImage, Generations, Log, MemoryDisk, MemoryMachine, OpenMode, replace_file,
 };
 use quorumpay_validator::OpenError;
 
@@ -97,7 +97,7 @@ fn rollback_that_only_the_archives_show_needs_a_recovery_after_a_kill_at_any_ste
 #[test]
 fn rolled_back_log_does_not_return_after_the_retained_archives_are_lost() {
     let faults: [fn(&MemoryDisk); 3] = [remove_retained_files, MemoryDisk::wipe, |archive| {
-        archive.corrupt_byte("retained.archives", 14)
+        archive.corrupt_byte("archive.rebuilt@1", 14)
     }];
     let phases = faults.map(|inject_fault| {
         let mut cluster = Cluster::start(4, 2);
@@ -139,7 +139,8 @@ fn restore_replaces_an_unreadable_log_header() {
     cluster.nodes[0].stop();
     cluster.nodes[0].data.make_block_unreadable("log.header", 0);
     restore_backup(&cluster, &backup).unwrap();
-    Log::check_header(&cluster.nodes[0].data).unwrap();
+    let logs = Generations::for_log(cluster.nodes[0].get_disks().data);
+    Log::check_header(&*logs.open_view(1)).unwrap();
     start_recovery(&cluster);
 }
 
@@ -219,11 +220,8 @@ fn rolled_back_log_does_not_return_after_the_second_of_two_restores_is_undone() 
     for _ in 0..2 {
         restore_backup(&cluster, &backup).unwrap();
     }
-    let files = node.archive.save_image().into_iter();
-    let renamed =
-        files.filter_map(|(name, bytes)| Some((name.strip_prefix("discarded.2.")?.into(), bytes)));
-    node.archive.load_image(&renamed.collect());
-    assert!(node.archive.save_image().contains_key("archive.records.index"));
+    undo_restore(&cluster);
+    assert!(node.archive.save_image().contains_key("archive.records.index@1"));
     node.data.load_image(&rolled_back_data);
     assert_log_is_refused(&cluster);
 }
@@ -364,26 +362,27 @@ fn stop_with_longer_backup() -> (Cluster, MemoryDisk) {
     (cluster, backup)
 }
 
-fn undo_restore(cluster: &Cluster, discard_prefix: &str) {
-    undo_restore_on([&cluster.nodes[0].data, &cluster.nodes[0].archive], discard_prefix);
+/// Returns N of the last file `log.restored@N` in `data`.
+pub fn find_restored_generation(data: &DiskImage) -> Option<u32> {
+    data.keys().filter_map(|name| name.strip_prefix("log.restored@")?.parse().ok()).max()
 }
 
-/// Applies the steps of docs/runbook.md to the restore that has renamed files with `discard_prefix`.
-pub fn undo_restore_on([data, archive]: [&MemoryDisk; 2], discard_prefix: &str) {
-    let has_marker = data.save_image().contains_key("log.restored");
-    for disk in [data, archive] {
-        let names = disk.list_files().unwrap();
-        for name in &names {
-            let prefixes = ["archive.", "snapshot.", "log."];
-            if has_marker && prefixes.iter().any(|prefix| name.starts_with(prefix)) {
-                disk.remove_file(name).unwrap();
-            }
-        }
-        for name in &names {
-            if let Some(original_name) = name.strip_prefix(discard_prefix) {
-                disk.rename_file(name, original_name).unwrap();
-            }
-        }
+fn has_restored_marker(cluster: &Cluster) -> bool {
+    find_restored_generation(&cluster.nodes[0].data.save_image()).is_some()
+}
+
+fn undo_restore(cluster: &Cluster) {
+    undo_restore_on([&cluster.nodes[0].data, &cluster.nodes[0].archive]);
+}
+
+/// Applies the steps of docs/runbook.md to the last restore.
+pub fn undo_restore_on([data, archive]: [&MemoryDisk; 2]) {
+    let Some(number) = find_restored_generation(&data.save_image()) else { return };
+    for disk in [archive, data] {
+        let names = disk.list_files().unwrap().into_iter();
+        names
+            .filter(|name| name.ends_with(&format!("@{number}")))
+            .for_each(|name| disk.remove_file(&name).unwrap());
     }
 }
 
@@ -396,7 +395,7 @@ fn intact_log_returns_if_a_longer_restore_is_undone_after_a_kill_at_any_step() {
         node.machine.lose_power_after(operation_count);
         let is_restored = restore_backup(&cluster, &backup).is_ok();
         node.machine.cancel_power_loss();
-        undo_restore(&cluster, "discarded.1.");
+        undo_restore(&cluster);
         assert_eq!(open_store(&cluster).unwrap().validator.get_status().phase, Phase::Checking);
         is_restored
     }));
@@ -405,15 +404,9 @@ fn intact_log_returns_if_a_longer_restore_is_undone_after_a_kill_at_any_step() {
 /// Restores a longer backup at validator 0, calls `start_validator`, and undoes the restore.
 fn undo_longer_restore(start_validator: impl FnOnce(&Cluster)) -> Cluster {
     let (cluster, backup) = stop_with_longer_backup();
-    let (node, originals) = (&cluster.nodes[0], cluster.save_images(0));
     restore_backup(&cluster, &backup).unwrap();
     start_validator(&cluster);
-    for (disk, mut image) in [&node.data, &node.archive].into_iter().zip(originals) {
-        image.extend(
-            disk.save_image().into_iter().filter(|(name, _)| name.starts_with("retained.")),
-        );
-        disk.load_image(&image);
-    }
+    undo_restore(&cluster);
     cluster
 }
 
@@ -422,42 +415,10 @@ fn start_recovery(cluster: &Cluster) {
     cluster.nodes[0].machine.cancel_power_loss();
 }
 
-/// Removes the files of validator 0 that release 0.3.0 does not write, and the prefix in `log.restored`.
-fn remove_count_markers(cluster: &Cluster) {
-    let node = &cluster.nodes[0];
-    replace_file(&node.data, "log.restored", &[]).unwrap();
-    remove_if_present(&node.watermark, "original-record-count").unwrap();
-    for name in ["archive.rebuilt", "retained.archive.rebuilt"] {
-        remove_if_present(&node.archive, name).unwrap();
-    }
-}
-
 #[test]
 fn intact_log_returns_if_a_longer_restore_is_undone_after_a_start() {
     let cluster = undo_longer_restore(start_recovery);
     assert_eq!(open_store(&cluster).unwrap().validator.get_status().phase, Phase::Checking);
-}
-
-#[test]
-fn intact_log_returns_if_a_longer_restore_of_0_3_is_undone_after_an_upgraded_start() {
-    let cluster = undo_longer_restore(|cluster| {
-        remove_count_markers(cluster);
-        start_recovery(cluster);
-    });
-    assert_eq!(open_store(&cluster).unwrap().validator.get_status().phase, Phase::Checking);
-}
-
-#[test]
-#[should_panic(expected = "known issue: archives that 0.3.0 has retained count as the originals")]
-fn known_issue_undo_of_a_longer_restore_after_a_start_of_0_3() {
-    let cluster = undo_longer_restore(|cluster| {
-        start_recovery(cluster);
-        remove_count_markers(cluster);
-    });
-    let has_returned = open_store(&cluster).is_ok();
-    remove_retained_files(&cluster.nodes[0].archive);
-    open_store(&cluster).unwrap();
-    assert!(has_returned, "known issue: archives that 0.3.0 has retained count as the originals");
 }
 
 #[test]
@@ -512,7 +473,7 @@ fn interrupt_restores(
 
 #[track_caller]
 fn assert_undo_returns_log(cluster: &Cluster) {
-    undo_restore(cluster, "discarded.1.");
+    undo_restore(cluster);
     assert_eq!(open_store(cluster).unwrap().validator.get_status().phase, Phase::Checking);
 }
 
@@ -520,7 +481,7 @@ fn assert_undo_returns_log(cluster: &Cluster) {
 fn intact_log_returns_if_a_second_restore_is_undone_after_any_step() {
     let (mut cluster, backup) = stop_with_longer_backup();
     restore_backup(&cluster, &backup).unwrap();
-    undo_restore(&cluster, "discarded.1.");
+    undo_restore(&cluster);
     interrupt_restores(&mut cluster, &backup, |cluster| {
         let images = cluster.save_images(0);
         start_recovery(cluster);
@@ -536,11 +497,10 @@ fn intact_log_returns_if_a_restore_is_undone_after_any_step_and_a_start() {
     let backup = create_backup(&cluster);
     cluster.nodes[0].stop();
     interrupt_restores(&mut cluster, &backup, |cluster| {
-        let has_marker = || cluster.nodes[0].data.save_image().contains_key("log.restored");
-        let expected = has_marker();
+        let expected = has_restored_marker(cluster);
         start_recovery(cluster);
         // Without that marker, the undo would leave the files that the recovery writes.
-        assert_eq!(has_marker(), expected);
+        assert_eq!(has_restored_marker(cluster), expected);
         assert_undo_returns_log(cluster);
     });
 }
@@ -553,7 +513,7 @@ fn intact_log_returns_if_a_restore_into_a_wrong_archive_directory_stops_before_i
     let [_, archive, _] = cluster.save_images(0);
     cluster.nodes[0].archive.wipe();
     interrupt_restores(&mut cluster, &backup, |cluster| {
-        if !cluster.nodes[0].data.save_image().contains_key("log.restored") {
+        if !has_restored_marker(cluster) {
             cluster.nodes[0].archive.load_image(&archive);
             start_recovery(cluster);
             assert_undo_returns_log(cluster);
@@ -569,7 +529,7 @@ fn check_start_on_wrong_directory_after_interrupted_restore(directory_index: usi
     cluster.nodes[0].stop();
     interrupt_restores(&mut cluster, &backup, |cluster| {
         let images = cluster.save_images(0);
-        let has_marker = images[0].contains_key("log.restored");
+        let has_marker = has_restored_marker(cluster);
         for has_quorum in [false, true] {
             let mut wrong_images = images.clone();
             wrong_images[directory_index].clear();
@@ -582,7 +542,7 @@ fn check_start_on_wrong_directory_after_interrupted_restore(directory_index: usi
             right_images[directory_index] = images[directory_index].clone();
             cluster.load_images(0, &right_images);
             if has_marker {
-                undo_restore(cluster, "discarded.1.");
+                undo_restore(cluster);
             }
             assert_eq!(open_store(cluster).unwrap().validator.get_status().phase, Phase::Checking);
         }
@@ -597,18 +557,6 @@ fn intact_log_returns_after_any_step_of_a_restore_and_a_start_on_a_wrong_data_di
 #[test]
 fn intact_log_returns_after_any_step_of_a_restore_and_a_start_on_a_wrong_archive_directory() {
     check_start_on_wrong_directory_after_interrupted_restore(1);
-}
-
-#[test]
-fn log_header_is_reverted_if_the_archive_directory_is_the_right_data_directory() {
-    let cluster = Cluster::start(4, 1);
-    let [shared, wrong_data] = [(); 2].map(|()| cluster.nodes[0].machine.create_disk());
-    for name in ["archive.records.index", "log.header", "restore.pending"] {
-        replace_file(&shared, &format!("discarded.1.{name}"), b"").unwrap();
-    }
-    RestoreState::new(&wrong_data, [&shared as &dyn Disk]).resolve_archive_markers(true).unwrap();
-    let expected = ["archive.records.index", "discarded.1.superseded.restore", "log.header"];
-    assert_eq!(shared.list_files().unwrap(), expected);
 }
 
 #[test]
@@ -627,7 +575,7 @@ fn restore_is_undone_after_any_step_and_starts_on_the_right_and_a_wrong_data_dir
 }
 
 #[test]
-fn undo_changes_nothing_after_a_start_has_reverted_a_restore_and_reinstated_the_archives() {
+fn undo_changes_nothing_after_a_start_has_discarded_a_killed_restore() {
     let (mut cluster, backup) = stop_with_longer_backup();
     let (node, [data, archive, _]) = (&cluster.nodes[0], cluster.save_images(0));
     node.archive.wipe();
@@ -636,8 +584,7 @@ fn undo_changes_nothing_after_a_start_has_reverted_a_restore_and_reinstated_the_
     start_recovery(&cluster);
     node.data.load_image(&data);
     interrupt_restores(&mut cluster, &backup, |cluster| {
-        let files = cluster.nodes[0].data.save_image();
-        if !files.contains_key("log.restored") && !files.contains_key("log.header") {
+        if !has_restored_marker(cluster) {
             start_recovery(cluster);
             assert_undo_returns_log(cluster);
         }
@@ -652,7 +599,7 @@ fn intact_log_returns_after_a_killed_start_between_two_undone_restores_and_a_wro
     let (node, images) = (&cluster.nodes[0], cluster.save_images(0));
     let start_and_undo = || {
         start_recovery(&cluster);
-        undo_restore(&cluster, str::from_utf8(&node.data.save_image()["log.restored"]).unwrap());
+        undo_restore(&cluster);
     };
     assert!((0..=u8::MAX).any(|operation_count| {
         cluster.load_images(0, &images);
@@ -662,7 +609,8 @@ fn intact_log_returns_after_a_killed_start_between_two_undone_restores_and_a_wro
         node.machine.cancel_power_loss();
         restore_backup(&cluster, &backup).unwrap();
         // The state after a kill before the restore has copied this file.
-        node.archive.remove_file("archive.records.index").unwrap();
+        let number = find_restored_generation(&node.data.save_image()).unwrap();
+        node.archive.remove_file(&format!("archive.records.index@{number}")).unwrap();
         start_and_undo();
         let data = node.data.save_image();
         node.data.wipe();
@@ -680,12 +628,11 @@ fn restore_that_stops_before_its_marker_is_undone_by_interrupted_starts_or_anoth
     cluster.nodes[0].stop();
     interrupt_restores(&mut cluster, &backup, |cluster| {
         let images = cluster.save_images(0);
-        if images[0].contains_key("log.restored") {
+        if has_restored_marker(cluster) {
             return;
         }
         restore_backup(cluster, &backup).unwrap();
-        let files = cluster.nodes[0].data.save_image();
-        undo_restore(cluster, str::from_utf8(&files["log.restored"]).unwrap());
+        undo_restore(cluster);
         assert_eq!(open_store(cluster).unwrap().validator.get_status().phase, Phase::Checking);
         assert!((0..=u8::MAX).any(|operation_count| {
             cluster.load_images(0, &images);
@@ -726,7 +673,7 @@ fn undo_keeps_a_log_that_has_returned_after_a_restore_on_a_wrong_archive_directo
         let has_started = try_start(&cluster, operation_count);
         cluster.nodes[0].machine.power_cycle();
         let [_, archive, _] = cluster.save_images(0);
-        undo_restore(&cluster, "discarded.1.");
+        undo_restore(&cluster);
         if !has_started {
             // The removal of `archive.*` applies to the directory that the restore has used.
             cluster.nodes[0].archive.load_image(&archive);
@@ -741,16 +688,14 @@ fn rolled_back_log_does_not_return_after_a_restore_and_a_start() {
     for is_undone in [true, false] {
         let mut cluster = start_with_every_file();
         let [backup, _] = roll_back_log(&mut cluster);
-        let (node, [data, mut archive, _]) = (&cluster.nodes[0], cluster.save_images(0));
+        let (node, [data, ..]) = (&cluster.nodes[0], cluster.save_images(0));
         restore_backup(&cluster, &backup).unwrap();
         assert!(try_start(&cluster, u8::MAX));
         node.machine.cancel_power_loss();
         if is_undone {
-            let files = node.archive.save_image().into_iter();
-            archive.extend(files.filter(|(name, _)| name.starts_with("retained.")));
-            node.archive.load_image(&archive);
+            undo_restore(&cluster);
         } else {
-            node.archive.corrupt_byte("archive.rebuilt", 14);
+            node.archive.corrupt_byte("archive.rebuilt@1", 14);
         }
         node.data.load_image(&data);
         assert_log_is_refused(&cluster);
@@ -887,14 +832,14 @@ fn recovered_log_with_fewer_records_is_intact_after_a_kill_before_the_markers_ar
     cluster.nodes[0].stop();
     cluster.nodes[0].data.wipe();
     cluster.nodes[0].start();
-    let marker = cluster.nodes[0].archive.save_image()["archive.rebuilt"].clone();
+    let marker = cluster.nodes[0].archive.save_image()["archive.rebuilt@1"].clone();
     cluster.recover_node(0, &[1, 2]);
     assert_eq!(cluster.get_status(0).record_count, 0);
 
-    replace_file(&cluster.nodes[0].archive, "archive.recovered", &marker).unwrap();
+    replace_file(&cluster.nodes[0].archive, "archive.recovered@1", &marker).unwrap();
     cluster.restart_node(0);
     assert_eq!(cluster.get_phase(0), Phase::Checking);
-    assert!(!cluster.nodes[0].archive.save_image().contains_key("archive.recovered"));
+    assert!(!cluster.nodes[0].archive.save_image().contains_key("archive.recovered@1"));
 }
 
 #[test]
@@ -1005,7 +950,7 @@ fn kill_restore_and_starts_on_wrong_directory(
 
 #[test]
 fn intact_log_returns_after_a_killed_restore_and_a_killed_start_on_a_wrong_archive_directory() {
-    kill_restore_and_starts_on_wrong_directory("discarded.1.archive.records.index", 1, |cluster| {
+    kill_restore_and_starts_on_wrong_directory("archive.rebuilt@1", 1, |cluster| {
         assert_eq!(open_store(cluster).unwrap().validator.get_status().phase, Phase::Checking);
     });
 }
@@ -1023,7 +968,7 @@ fn intact_log_returns_if_starts_on_a_wrong_data_directory_surround_the_undo_of_a
             cluster.nodes[0].data.load_image(&data);
         };
         start_on_wrong_directory();
-        undo_restore(cluster, "discarded.1.");
+        undo_restore(cluster);
         start_on_wrong_directory();
         assert_eq!(open_store(cluster).unwrap().validator.get_status().phase, Phase::Checking);
     });
@@ -1037,20 +982,18 @@ fn intact_log_returns_if_a_restore_into_a_wrong_data_directory_follows_a_killed_
         let (node, [data, ..]) = (&cluster.nodes[0], cluster.save_images(0));
         node.data.wipe();
         restore_backup(cluster, &backup).unwrap();
-        undo_restore(cluster, str::from_utf8(&node.data.save_image()["log.restored"]).unwrap());
+        undo_restore(cluster);
         node.data.load_image(&data);
-        if data.contains_key("log.restored") {
-            undo_restore(cluster, "discarded.1.");
-        }
+        undo_restore(cluster);
         assert_eq!(open_store(cluster).unwrap().validator.get_status().phase, Phase::Checking);
     });
 }
 
 #[test]
-fn check_passes_without_any_modification_while_a_start_would_revert_a_restore() {
+fn check_passes_without_any_modification_while_a_start_would_discard_a_killed_restore() {
     for directory_index in [0, 1] {
         kill_restore_and_starts_on_wrong_directory(
-            "discarded.1.archive.records.index",
+            "archive.rebuilt@1",
             directory_index,
             |cluster| {
                 let expected = cluster.save_images(0);
@@ -1067,5 +1010,61 @@ fn check_passes_without_any_modification_while_a_start_would_revert_a_restore() 
 
 #[test]
 fn undo_returns_the_log_after_a_killed_restore_and_a_killed_start_on_a_wrong_data_directory() {
-    kill_restore_and_starts_on_wrong_directory("log.restored", 0, assert_undo_returns_log);
+    kill_restore_and_starts_on_wrong_directory("log.restored@1", 0, assert_undo_returns_log);
+}
+
+#[test]
+fn replaced_log_does_not_resume_after_a_power_loss_at_any_step_of_the_restored_ones_recovery() {
+    assert!((0..1000).any(|operation_count| {
+        let mut cluster = Cluster::start(4, 1);
+        let backup = create_backup(&cluster);
+        cluster.collect_votes(&[0], &cluster.sign_transfer(0, 1));
+        cluster.nodes[0].stop();
+        restore_backup(&cluster, &backup).unwrap();
+        let node = &mut cluster.nodes[0];
+        node.start();
+        let old_position = Log::read_watermark(&node.watermark).unwrap();
+        node.machine.lose_power_after(operation_count);
+        // A node panics at a disk error.
+        let result = catch_unwind(AssertUnwindSafe(|| cluster.recover_node(0, &[1, 2])));
+        let node = &mut cluster.nodes[0];
+        assert!(result.is_ok() || !node.machine.is_powered());
+        node.restart();
+        let is_recovered = Log::read_watermark(&node.watermark).unwrap() != old_position;
+        let expected = if is_recovered { Phase::Checking } else { Phase::Recovering };
+        assert_eq!(node.get_status().phase, expected, "operation {operation_count}");
+        result.is_ok()
+    }));
+}
+
+#[test]
+fn old_files_that_are_copied_beside_a_recovered_generation_do_not_hide_their_rollback() {
+    let mut cluster = start_with_every_file();
+    let old_images = cluster.save_images(0);
+    cluster.wipe_and_recover(0, &[1, 2]);
+    for transfer in cluster.sign_transfers(3..6) {
+        cluster.collect_votes(&[1, 2], &transfer);
+        cluster.apply_certificate(0, &transfer);
+    }
+    cluster.nodes[0].stop();
+    let mut images = cluster.save_images(0);
+    images.iter_mut().zip(old_images).for_each(|(image, old_image)| image.extend(old_image));
+    cluster.load_images(0, &images);
+    assert_log_is_refused(&cluster);
+}
+
+#[test]
+fn recovered_validator_is_backed_up_restored_and_recovered_again() {
+    let mut cluster = start_with_every_file();
+    for _ in 0..3 {
+        let backup = create_backup(&cluster);
+        assert!(backup.save_image().keys().all(|name| !name.contains('@')));
+        cluster.nodes[0].stop();
+        restore_backup(&cluster, &backup).unwrap();
+        cluster.nodes[0].start();
+        assert_eq!(cluster.get_status(0).record_count, 1);
+        cluster.recover_node(0, &[1, 2]);
+        cluster.restart_node(0);
+        cluster.pass_start_up_check(0);
+    }
 }

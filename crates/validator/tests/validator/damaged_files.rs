@@ -163,7 +163,7 @@ fn files_that_a_recovery_sets_aside_have_one_name_so_that_deleting_it_frees_them
         let names = archive.list_files().unwrap().into_iter();
         Vec::from_iter(names.filter(|name| name.ends_with(RECORD_DATA)))
     };
-    assert_eq!(list_names(), [format!("retained.{RECORD_DATA}")]);
+    assert_eq!(list_names(), [RECORD_DATA]);
 
     cluster.recover_node(0, &[1, 2]);
     assert_eq!(list_names(), [format!("discarded.1.{RECORD_DATA}")]);

@@ -146,7 +146,7 @@ fn restore_raises_the_versions_before_it_marks_the_archives() {
         node.get_disks().restore_backup(backup.clone(), None).unwrap_err();
         node.machine.cancel_power_loss();
         let files = node.archive.save_image();
-        files.contains_key("archive.rebuilt") || files.contains_key("archive.truncated")
+        files.contains_key("archive.rebuilt@1")
     }));
     assert_versions_are_raised(&cluster, "interrupted restore");
 }
@@ -155,7 +155,10 @@ fn assert_versions_are_raised(cluster: &Cluster, case_name: &str) {
     cluster.nodes[0].machine.power_cycle_deterministically();
     let [data, _, keys] = cluster.save_images(0);
     let copies = keys.get("watermark").into_iter().flat_map(|bytes| bytes.chunks(4096));
-    for envelope in copies.chain([&data["log.header"][..]]) {
+    let headers = data.iter().filter(|(name, _)| name.split('@').next() == Some("log.header"));
+    let headers = Vec::from_iter(headers.map(|(_, header)| &header[..]));
+    assert!(!headers.is_empty(), "{case_name}");
+    for envelope in copies.chain(headers) {
         assert_eq!(envelope[4..8], 3u32.to_le_bytes(), "{case_name}");
     }
 }

@@ -12,6 +12,7 @@ mod expiry;
 mod flow_control;
 mod format;
 mod full_disk;
+mod interrupted_states;
 mod key_changes;
 mod known_issues;
 mod lock_archive;

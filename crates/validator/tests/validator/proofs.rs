@@ -84,7 +84,8 @@ fn abstention_is_reported_only_with_two_distinct_funded_transfers() {
         cluster.collect_votes(&[2], &second);
         cluster.wipe_and_recover(1, &[0, 2]);
         for name in names {
-            let file = cluster.nodes[1].archive.open_file(name, OpenMode::Write).unwrap();
+            let file =
+                cluster.nodes[1].archive.open_file(&format!("{name}@1"), OpenMode::Write).unwrap();
             file.write_all_at(&stale[name], 0).unwrap();
         }
 

@@ -2,29 +2,30 @@
 //! and with a kill at every disk operation.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashSet},
+    collections::{BTreeMap, HashSet},
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     mem,
     sync::Arc,
 };
 
 use quorumpay_protocol::recovery::Phase;
-use quorumpay_storage::{Disk, DiskImage, MemoryDisk, MemoryMachine, OpenMode, RestoreState};
+use quorumpay_storage::{Disk, DiskImage, MemoryDisk, MemoryMachine, OpenMode};
 use quorumpay_validator::{Disks, LedgerStore, LossPolicy, OpenError};
 
 use crate::{
-    copied_files::{create_backup, roll_back_log, undo_restore_on},
+    copied_files::{create_backup, find_restored_generation, roll_back_log, undo_restore_on},
+    interrupted_states::undo_renaming_restore,
     standby::start_with_every_file,
     support::Cluster,
 };
 
 /// The indexes of the data directory and the archive directory in [`Search::disks`].
-type Paths = [usize; 2];
+pub type Paths = [usize; 2];
 
 /// No restore or start needs as many disk operations.
 const MAX_OPERATION_COUNT: u64 = 1000;
 const WATERMARK_INDEX: usize = 2;
-const RIGHT_PATHS: Paths = [0, 1];
+pub const RIGHT_PATHS: Paths = [0, 1];
 const ALL_PATHS: [Paths; 3] = [RIGHT_PATHS, [3, 1], [0, 4]];
 
 #[derive(Clone, Copy, Debug)]
@@ -36,10 +37,10 @@ enum Operation {
 
 /// A [`DiskImage`] that preserves hard links.
 #[derive(Clone, PartialEq, Eq, Hash)]
-struct LinkedImage {
-    files: DiskImage,
+pub struct LinkedImage {
+    pub files: DiskImage,
     /// The name in `files` for each other name of a file.
-    links: BTreeMap<String, String>,
+    pub links: BTreeMap<String, String>,
 }
 
 impl LinkedImage {
@@ -58,25 +59,28 @@ impl LinkedImage {
         Self { files, links }
     }
 
-    fn load(&self, disk: &MemoryDisk) {
+    pub fn load(&self, disk: &MemoryDisk) {
         disk.load_image(&self.files);
         self.links.iter().for_each(|(link_name, name)| disk.link_file(name, link_name).unwrap());
+        disk.sync_directory().unwrap();
     }
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
-struct State {
-    images: [LinkedImage; 5],
-    /// The paths and `discarded.N.` of the restore that is not undone yet.
-    restore: Option<(Paths, String)>,
-    kill_count: usize,
+pub struct State {
+    pub images: [LinkedImage; 5],
+    /// The paths of the restore that is not undone yet, and its `discarded.N.` if it has renamed files.
+    pub restore: Option<(Paths, Option<String>)>,
+    pub kill_count: usize,
 }
 
-struct Search {
+pub struct Search {
     cluster: Cluster,
     backups: Vec<MemoryDisk>,
     machine: MemoryMachine,
-    disks: [MemoryDisk; 5],
+    /// How an operation is interrupted: by a kill, or by a power loss.
+    pub interrupt: fn(&MemoryMachine),
+    pub disks: [MemoryDisk; 5],
 }
 
 impl Search {
@@ -85,7 +89,7 @@ impl Search {
         let machine = MemoryMachine::new(0);
         let disks = [(); 5].map(|()| machine.create_disk());
         disks.iter().zip(cluster.save_images(0)).for_each(|(disk, image)| disk.load_image(&image));
-        Self { cluster, backups, machine, disks }
+        Self { cluster, backups, machine, interrupt: MemoryMachine::cancel_power_loss, disks }
     }
 
     fn get_disks(&self, [data, archive]: Paths) -> Disks {
@@ -98,11 +102,11 @@ impl Search {
         self.disks.each_ref().map(LinkedImage::save)
     }
 
-    fn load_state(&self, state: &State) {
+    pub fn load_state(&self, state: &State) {
         state.images.iter().zip(&self.disks).for_each(|(image, disk)| image.load(disk));
     }
 
-    fn open_store(&self, paths: Paths, loss_policy: LossPolicy) -> Result<Phase, OpenError> {
+    pub fn open_store(&self, paths: Paths, loss_policy: LossPolicy) -> Result<Phase, OpenError> {
         let (test, settings) = (&self.cluster.test, self.cluster.nodes[0].settings.clone());
         let (network, disks) = (test.network.clone(), self.get_disks(paths));
         LedgerStore::open(network, || Ok(&test.genesis[..]), &disks, settings, loss_policy, [0; 32])
@@ -110,14 +114,14 @@ impl Search {
     }
 
     /// Like a process, it permits a recovery only after an attempt without one.
-    fn start_validator(&self, paths: Paths) -> Result<Phase, OpenError> {
+    pub fn start_validator(&self, paths: Paths) -> Result<Phase, OpenError> {
         match self.open_store(paths, LossPolicy::Refuse) {
             Err(OpenError::Incomplete { .. }) => self.open_store(paths, LossPolicy::Recover),
             result => result,
         }
     }
 
-    fn passes_check(&self) -> bool {
+    pub fn passes_check(&self) -> bool {
         self.get_disks(RIGHT_PATHS).verify_files(self.cluster.test.network.get_id()).is_ok()
     }
 
@@ -125,24 +129,15 @@ impl Search {
     /// the restore has copied nothing.
     fn undo_restore(&self, state: &State) {
         let Some((paths, prefix)) = &state.restore else { return };
-        match self.passes_check() {
-            true if !self.disks[paths[0]].save_image().contains_key("log.restored") => {}
-            true => drop(self.start_validator(RIGHT_PATHS).unwrap()),
-            false => undo_restore_on(paths.map(|index| &self.disks[index]), prefix),
+        let disks = paths.map(|index| &self.disks[index]);
+        let has_marker =
+            disks[0].list_files().unwrap().iter().any(|name| name.starts_with("log.restored"));
+        match (self.passes_check(), prefix) {
+            (true, _) if !has_marker => {}
+            (true, _) => drop(self.start_validator(RIGHT_PATHS).unwrap()),
+            (false, Some(prefix)) => undo_renaming_restore(disks, prefix),
+            (false, None) => undo_restore_on(disks),
         }
-    }
-
-    fn list_discard_prefixes(&self, paths: Paths) -> BTreeSet<String> {
-        let names = paths.into_iter().flat_map(|index| self.disks[index].list_files().unwrap());
-        let parse_prefix = |name: String| {
-            let (number, _) = name.strip_prefix("discarded.")?.split_once('.')?;
-            Some(format!("discarded.{number}."))
-        };
-        // A restore first resolves the pending markers of an earlier one, and may reuse their prefix.
-        let names = names.filter(|name| !name.contains("restore"));
-        let [data, archive] = paths.map(|index| &self.disks[index] as &dyn Disk);
-        let marked_prefix = RestoreState::new(data, [archive]).find_discard_prefix().unwrap();
-        names.filter_map(parse_prefix).chain(marked_prefix).collect()
     }
 
     /// Kills `operation` after `operation_count` disk operations. Returns the next state, and whether
@@ -159,11 +154,12 @@ impl Search {
         let result = match operation {
             Operation::Restore { backup_index, paths } => {
                 let (backup, disks) = (self.backups[backup_index].clone(), self.get_disks(paths));
-                let old_prefixes = self.list_discard_prefixes(paths);
+                let find_generation =
+                    || find_restored_generation(&self.disks[paths[0]].save_image());
+                let old_generation = find_generation();
                 let result = disks.restore_backup(Arc::new(backup), None).map(drop);
-                self.machine.cancel_power_loss();
-                let new_prefix = (&self.list_discard_prefixes(paths) - &old_prefixes).pop_last();
-                restore = new_prefix.map(|prefix| (paths, prefix));
+                (self.interrupt)(&self.machine);
+                restore = (find_generation() != old_generation).then_some((paths, None));
                 result
             }
             Operation::Start(paths) => self.start_validator(paths).map(drop),
@@ -174,7 +170,9 @@ impl Search {
                 Ok(())
             }
         };
-        self.machine.cancel_power_loss();
+        if !matches!(operation, Operation::Undo) {
+            (self.interrupt)(&self.machine);
+        }
         assert!(
             result.is_ok() || operation_count < MAX_OPERATION_COUNT,
             "{operation:?}: {result:?}"
@@ -196,7 +194,7 @@ impl Search {
 
     /// Returns a violation in `state`. Once its restore is undone, the log must return if and only if
     /// `is_log_intact`. `validator check` must predict each start.
-    fn find_violation(&self, state: &State, is_log_intact: bool) -> Option<String> {
+    pub fn find_violation(&self, state: &State, is_log_intact: bool) -> Option<String> {
         self.load_state(state);
         let passes_check = self.passes_check();
         let result = self.open_store(RIGHT_PATHS, LossPolicy::Refuse);
@@ -216,6 +214,18 @@ impl Search {
     /// Checks every sequence of up to `max_length` operations, of which up to `max_kill_count` are killed.
     fn check_sequences(&self, max_length: usize, max_kill_count: usize, is_log_intact: bool) {
         let initial = State { images: self.save_images(), restore: None, kill_count: 0 };
+        let violations = self.search_from(&initial, max_length, max_kill_count, is_log_intact);
+        assert!(violations.is_empty(), "{}", violations.join("\n"));
+    }
+
+    /// Returns the violations of [`Self::check_sequences`] from `initial`.
+    pub fn search_from(
+        &self,
+        initial: &State,
+        max_length: usize,
+        max_kill_count: usize,
+        is_log_intact: bool,
+    ) -> Vec<String> {
         let hasher = BuildHasherDefault::<DefaultHasher>::new();
         let (mut visited, mut violations) = (HashSet::new(), Vec::new());
         let mut frontier = vec![(initial.clone(), String::new())];
@@ -247,13 +257,13 @@ impl Search {
                 }
             }
         }
-        self.load_state(&initial);
-        assert!(violations.is_empty(), "{}", violations.join("\n"));
+        self.load_state(initial);
+        violations
     }
 }
 
 /// Its second backup has more records than the log.
-fn create_search_with_intact_log() -> Search {
+pub fn create_search_with_intact_log() -> Search {
     let mut cluster = start_with_every_file();
     let own_backup = create_backup(&cluster);
     for transfer in cluster.sign_transfers(3..6) {
@@ -273,8 +283,7 @@ fn intact_log_returns_after_every_short_sequence() {
 }
 
 #[test]
-fn intact_log_returns_after_every_short_sequence_beside_the_retained_archives_of_an_undone_restore()
-{
+fn intact_log_returns_after_every_short_sequence_after_an_undone_restore() {
     let search = create_search_with_intact_log();
     let mut state = State { images: search.save_images(), restore: None, kill_count: 0 };
     let restore = Operation::Restore { backup_index: 1, paths: RIGHT_PATHS };
@@ -291,4 +300,17 @@ fn rolled_back_log_is_refused_after_every_short_sequence() {
     let search = Search::new(cluster, backups.into());
     search.check_sequences(5, 0, false);
     search.check_sequences(2, 1, false);
+}
+
+#[test]
+fn power_losses_change_no_result_of_a_short_sequence() {
+    let mut cluster = start_with_every_file();
+    let backups = roll_back_log(&mut cluster);
+    let rolled_back = Search::new(cluster, backups.into());
+    for (mut search, is_log_intact) in
+        [(create_search_with_intact_log(), true), (rolled_back, false)]
+    {
+        search.interrupt = MemoryMachine::power_cycle;
+        search.check_sequences(2, 1, is_log_intact);
+    }
 }

@@ -5,7 +5,7 @@ use quorumpay_protocol::{
     message::{Rejection, Request, Response},
     recovery::{Phase, RecoveryInput, ReportStep},
 };
-use quorumpay_storage::{Disk, DiskImage, MemoryDisk, OpenMode, WATERMARK_NAME};
+use quorumpay_storage::{Disk, DiskImage, Generations, MemoryDisk, OpenMode, WATERMARK_NAME};
 use quorumpay_validator::{LedgerStore, LossPolicy, MAX_RECENT_LOCK_AGE, RequestSource, Role};
 
 use crate::{
@@ -368,22 +368,30 @@ fn log_returns_after_a_recovery_has_started_from_an_unsynced_watermark() {
 }
 
 #[test]
-fn completed_recovery_removes_the_retained_files() {
+fn completed_recovery_discards_the_earlier_generations_and_the_markers() {
     let mut cluster = start_with_every_file();
-    let has_retained_files = |cluster: &Cluster| {
-        cluster.save_images(0).map(|image| image.keys().any(|name| name.starts_with("retained.")))
+    let list_generations = |cluster: &Cluster| {
+        let disks = cluster.nodes[0].get_disks();
+        [Generations::for_log(disks.data), Generations::for_archives(disks.archive)]
+            .map(|generations| generations.list_numbers().unwrap())
     };
-    cluster.nodes[0].archive.wipe();
+    cluster.nodes[0].archive.remove_file("archive.locks.index").unwrap();
     cluster.restart_node(0);
-    assert_eq!(has_retained_files(&cluster), [true, true, false]);
+    assert_eq!(list_generations(&cluster), [[0, 2], [0, 1]]);
 
     cluster.recover_node(0, &[1, 2]);
-    assert_eq!(has_retained_files(&cluster), [false; 3]);
+    assert_eq!(list_generations(&cluster), [[2], [1]]);
+    let [_, archive, watermark] = cluster.save_images(0);
+    assert!(
+        !archive.contains_key("archive.rebuilt@1") && !archive.contains_key("archive.recovered@1")
+    );
+    assert_eq!(Vec::from_iter(watermark.keys()), [WATERMARK_NAME]);
 }
 
+/// Removes the archives of generation 0.
 pub fn remove_retained_files(disk: &MemoryDisk) {
     let mut image = disk.save_image();
-    image.retain(|name, _| !name.starts_with("retained."));
+    image.retain(|name, _| !name.starts_with("archive.") || name.contains('@'));
     disk.load_image(&image);
 }
 
@@ -431,8 +439,8 @@ fn power_loss_at_the_end_of_a_recovery_restores_no_removed_archive_segment() {
     cluster.recover_node(0, &[1, 2]);
     cluster.nodes[0].stop();
     // The marker's rename is durable before that replacement.
-    let marker = durable_archive.remove("archive.rebuilt").unwrap();
-    durable_archive.insert("archive.recovered".into(), marker);
+    let marker = durable_archive.remove("archive.rebuilt@1").unwrap();
+    durable_archive.insert("archive.recovered@1".into(), marker);
     cluster.nodes[0].archive.load_image(&durable_archive);
 
     assert_eq!(open_store(&cluster).unwrap().validator.get_status().phase, Phase::Checking);

@@ -236,7 +236,7 @@ async fn misspelled_archive_directory_waits_for_the_operator_on_a_healthy_networ
 }
 
 #[tokio::test]
-async fn restore_at_f_plus_1_hosts_is_undone_with_the_discarded_files() {
+async fn restore_at_f_plus_1_hosts_is_undone_by_deleting_its_generation() {
     let mut deployment = start_with_snapshots().await;
     for host in HOSTS {
         deployment.stop_process(host, "validator");
@@ -245,8 +245,7 @@ async fn restore_at_f_plus_1_hosts_is_undone_with_the_discarded_files() {
     }
     assert_standby(&mut deployment, "the log was restored from a backup").await;
 
-    let undo = "rm data/log.* data/snapshot.* archive/archive.* \
-        && for path in */discarded.1.*; do mv $path ${path/discarded.1./}; done";
+    let undo = "test -e data/log.restored@1 && rm archive/*@1 data/*@1";
     for host in HOSTS {
         deployment.run_script(&get_state_directory(host), undo);
         deployment.start_process(host, "validator");

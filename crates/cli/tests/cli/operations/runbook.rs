@@ -280,7 +280,7 @@ async fn corrupt_archive_entry_is_reported_and_rebuilt() {
 
     deployment.wait_for_voting_count(HOST_COUNT).await;
     deployment.stop_process(0, "validator");
-    deployment.run_script(STATE_DIRECTORY, "mv data/log.header data/discarded.log.header");
+    deployment.run_script(STATE_DIRECTORY, "mv data/log.header* data/discarded.log.header");
     deployment.start_process(0, "validator");
     assert_eq!(deployment.fetch_incarnation(0).await, 2);
     assert!(

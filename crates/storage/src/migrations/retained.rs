@@ -1,18 +1,14 @@
-//! Hard links that keep the files of the watermark's log while a recovery replaces them.
+//! The hard links `retained.*`, with which a recovery kept the files of the watermark's log.
 //!
-//! The links are named `retained.*`. They count only while a marker, which is written after them
-//! and removed before them, holds the watermark's position. So each operation may be interrupted and
-//! repeated. A linked file must not be modified: the caller first resets the log or the archive, or
-//! calls [`Archive::detach`](crate::Archive::detach).
+//! They count only while a marker, which is removed before them, holds the watermark's position. So each
+//! operation may be interrupted and repeated.
 
 use std::io;
 use std::sync::Arc;
 
-use crate::disk::{
-    SUPERSEDED_PREFIX, choose_discard_prefix, discard_files, open_if_present, read_file,
-    refuse_write, replace_file,
-};
+use crate::disk::{SUPERSEDED_PREFIX, choose_discard_prefix, read_file, refuse_write};
 use crate::format::{Magic, encode_envelope};
+use crate::generation::{discard_unshared_files, has_other_name};
 use crate::log::FILE_PREFIXES;
 use crate::{CommitPosition, Disk, File, OpenMode};
 
@@ -48,19 +44,9 @@ impl RetainedFiles {
         Ok(is_retained.then(|| Arc::new(RetainedView(self.disk.clone())) as Arc<dyn Disk>))
     }
 
-    /// Durably retains the present files for `watermark`, instead of any earlier ones.
-    pub fn link_files(&self, watermark: Option<CommitPosition>) -> io::Result<()> {
-        self.remove_links()?;
-        for name in self.list_names("")? {
-            self.disk.link_file(&name, &get_link_name(&name))?;
-        }
-        self.disk.sync_directory()?;
-        replace_file(&*self.disk, self.marker_name, &encode_marker(watermark))
-    }
-
     /// Renames the present files to `discarded.N.*`, and gives the retained ones their names back.
     pub fn reinstate_files(&self) -> io::Result<()> {
-        discard_unretained_files(&*self.disk, self.prefixes)?;
+        discard_unshared_files(&*self.disk, self.prefixes, &[])?;
         for name in self.list_names(LINK_PREFIX)? {
             self.disk.link_file(&get_link_name(&name), &name)?;
         }
@@ -104,24 +90,6 @@ impl RetainedFiles {
 fn encode_marker(watermark: Option<CommitPosition>) -> Vec<u8> {
     watermark
         .map_or_else(|| encode_envelope(MAGIC, &()), |position| encode_envelope(MAGIC, &position))
-}
-
-/// [`discard_files`], except that a retained file keeps only that name, so that deleting it frees its space.
-pub(crate) fn discard_unretained_files(disk: &dyn Disk, prefixes: &[&str]) -> io::Result<()> {
-    for name in list_stripped_names(disk, LINK_PREFIX)? {
-        if prefixes.iter().any(|prefix| name.starts_with(prefix))
-            && has_other_name(disk, &name)?
-            && has_other_name(disk, &get_link_name(&name))?
-        {
-            disk.remove_file(&name)?;
-        }
-    }
-    discard_files(disk, prefixes, &choose_discard_prefix(&[disk], prefixes)?)
-}
-
-fn has_other_name(disk: &dyn Disk, name: &str) -> io::Result<bool> {
-    let Some(file) = open_if_present(disk, name, OpenMode::Read)? else { return Ok(false) };
-    Ok(file.get_link_count()? > 1)
 }
 
 fn get_link_name(name: &str) -> String {

@@ -1,8 +1,8 @@
-//! The progress of a restore that renames the original files to `discarded.N.*`.
+//! The progress of a restore that renamed the original files to `discarded.N.*`.
 //!
 //! | marker | original files | undone by |
 //! | --- | --- | --- |
-//! | `discarded.N.restore.pending`, in each directory | some may still have their names | the next start or restore, or the operator |
+//! | `discarded.N.restore.pending`, in each directory | some may still have their names | the next start, or the operator |
 //! | `log.restored`, which contains `discarded.N.` | all are renamed | the operator |
 
 use std::collections::BTreeSet;
@@ -11,9 +11,7 @@ use std::sync::Arc;
 
 use crate::disk::{SUPERSEDED_PREFIX, ignore_absence, open_if_present};
 use crate::log::HEADER_NAME;
-use crate::{
-    Disk, File, OpenMode, RESTORED_MARKER_NAME, read_file, remove_if_present, replace_file,
-};
+use crate::{Disk, File, OpenMode, RESTORED_MARKER_NAME, read_file, remove_if_present};
 
 /// It follows the discard prefix, so an operator's undo renames it too, which cancels it.
 const PENDING_NAME: &str = "restore.pending";
@@ -31,21 +29,6 @@ impl<'a> RestoreState<'a> {
     /// Refers to the markers on `data` and `archives`.
     pub fn new(data: &'a dyn Disk, archives: impl IntoIterator<Item = &'a dyn Disk>) -> Self {
         Self { data, disks: archives.into_iter().chain([data]).collect() }
-    }
-
-    pub(crate) fn get_disks(&self) -> &[&'a dyn Disk] {
-        &self.disks
-    }
-
-    pub(crate) fn mark_pending(&self, discard_prefix: &str) -> io::Result<()> {
-        let name = format!("{discard_prefix}{PENDING_NAME}");
-        self.disks.iter().try_for_each(|disk| replace_file(*disk, &name, discard_prefix.as_bytes()))
-    }
-
-    pub(crate) fn mark_restored(&self, discard_prefix: &str) -> io::Result<()> {
-        self.data.rename_file(&format!("{discard_prefix}{PENDING_NAME}"), RESTORED_MARKER_NAME)?;
-        self.data.sync_directory()?;
-        self.remove_pending_markers()
     }
 
     /// Gives the original files their names back if a restore has stopped while it renamed them, and
@@ -97,9 +80,8 @@ impl<'a> RestoreState<'a> {
     }
 
     /// Resolves each pending marker that only an archive directory has. The renames are reverted if
-    /// those in the data directory were, or if `is_recovery_allowed`: a recovery on a wrong data
-    /// directory must retain complete archives.
-    pub fn resolve_archive_markers(&self, is_recovery_allowed: bool) -> io::Result<()> {
+    /// those in the data directory were, or if `reverts_foreign_restore`.
+    pub fn resolve_archive_markers(&self, reverts_foreign_restore: bool) -> io::Result<()> {
         if find_pending_prefix(self.data)?.is_some() {
             return Ok(());
         }
@@ -108,10 +90,19 @@ impl<'a> RestoreState<'a> {
             if has_file(self.data, &get_superseded_name(&prefix, REVERTED_NAME))? {
                 self.revert_renames(&prefix)?;
             } else if self.find_discard_prefix()?.as_ref() == Some(&prefix) {
-                // The restore has stopped in `mark_restored`.
+                // The restore has stopped just after it created `log.restored`.
                 self.data.sync_directory()?;
                 self.remove_pending_markers()?;
-            } else if is_recovery_allowed {
+            } else if reverts_foreign_restore {
+                // Until all original names exist, the undo of that restore may remove them.
+                for name in disk.list_files()? {
+                    if let Some(original_name) = parse_original_name(&name, &prefix)
+                        && !has_file(*disk, original_name)?
+                    {
+                        disk.link_file(&name, original_name)?;
+                    }
+                }
+                disk.sync_directory()?;
                 self.revert_renames(&prefix)?;
             }
         }
@@ -135,6 +126,9 @@ impl<'a> RestoreState<'a> {
                     && (original_name == HEADER_NAME) == is_header_step
                 {
                     match has_file(disk, original_name)? {
+                        true if read_id(disk, &name)? == read_id(disk, original_name)? => {
+                            disk.remove_file(&name)?;
+                        }
                         // It is the copy of a marker, which a later undo must not put back.
                         true => disk.rename_file(
                             &name,
@@ -264,6 +258,10 @@ fn get_superseded_name(discard_prefix: &str, name: &str) -> String {
 
 fn has_file(disk: &dyn Disk, name: &str) -> io::Result<bool> {
     Ok(open_if_present(disk, name, OpenMode::Read)?.is_some())
+}
+
+fn read_id(disk: &dyn Disk, name: &str) -> io::Result<(u64, u64)> {
+    disk.open_file(name, OpenMode::Read)?.get_id()
 }
 
 /// A missing directory counts as empty.
