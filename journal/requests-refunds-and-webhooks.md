@@ -20,7 +20,10 @@ address prefix, so the URI also carries 8 bytes of the network id.
 - **As a list of the refunds' keys (chosen).** The total is computed from their current statuses, so no failure path changed. The list is committed no later than its payment.
 
 Another store's refunds are unknown by key. Importing them into the list would need a read for each imported output, which stores that fetch in batches must announce. A mark needs
-only a write, and turns the next refund of that payment into `possible_repeat`. Two devices that refund at once can still exceed the payment.
+only a write, and turns the next refund of that payment into `possible_repeat`.
+
+The first version read the mark only when it registered a refund. An idle device learns of the other's transfers later, just before it signs, so two devices that took turns refunded 8 and 8 of a
+payment of 10 on a devnet. The mark is now part of the check for repeats, and a followed refund ends the unsigned refunds of its payment. Only a memo with a transfer id counts, so that devices can share others.
 
 ## One reader for three languages
 

@@ -69,7 +69,9 @@ fn build_memo(transfer_id: TransferId, output_index: u16) -> Memo {
         .expect("the memo has at most 45 bytes")
 }
 
-/// Returns whether `memo` may name a refunded payment.
+/// Returns whether `memo` names a refunded payment, as [`build_memo`] does.
 pub(crate) fn is_refund_memo(memo: &Memo) -> bool {
-    memo.as_bytes().starts_with(MEMO_PREFIX.as_bytes())
+    (memo.as_bytes().strip_prefix(MEMO_PREFIX.as_bytes()))
+        .and_then(|name| name.split_at_checked(2 * MEMO_ID_BYTES))
+        .is_some_and(|(id, rest)| id.iter().all(u8::is_ascii_hexdigit) && rest.starts_with(b":"))
 }

@@ -66,7 +66,7 @@ impl<S: Store> WalletMachine<S> {
     }
 
     /// Fails if another copy or device may have made one of `new_payments`, whose keys are unused. Of a copy,
-    /// it compares only the outputs, and of a device the key tags too.
+    /// it compares only the outputs, and of a device the key tags too. Any refund of the same payment counts.
     pub fn check_repeats<'a>(
         &self,
         new_payments: impl IntoIterator<Item = &'a Payment>,
@@ -79,6 +79,7 @@ impl<S: Store> WalletMachine<S> {
             if !self.confirmed_keys.contains(key)
                 && (missing_transfer_count > 0
                     || self.state.is_foreign_output(output)?
+                    || self.state.has_foreign_refund(&output.memo)?
                     || self.state.is_tagged_payment(payment)?)
             {
                 keys.push(key.clone());

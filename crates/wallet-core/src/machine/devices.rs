@@ -23,7 +23,7 @@ use super::{
     payment_state::QueuedPayment,
     state_query::VerifiedAccountState,
 };
-use crate::{IdempotencyKey, Store, StoredTransfer, WalletError};
+use crate::{IdempotencyKey, Store, StoredTransfer, WalletError, refund::is_refund_memo};
 
 /// A store of release 0.4.0 without a device number never has this as the second byte of a nonce or seed.
 /// It has each other value, so a second marker would hide one in 255 of its transfers from the repeat check.
@@ -213,8 +213,8 @@ impl<S: Store> WalletMachine<S> {
     }
 
     /// Takes a locked or certified `transfer` for which [`Self::is_from_other_device`] holds. Records its
-    /// payments, and ends the unsigned, unconfirmed ones that may repeat one. Without a key tag, any key may
-    /// have paid an output.
+    /// payments, and ends the unsigned, unconfirmed ones that may repeat one or refund the same payment.
+    /// Without a key tag, any key may have paid an output.
     pub(super) fn record_followed_transfer(&mut self, transfer: &Transfer) {
         if transfer.is_cancellation() {
             return;
@@ -225,11 +225,13 @@ impl<S: Store> WalletMachine<S> {
             None => self.state.record_foreign_outputs(transfer),
         }
         let outputs: HashSet<_> = transfer.get_outputs().iter().collect();
+        let memos = outputs.iter().map(|output| &output.memo).filter(|memo| is_refund_memo(memo));
+        let refund_memos: HashSet<_> = memos.collect();
         let address = self.get_address();
         self.refuse_repeats(|QueuedPayment { payment, state, .. }| {
-            !state.is_signed()
-                && outputs.contains(&payment.output)
-                && tag.is_none_or(|tag| tag.matches_key(&address, &payment.key))
+            let is_repeat = outputs.contains(&payment.output)
+                && tag.is_none_or(|tag| tag.matches_key(&address, &payment.key));
+            !state.is_signed() && (is_repeat || refund_memos.contains(&payment.output.memo))
         });
         self.unblock_payments();
     }

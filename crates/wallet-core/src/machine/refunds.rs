@@ -10,6 +10,7 @@ use crate::{PaymentStatus, Refund, Store, WalletError};
 impl<S: Store> WalletMachine<S> {
     /// Counts `refund` toward its original payment, or fails if that has too little left. Enqueue its payment
     /// before the next call: a refund counts only while it is unfinished, final or may have been made.
+    /// [`Self::check_repeats`] covers the refunds of other stores.
     pub fn register_refund(&mut self, refund: &Refund) -> Result<(), WalletError> {
         let Refund { payment, original } = refund;
         if original.recipient != self.get_address() {
@@ -34,10 +35,6 @@ impl<S: Store> WalletMachine<S> {
         if payment.output.amount > refundable {
             let (amount, original) = (payment.output.amount, original.amount);
             return Err(WalletError::RefundExceeded { amount, refundable, original });
-        }
-        if self.state.has_foreign_refund(memo)? && !self.confirmed_keys.contains(&payment.key) {
-            let keys = vec![payment.key.clone()];
-            return Err(WalletError::PossibleRepeat { keys, missing_transfer_count: 0 });
         }
         refunds.push(payment.clone());
         self.state.write_refunds(memo, refunds);

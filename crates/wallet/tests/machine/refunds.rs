@@ -1,9 +1,12 @@
 //! The limit on the refunds of a received payment.
 
-use quorumpay_protocol::Amount;
+use quorumpay_protocol::{Amount, Memo};
 use quorumpay_wallet::*;
 
-use crate::{devices::Machine, model::*};
+use crate::{
+    devices::{Machine, create_devices, pay_key},
+    model::*,
+};
 
 /// Returns the whole refund of a payment of 50 units to the account `recipient_index`.
 fn build_refund(model: &Model, recipient_index: usize) -> Refund {
@@ -89,4 +92,46 @@ fn restored_wallet_needs_confirmation_for_a_payment_that_its_copy_has_refunded()
     assert!(matches!(result, Err(WalletError::PossibleRepeat { .. })), "{result:?}");
     restored.confirm_repeats(["b".parse().unwrap()]);
     enqueue_part(&mut restored, &whole, "b", 20).unwrap();
+}
+
+#[test]
+fn device_needs_confirmation_for_a_payment_that_another_has_refunded() {
+    // The second device learns of the first refund while its own is queued, or between the registration
+    // and the enqueuing, where the command line resumes unfinished payments.
+    for is_queued in [true, false] {
+        let (mut model, [mut first, mut second]) = create_devices();
+        let whole = build_refund(&model, 0);
+        enqueue_part(&mut first, &whole, "a", 30).unwrap();
+        model.run_machine(&mut first);
+
+        let part = whole.clone().with_amount("b".parse().unwrap(), Amount(40));
+        second.register_refund(&part).unwrap();
+        if is_queued {
+            second.enqueue(std::slice::from_ref(part.get_payment())).unwrap();
+            let results = model.run_machine(&mut second);
+            assert!(
+                matches!(results[..], [(_, Err(WalletError::Indeterminate(_)))]),
+                "{results:?}"
+            );
+        } else {
+            pay_key(&mut model, &mut second, "unrelated").unwrap();
+        }
+        let result = second.enqueue(std::slice::from_ref(part.get_payment()));
+        assert!(matches!(result, Err(WalletError::PossibleRepeat { .. })), "{result:?}");
+
+        second.confirm_repeats(["b".parse().unwrap()]);
+        enqueue_part(&mut second, &whole, "b", 20).unwrap();
+        model.run_machine(&mut second).remove(0).1.unwrap();
+    }
+}
+
+#[test]
+fn devices_may_share_a_memo_that_names_no_payment() {
+    let (mut model, mut devices) = create_devices();
+    for (device, key, units) in [(0, "a", 1), (1, "b", 2), (0, "c", 3)] {
+        let mut payment = build_payment(key, units);
+        payment.output.memo = Memo::new(b"refund of order:1").unwrap();
+        devices[device].enqueue(&[payment]).unwrap();
+        model.run_machine(&mut devices[device]).remove(0).1.unwrap();
+    }
 }

@@ -12,7 +12,6 @@ use quorumpay_wallet::{AccountKey, IdempotencyKey, Refund};
 
 use super::{
     pay::{PaymentOptions, make_payment},
-    repeats::explain_repeats,
     session::{Session, SessionArguments},
     sign_query::sign_history_query,
 };
@@ -78,12 +77,8 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     if let Some(recipient) = recipient {
         refund = refund.with_recipient(recipient);
     }
+    machine.register_refund(&refund)?;
     let payment = refund.get_payment().clone();
-    if arguments.options.allow_repeat {
-        machine.confirm_repeats([payment.key.clone()]);
-    }
-    (machine.register_refund(&refund))
-        .map_err(|error| explain_repeats(network, std::slice::from_ref(&payment), error))?;
     make_payment(&session, machine, payment.into(), &arguments.options, console)
 }
 

@@ -425,6 +425,7 @@ impl<S: Store> State<S> {
     /// Reads or announces the entries that admitting `payment` needs, as far as the store has them.
     pub fn prefetch_payment(&self, payment: &Payment) {
         self.prefetch_value(StoreKey::ForeignOutput(&payment.output));
+        self.prefetch_foreign_refund(&payment.output.memo);
         for tag in self.iter_tags(&payment.key) {
             self.prefetch_value(StoreKey::TaggedOutput(tag, &payment.output));
         }

@@ -24,13 +24,19 @@ impl<S: Store> State<S> {
     }
 
     pub fn has_foreign_refund(&self, memo: &Memo) -> Result<bool, WalletError> {
-        Ok(self.staged.read(&self.store, StoreKey::ForeignRefund(memo))?.unwrap_or(false))
+        Ok(is_refund_memo(memo)
+            && self.staged.read(&self.store, StoreKey::ForeignRefund(memo))?.unwrap_or(false))
+    }
+
+    pub(super) fn prefetch_foreign_refund(&self, memo: &Memo) {
+        if is_refund_memo(memo) {
+            self.prefetch_value(StoreKey::ForeignRefund(memo));
+        }
     }
 
     /// Announces the entries that the check of the refund `payment` reads.
     pub fn prefetch_refund(&self, payment: &Payment) {
         let memo = &payment.output.memo;
-        self.prefetch_value(StoreKey::ForeignRefund(memo));
         for each in self.read_refunds(memo).iter().flatten().chain([payment]) {
             self.prefetch_payment(each);
         }
