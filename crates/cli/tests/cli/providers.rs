@@ -126,3 +126,24 @@ async fn wallet_pays_at_an_https_url_despite_rate_limits_and_restarts() {
     assert!(!message.contains("wrong-secret"), "{message}");
     shell.wait_for_balance("shop", 1);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wallet_cancels_a_payment_at_the_url_of_its_environment() {
+    let (shell, mut ports) = (Shell::start_devnet(), Ports::new(None));
+    let (address, _) = start_provider(&shell, None);
+    write_office_file(&shell, ports.reserve_address().unwrap(), None);
+    let recipient = shell.create_wallet("shop");
+    shell.create_funded_wallet("firm", 10);
+    let run_command = |arguments: &str, password: &str, exit_code| {
+        let mut command =
+            shell.build_command(&format!("wallet {arguments} --wallet firm --network office.toml"));
+        command.env("QUORUMPAY_GATEWAY_URL", format!("http://shop:{password}@{address}"));
+        expect_exit_code(&mut command, exit_code)
+    };
+
+    // A payment with an expiry time is stored, although the provider refuses every request.
+    let payment = format!("pay --to {recipient} --amount 1 --idempotency-key order");
+    run_command(&format!("{payment} --expires-in 1 --timeout 1"), "wrong-secret", 6);
+    let result = run_command("cancel order", PASSWORD, 0);
+    assert_eq!(result["cancelled"][0]["idempotency_key"], "order");
+}

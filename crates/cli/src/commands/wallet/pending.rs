@@ -13,7 +13,7 @@ use serde_json::json;
 
 use super::{
     resume::{PaymentView, convert_failures},
-    session::CLIENT_TIMEOUT,
+    session::{CLIENT_TIMEOUT, RouteArguments},
 };
 use crate::{
     console::Console,
@@ -36,6 +36,8 @@ pub struct WalletArguments {
 pub struct CancelArguments {
     #[command(flatten)]
     wallet: WalletArguments,
+    #[command(flatten)]
+    route: RouteArguments,
     /// The idempotency keys, as `wallet pending` prints them.
     #[arg(value_name = "KEY", required_unless_present = "all")]
     keys: Vec<IdempotencyKey>,
@@ -54,16 +56,15 @@ struct UnfinishedView {
 }
 
 impl WalletArguments {
-    fn open_machine(&self) -> CommandResult<WalletMachine<FileStore>> {
-        let network = Arc::new(Network::load(&self.network)?);
+    fn open_machine(&self, network: Network) -> CommandResult<WalletMachine<FileStore>> {
         let directory = WalletDirectory::open(&self.wallet)?;
         let passphrase = read_passphrase(&directory.read_key_file()?)?;
-        Ok(directory.open_machine(network, passphrase.as_deref())?)
+        Ok(directory.open_machine(Arc::new(network), passphrase.as_deref())?)
     }
 }
 
 pub fn list_payments(arguments: WalletArguments, console: Console) -> CommandResult {
-    let machine = arguments.open_machine()?;
+    let machine = arguments.open_machine(Network::load(&arguments.network)?)?;
     for (payment, result) in convert_failures(machine.list_failed(), machine.get_account_lock()) {
         let view = PaymentView::new(machine.get_network(), &payment, &result);
         console.print_notice(format_args!("{:?}, {view}", payment.key));
@@ -72,7 +73,9 @@ pub fn list_payments(arguments: WalletArguments, console: Console) -> CommandRes
 }
 
 pub fn cancel_payments(arguments: CancelArguments, console: Console) -> CommandResult {
-    let mut machine = arguments.wallet.open_machine()?;
+    let network = arguments.route.load_network(&arguments.wallet.network)?;
+    let route = arguments.route.select_route(&network);
+    let mut machine = arguments.wallet.open_machine(network)?;
     let (mut payments, mut keys) = (machine.list_unfinished(), arguments.keys);
     if arguments.all {
         keys.extend(
@@ -88,7 +91,7 @@ pub fn cancel_payments(arguments: CancelArguments, console: Console) -> CommandR
             format!("no unfinished payment has the key {key:?}, so nothing was cancelled");
         return Err(CommandError::new(ErrorKind::InvalidInput, message));
     }
-    let mut machine = check_other_copies(machine)?;
+    let mut machine = check_other_copies(machine, route)?;
     let result = machine.cancel_payments(&keys);
     machine.forget_failed(&keys);
     machine.commit_changes()?;
@@ -114,10 +117,9 @@ pub fn cancel_payments(arguments: CancelArguments, console: Console) -> CommandR
 
 fn check_other_copies(
     machine: WalletMachine<FileStore>,
+    route: Route,
 ) -> CommandResult<WalletMachine<FileStore>> {
     let network = machine.get_network().clone();
-    let route =
-        if network.get_file().gateways.is_empty() { Route::Direct } else { Route::Gateways };
     let config = ClientConfig { timeout: CLIENT_TIMEOUT, ..ClientConfig::new(route) };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     Ok(runtime

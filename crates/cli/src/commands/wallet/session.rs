@@ -1,6 +1,11 @@
 //! What the wallet commands that use the network share: their options, client and timeout.
 
-use std::{fmt::Display, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    fmt::Display,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use quorumpay_client::{
     Client, ClientConfig, Failure, PendingReason, Route, estimate_direct_upload_time,
@@ -32,17 +37,41 @@ pub struct SessionArguments {
     /// The network file.
     #[arg(long, env = "QUORUMPAY_NETWORK", value_name = "FILE")]
     pub network: PathBuf,
+    #[command(flatten)]
+    route: RouteArguments,
+    /// Give up after this many seconds without progress. The error says whether the wallet keeps the
+    /// payment for `wallet resume`.
+    #[arg(long, default_value_t = 30, value_name = "SECONDS")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    timeout: u32,
+}
+
+#[derive(clap::Args)]
+pub struct RouteArguments {
     /// Use the gateways at these URLs, which may hold a provider's credentials, in place of the network file's.
     #[arg(long, env = "QUORUMPAY_GATEWAY_URL", hide_env_values = true, value_name = "URL")]
     gateway_url: Vec<String>,
     /// Collect the quorum from the validators, without a gateway.
     #[arg(long)]
     direct: bool,
-    /// Give up after this many seconds without progress. The error says whether the wallet keeps the
-    /// payment for `wallet resume`.
-    #[arg(long, default_value_t = 30, value_name = "SECONDS")]
-    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
-    timeout: u32,
+}
+
+impl RouteArguments {
+    /// Reads the network file at `path`, and applies `--gateway-url` to it.
+    pub fn load_network(&self, path: &Path) -> CommandResult<Network> {
+        let network = Network::load(path)?;
+        if self.gateway_url.is_empty() {
+            return Ok(network);
+        }
+        replace_gateways(&network, &self.gateway_url).map_err(|error| {
+            CommandError::new(ErrorKind::InvalidInput, format_args!("--gateway-url: {error}"))
+        })
+    }
+
+    pub fn select_route(&self, network: &Network) -> Route {
+        let is_direct = self.direct || network.get_file().gateways.is_empty();
+        if is_direct { Route::Direct } else { Route::Gateways }
+    }
 }
 
 /// A network with a client.
@@ -56,16 +85,9 @@ pub struct Session {
 
 impl Session {
     pub fn open(arguments: &SessionArguments) -> CommandResult<Self> {
-        let mut network = Network::load(&arguments.network)?;
-        if !arguments.gateway_url.is_empty() {
-            network = replace_gateways(&network, &arguments.gateway_url).map_err(|error| {
-                CommandError::new(ErrorKind::InvalidInput, format_args!("--gateway-url: {error}"))
-            })?;
-        }
-        let network = Arc::new(network);
+        let network = Arc::new(arguments.route.load_network(&arguments.network)?);
         let directory = WalletDirectory::open(&arguments.wallet)?;
-        let is_direct = arguments.direct || network.get_file().gateways.is_empty();
-        let route = if is_direct { Route::Direct } else { Route::Gateways };
+        let route = arguments.route.select_route(&network);
         let timeout = Duration::from_secs(arguments.timeout.into());
         let config =
             ClientConfig { timeout: timeout.min(CLIENT_TIMEOUT), ..ClientConfig::new(route) };
