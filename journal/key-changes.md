@@ -52,6 +52,8 @@ Relays spread changes like the issuer's orders. That alone is not enough: a vali
 - The driver took a signature's index in the key table for its signer, and a vote without a key for a verified one. Both were true only with one key for each seat.
 - The driver counted a vote with an unknown key in its view as a forgery, and never asked that validator again for the batch. Every honest view has the new key within a second. It now retries.
 - We expected an indexer to learn enough from key mismatches. It keeps its connections, and never meets a seat that has moved, so it refused every later record until it polled too.
+- Under load, the process test sometimes waited two minutes for a new holder, and we suspected a lost key change. The holder had exited at once, because the killed one still had the admin port.
+  The test took the end of `/proc/PID/exe` for the exit, which is that of the main thread alone. At a load average of 250, the other threads kept the port in 16 of 16 kills, for up to 1.2 s.
 
 ## Figures
 

@@ -37,12 +37,9 @@ fn approve_change(shell: &Shell, seat: usize, options: &str) -> String {
 }
 
 /// Starts the new holder of `seat` on the old one's directories, with `replacements` in its configuration.
-async fn start_holder(shell: &Shell, seat: usize, replacements: &[(&str, &str)]) -> Background {
+fn start_holder(shell: &Shell, seat: usize, replacements: &[(&str, &str)]) -> Background {
     let name = format!("validator-{seat}");
-    let pid = shell.list_pids(&name)[0];
     shell.signal_processes(&name, Signal::KILL);
-    let has_exited = || fs::read_link(format!("/proc/{pid}/exe")).is_err();
-    wait_until(async || has_exited().then_some(())).await;
     shell.run_command(&format!("committee update {CURRENT}"));
     fs::rename(shell.get_path(format!("{seat}.key")), shell.get_path(get_key_path(seat))).unwrap();
     let path = format!("devnet/{name}/config.toml");
@@ -95,7 +92,7 @@ async fn original_network_file_works_after_every_seat_has_a_new_key() {
         let (too_few, _) = submission.rsplit_once(' ').unwrap();
         assert!(shell.expect_error(4, too_few).contains("approvals of 2 seats, a quorum is 3"));
         assert_eq!(shell.run_command(&submission)["stored_count"], 4);
-        holders.push(start_holder(&shell, seat, &[]).await);
+        holders.push(start_holder(&shell, seat, &[]));
         wait_until_voting(&shell, seat).await;
     }
     let message = shell.expect_error(4, "committee submit --proposal 2.proposal 1-0.approval");
@@ -106,7 +103,7 @@ async fn original_network_file_works_after_every_seat_has_a_new_key() {
     shell.run_command(&approve_change(&shell, 3, &format!(" --name other --endpoint {endpoint}")));
     shell.signal_processes("relay-3", Signal::KILL);
     fs::rename(shell.get_path("devnet/validator-3/data"), shell.get_path("old-data")).unwrap();
-    holders.push(start_holder(&shell, 3, &[(&old_endpoint, &endpoint)]).await);
+    holders.push(start_holder(&shell, 3, &[(&old_endpoint, &endpoint)]));
     let path = "devnet/relay-3/config.toml";
     shell.write_file(path, shell.read_file(path).replace(&old_endpoint, &endpoint));
     let _relay = shell.spawn_command(&format!("relay --config {path}"));

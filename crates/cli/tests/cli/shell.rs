@@ -8,6 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use procfs::process::{Process, Stat};
 use quorumpay_harness::cluster::spawn_child;
 use quorumpay_protocol::Amount;
 use rustix::process::{Pid, Signal, kill_process};
@@ -113,9 +114,10 @@ impl Shell {
         document["error"]["message"].as_str().unwrap().into()
     }
 
+    /// The command's result, such as the error that ends a server, goes to the test's output.
     pub fn spawn_command(&self, arguments: &str) -> Background {
         let mut command = self.build_command(arguments);
-        Background(spawn_child(command.stdout(Stdio::null()).stderr(Stdio::null())).unwrap())
+        Background(spawn_child(command.stderr(Stdio::null())).unwrap())
     }
 
     /// Returns the address of a new wallet in the directory `name`.
@@ -165,33 +167,30 @@ impl Shell {
     /// Kills the devnet's wallet service, and waits until it has released its store.
     pub fn kill_wallet_service(&self) {
         let pid = self.devnet.as_ref().unwrap().1["wallet_service"]["pid"].as_i64().unwrap();
-        kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::KILL).unwrap();
-        let deadline = Instant::now() + TIMEOUT;
-        while quorumpay_storage::FileLock::acquire(self.get_path("devnet/wallet-service/data"))
-            .is_err()
-        {
-            assert!(Instant::now() < deadline, "process {pid} has not exited");
-            std::thread::sleep(Duration::from_millis(1));
-        }
+        signal_process(pid as i32, Signal::KILL);
     }
 
-    /// Sends `signal` to each process of [`Shell::list_pids`].
+    /// Calls [`signal_process`] for each process of [`Shell::list_pids`].
     pub fn signal_processes(&self, name_prefix: &str, signal: Signal) {
-        for pid in self.list_pids(name_prefix) {
-            kill_process(Pid::from_raw(pid).unwrap(), signal).unwrap();
-            // A process keeps running until one of its threads has been scheduled to stop it.
-            let deadline = Instant::now() + TIMEOUT;
-            while signal == Signal::STOP && is_running(pid) {
-                assert!(Instant::now() < deadline, "process {pid} has not stopped");
-                std::thread::sleep(Duration::from_millis(1));
-            }
-        }
+        self.list_pids(name_prefix).into_iter().for_each(|pid| signal_process(pid, signal));
     }
 }
 
-fn is_running(pid: i32) -> bool {
-    let status = fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
-    status.rsplit_once(") ").is_some_and(|(_, fields)| fields.starts_with(['R', 'S', 'D']))
+/// Sends `signal`. After `STOP` or `KILL`, waits until the process has stopped or exited.
+fn signal_process(pid: i32, signal: Signal) {
+    kill_process(Pid::from_raw(pid).unwrap(), signal).unwrap();
+    let is_pending = |status: Stat| match signal {
+        // A process keeps running until one of its threads has been scheduled to stop it.
+        Signal::STOP => matches!(status.state, 'R' | 'S' | 'D'),
+        // `state` is that of the main thread. File locks and ports stay in use until the last thread exits.
+        Signal::KILL => status.state != 'Z' || status.num_threads > 1,
+        _ => false,
+    };
+    let deadline = Instant::now() + TIMEOUT;
+    while Process::new(pid).and_then(|process| process.stat()).is_ok_and(is_pending) {
+        assert!(Instant::now() < deadline, "{signal:?} has had no effect on process {pid}");
+        std::thread::sleep(Duration::from_millis(1));
+    }
 }
 
 /// Runs `command`, and returns the one JSON document that it prints.
