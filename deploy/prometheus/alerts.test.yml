@@ -477,3 +477,63 @@ tests:
             exp_annotations:
               summary: A validator refuses the store of an indexer or exporter, so its pruning waits.
       - {alertname: QuorumPayHistoryStoreRefused, eval_time: 15m}
+
+  - interval: 1m
+    input_series:
+      - series: quorumpay_wallet_service_payment_results_total{instance="bad",status="indeterminate"}
+        values: 0x2 1x28
+      - series: quorumpay_wallet_service_payment_results_total{instance="bad",status="final"}
+        values: 7x30
+      - series: quorumpay_wallet_service_payment_results_total{instance="good",status="indeterminate"}
+        values: 0x30
+      - series: quorumpay_wallet_service_payment_results_total{instance="good",status="final"}
+        values: 0+9x30
+      - series: quorumpay_wallet_service_payment_results_total{instance="idle",status="final"}
+        values: 0x30
+      - series: quorumpay_wallet_service_active_accounts{instance="bad"}
+        values: 90x30
+      - series: quorumpay_wallet_service_active_accounts{instance="good"}
+        values: 70x30
+      - series: quorumpay_wallet_service_active_accounts{instance="idle"}
+        values: 0x30
+      - series: quorumpay_wallet_service_max_active_accounts{instance="bad"}
+        values: 100x30
+      - series: quorumpay_wallet_service_max_active_accounts{instance="good"}
+        values: 100x30
+      - series: quorumpay_wallet_service_group_commit_seconds_bucket{instance="bad",le="0.5"}
+        values: 0x30
+      - series: quorumpay_wallet_service_group_commit_seconds_bucket{instance="bad",le="1"}
+        values: 0+9x30
+      - series: quorumpay_wallet_service_group_commit_seconds_bucket{instance="bad",le="+Inf"}
+        values: 0+9x30
+      - series: quorumpay_wallet_service_group_commit_seconds_bucket{instance="good",le="0.5"}
+        values: 0+9x30
+      - series: quorumpay_wallet_service_group_commit_seconds_bucket{instance="good",le="1"}
+        values: 0+9x30
+      - series: quorumpay_wallet_service_group_commit_seconds_bucket{instance="good",le="+Inf"}
+        values: 0+9x30
+    alert_rule_test:
+      - alertname: QuorumPayPaymentsIndeterminate
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {instance: bad, status: indeterminate, severity: critical}
+            exp_annotations:
+              summary: Payments have ended without a known outcome in the last hour.
+      - alertname: QuorumPayPaymentsStalled
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning}
+            exp_annotations:
+              summary: Accounts have had work for 5 minutes, and no payment has ended.
+      - alertname: QuorumPayActiveAccountsNearLimit
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning}
+            exp_annotations:
+              summary: Over 80% of max_active_accounts are in memory.
+      - alertname: QuorumPaySlowWalletStore
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning}
+            exp_annotations:
+              summary: The p99 of a group commit is above 500 ms.

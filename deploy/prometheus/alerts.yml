@@ -201,3 +201,32 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The export may lack records.
+
+      - alert: QuorumPayPaymentsIndeterminate
+        expr: increase(quorumpay_wallet_service_payment_results_total{status="indeterminate"}[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Payments have ended without a known outcome in the last hour.
+
+      - alert: QuorumPayPaymentsStalled
+        expr: >-
+          min_over_time(quorumpay_wallet_service_active_accounts[5m]) > 0
+          and sum without (status) (increase(quorumpay_wallet_service_payment_results_total[5m])) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Accounts have had work for 5 minutes, and no payment has ended.
+
+      - alert: QuorumPayActiveAccountsNearLimit
+        expr: quorumpay_wallet_service_active_accounts > 0.8 * quorumpay_wallet_service_max_active_accounts
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 80% of max_active_accounts are in memory.
+
+      - alert: QuorumPaySlowWalletStore
+        expr: histogram_quantile(0.99, rate(quorumpay_wallet_service_group_commit_seconds_bucket[5m])) > 0.5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The p99 of a group commit is above 500 ms.

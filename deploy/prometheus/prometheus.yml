@@ -23,3 +23,6 @@ scrape_configs:
   - job_name: quorumpay-exporter
     static_configs:
       - targets: ["127.0.0.1:9704"]
+  - job_name: quorumpay-wallet-service
+    static_configs:
+      - targets: ["127.0.0.1:9705"]

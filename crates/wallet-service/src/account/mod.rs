@@ -91,6 +91,8 @@ impl Accounts {
         keys: Arc<dyn KeySource>,
         max_worker_count: usize,
     ) -> Self {
+        gauge!("quorumpay_wallet_service_max_active_accounts").set(max_worker_count as f64);
+        payments::register_result_counters();
         Self {
             routes: Routes::connect(network.clone()),
             network,

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use metrics::counter;
+use metrics::{Counter, counter};
 use quorumpay_client::Refusal;
 use quorumpay_crypto::sha256;
 use quorumpay_protocol::{CertificateFile, Hash, VoteList, codec};
@@ -19,6 +19,7 @@ use quorumpay_wallet::{
     self as wallet, IdempotencyKey, PaymentRequest, Receipt, RetryReason, WalletError,
     WalletMachine,
 };
+use strum::VariantArray;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::{Answer, NewPayment, store_view::StoreView};
@@ -48,6 +49,15 @@ pub(super) struct Payments {
 
 fn read_microseconds() -> i64 {
     read_unix_time().as_micros() as i64
+}
+
+fn get_result_counter(status: PaymentStatus) -> Counter {
+    counter!("quorumpay_wallet_service_payment_results_total", "status" => <&str>::from(status))
+}
+
+/// An alert sees the first increase of a counter only if an earlier scrape has had its zero.
+pub(super) fn register_result_counters() {
+    PaymentStatus::VARIANTS.iter().for_each(|status| get_result_counter(*status).increment(0));
 }
 
 impl Payments {
@@ -210,8 +220,7 @@ impl Payments {
         finality: Option<Finality>,
     ) -> Result<(), ServiceError> {
         let record = Arc::make_mut(&mut self.get_cached(key)?.record);
-        counter!("quorumpay_wallet_service_payment_results_total", "status" => <&str>::from(status))
-            .increment(1);
+        get_result_counter(status).increment(1);
         record.finished_at = (!status.is_unfinished()).then(read_microseconds);
         (record.status, record.error, record.finality) = (status, error, finality);
         self.changed_keys.insert(key.as_str().into());

@@ -67,6 +67,7 @@ pub(crate) struct AccountRecord {
     BorshDeserialize,
     strum::IntoStaticStr,
     strum::EnumString,
+    strum::VariantArray,
 )]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]

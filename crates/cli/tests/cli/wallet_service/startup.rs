@@ -18,6 +18,8 @@ use serde_json::json;
 use super::{TestService, postgres::PostgresServer};
 use crate::{network::wait_until, shell::Shell};
 
+const DEPLOY_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
+
 /// Runs `subcommand` with `old` replaced by `new` in the configuration, and expects `expected` in its error.
 #[track_caller]
 fn expect_refusal(
@@ -59,6 +61,33 @@ async fn service_refuses_an_untrusted_or_uninitialized_database() {
     expect_refusal(&service, "", ("root_certificates =", "#"), "invalid peer certificate");
     expect_refusal(&service, "", ("/password", "/hba.conf"), "password authentication failed");
     expect_refusal(&service, "", ("/postgres?", "/template1?"), "wallet-service init");
+}
+
+#[tokio::test]
+async fn deployment_files_start_a_service_that_exports_the_metrics_of_the_alerts() {
+    let read_file = |path| fs::read_to_string(format!("{DEPLOY_DIRECTORY}/{path}")).unwrap();
+    let mut service = TestService::prepare(8, 1, None).await;
+    let instance = &mut service.network.instances[0];
+    let (path, config) = (instance.get_config_path(), instance.get_config());
+    let example = read_file("config/wallet-service.toml")
+        .replace("/var/lib/quorumpay-wallet-service", path.parent().unwrap().to_str().unwrap())
+        .replace("network.toml", config.network.to_str().unwrap())
+        .replace("127.0.0.1:8400", &config.http.listen.to_string())
+        .replace("127.0.0.1:9705", &config.admin.listen.to_string());
+    fs::write(path, example).unwrap();
+    instance.start().await.unwrap();
+    let url = format!("http://{}/metrics", instance.get_admin_address());
+    service.post_json("/v1/accounts", &json!({"names": ["user-0"]})).await;
+    let payment = service.make_payment(&service.build_payment("user-0", "order", "1")).await;
+    assert_eq!(payment["status"], "final");
+
+    let page = service.client.get(url).send().await.unwrap().text().await.unwrap();
+    assert!(page.contains("payment_results_total{status=\"indeterminate\"} 0\n"), "{page}");
+    let alerts = read_file("prometheus/alerts.yml");
+    let words = alerts.split(|character: char| !character.is_alphanumeric() && character != '_');
+    let names = Vec::from_iter(words.filter(|word| word.starts_with("quorumpay_wallet_service_")));
+    assert!(!names.is_empty());
+    names.iter().for_each(|name| assert!(page.contains(name), "no process exports {name}"));
 }
 
 struct RemoteKey {
