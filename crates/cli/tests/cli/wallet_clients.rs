@@ -86,3 +86,19 @@ fn every_emulated_wallet_sends_its_request_while_the_gateways_are_paused() {
     assert!(source["unfinished"].as_u64() > Some(70_000), "{source}");
     assert_eq!(source["requests"]["read_signed"], source["offered"], "{source}");
 }
+
+/// Each first request times out after 10 s, and the drain ends before any retry does.
+#[test]
+fn arrivals_beyond_the_limit_of_concurrent_wallets_send_no_retry() {
+    let rate = "[[0, 0], [0.5, 160_000], [1, 0]]";
+    let traffic =
+        format!("{{ name = 'reads', kind = 'balance_read', client = 'wallet', rate = {rate} }}");
+    let faults = "{ kind = 'pause', at_s = 0, role = 'gateway', count = 2 }";
+    let report = run_workload(4, 8, &[&traffic], faults);
+    let source = &report["sources"]["reads"];
+    assert!(source["unfinished"].as_u64() > Some(70_000), "{source}");
+    let retry_count =
+        source["requests"]["read_signed"].as_u64().unwrap() - source["offered"].as_u64().unwrap();
+    assert_eq!(retry_count, 1 << 16, "{source}");
+    assert!(report["warnings"].to_string().contains("limit of concurrent wallets"), "{report}");
+}
