@@ -47,3 +47,45 @@ The embedded store writes 4 to 10 KB for a payment of an idle account, with its 
 - Four instances gain nothing on the same 10 cores, at the same number of open payments. That says nothing about separate machines, which are not measured.
 
 **Wrong guess.** One fjall database was expected to suffice. Its single writer took about 50 ms for each group of 1,200 commits, and eight shards raised the rate by half.
+
+## The cost of a payment, with default wallets
+
+Slot ownership has removed the agreement. An idle account's payment is now a preflight, a submission and a delivery, with four commits. The embedded store made 11,858 payments/s
+at 523 µs, with a million accounts on 10 shared cores. The budget is still 320 µs.
+
+**Roofline.** The key and two signatures take 20 µs, verification and hashes about 15, and the `fdatasync` calls about 25. The generator's emulation of the same requests takes 50 µs
+with its cryptography. So about 100 µs are necessary. Most of the rest is probably CPU cache misses: 99% of the samples in mimalloc's hottest function follow its load of the free list.
+
+| share of the profile | cause |
+| --- | --- |
+| 25% | fjall, mostly skip lists: 15 insertions and about 14 lookups for an idle account |
+| 17% | Allocation, with no caller above 2% |
+| 11% | The kernel: `fdatasync` and futexes |
+| 6% | Copies, with no caller above 1% |
+| 4 to 5% | Ed25519 keys and signatures |
+| 3% | HTTP and JSON, with their callees |
+
+**Options.** The machine's load average was 90 to 190, and three equal runs took 539, 583 and 603 µs. So only a share of the profile shows a small gain.
+Unless a row says otherwise, runs have 300,000 accounts and 6,400 open payments.
+
+| change | result alone | kept |
+| --- | --- | --- |
+| The account's row lists the first bytes of its entries' keys, and other keys need no read | 1 to 3 fewer reads for each payment. 542 µs, within the noise | yes |
+| Keys start with a hash, so most comparisons end in fjall's inline prefix | The store's share falls from 26.1 and 26.7% to 24.0 and 25.4% | yes |
+| Delivery after 100 ms instead of 1 s, if the account has paid once since its opening | 586 µs, and 702 MB instead of 800 | no: an account that pays twice a second would need three exchanges instead of one |
+| The embedded store skips its check of the version | 438 against 424 µs in concurrent runs on 3 cores. Its 6% probably move to the insertion, which it prefetches | no |
+| Reads on the caller's thread, without a group | 505 against 489 µs | no: a slow disk would block the runtime |
+| Each account stays on one of 8 threads, with the previous change | 440 against 505 µs, but 432 against 417 on 3 cores. An unchanged instance on one core takes 518 | no |
+| Memtables of 1 MB | 412 against 417 µs on 3 cores, and 44% more bytes on disk | no |
+| A per-thread stack of freed blocks in front of mimalloc | Allocation falls from 17.2 to 13.7% of the profile | no: 100 lines of unsafe code for 4% |
+| Huge pages for the heap | 470 against 523 µs in one run, and 1,489 MB instead of 1,148, with a million accounts | no |
+
+With the first three, alternating runs on 8 shared cores with a million accounts took 512 and 525 µs, against 525 and 581. The manual's ranges cover the runs with and without these changes.
+
+**Wrong guesses.** Keys, signatures, verification and JSON were expected to matter, and take about a tenth together. Traffic between cores was expected to explain the allocator's share, but one core
+has the same cost. No local change reaches 320 µs. With PostgreSQL the service itself takes 320 to 360 µs, so the embedded store costs about 200.
+
+**Not tried.** One log record for each step, with an account's rows written once, when it becomes idle, so that most insertions append. One commit for the acceptance and the signature, if the caller waits.
+
+**Instances.** With one core each, one made 2,828 and 2,785 payments/s, and four 7,204 and 8,307: 2.5 and 3.0 times as many. Three quarters of their payments are forwarded, and each costs 11 to 24% more.
+The four were busy 76 to 80% of the time, so the six cores of PostgreSQL, the network and the load probably limited them. Compilers also used two of those. That build also had the earlier delivery and the stack of freed blocks.

@@ -29,6 +29,8 @@ pub(super) struct StoreView(Arc<Mutex<Contents>>);
 struct Contents {
     /// The entries whose key has no parameter, and so one byte. They are all in the account's record.
     state: BTreeMap<u8, Vec<u8>>,
+    /// The first byte of every other key that the wallet has ever written. No other key needs a read.
+    entry_tags: BTreeSet<u8>,
     /// The other entries that are known, or known to be absent.
     cached: WriteBatch,
     missing_keys: BTreeSet<Vec<u8>>,
@@ -39,8 +41,10 @@ struct Contents {
 
 impl Contents {
     fn find_value(&mut self, key: &[u8]) -> Option<Option<&Vec<u8>>> {
-        if let [tag] = key {
-            return Some(self.state.get(tag));
+        match key {
+            [tag] => return Some(self.state.get(tag)),
+            [tag, ..] if !self.entry_tags.contains(tag) => return Some(None),
+            _ => {}
         }
         let value = self.cached.get(key);
         if value.is_none() {
@@ -63,6 +67,7 @@ impl Store for StoreView {
                 (&[tag], Some(value)) => drop(contents.state.insert(tag, value.clone())),
                 (&[tag], None) => drop(contents.state.remove(&tag)),
                 _ => {
+                    contents.entry_tags.extend(key.first());
                     contents.cached.insert(key.clone(), value.clone());
                     contents.changed_keys.insert(key.clone());
                 }
@@ -78,13 +83,14 @@ impl Store for StoreView {
 
 impl StoreView {
     pub fn decode_state(bytes: &[u8]) -> Result<Self, WalletError> {
-        let state =
+        let (state, entry_tags) =
             codec::decode(bytes).map_err(|error| WalletError::Corrupt(error.to_string()))?;
-        Ok(Self(Arc::new(Mutex::new(Contents { state, ..Contents::default() }))))
+        Ok(Self(Arc::new(Mutex::new(Contents { state, entry_tags, ..Contents::default() }))))
     }
 
     pub fn encode_state(&self) -> Vec<u8> {
-        codec::encode(&self.0.lock().state)
+        let contents = self.0.lock();
+        codec::encode(&(&contents.state, &contents.entry_tags))
     }
 
     /// Reads the entries that the wallet has asked for in vain, and returns whether there were any.

@@ -10,6 +10,7 @@ use async_trait::async_trait;
 use borsh::BorshDeserialize;
 use fjall::{Keyspace, KeyspaceCreateOptions, OwnedWriteBatch, PersistMode, Readable};
 use parking_lot::Mutex;
+use quorumpay_crypto::sha256;
 use quorumpay_protocol::{Hash, codec};
 use quorumpay_storage::{Disk, FileLock, OsDisk};
 
@@ -38,7 +39,7 @@ struct Shards {
     _lock: FileLock,
 }
 
-/// A key that has two parts starts with the account's name and a zero byte, which no name has.
+/// The keys of `accounts`, `entries` and `payments` are those of [`build_hashed_key`].
 struct Tables {
     metadata: Keyspace,
     accounts: Keyspace,
@@ -47,13 +48,21 @@ struct Tables {
     votes: Keyspace,
     /// The partition and the name of each active account.
     active: Keyspace,
-    /// The keys of the unfinished payments.
+    /// The [`join_key`] of each unfinished payment.
     unfinished: Keyspace,
     database: fjall::Database,
 }
 
+/// No name has a zero byte.
 fn join_key(account: &str, key: impl AsRef<[u8]>) -> Vec<u8> {
     [account.as_bytes(), &[0], key.as_ref()].concat()
+}
+
+/// Starts with four bytes of a hash, because fjall compares those without following a pointer, and names often
+/// have a common prefix.
+fn build_hashed_key(account: &str, key: impl AsRef<[u8]>) -> Vec<u8> {
+    let hash = sha256(&[account.as_bytes()]);
+    [&hash[..4], account.as_bytes(), &[0], key.as_ref()].concat()
 }
 
 fn read_record<T: BorshDeserialize>(table: &Keyspace, key: impl AsRef<[u8]>) -> Result<Option<T>> {
@@ -115,7 +124,7 @@ impl Shards {
 
     fn read_entry(&self, (account, key): (String, Vec<u8>)) -> Result<Option<Vec<u8>>> {
         let entry: Option<(Vec<u8>, Option<Hash>)> =
-            read_record(&self.get_tables(&account).entries, join_key(&account, key))?;
+            read_record(&self.get_tables(&account).entries, build_hashed_key(&account, key))?;
         let Some((mut value, votes_id)) = entry else { return Ok(None) };
         if let Some(id) = votes_id {
             value.extend_from_slice(&self.read_votes(id)?);
@@ -169,7 +178,9 @@ impl Tables {
         let snapshot = self.database.snapshot();
         let range = (Bound::Excluded(after.to_vec()), Bound::Unbounded);
         let read_payment = |entry: fjall::Guard| {
-            let bytes = snapshot.get(&self.payments, entry.key()?)?;
+            let joined = entry.key()?;
+            let (account, key) = str::from_utf8(&joined)?.split_once('\0').unwrap_or_default();
+            let bytes = snapshot.get(&self.payments, build_hashed_key(account, key))?;
             Ok(codec::decode(&bytes.context("an unfinished payment is missing")?)?)
         };
         snapshot.range(&self.unfinished, range).take(limit).map(read_payment).collect()
@@ -180,18 +191,18 @@ impl Tables {
         batch: &mut OwnedWriteBatch,
         AccountCommit { account, entries, payments, .. }: AccountCommit,
     ) -> Result<bool> {
-        let name = &account.name;
-        let stored: Option<AccountRecord> = read_record(&self.accounts, name)?;
+        let (name, account_key) = (&account.name, build_hashed_key(&account.name, []));
+        let stored: Option<AccountRecord> = read_record(&self.accounts, &account_key)?;
         let Some(stored) = stored.filter(|stored| stored.version + 1 == account.version) else {
             return Ok(false);
         };
-        batch.insert(&self.accounts, name.as_str(), codec::encode(&account));
+        batch.insert(&self.accounts, account_key, codec::encode(&account));
         if stored.is_active != account.is_active {
             let key = [&[compute_partition(name)], name.as_bytes()].concat();
             update_index(batch, &self.active, key, account.is_active);
         }
         for entry in entries {
-            let key = join_key(name, entry.key);
+            let key = build_hashed_key(name, entry.key);
             match entry.value {
                 Some(value) => {
                     batch.insert(&self.entries, key, codec::encode(&(value, entry.votes_id)))
@@ -201,7 +212,11 @@ impl Tables {
         }
         for payment in payments {
             let key = join_key(name, &payment.key);
-            batch.insert(&self.payments, &key[..], codec::encode(&payment));
+            batch.insert(
+                &self.payments,
+                build_hashed_key(name, &payment.key),
+                codec::encode(&payment),
+            );
             update_index(batch, &self.unfinished, key, payment.status.is_unfinished());
         }
         Ok(true)
@@ -242,8 +257,10 @@ impl Database for EmbeddedDatabase {
     }
 
     async fn read_accounts(&self, names: Vec<String>) -> Result<Vec<Option<AccountRecord>>> {
-        self.read_each(names, |store, name| read_record(&store.get_tables(&name).accounts, name))
-            .await
+        self.read_each(names, |store, name| {
+            read_record(&store.get_tables(&name).accounts, build_hashed_key(&name, []))
+        })
+        .await
     }
 
     async fn read_entries(&self, keys: Vec<(String, Vec<u8>)>) -> Result<Vec<Option<Vec<u8>>>> {
@@ -255,7 +272,7 @@ impl Database for EmbeddedDatabase {
         keys: Vec<(String, String)>,
     ) -> Result<Vec<Option<PaymentRecord>>> {
         let read_payment = |store: &Shards, (account, key): (String, String)| {
-            read_record(&store.get_tables(&account).payments, join_key(&account, key))
+            read_record(&store.get_tables(&account).payments, build_hashed_key(&account, key))
         };
         self.read_each(keys, read_payment).await
     }
@@ -268,9 +285,10 @@ impl Database for EmbeddedDatabase {
         self.run_blocking(|store| {
             let _creation = store.creation_lock.lock();
             let stage = |index: usize, batch: &mut OwnedWriteBatch, account: AccountRecord| {
-                let table = &store.shards[index].accounts;
-                if !table.contains_key(&account.name)? {
-                    batch.insert(table, account.name.as_str(), codec::encode(&account));
+                let (table, key) =
+                    (&store.shards[index].accounts, build_hashed_key(&account.name, []));
+                if !table.contains_key(&key)? {
+                    batch.insert(table, key, codec::encode(&account));
                 }
                 Ok(())
             };
