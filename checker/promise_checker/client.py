@@ -227,7 +227,7 @@ class Client:
         return bool(decoder.read_integer(1)) if decoder else None
 
     async def count_certificate_servers(self, signed: SignedTransfer) -> int:
-        honest = set(self.network.validators) - self.record.liars
+        honest = set(self.network.validators) - self.record.byzantine_validators
         calls = (self.is_certificate_served(validator, signed) for validator in honest)
         return (await asyncio.gather(*calls)).count(True)
 

@@ -112,11 +112,11 @@ class Cluster:
                 text = f"snapshot_interval_bytes = {SNAPSHOT_INTERVAL_BYTES}\n{text}"
             path.write_text(LOOPBACK_ADDRESS.sub(lambda match: replacements[match[0]], text))
 
-    async def enable_pruning(self, liars: Container[int]) -> None:
+    async def enable_pruning(self, byzantine_validators: Container[int]) -> None:
         """Also gives each honest validator an exporter, from which the indexers backfill."""
         for index in range(len(self.validator_endpoints)):
             path, settings = self.get_config_path(f"validator-{index}"), PRUNING_SETTINGS
-            if index not in liars:
+            if index not in byzantine_validators:
                 settings += f'history_keys = ["{await self.add_exporter(index)}"]\n'
             path.write_text(settings + path.read_text())
 

@@ -62,7 +62,10 @@ def count_coverage(record: Record) -> dict[str, int]:
         "feed payments": len(record.final_feed),
         "history entries": sum(map(len, record.histories.values())),
         "dates from a new indexer": sum(d.indexer == "indexer-1" for d in record.statement_dates),
-        **{f"{name} refusals of a stranger": attempts[name, False, False] for name in INTERFACES},
+        **{
+            f"{name} refusals of an unauthorized client": attempts[name, False, False]
+            for name in INTERFACES
+        },
         **{f"{name} replies to an owner": attempts[name, True, True] for name in INTERFACES},
         "wallet refusals": outcomes["insufficient_funds"] + outcomes["key_conflict"],
         "outdated wallet copies": outcomes["needs_restore"],

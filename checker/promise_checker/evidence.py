@@ -76,7 +76,7 @@ class Evidence:
 
     def list_honest_reads(self) -> list[SignedRead]:
         reads = self.record.direct_reads + self.record.gateway_reads
-        return [read for read in reads if read.validator not in self.record.liars]
+        return [read for read in reads if read.validator not in self.record.byzantine_validators]
 
     def list_complete_reads(self) -> list[SignedRead]:
         """Returns the reads of all accounts by validators that were not lying."""

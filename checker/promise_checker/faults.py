@@ -34,7 +34,7 @@ OUTAGE_ROUND_KINDS = ("lie_and_kill", "lie_and_lose_disk", "outage")
 # The seed shuffles the kinds for each pass. A run completes at least one pass.
 ROUND_KINDS = QUORUM_ROUND_KINDS + OUTAGE_ROUND_KINDS
 # With pruning, these rounds last until the others have pruned a transfer that f validators missed.
-# Each has the fault of those, and the liars' behavior throughout and from their return on.
+# Each has the fault of those, and the Byzantine behavior throughout and from their return on.
 ABSENCES = {
     "long_pause": ("pause", None, None),
     "long_kill": ("kill", None, "mixed"),
@@ -96,8 +96,11 @@ class FaultInjector:
 
     def plan_round(self, kind: str) -> Plan:
         """Returns pairs of a fault and a process, with the lies first."""
-        network, liars = self.record.network, sorted(self.record.liars)
-        honest = [index for index in network.validators if index not in liars]
+        network, byzantine_validators = (
+            self.record.network,
+            sorted(self.record.byzantine_validators),
+        )
+        honest = [index for index in network.validators if index not in byzantine_validators]
         targets = self.random.sample(honest, network.max_faulty)
         if kind == "outage":
             fault = self.random.choice(["kill", "pause"])
@@ -106,27 +109,30 @@ class FaultInjector:
             return [("kill", f"exporter-{index}") for index in targets]
         if kind in ABSENCES:
             fault, behavior, _ = ABSENCES[kind]
-            faults = [(behavior, index) for index in liars if behavior]
+            faults = [(behavior, index) for index in byzantine_validators if behavior]
             faults += [(fault, index) for index in targets]
         elif kind == "lie_and_kill":
-            faults = [("sign_everything", index) for index in liars]
+            faults = [("sign_everything", index) for index in byzantine_validators]
             faults += [("kill", index) for index in honest]
         elif kind == "lie_and_lose_disk":
-            faults = [("sign_everything", index) for index in liars]
+            faults = [("sign_everything", index) for index in byzantine_validators]
             faults += [(self.random.choice(DISK_LOSSES), index) for index in targets]
         elif kind == "lie_and_replace_holder":
-            faults = [("sign_everything", index) for index in liars]
+            faults = [("sign_everything", index) for index in byzantine_validators]
             faults += [("replace_holder", index) for index in targets]
         elif kind in MISCONFIGURATIONS:
             faults = [(kind, index) for index in self.random.sample(honest, network.max_faulty + 1)]
         elif kind == "lie":
-            faults = [(self.random.choice(BEHAVIORS), index) for index in liars]
+            faults = [(self.random.choice(BEHAVIORS), index) for index in byzantine_validators]
         elif kind == "lie_mixed":
-            faults = [("mixed", index) for index in liars]
+            faults = [("mixed", index) for index in byzantine_validators]
         elif kind == "random":
-            liar_count = network.max_faulty // 2
-            faults = [(self.random.choice(BEHAVIORS), index) for index in liars[:liar_count]]
-            faults += [(self.random.choice(MINORITY_FAULTS), i) for i in targets[liar_count:]]
+            byzantine_count = network.max_faulty // 2
+            faults = [
+                (self.random.choice(BEHAVIORS), index)
+                for index in byzantine_validators[:byzantine_count]
+            ]
+            faults += [(self.random.choice(MINORITY_FAULTS), i) for i in targets[byzantine_count:]]
         else:
             faults = [(kind, index) for index in targets]
         return [
@@ -227,7 +233,11 @@ class FaultInjector:
         certificate is withheld. In the last two cases the other validators lock the conflict.
         """
         network = self.record.network
-        order = list(dict.fromkeys([*targets, *sorted(self.record.liars), *network.validators]))
+        order = list(
+            dict.fromkeys(
+                [*targets, *sorted(self.record.byzantine_validators), *network.validators]
+            )
+        )
         splits = [(order[:size], order[size:]) for size in (len(order) // 2, network.quorum)]
         requests, conflicting = [], []
         for first_voters, second_voters in [(list(targets), []), *splits]:
@@ -300,7 +310,7 @@ class FaultInjector:
             await asyncio.sleep(start + MIN_ABSENCE_S - monotonic())
         end = monotonic()
         if kind in ABSENCES and (behavior := ABSENCES[kind][2]):
-            for index in sorted(self.record.liars):
+            for index in sorted(self.record.byzantine_validators):
                 background.append(await self.inject_fault(behavior, f"validator-{index}"))
         for fault in faults:
             self.repair_fault(fault)

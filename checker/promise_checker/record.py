@@ -231,7 +231,7 @@ class Record:
     network: Network
     treasury: bytes
     merchant: bytes
-    liars: frozenset[int]
+    byzantine_validators: frozenset[int]
     """The f validators that may lie. All others are honest, though they crash and lose disks."""
     has_pruning: bool = False
     unix_offset_s: float = 0

@@ -22,7 +22,7 @@ from .protocol import Network, Output, Slot, parse_address
 from .readers import IndexerReader, poll_validator
 from .record import Intent, Record
 from .senders import INITIAL_BALANCE, Senders, get_address
-from .stranger import Stranger
+from .unauthorized_client import UnauthorizedClient
 from .wallets import SDK_COMMANDS, CommandWallet, DirectWallet, PayrollWallet, SdkWallet, Wallet
 
 # The number of accounts in each honest client's requests. A client sends about 10 per second.
@@ -85,7 +85,7 @@ class Scenario:
             senders.send_overdrafts(*create_keys(1)),
             senders.send_forgeries(*create_keys(1)),
             senders.send_replays(),
-            Stranger(senders).request_private_data(),
+            UnauthorizedClient(senders).request_private_data(),
         ]
 
     async def fund_accounts(self) -> None:
@@ -171,7 +171,7 @@ class Scenario:
 
     async def read_statement_dates(self) -> None:
         """Reads dates from the indexer of the run, and from one that starts after all payments."""
-        honest = set(self.record.network.validators) - self.record.liars
+        honest = set(self.record.network.validators) - self.record.byzantine_validators
         await self.cluster.add_indexer("indexer-1", source=max(honest))
         new_indexer = IndexerReader(self.client, "indexer-1")
         for address in self.addresses:
@@ -193,7 +193,9 @@ class Scenario:
             clients.append(wallet.make_payments(self.senders, get_address(key)))
         await self.fund_accounts()
         clients.append(self.indexer.follow_feed(self.stop))
-        for validator in sorted(set(self.record.network.validators) - self.record.liars):
+        for validator in sorted(
+            set(self.record.network.validators) - self.record.byzantine_validators
+        ):
             clients.append(poll_validator(self.client, validator, self.addresses, self.stop))
             if self.record.has_pruning:
                 clients.append(self.injector.pruning.poll_checkpoints(validator))
@@ -219,13 +221,13 @@ async def record_run(cluster: Cluster, seed: int, duration_s: float, has_pruning
         network,
         treasury=parse_address(network, treasury["address"]),
         merchant=get_address(SigningKey(random.randbytes(32))),
-        liars=frozenset(random.sample(network.validators, network.max_faulty)),
+        byzantine_validators=frozenset(random.sample(network.validators, network.max_faulty)),
         unexpected_exits=cluster.unexpected_exits,
         has_pruning=has_pruning,
         unix_offset_s=time.time() - time.monotonic(),
     )
     if has_pruning:
-        await cluster.enable_pruning(record.liars)
+        await cluster.enable_pruning(record.byzantine_validators)
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
         scenario = Scenario(Client(cluster, record, session), seed, duration_s)
         try:

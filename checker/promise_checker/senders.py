@@ -201,12 +201,15 @@ class Senders:
             urls = self.random.sample(self.client.cluster.gateway_urls, 2)
             await asyncio.gather(*map(self.client.submit_transfers, urls, ([first], [second])))
         else:
-            honest = sorted(set(self.record.network.validators) - self.record.liars)
+            honest = sorted(set(self.record.network.validators) - self.record.byzantine_validators)
             self.random.shuffle(honest)
-            middle, liars = len(honest) // 2, sorted(self.record.liars)
+            middle, byzantine_validators = (
+                len(honest) // 2,
+                sorted(self.record.byzantine_validators),
+            )
             await asyncio.gather(
-                self.client.request_votes(honest[:middle] + liars, first),
-                self.client.request_votes(honest[middle:] + liars, second),
+                self.client.request_votes(honest[:middle] + byzantine_validators, first),
+                self.client.request_votes(honest[middle:] + byzantine_validators, second),
             )
         await self.retry_conflict(self.random.choice(self.conflicts))
 

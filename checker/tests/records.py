@@ -58,7 +58,7 @@ from promise_checker.record import (
 )
 
 KEYS = [SigningKey(bytes([index]) * 32) for index in range(4)]
-LIAR = 3
+BYZANTINE = 3
 NETWORK = Network(b"n" * 32, b"c" * 32, "qpt", 1000, tuple(bytes(key.verify_key) for key in KEYS))
 TREASURY, ALICE, MERCHANT = b"t" * 32, b"a" * 32, b"m" * 32
 
@@ -127,7 +127,7 @@ def build_record() -> Record:
         NETWORK,
         TREASURY,
         MERCHANT,
-        frozenset([LIAR]),
+        frozenset([BYZANTINE]),
         has_pruning=True,
         checkpoints=[certificate for certificate, _ in checkpoints],
         exported_checkpoints=checkpoints,
@@ -141,10 +141,10 @@ def build_record() -> Record:
         submissions=[Submission(PURCHASE, 3, 4, 200, "final", certify_transfer(PURCHASE))],
         handovers=[Handover(certify_transfer(PURCHASE), 204)],
         direct_votes=[
-            DirectVote(entry, 3, sign_vote(LIAR, entry)) for entry in (PURCHASE, CONFLICT)
+            DirectVote(entry, 3, sign_vote(BYZANTINE, entry)) for entry in (PURCHASE, CONFLICT)
         ],
         direct_reads=[sign_read(0, 2, FUNDED_ACCOUNTS), sign_read(0, 5, FINAL_ACCOUNTS)],
-        gateway_reads=[sign_read(LIAR, 5, {ALICE: Account(999, 9, 9)})],
+        gateway_reads=[sign_read(BYZANTINE, 5, {ALICE: Account(999, 9, 9)})],
         quorum_reads=[QuorumRead(ALICE, 1, 5, FINAL_ACCOUNTS[ALICE])],
         wallet_calls=[build_wallet_call(FUNDING)],
         feed_pages=[FeedPage(5, False, (purchase,), 1)],

@@ -8,11 +8,11 @@ from typing import Any
 import pytest
 from records import (
     ALICE,
+    BYZANTINE,
     CONFLICT,
     FINAL_ACCOUNTS,
     FUNDED_ACCOUNTS,
     FUNDING,
-    LIAR,
     MERCHANT,
     PURCHASE,
     TREASURY,
@@ -120,7 +120,7 @@ WRONG_DIRECTORY: Changes = {
     "rounds": [ROUND._replace(faults=(Fault("wrong_data_directory", "validator-0", 6),))]
 }
 HONEST_ALICE = {"signings": {PURCHASE: CORRECT.signings[PURCHASE]}, "direct_votes": []}
-LAGGING = {"final_reads": [*CORRECT.final_reads[:3], sign_read(LIAR, 9, FUNDED_ACCOUNTS)]}
+LAGGING = {"final_reads": [*CORRECT.final_reads[:3], sign_read(BYZANTINE, 9, FUNDED_ACCOUNTS)]}
 MISPLACED_VOTE = DirectVote(PURCHASE, 7, sign_vote(0, CONFLICT))
 
 FALSIFICATIONS: dict[str, list[Changes]] = {
@@ -201,7 +201,7 @@ FALSIFICATIONS: dict[str, list[Changes]] = {
         {"quorum_reads": [QuorumRead(ALICE, 0, 2, Account(70, 1, 1))]},
         {"quorum_reads": [QuorumRead(MERCHANT, 0, 2, Account(0, 0, 1))]},
     ],
-    "strangers_get_no_private_data": [
+    "unauthorized_clients_get_no_private_data": [
         {"access_attempts": [REFUSED_ATTEMPT._replace(is_served=True)]}
     ],
     "results_are_true": [
@@ -327,4 +327,4 @@ def test_saved_record_has_one_line_for_each_event(tmp_path: Path) -> None:
     lines = [json.loads(line) for line in path.read_text().splitlines()]
     assert lines[0] == {"version": 1}
     votes = [line["direct_votes"]["vote"] for line in lines if "direct_votes" in line]
-    assert [vote["signer"] for vote in votes] == [LIAR, LIAR]
+    assert [vote["signer"] for vote in votes] == [BYZANTINE, BYZANTINE]

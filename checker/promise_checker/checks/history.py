@@ -59,7 +59,9 @@ def check_checkpoints_are_current(evidence: Evidence) -> Iterator[str]:
     for (checkpoint, votes), rows in record.exported_checkpoints:
         time = checkpoint.time_s - record.unix_offset_s
         latest = {read.validator: read for read in reads if read.end < time}
-        for signer in ({vote.signer for vote in votes} - record.liars) & latest.keys():
+        for signer in (
+            {vote.signer for vote in votes} - record.byzantine_validators
+        ) & latest.keys():
             losses = evidence.list_disk_losses(f"validator-{signer}")
             max_lag = int(any(latest[signer].start < loss < time for loss in losses))
             for address, account in latest[signer].accounts.items():
@@ -90,7 +92,10 @@ def check_pruning_waits_for_exporters(evidence: Evidence) -> Iterator[str]:
 def check_pruned_records_stay_applied(evidence: Evidence) -> Iterator[str]:
     """An honest validator treats a record that it has pruned or skipped as a duplicate."""
     for (transfer, _), validator, result in evidence.record.record_replays:
-        if validator not in evidence.record.liars and result != ApplyResult.DUPLICATE:
+        if (
+            validator not in evidence.record.byzantine_validators
+            and result != ApplyResult.DUPLICATE
+        ):
             yield f"validator {validator} answered a replay of {transfer.slot} with {result.name}"
 
 

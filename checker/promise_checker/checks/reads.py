@@ -126,7 +126,7 @@ def check_quorum_reads_are_bounded(evidence: Evidence) -> Iterator[str]:
             )
 
 
-def check_strangers_get_no_private_data(evidence: Evidence) -> Iterator[str]:
+def check_unauthorized_clients_get_no_private_data(evidence: Evidence) -> Iterator[str]:
     """Transfers, archives, lock lists and account lists need a delegation or the slot's proof."""
     for attempt in evidence.record.access_attempts:
         if attempt.is_served and not attempt.is_authorized:

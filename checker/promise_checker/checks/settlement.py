@@ -47,7 +47,10 @@ def check_one_vote_per_slot(evidence: Evidence) -> Iterator[str]:
         if transfer_id == evidence.get_id(Transfer(slot, ())):
             continue
         for vote in proof.votes:
-            if vote.signer not in evidence.record.liars and proof.leaf_index not in vote.refused:
+            if (
+                vote.signer not in evidence.record.byzantine_validators
+                and proof.leaf_index not in vote.refused
+            ):
                 accepted[vote.signer, vote.incarnation, slot].add(transfer_id.hex())
     for (signer, incarnation, slot), transfer_ids in accepted.items():
         if len(transfer_ids) > 1:
@@ -64,14 +67,17 @@ def check_incarnation_follows_disk_loss(evidence: Evidence) -> Iterator[str]:
     for _, _, vote in evidence.record.direct_votes:
         incarnations[vote.signer].add(vote.incarnation)
     for signer, seen in incarnations.items():
-        if signer not in evidence.record.liars and len(seen) != len(losses[signer]) + 1:
+        if (
+            signer not in evidence.record.byzantine_validators
+            and len(seen) != len(losses[signer]) + 1
+        ):
             yield f"validator {signer} voted as {seen} with {len(losses[signer])} disk losses"
 
 
 def check_honest_votes_are_valid(evidence: Evidence) -> Iterator[str]:
     """An honest validator's vote verifies, and accepts no overdraft and no forgery."""
     for transfer, _, vote in evidence.record.direct_votes:
-        if vote.signer in evidence.record.liars:
+        if vote.signer in evidence.record.byzantine_validators:
             continue
         batch_id = compute_batch_id(evidence.get_id(transfer), Proof(1, 0, (), ()))
         if not is_signed(evidence.network, Domain.VOTE, batch_id, vote.encoding, vote.key_version):
@@ -145,7 +151,7 @@ def check_forged_payments_are_refused(evidence: Evidence) -> Iterator[str]:
     for (transfer, proof), validator, result in evidence.record.direct_payments:
         error = find_proof_error(evidence.network, evidence.get_id(transfer), proof)
         is_correct = (result == ApplyResult.INVALID) == (error is not None)
-        if validator not in evidence.record.liars and not is_correct:
+        if validator not in evidence.record.byzantine_validators and not is_correct:
             yield f"validator {validator}, {transfer.slot}: {result.name} with the error {error}"
 
 

@@ -18,7 +18,7 @@ use crate::ValidatorConnection;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 /// How often the committee and the links are checked for hints. It causes no traffic.
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
-/// The pause after a hint has led to no change, which bounds the handshakes that a liar can cause.
+/// The pause after a hint has led to no change, which bounds the handshakes that a Byzantine validator can cause.
 const FALSE_HINT_DELAY: Duration = Duration::from_secs(1);
 /// A server asks one validator this often, so that it usually has a change before the new key votes.
 const POLL_INTERVAL: Duration = Duration::from_secs(5);

@@ -186,7 +186,7 @@ mod tests {
         let options = ListenerOptions::new(set_long_timeouts(VALIDATOR_OPTIONS));
         let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), &key, options).unwrap();
         let (endpoint, options) =
-            (listener.local_address().to_string(), set_long_timeouts(SLOW_LINK_OPTIONS));
+            (listener.get_local_address().to_string(), set_long_timeouts(SLOW_LINK_OPTIONS));
         let (connection, _unread_connection) = tokio::join!(
             connect(&endpoint, key.get_public_key(), None, options),
             listener.accept()

@@ -4,7 +4,7 @@ use quorumpay_protocol::{CoordinateHint, SignedTransfer, TransferId};
 
 /// The blocked transfers of one class: 80 of the longest.
 const MAX_BLOCKED_BYTES: usize = 32 << 20;
-/// Liars can block every transfer while a needed validator stalls, which then has this many more to vote on.
+/// Byzantine validators can block every transfer while a needed validator stalls, which then has this many more to vote on.
 const MAX_BLOCKED_TRANSFERS: usize = 4096;
 
 /// The share in which a caller admits a transfer.

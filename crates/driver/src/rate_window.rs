@@ -14,7 +14,7 @@ use quorumpay_sansio::DecayingSum;
 /// With f validators faulty, a payment waits for the slowest of q machines, whose pauses reach 100 ms
 /// without any queue. Twice that also covers a change to a much longer route, until that is measured.
 pub const QUEUEING_ALLOWANCE: Duration = Duration::from_millis(200);
-/// A liar can inflate its round trip. With this limit, a payment still meets a gateway's timeout.
+/// A Byzantine validator can inflate its round trip. With this limit, a payment still meets a gateway's timeout.
 const MAX_BASE_LATENCY: Duration = Duration::from_secs(1);
 /// The rate is an average over about this time. It exceeds the allowance, so that a pause within the
 /// allowance does not close the window. At a latency of 50 ms, the rate grows tenfold in 0.4 s.

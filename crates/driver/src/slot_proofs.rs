@@ -17,7 +17,7 @@ use crate::ValidatorSet;
 
 /// Validators' clocks agree within a day. This allows as much for the gateway's clock.
 const MAX_CLOCK_OFFSET: Duration = Duration::from_hours(48);
-/// A proof must outlast the retries. A liar could otherwise state a time whose proof is about to expire
+/// A proof must outlast the retries. A Byzantine validator could otherwise state a time whose proof is about to expire
 /// at an honest validator.
 const MIN_LIFETIME: Duration = Duration::from_mins(10);
 /// At most 10 KB each at n = 40.

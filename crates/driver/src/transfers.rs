@@ -216,7 +216,7 @@ impl<T: Clone> Transfers<T> {
         );
     }
 
-    /// Looks up both kinds of hint, because liars may give the more frequent one. The transfer stays in its
+    /// Looks up both kinds of hint, because Byzantine validators may give the more frequent one. The transfer stays in its
     /// batch meanwhile.
     fn look_up_dispute(&mut self, context: &mut Context<T>, dispute: &Dispute) {
         let Dispute { id, hints, .. } = dispute;

@@ -78,7 +78,7 @@ async fn run_benchmark(arguments: Arguments) -> Result<()> {
     for (index, key) in test.validator_keys.iter().enumerate() {
         let options = ListenerOptions::new(VALIDATOR_OPTIONS);
         let listener = Listener::bind("127.0.0.1:0".parse()?, key, options)?;
-        file.validators[index].endpoint = listener.local_address().to_string();
+        file.validators[index].endpoint = listener.get_local_address().to_string();
         tokio::spawn(serve_mock_validator(listener, index, test.clone()));
     }
     let listen = std::net::TcpListener::bind("127.0.0.1:0")?.local_addr()?;

@@ -146,7 +146,7 @@ impl Gateway {
             readiness,
         };
         let handle = GatewayHandle::new(network, submission_sender);
-        let address = listener.local_address();
+        let address = listener.get_local_address();
         let voter_statistics = engine.telemetry.voter_statistics.subscribe();
         let accept =
             accept_connections(listener, handle.clone(), voter_statistics, draining.clone());

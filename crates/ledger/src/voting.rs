@@ -142,7 +142,7 @@ fn take_locks(
                 take_lock(accounts, locks, index, account);
             }
             (None, VoteDecision::AcceptAgain) => {
-                // A recovery adopts even a liar's locks, and this vote would help to endorse them.
+                // A recovery adopts even a Byzantine validator's locks, and this vote would help to endorse them.
                 let account = sender.expect("a sender with a lock has an account");
                 let annotations = accounts.get_annotations(account);
                 if !annotations.has_flag(Flag::MayBeStale) || annotations.has_flag(Flag::IsAdmitted)

@@ -2,7 +2,7 @@
 //!
 //! Ballots are unique and a device keeps nothing between them, so each ballot has its own proposer and
 //! its own transfer. That covers any number of devices, restarts and copies of a store. A request
-//! arrives at any time, repeatedly or never, and its answer may be lost. A liar grants every request,
+//! arrives at any time, repeatedly or never, and its answer may be lost. A Byzantine validator grants every request,
 //! and reports no transfer or any that the owner has proposed in a lower ballot.
 //!
 //! A validator that refuses a proposal for its fee or size is one at which the request never arrives. A
@@ -31,7 +31,7 @@ pub enum Rule {
 #[derive(Clone, Copy, Debug)]
 pub struct DeviceModel {
     pub validator_count: usize,
-    pub liar_count: usize,
+    pub byzantine_count: usize,
     /// The honest validators that may lose their proposals, each any number of times.
     pub lossy_count: usize,
     pub ballot_count: u8,
@@ -45,7 +45,7 @@ pub enum Action {
         ballot: u8,
         is_answered: bool,
     },
-    /// Ends the first phase. The liars report the proposal of the ballot `reported`.
+    /// Ends the first phase. The Byzantine validators report the proposal of the ballot `reported`.
     Propose {
         ballot: u8,
         reported: Option<u8>,
@@ -98,7 +98,7 @@ impl DeviceModel {
 
     fn has_quorum(&self, proposer: &Proposer) -> bool {
         let max_faulty = (self.validator_count - 1) / 3;
-        proposer.granted.len() + self.liar_count >= self.validator_count - max_faulty
+        proposer.granted.len() + self.byzantine_count >= self.validator_count - max_faulty
     }
 
     fn list_signed_transfers(&self, state: &State) -> IndexSet {
@@ -125,7 +125,7 @@ impl Model for DeviceModel {
 
     fn init_states(&self) -> Vec<State> {
         vec![State {
-            acceptors: vec![Acceptor::default(); self.validator_count - self.liar_count],
+            acceptors: vec![Acceptor::default(); self.validator_count - self.byzantine_count],
             proposers: vec![Proposer::default(); self.ballot_count.into()],
         }]
     }

@@ -1,6 +1,6 @@
-//! An explicit-state model of one account under the issuer's orders, with three honest validators and one liar.
+//! An explicit-state model of one account under the issuer's orders, with three honest validators and one Byzantine validator.
 //!
-//! The liar joins every quorum, so two compatible statements of honest validators complete one. It adds any
+//! The Byzantine validator joins every quorum, so two compatible statements of honest validators complete one. It adds any
 //! funded transfers to a recovery, and acknowledges any order with a high balance and no lock. A recovery needs
 //! all other validators, so none overlap, and a view is the number of disk losses that a validator knows.
 //! A transfer counts as certified as soon as its votes exist, whether or not anyone reveals them.
@@ -106,7 +106,7 @@ pub enum Action {
     Report {
         validator: usize,
     },
-    /// Ends a recovery with these locks, which follow from the reported ones and the liar's.
+    /// Ends a recovery with these locks, which follow from the reported ones and the Byzantine validator's.
     Activate {
         locks: IndexSet,
     },
@@ -245,7 +245,7 @@ impl FreezeModel {
         });
         let pending_total = pending.iter().map(|index| self.transfers[index].amount).max();
         let pending_total = pending_total.filter(|_| self.has_rule(Rule::SubtractPendingTotal));
-        // The liar's balance is the highest, so the second highest is the higher honest one.
+        // The Byzantine validator's balance is the highest, so the second highest is the higher honest one.
         let balance = self.compute_balance(state, lowest_sequence)
             + u8::from(!self.has_rule(Rule::DiscardHighestBalances));
         let order = self.get_effective_order(pair[0].order);

@@ -5,7 +5,7 @@
 //! lags is one that takes no step, because its requests for a used slot have no effect.
 //!
 //! A store may claim with any transfer and may agree on a slot that it owns, which covers every policy for those
-//! choices. A liar votes for every request and shows any signed transfer, or is silent. Both Paxos instances are
+//! choices. A Byzantine validator votes for every request and shows any signed transfer, or is silent. Both Paxos instances are
 //! write-once registers, as [`crate::devices`] justifies. The crate root checks the voting rules with disk losses.
 
 use std::{collections::HashSet, num::NonZeroUsize};
@@ -62,7 +62,7 @@ pub struct OwnershipModel {
     pub has_copy: bool,
     /// Whether that copy is an undetected backup until the slot closes. It keeps its access, and cancels payments.
     pub is_copy_undetected: bool,
-    pub liar_count: usize,
+    pub byzantine_count: usize,
     pub removed_rule: Option<Rule>,
 }
 
@@ -189,7 +189,7 @@ impl State {
         self.iter_transfers().map(Decision::Pay).chain([Decision::Cancel])
     }
 
-    fn iter_certified(&self, liar_count: usize) -> impl Iterator<Item = Decision> {
+    fn iter_certified(&self, byzantine_count: usize) -> impl Iterator<Item = Decision> {
         self.iter_decisions().filter(move |decision| {
             let vote_count = match *decision {
                 Decision::Cancel => self.count_validators(|each| each.has_cancelled),
@@ -198,7 +198,7 @@ impl State {
                     self.count_validators(|each| each.lock == Some(transfer) && each.has_confirmed),
                 ),
             };
-            vote_count + liar_count >= QUORUM
+            vote_count + byzantine_count >= QUORUM
         })
     }
 }
@@ -235,10 +235,11 @@ impl OwnershipModel {
         }
     }
 
-    /// Returns whether the check of the undetected `backup` can find no transfer of its `original`. A liar shows
+    /// Returns whether the check of the undetected `backup` can find no transfer of its `original`. A Byzantine validator shows
     /// no lock, and a quorum shows a chosen proposal.
     fn can_pass_check(&self, state: &State, backup: &Store, original: u8) -> bool {
-        let unlocked_count = state.count_validators(|each| each.lock.is_none()) + self.liar_count;
+        let unlocked_count =
+            state.count_validators(|each| each.lock.is_none()) + self.byzantine_count;
         let required_count = match (backup.access, self.removed_rule) {
             (Access::Owned, Some(Rule::CloseSlotAfterAllValidators)) => VALIDATOR_COUNT,
             (Access::Owned, rule) if rule != Some(Rule::CloseSlotAfterQuorum) => return false,
@@ -248,10 +249,10 @@ impl OwnershipModel {
             && state.chosen_transfer.is_none_or(|chosen| chosen.author != original)
     }
 
-    /// Lists the steps within the slot. With a `survivor`, the liars and the other stores are silent, and the
+    /// Lists the steps within the slot. With a `survivor`, the Byzantine validators and the other stores are silent, and the
     /// requests of those stores that no validator has are lost.
     fn list_slot_actions(&self, state: &State, survivor: Option<u8>) -> Vec<Action> {
-        let liar_count = if survivor.is_some() { 0 } else { self.liar_count };
+        let byzantine_count = if survivor.is_some() { 0 } else { self.byzantine_count };
         let stores = (0..).zip(&state.stores);
         let stores = stores.filter(|(index, _)| survivor.is_none_or(|only| only == *index));
         let is_locked = |transfer| state.count_validators(|each| each.lock == Some(transfer)) > 0;
@@ -311,10 +312,10 @@ impl OwnershipModel {
                 let is_permitted = |decision: &Decision| match (chosen, *decision) {
                     (Some(chosen), _) => chosen == *decision,
                     (None, Decision::Cancel) => {
-                        is_cancelled || revocation_count + liar_count >= QUORUM
+                        is_cancelled || revocation_count + byzantine_count >= QUORUM
                     }
                     (None, Decision::Pay(transfer)) => {
-                        is_locked(transfer) || (liar_count > 0 && is_sent(transfer))
+                        is_locked(transfer) || (byzantine_count > 0 && is_sent(transfer))
                     }
                 };
                 let decisions = state.iter_decisions().filter(is_permitted);
@@ -351,7 +352,7 @@ impl OwnershipModel {
     }
 
     fn create_slot(&self, stores: Vec<Store>, is_funded: bool) -> State {
-        let validators = vec![Validator::default(); VALIDATOR_COUNT - self.liar_count];
+        let validators = vec![Validator::default(); VALIDATOR_COUNT - self.byzantine_count];
         State { validators, stores, is_funded, ..State::default() }
     }
 }
@@ -376,7 +377,7 @@ impl Model for OwnershipModel {
         {
             actions.push(Action::ReportUnpaid { original });
         }
-        for decision in state.iter_certified(self.liar_count) {
+        for decision in state.iter_certified(self.byzantine_count) {
             let masks = 0..1 << state.stores.len();
             actions.extend(masks.map(|pruned_mask| Action::CloseSlot { decision, pruned_mask }));
         }
@@ -465,7 +466,7 @@ impl Model for OwnershipModel {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(invariant::ONE_CERTIFICATE, |model: &Self, state: &State| {
-                state.iter_certified(model.liar_count).count() <= 1
+                state.iter_certified(model.byzantine_count).count() <= 1
             }),
             Property::always(invariant::ONE_OWNER, |_, state: &State| {
                 let owners = state.stores.iter().filter(|each| each.access == Access::Owned);
@@ -473,7 +474,7 @@ impl Model for OwnershipModel {
             }),
             Property::always(invariant::UNPAID_REPORT, |model: &Self, state: &State| {
                 let unpaid = state.unpaid_transfer.map(Decision::Pay);
-                state.iter_certified(model.liar_count).all(|each| Some(each) != unpaid)
+                state.iter_certified(model.byzantine_count).all(|each| Some(each) != unpaid)
             }),
             Property::always(invariant::NO_ACCOUNT_LOCK, |model: &Self, state| {
                 model.iter_closability(state).any(|can_close| can_close)

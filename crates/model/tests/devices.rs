@@ -5,9 +5,9 @@ use std::num::NonZeroUsize;
 use quorumpay_model::devices::{Action, DeviceModel, Rule, check_devices};
 use quorumpay_model::{Outcome, Search};
 
-const ONE_LIAR: DeviceModel = DeviceModel {
+const ONE_BYZANTINE: DeviceModel = DeviceModel {
     validator_count: 4,
-    liar_count: 1,
+    byzantine_count: 1,
     lossy_count: 0,
     ballot_count: 3,
     removed_rule: None,
@@ -22,9 +22,9 @@ fn check_model(model: DeviceModel) -> Outcome<Action> {
 #[test]
 fn agreement_holds_with_f_validators_that_lie_or_lose_proposals() {
     for model in [
-        ONE_LIAR,
-        DeviceModel { liar_count: 0, lossy_count: 1, ..ONE_LIAR },
-        DeviceModel { validator_count: 7, lossy_count: 1, ballot_count: 2, ..ONE_LIAR },
+        ONE_BYZANTINE,
+        DeviceModel { byzantine_count: 0, lossy_count: 1, ..ONE_BYZANTINE },
+        DeviceModel { validator_count: 7, lossy_count: 1, ballot_count: 2, ..ONE_BYZANTINE },
     ] {
         let outcome = check_model(model);
         assert!(outcome.is_success(), "{model:?}: {outcome:#?}");
@@ -33,14 +33,14 @@ fn agreement_holds_with_f_validators_that_lie_or_lose_proposals() {
 
 #[test]
 fn lost_proposals_count_as_a_fault() {
-    let model = DeviceModel { lossy_count: 1, ballot_count: 2, ..ONE_LIAR };
+    let model = DeviceModel { lossy_count: 1, ballot_count: 2, ..ONE_BYZANTINE };
     assert!(check_model(model).counterexample.is_some());
 }
 
 #[test]
 fn each_rule_is_needed() {
     for rule in [Rule::RefuseLowerBallots, Rule::AdoptHighestAccepted, Rule::AwaitAcceptance] {
-        let model = DeviceModel { removed_rule: Some(rule), ballot_count: 2, ..ONE_LIAR };
+        let model = DeviceModel { removed_rule: Some(rule), ballot_count: 2, ..ONE_BYZANTINE };
         assert!(check_model(model).counterexample.is_some(), "{rule:?}");
     }
 }

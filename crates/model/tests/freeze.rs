@@ -31,7 +31,7 @@ fn check_model(model: FreezeModel) -> Outcome<Action> {
 }
 
 #[test]
-fn promises_hold_with_a_liar_and_disk_losses() {
+fn promises_hold_with_a_byzantine_validator_and_disk_losses() {
     for model in
         [FREEZE, LATE_UNFREEZE, PERMIT, UNFROZEN_SEIZURE, NEW_CONFIG, EQUIVOCATION, TWO_LOSSES]
     {

@@ -10,7 +10,7 @@ const TWO_STORES: OwnershipModel = OwnershipModel {
     store_count: 2,
     has_copy: false,
     is_copy_undetected: false,
-    liar_count: 1,
+    byzantine_count: 1,
     removed_rule: None,
 };
 const THREE_STORES: OwnershipModel = OwnershipModel { store_count: 3, ..TWO_STORES };
@@ -28,7 +28,7 @@ fn check_model(model: OwnershipModel) -> Outcome<Action> {
 #[test]
 fn ownership_holds_for_several_stores_a_detected_copy_and_a_backup_that_cancels() {
     for model in [
-        OwnershipModel { liar_count: 0, ..TWO_STORES },
+        OwnershipModel { byzantine_count: 0, ..TWO_STORES },
         THREE_STORES,
         OwnershipModel { has_copy: true, ..TWO_STORES },
         OwnershipModel { store_count: 2, ..STORE_AND_BACKUP },

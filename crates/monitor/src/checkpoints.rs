@@ -20,7 +20,7 @@ use tokio::{
 
 use crate::status::query_validator;
 
-/// An honest validator lists two checkpoints, so a liar cannot make a client verify more.
+/// An honest validator lists two checkpoints, so a Byzantine validator cannot make a client verify more.
 const MAX_CERTIFICATES_PER_VALIDATOR: usize = 2;
 /// What a holder's first chunk may take, so that it is asked for no second while another holder delivers.
 const UNMEASURED_DURATION_US: u64 = 60_000_000;

@@ -78,9 +78,12 @@ mod tests {
     #[test]
     fn one_gateway_of_three_cannot_blame_another_validator() {
         let honest = build_report(&[(10, 0), (90, 7)]);
-        let (liar, truncated) =
+        let (byzantine_validator, truncated) =
             (build_report(&[(u32::MAX, u32::MAX), (0, 0)]), build_report(&[(1, 1)]));
-        let merged = VoteLatencies::merge_reports(2, vec![honest.clone(), liar, truncated, honest]);
+        let merged = VoteLatencies::merge_reports(
+            2,
+            vec![honest.clone(), byzantine_validator, truncated, honest],
+        );
         assert_eq!((merged.gateway_count, merged.tail_validator), (3, Some(ValidatorIndex(1))));
         assert_eq!(
             Vec::from_iter(merged.validators.iter().map(|entry| entry.latency_us)),

@@ -272,7 +272,7 @@ fn read_pause_requests(reader: &mut impl io::Read) -> io::Result<Vec<PauseReques
     (0..length).map(|_| PauseRequest::deserialize_reader(reader)).collect()
 }
 
-/// One slot at one validator. The account has signed both headers, so a liar can invent neither a
+/// One slot at one validator. The account has signed both headers, so a Byzantine validator can invent neither a
 /// ballot nor a transfer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AcceptorState {

@@ -41,7 +41,7 @@ const DURATION_BUCKETS: &[f64] = &[
 const MAX_SIZE_BUCKET_EXPONENT: i32 = 24;
 /// The recorder keeps raw histogram samples until a scrape or an upkeep, so this bounds its memory.
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
-/// A scraper and a few probes. A newcomer replaces the oldest connection, so none needs a timeout, and
+/// A scraper and a few probes. A new connection replaces the oldest connection, so none needs a timeout, and
 /// each buffers at most one page.
 const POOL_LIMITS: PoolLimits = PoolLimits {
     max_connections: 16,
@@ -172,7 +172,7 @@ impl AdminServer {
     }
 
     /// Returns the bound address, with the port that the kernel chose if port 0 was requested.
-    pub fn local_address(&self) -> SocketAddr {
+    pub fn get_local_address(&self) -> SocketAddr {
         self.local_address
     }
 }

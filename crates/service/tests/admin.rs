@@ -8,7 +8,7 @@ use tokio::{
 
 /// Returns the status code and the body.
 async fn fetch_path(server: &AdminServer, path: &str) -> (u16, String) {
-    let mut socket = TcpStream::connect(server.local_address()).await.unwrap();
+    let mut socket = TcpStream::connect(server.get_local_address()).await.unwrap();
     socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await.unwrap();
     let mut response = String::new();
     socket.read_to_string(&mut response).await.unwrap();
@@ -50,7 +50,7 @@ async fn metrics_have_histogram_buckets() {
 #[tokio::test]
 async fn occupied_address_names_the_key() {
     let server = AdminServer::start(&AdminConfig::default(), Readiness::new()).await.unwrap();
-    let config = AdminConfig { listen: server.local_address() };
+    let config = AdminConfig { listen: server.get_local_address() };
     let error = AdminServer::start(&config, Readiness::new()).await.err().unwrap();
     assert!(error.to_string().contains(&format!("{} (`admin.listen`)", config.listen)), "{error}");
 }

@@ -15,18 +15,18 @@ fn check_scenario(scenario: Scenario) -> Measurements {
 }
 
 #[test]
-fn needed_validator_sets_the_rate_under_overload_with_every_liar() {
+fn needed_validator_sets_the_rate_under_overload_with_every_byzantine_validator() {
     Behavior::FAULTS
         .par_iter()
         .filter(|behavior| **behavior != Behavior::Mixed)
         .for_each(|behavior| _ = check_scenario(Scenario::new(&[*behavior], 2.0)));
 }
 
-/// Each response draws a random number, so any change to the requests acts as a new seed. With this liar a
+/// Each response draws a random number, so any change to the requests acts as a new seed. With this Byzantine validator a
 /// seed's goodput has a standard deviation of 4 points, and only many seeds can show a regression.
 #[test]
 #[should_panic(expected = "known issue: goodput")]
-fn known_issue_liar_that_helps_and_refuses_in_turn_cuts_the_goodput() {
+fn known_issue_byzantine_validator_that_helps_and_refuses_in_turn_cuts_the_goodput() {
     let run_seed =
         |seed| run_scenario(&Scenario { seed, ..Scenario::new(&[Behavior::Mixed], 2.0) });
     let runs: Vec<_> = (0..24u64).into_par_iter().map(run_seed).collect();
@@ -53,7 +53,7 @@ fn false_prefix_misses_do_not_make_a_rejecting_validator_a_preferred_voter() {
 }
 
 #[test]
-fn latency_recovers_from_a_stall_with_every_liar() {
+fn latency_recovers_from_a_stall_with_every_byzantine_validator() {
     Behavior::FAULTS.par_iter().for_each(|behavior| {
         let disturbance = Disturbance::Stall(3 * SECOND);
         check_scenario(Scenario { disturbance, ..Scenario::new(&[*behavior], 0.7) });

@@ -37,7 +37,7 @@ impl ServedCluster {
             let options = ListenerOptions::new(VALIDATOR_OPTIONS);
             let listener = Listener::bind(([127, 0, 0, 1], 0).into(), key, options)
                 .expect("a loopback port is free");
-            file.validators[index].endpoint = listener.local_address().to_string();
+            file.validators[index].endpoint = listener.get_local_address().to_string();
             servers.push(JoinSet::from_iter([serve_node(node.clone(), listener, role, clock)]));
             nodes.push(node);
         }

@@ -54,7 +54,7 @@ async fn open_connections(connection_count: usize) -> Vec<FrameSender> {
     let identity = SigningKey::from_seed(&[1; 32]);
     let address = ([127, 0, 0, 1], 0).into();
     let mut listener = Listener::bind(address, &identity, ListenerOptions::new(OPTIONS)).unwrap();
-    let endpoint = listener.local_address().to_string();
+    let endpoint = listener.get_local_address().to_string();
     let mut senders = Vec::new();
     for _ in 0..connection_count {
         let (receiver, sender) =

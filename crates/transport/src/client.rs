@@ -124,7 +124,7 @@ mod tests {
         let (key, options) = (SigningKey::from_seed(&[1; 32]), ConnectionOptions::new("test/1", 1));
         let address = (Ipv4Addr::LOCALHOST, 0).into();
         let mut listener = Listener::bind(address, &key, ListenerOptions::new(options)).unwrap();
-        let address = listener.local_address();
+        let address = listener.get_local_address();
         let _server = tokio::spawn(async move { (listener.accept().await, listener) });
         let lookup = async {
             tokio::time::pause();

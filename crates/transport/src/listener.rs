@@ -103,7 +103,7 @@ impl Listener {
     }
 
     /// Returns the bound address, with the port that the kernel chose if port 0 was requested.
-    pub fn local_address(&self) -> SocketAddr {
+    pub fn get_local_address(&self) -> SocketAddr {
         self.local_address
     }
 

@@ -31,7 +31,7 @@ async fn listener_survives_descriptor_exhaustion() {
     let address = ([127, 0, 0, 1], 0).into();
     let listener = Listener::bind(address, &identity, ListenerOptions::new(options)).unwrap();
     // The accept task first runs at the next `await`, when no descriptor can be opened.
-    let _pending_client = std::net::TcpStream::connect(listener.local_address()).unwrap();
+    let _pending_client = std::net::TcpStream::connect(listener.get_local_address()).unwrap();
     let (soft_limit, hard_limit) = Resource::NOFILE.get().unwrap();
     Resource::NOFILE.set(0, hard_limit).unwrap();
     let expected = Errno::MFILE.to_string();
@@ -40,7 +40,7 @@ async fn listener_survives_descriptor_exhaustion() {
     Resource::NOFILE.set(soft_limit, hard_limit).unwrap();
     result.expect("`accept` fails with EMFILE");
 
-    let endpoint = listener.local_address().to_string();
+    let endpoint = listener.get_local_address().to_string();
     connect(&endpoint, identity.get_public_key(), None, options)
         .await
         .expect("the listener accepts");

@@ -206,9 +206,9 @@ impl Retention {
         }
 
         // A small history must not keep the validator from voting or from storing a checkpoint either.
-        let is_dispensable = self.is_dispensable(used_bytes);
+        let may_prune_for_space = self.may_prune_for_space(used_bytes);
         let lacks_reserve = free_bytes / 2 < self.min_free_bytes || free_bytes < reserved_bytes;
-        let is_nearly_full = is_nearly_full || (is_dispensable && lacks_reserve);
+        let is_nearly_full = is_nearly_full || (may_prune_for_space && lacks_reserve);
         let step_bytes = used_bytes.saturating_sub(limit_bytes).min(PRUNING_STEP_BYTES);
         if (used_bytes > limit_bytes || is_nearly_full)
             && self.records.prune_segments(end, checkpoint.0, step_bytes)?
@@ -234,7 +234,9 @@ impl Retention {
         let bounds = self.bounds.lock();
         let (payment_threshold, catch_up_threshold) = self.compute_thresholds(&bounds);
         let missing_bytes = payment_threshold.saturating_sub(free_bytes);
-        if missing_bytes == 0 || !(self.is_dispensable(used_bytes) || free_bytes < used_bytes / 4) {
+        if missing_bytes == 0
+            || !(self.may_prune_for_space(used_bytes) || free_bytes < used_bytes / 4)
+        {
             return Ok(PruningWait::None);
         }
         let consumer = bounds.find_slowest_consumer(self.limit_bytes.is_some());
@@ -268,7 +270,7 @@ impl Retention {
         (payment_threshold, 2 * step_bytes + reserved_bytes)
     }
 
-    fn is_dispensable(&self, used_bytes: u64) -> bool {
+    fn may_prune_for_space(&self, used_bytes: u64) -> bool {
         self.limit_bytes.is_none_or(|limit_bytes| used_bytes > limit_bytes)
     }
 

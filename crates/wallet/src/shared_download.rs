@@ -15,7 +15,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(crate) struct SharedDownload<'a> {
     network: &'a Network,
-    /// How long the other validators wait for the first download, which a liar can slow down.
+    /// How long the other validators wait for the first download, which a Byzantine validator can slow down.
     max_wait: Duration,
     first: Mutex<FirstDownload>,
 }

@@ -62,7 +62,7 @@ fn open_machine(
     let cluster = ServedCluster::start(TestNetwork::new(4, &[100, 100]), Role::Public);
     let (key, options) = (SigningKey::from_seed(&[7; 32]), ListenerOptions::new(GATEWAY_OPTIONS));
     let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), &key, options).unwrap();
-    let (public_key, endpoint) = (key.get_public_key(), listener.local_address().to_string());
+    let (public_key, endpoint) = (key.get_public_key(), listener.get_local_address().to_string());
     let mut file = cluster.test.network.get_file().clone();
     file.gateways = vec![GatewayEntry { public_key, endpoint, http_url: None, validator: None }; 2];
     tokio::spawn(async move {

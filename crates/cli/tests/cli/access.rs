@@ -66,7 +66,7 @@ async fn random_key_reads_balances_but_no_transfers_or_account_lists() {
     let salary = test.keys.sign_transfer(0, 0, &[(1, 30)]);
     test.apply_transfer(0, &salary).await;
     let credential = create_credential(&test, TIMEOUT);
-    let stranger =
+    let unauthorized_client =
         ValidatorConnection::connect(test.get_network(), VALIDATOR, Some(&credential.key))
             .await
             .unwrap();
@@ -74,7 +74,7 @@ async fn random_key_reads_balances_but_no_transfers_or_account_lists() {
 
     for request in list_private_requests(*salary.transfer.get_slot()) {
         assert_eq!(
-            stranger.send_request(request.clone()).await.unwrap(),
+            unauthorized_client.send_request(request.clone()).await.unwrap(),
             UNAUTHORIZED,
             "{request:?}"
         );

@@ -85,12 +85,12 @@ async fn audit_fails_on_a_wrong_supply() {
     test.wait_for_status(1, |status| status.applied_count > 0).await;
     let report = run_tool(&test, "audit --timeout 3", 4).await;
     assert_eq!(report["violations"][0], "validator 1 holds 0.000101 in total, expected 0.000100");
-    // Nor does the liar's applied count make the others lag.
+    // Nor does the Byzantine validator's applied count make the others lag.
     assert_eq!(run_tool(&test, "status", 0).await["applied_count"], 0);
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: `status` counts a liar as voting")]
+#[should_panic(expected = "known issue: `status` counts a Byzantine validator as voting")]
 async fn known_issue_status_counts_a_validator_that_refuses_every_vote() {
     let behavior = Behavior::RefuseEverything;
     let test =
@@ -98,7 +98,7 @@ async fn known_issue_status_counts_a_validator_that_refuses_every_vote() {
     test.cluster.set_behavior(1, Some(behavior)).unwrap();
     let status = run_tool(&test, "status", 0).await;
     let failure_count = status["tolerated_failures"].as_u64().unwrap();
-    assert_eq!(failure_count, 0, "known issue: `status` counts a liar as voting");
+    assert_eq!(failure_count, 0, "known issue: `status` counts a Byzantine validator as voting");
 }
 
 #[tokio::test]

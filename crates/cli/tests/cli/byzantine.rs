@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// Starts a cluster whose validator 0 can lie, and is honest so far.
-async fn start_with_liar(validator_count: usize) -> TestCluster {
+async fn start_with_byzantine_validator(validator_count: usize) -> TestCluster {
     let faults = [(FaultKind::Byzantine { behavior: Behavior::Mixed }, 0)];
     TestCluster::start_with_faults(validator_count, &[100], &faults).await
 }
@@ -33,7 +33,7 @@ fn is_signed(test: &TestCluster, reply: &VoteReply, signed: &SignedTransfer) -> 
 
 #[tokio::test]
 async fn each_behavior_changes_the_votes_of_a_running_validator() {
-    let test = start_with_liar(4).await;
+    let test = start_with_byzantine_validator(4).await;
     test.kill_relays().await;
     let [first, second] = [1, 2].map(|payee| test.keys.sign_transfer(0, 0, &[(payee, 100)]));
     assert_eq!(test.request_vote(0, &first).await.reasons, []);
@@ -61,7 +61,7 @@ async fn each_behavior_changes_the_votes_of_a_running_validator() {
 #[tokio::test]
 async fn payments_and_reads_are_right_under_every_behavior() {
     use Behavior::*;
-    let test = start_with_liar(4).await;
+    let test = start_with_byzantine_validator(4).await;
     let clients = [Route::Gateways, Route::Direct].map(|route| test.connect_client(route));
     let mut sequence = 0;
     for behavior in [
@@ -91,7 +91,7 @@ async fn payments_and_reads_are_right_under_every_behavior() {
 
 #[tokio::test]
 async fn wiped_validator_recovers_beside_false_history() {
-    let test = start_with_liar(7).await;
+    let test = start_with_byzantine_validator(7).await;
     test.cluster.set_behavior(0, Some(Behavior::FalseHistory)).unwrap();
     let client = test.connect_client(Route::Gateways);
     for sequence in 0..50 {

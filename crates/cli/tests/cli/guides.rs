@@ -57,7 +57,7 @@ fn merchant_guide_runs() {
 async fn merchant_guide_runs_with_a_private_indexer() {
     let (shell, path) = (Shell::start_devnet(), "devnet/indexer-0/config.toml");
     let network = Network::load(&shell.get_path("devnet/network.toml")).unwrap();
-    let address = shell.create_wallet("stranger");
+    let address = shell.create_wallet("unrelated");
     let url = format!("{}/v1/accounts/{address}/feed", network.get_file().indexers[0]);
     let client = reqwest::Client::builder().no_proxy().build().unwrap();
     let fetch_status = async || Some(client.get(&url).send().await.ok()?.status().as_u16());

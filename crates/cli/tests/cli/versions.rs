@@ -13,7 +13,7 @@ async fn status_and_wallet_commands_name_the_version_mismatch() {
         let options = ConnectionOptions::new("quorumpay-validator/2", MAX_FRAME_BYTES);
         let mut listener =
             Listener::bind(([127, 0, 0, 1], 0).into(), key, ListenerOptions::new(options)).unwrap();
-        entry.endpoint = listener.local_address().to_string();
+        entry.endpoint = listener.get_local_address().to_string();
         tokio::spawn(async move { drop(listener.accept().await) });
     }
     shell.write_file("old.toml", file.to_toml());

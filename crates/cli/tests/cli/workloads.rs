@@ -248,7 +248,7 @@ fn payments_complete_beside_byzantine_validators_and_a_gateway_crash() {
     for name in ["retail", "reads", "direct", "abandoned"] {
         assert_all_completed(&report, name);
     }
-    // Both liars sign both transfers, so one of the two reaches a quorum.
+    // Both Byzantine validators sign both transfers, so one of the two reaches a quorum.
     assert!(report["equivocation"]["certified_once"].as_u64() > Some(0));
     assert_eq!(report["equivocation"]["certified_twice"], 0);
     assert_eq!(report["audit"]["validator_count"], 5);

@@ -1,6 +1,6 @@
 //! All that the driver knows about each validator, and the choice of whom to ask.
 //!
-//! A gateway cannot tell a liar from a lagging validator, or a slow one from a silent one. So latency
+//! A gateway cannot tell a Byzantine validator from a lagging validator, or a slow one from a silent one. So latency
 //! and refusals only order the choice: every validator is asked when a quorum needs it, and every valid
 //! vote counts.
 
@@ -37,7 +37,7 @@ pub const WORK_PER_RETRY: usize = 10;
 /// Beyond that share: the transfers of a few retries per second, and of one average batch at once.
 const RETRY_BUDGET: Budget = Budget::new(250, 512);
 /// The lookups that one validator's unconfirmed hints may cause. Only those that it leaves without evidence
-/// stay charged, so a liar exhausts its own budget, and true hints are looked up at any rate.
+/// stay charged, so a Byzantine validator exhausts its own budget, and true hints are looked up at any rate.
 const DISPUTE_BUDGET: Budget = Budget::new(100, 512);
 /// A validator lags if its votes queue for this much longer than twice the median: a sync and a usual pause.
 const LAG_MARGIN: Duration = Duration::from_millis(15);

@@ -31,7 +31,7 @@ use crate::{
     round::{RETRY_BACKOFF, RetryTimer, Round},
 };
 
-/// A record costs every validator q signature checks, and each liar could cause one. So a record that
+/// A record costs every validator q signature checks, and each Byzantine validator could cause one. So a record that
 /// leaves more than one in this many of the open transfers waits for the expected votes, and a backoff.
 const LEAVES_PER_REMAINDER: usize = 8;
 /// It allows a batch at most eight such records.
@@ -324,7 +324,7 @@ impl OpenBatch {
                 hints.find_confirmed_reason(committee, context.peers.get_connected())
             {
                 leaves.set_state(index, LeafState::Removed, &mut results.open_bytes);
-                // A liar that accepts replays must not have their certificates sent to slow validators.
+                // A Byzantine validator that accepts replays must not have their certificates sent to slow validators.
                 let acceptors = hints.voters - hints.refusers;
                 if !acceptors.is_empty()
                     && !(acceptors & context.peers.get_healthy(context.get_time())).is_empty()
@@ -367,7 +367,7 @@ impl OpenBatch {
         }
     }
 
-    /// Returns whether to certify a part of the batch. Liars that help with a part must not set the rate: the
+    /// Returns whether to certify a part of the batch. Byzantine validators that help with a part must not set the rate: the
     /// validator that the rest needs would fall behind with the records, and then stall everything.
     fn poll_partial_record<T>(&mut self, context: &mut Context<T>) -> bool {
         let has_all_votes = self.has_all_votes(context);

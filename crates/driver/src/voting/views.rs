@@ -1,7 +1,7 @@
 //! The highest announced incarnation of each validator.
 //!
 //! A vote enters a tally only if every entry of its view is announced, and counts only if its own
-//! incarnation is the highest announced. All counted votes are therefore compatible, and a liar
+//! incarnation is the highest announced. All counted votes are therefore compatible, and a Byzantine validator
 //! cannot exclude an honest vote with an invented view.
 
 use std::collections::BTreeMap;

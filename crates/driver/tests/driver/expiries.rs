@@ -78,7 +78,7 @@ impl Simulation {
 }
 
 #[test]
-fn many_slots_are_cancelled_in_a_few_batches_despite_liars() {
+fn many_slots_are_cancelled_in_a_few_batches_despite_byzantine_validators() {
     use Behavior::*;
     for behavior in [Honest, Silent, ForgeSignatures, RefuseEverything(RefusalReason::Conflict)] {
         let mut simulation = Simulation::new(7);

@@ -56,7 +56,7 @@ fn thirteen_disconnect() {
 }
 
 #[test]
-fn liar_stays_avoided_while_it_lies_and_returns_when_it_stops() {
+fn byzantine_validator_stays_avoided_while_it_lies_and_returns_when_it_stops() {
     let refuser = Behavior::RefuseEverything(RefusalReason::SequenceGap);
     for behavior in [Behavior::ForgeSignatures, refuser, Behavior::Silent] {
         let mut simulation = Simulation::new(4);

@@ -53,7 +53,7 @@ fn transfer_that_splits_the_voters_is_retried_without_broadcasting_its_batch() {
 }
 
 #[test]
-fn liars_that_refuse_few_transfers_of_a_batch_only_delay_them() {
+fn byzantine_validators_that_refuse_few_transfers_of_a_batch_only_delay_them() {
     let mut simulation = Simulation::new(40);
     let [target, rival] = [1, 2].map(|n| simulation.sign_transfer(1000, 0, &[(1, n)]));
     simulation.lock_transfer(0..13, &rival);
@@ -66,7 +66,7 @@ fn liars_that_refuse_few_transfers_of_a_batch_only_delay_them() {
 }
 
 #[test]
-fn liars_that_refuse_at_random_split_a_batch_only_once() {
+fn byzantine_validators_that_refuse_at_random_split_a_batch_only_once() {
     let mut simulation = Simulation::new(40);
     simulation.set_behavior(0..13, Behavior::RefuseRandomly);
     simulation.set_round_trip(13..14, 12);
@@ -422,7 +422,7 @@ fn shed_lookup_is_overloaded_and_not_a_missing_certificate() {
 
 #[test]
 fn false_hints_neither_delay_nor_refuse_an_honest_transfer() {
-    // With a second validator lagging, the liar's hint is part of every failed tally.
+    // With a second validator lagging, the Byzantine validator's hint is part of every failed tally.
     let run_scenario = |reason| {
         let mut simulation = Simulation::new(4);
         simulation.set_behavior(0..1, Behavior::RefuseEverything(reason));

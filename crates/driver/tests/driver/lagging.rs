@@ -63,7 +63,7 @@ fn read_with_differing_replies_asks_the_lagging_validator() {
 }
 
 #[test]
-fn prompt_liars_do_not_decide_a_read() {
+fn prompt_byzantine_validators_do_not_decide_a_read() {
     for value in [0, u64::MAX] {
         let mut simulation = start_simulation(0);
         simulation.set_behavior(0..2, Behavior::FalseReads(value));

@@ -113,7 +113,7 @@ fn lagging_validator_gets_the_full_form_and_its_vote_counts() {
 }
 
 #[test]
-fn false_misses_cause_requests_to_the_liar_alone() {
+fn false_misses_cause_requests_to_the_byzantine_validator_alone() {
     let [(expected_latencies, _), (latencies, simulation)] =
         [Behavior::Honest, Behavior::Reject(Rejection::UnresolvedPrefix)].map(|behavior| {
             let mut simulation = start_simulation();

@@ -112,12 +112,14 @@ fn displayed_state_spares_most_validators() {
 
 #[test]
 fn existence_needs_an_honest_validator_and_absence_a_quorum() {
-    for liar_count in [0, 13] {
+    for byzantine_count in [0, 13] {
         let mut simulation = Simulation::new(40);
         let (network, mutation) =
             (simulation.cluster.test.network.clone(), PreflightMutation::AcceptAll);
-        (0..liar_count).for_each(|liar| simulation.cluster.set_mutation(liar, mutation.clone()));
-        simulation.set_round_trip(liar_count..40, 4);
+        (0..byzantine_count).for_each(|byzantine_validator| {
+            simulation.cluster.set_mutation(byzantine_validator, mutation.clone())
+        });
+        simulation.set_round_trip(byzantine_count..40, 4);
         let preflights = [1, ABSENT_ACCOUNT].map(|account| {
             let preflight =
                 Preflight::for_recipients([7; 16], vec![TestNetwork::derive_address(account)]);
@@ -174,9 +176,11 @@ fn read_changing_account(simulation: &mut Simulation, read_count: u8) -> Vec<(us
 }
 
 #[test]
-fn changing_state_is_a_median_of_reports_that_liars_cannot_move() {
+fn changing_state_is_a_median_of_reports_that_byzantine_validators_cannot_move() {
     let mut simulation = Simulation::new(7);
-    (0..2).for_each(|liar| simulation.cluster.set_mutation(liar, PreflightMutation::AcceptAll));
+    (0..2).for_each(|byzantine_validator| {
+        simulation.cluster.set_mutation(byzantine_validator, PreflightMutation::AcceptAll)
+    });
     for (tag, preflight) in read_changing_account(&mut simulation, 5) {
         let predicate = simulation.verify_preflight(tag, &preflight).predicate;
         let Some(Predicate::State(state)) = predicate else { panic!("{predicate:?}") };
@@ -222,16 +226,18 @@ fn hints_that_differ_from_the_signed_reports_are_left_out() {
 }
 
 #[test]
-fn final_transfer_is_not_hidden_by_liars() {
+fn final_transfer_is_not_hidden_by_byzantine_validators() {
     for is_applied in [false, true] {
         let mut simulation = Simulation::new(7);
         let transfer = simulation.sign_transfer(0, 0, &[(1, 1)]);
-        // With the liars' votes, three honest ones are a certificate.
+        // With the Byzantine validators' votes, three honest ones are a certificate.
         match is_applied {
             true => simulation.apply_transfer(2..5, &transfer),
             false => simulation.lock_transfer(2..5, &transfer),
         }
-        (0..2).for_each(|liar| simulation.cluster.set_mutation(liar, PreflightMutation::AcceptAll));
+        (0..2).for_each(|byzantine_validator| {
+            simulation.cluster.set_mutation(byzantine_validator, PreflightMutation::AcceptAll)
+        });
         assert_eq!(simulation.prove_predicate(build_unlocked(0, 1, false)), (None, 1));
     }
 }
@@ -250,11 +256,13 @@ fn single_lock_is_shown_within_a_budget_of_its_validator() {
 }
 
 #[test]
-fn fast_liars_neither_prevent_a_proof_nor_lower_its_balance() {
+fn fast_byzantine_validators_neither_prevent_a_proof_nor_lower_its_balance() {
     for hint in [0, u64::MAX] {
         let mut simulation = Simulation::new(7);
-        for liar in 0..2 {
-            simulation.cluster.set_mutation(liar, PreflightMutation::RefuseAccounts(Amount(hint)));
+        for byzantine_validator in 0..2 {
+            simulation
+                .cluster
+                .set_mutation(byzantine_validator, PreflightMutation::RefuseAccounts(Amount(hint)));
         }
         simulation.set_round_trip(5..7, 200);
         let (predicate, _) = simulation.prove_predicate(build_unlocked(0, 0, true));

@@ -194,7 +194,9 @@ fn proposals_of_one_tick_cost_each_validator_one_signature() {
 #[test]
 fn batch_grants_nothing_that_hides_a_ballot_a_transfer_or_a_pause_request() {
     let mut simulation = Simulation::new(7);
-    (0..2).for_each(|liar| simulation.cluster.set_mutation(liar, PreflightMutation::AcceptAll));
+    (0..2).for_each(|byzantine_validator| {
+        simulation.cluster.set_mutation(byzantine_validator, PreflightMutation::AcceptAll)
+    });
     let terms = ProposalTerms { pause_ms: 10_000, ..ProposalTerms::default() };
     let earlier = [
         build_proposal(&simulation, 0, 1, None),

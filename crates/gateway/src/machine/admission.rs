@@ -1,7 +1,7 @@
 //! How much work of each class may start. Costs are in bytes.
 //!
 //! Payments have a [`RateWindow`] that only *certified* transfers enlarge. No reply count or latency rank
-//! enters it, since liars control f of each.
+//! enters it, since Byzantine validators control f of each.
 //!
 //! Resubmissions are as many as the admitted payments. Every other class has a budget per second, so no
 //! class can displace another.
@@ -154,7 +154,7 @@ pub struct Admission {
     earned_window: RateWindow,
     /// The same for the batch limit.
     batch_window: RateWindow,
-    /// Until this time the rate may depend on liars, who can leave a slow validator with all open work. It then
+    /// Until this time the rate may depend on Byzantine validators, who can leave a slow validator with all open work. It then
     /// grows slowly: without a slow start, and with batches that no claimed round trip enlarges
     /// (journal/alternating-liars.md).
     slow_growth_end: Duration,

@@ -166,7 +166,7 @@ fn transfer_whose_predecessor_one_validator_lacks_leaves_the_window_and_complete
 }
 
 #[test]
-fn liar_beside_a_stalled_validator_gets_a_bounded_number_of_transfers_admitted() {
+fn byzantine_validator_beside_a_stalled_validator_gets_a_bounded_number_of_transfers_admitted() {
     let mut simulation = Simulation::new();
     simulation.queueing_delays_ms[3] = 60_000;
     simulation.cluster.set_mutation(2, VoteMutation::RefuseAll(RefusalReason::SequenceGap));

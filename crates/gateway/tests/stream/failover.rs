@@ -25,7 +25,7 @@ fn start_mock_gateway(
     answer: impl Fn(u64, &Operation) -> Option<GatewayMessage> + Send + 'static,
 ) -> (SocketAddr, JoinHandle<Vec<Operation>>) {
     let mut listener = bind_mock_gateway();
-    let address = listener.local_address();
+    let address = listener.get_local_address();
     let task = tokio::spawn(async move {
         let mut connection = listener.accept().await;
         let mut received = Vec::new();
@@ -104,7 +104,7 @@ async fn gateway_with_f_validators_cannot_inflate_a_proven_balance() {
         let Operation::ReadSigned { address, nonce, .. } = *operation else { return None };
         let hash = ReadRequest { nonce, addresses: vec![address] }.compute_hash();
         let state = AccountState { balance: Amount(u64::MAX), ..AccountState::default() };
-        // The liar's reply twice, and two replies in other validators' names.
+        // The Byzantine validator's reply twice, and two replies in other validators' names.
         let replies = [0, 0, 1, 2].map(|signer| {
             let body = ReadReply { accounts: vec![state] };
             Signed::sign(network.get_committee(), ValidatorIndex(signer), &key, &hash, body)
@@ -144,7 +144,7 @@ async fn payments_finish_when_their_gateway_crashes_or_shuts_down() {
 #[tokio::test]
 async fn busy_client_spreads_the_load_of_a_failed_gateway() {
     let cluster = Cluster::start();
-    let failed_address = bind_mock_gateway().local_address();
+    let failed_address = bind_mock_gateway().get_local_address();
     let (network, keys) = (cluster.test.network.clone(), cluster.test.validator_keys.clone());
     let answer = move |tag, operation: &Operation| {
         let Operation::ReadSigned { address, nonce, .. } = *operation else { return None };

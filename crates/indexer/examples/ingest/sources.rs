@@ -78,7 +78,7 @@ pub fn serve_archive(
     for (entry, key) in file.validators.iter_mut().zip(&keys.validator_keys) {
         let options = ListenerOptions::new(VALIDATOR_OPTIONS);
         let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), key, options)?;
-        entry.endpoint = listener.local_address().to_string();
+        entry.endpoint = listener.get_local_address().to_string();
         let archive = archive.clone();
         tokio::spawn(async move {
             loop {

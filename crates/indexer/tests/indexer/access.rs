@@ -18,7 +18,7 @@ use crate::support::{Fixture, MERCHANT};
 
 const EMPLOYER: usize = 1;
 const COLLEAGUE: usize = 2;
-const STRANGER: usize = 3;
+const UNRELATED: usize = 3;
 const TOKEN: &str = "0123456789abcdef0123456789abcdef";
 
 /// An indexer with a token, and one payroll that it has indexed.
@@ -85,7 +85,7 @@ async fn each_credential_opens_only_its_scope() {
     ];
     let (now, hour) = (UNIX_EPOCH.elapsed().unwrap(), Duration::from_hours(1));
     let prove_transfer = |sender, sequence| {
-        let signed = payroll.fixture.keys.sign_transfer(sender, sequence, &[(STRANGER, 1)]);
+        let signed = payroll.fixture.keys.sign_transfer(sender, sequence, &[(UNRELATED, 1)]);
         Credential::Transfer((&signed).into()).to_string()
     };
     // Each header, and how many of the first paths it opens.
@@ -96,7 +96,7 @@ async fn each_credential_opens_only_its_scope() {
         (Credential::Transfer((&payroll.signed).into()).to_string(), 1),
         (prove_transfer(EMPLOYER, 0), 1),
         (prove_transfer(EMPLOYER, 1), 0),
-        (prove_transfer(STRANGER, 0), 0),
+        (prove_transfer(UNRELATED, 0), 0),
         (payroll.sign_query(EMPLOYER, QueryScope::Slot(Sequence(1))), 0),
         (payroll.sign_query(MERCHANT, QueryScope::History), 0),
         (payroll.sign_query_at(EMPLOYER, QueryScope::History, now - hour), 0),
@@ -145,18 +145,19 @@ async fn recipient_sees_only_its_own_outputs() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn stranger_gets_the_same_answer_for_a_stored_and_an_unknown_transfer() {
+async fn unauthorized_client_gets_the_same_answer_for_a_stored_and_an_unknown_transfer() {
     let payroll = Payroll::start().await;
-    let [employer, stranger] = [EMPLOYER, STRANGER].map(|n| payroll.fixture.format_address(n));
+    let [employer, unauthorized_client] =
+        [EMPLOYER, UNRELATED].map(|n| payroll.fixture.format_address(n));
     let list_paths = |id: TransferId, sequence: u64| {
         [
             format!("/v1/accounts/{employer}/transfers/{sequence}"),
-            format!("/v1/transfers/{id}?account={stranger}"),
-            format!("/v1/transfers/{id}/certificate?account={stranger}"),
-            format!("/v1/transfers/{id}/certificate?account={stranger}&output_index=9"),
+            format!("/v1/transfers/{id}?account={unauthorized_client}"),
+            format!("/v1/transfers/{id}/certificate?account={unauthorized_client}"),
+            format!("/v1/transfers/{id}/certificate?account={unauthorized_client}&output_index=9"),
         ]
     };
-    for query in [payroll.sign_query(STRANGER, QueryScope::History), String::new()] {
+    for query in [payroll.sign_query(UNRELATED, QueryScope::History), String::new()] {
         for (stored, unknown) in
             list_paths(payroll.id, 0).iter().zip(list_paths(TransferId([0; 32]), 1))
         {
@@ -207,9 +208,9 @@ async fn hidden_and_unknown_ids_have_the_same_minimum_response_time() {
     let entry = fixture.certify_payments([1]);
     let id = entry.1.decode().unwrap().transfers[0].compute_id(fixture.keys.network.get_id());
     fixture.publish_entries(0, [entry]).await;
-    let (client, stranger) = (reqwest::Client::new(), fixture.format_address(2000));
+    let (client, unauthorized_client) = (reqwest::Client::new(), fixture.format_address(2000));
     for id in [id, TransferId([7; 32])] {
-        let url = fixture.get_url(&format!("/v1/transfers/{id}?account={stranger}"));
+        let url = fixture.get_url(&format!("/v1/transfers/{id}?account={unauthorized_client}"));
         let start_time = std::time::Instant::now();
         assert_eq!(client.get(url).send().await.unwrap().status(), 404);
         // No load on the machine can violate a lower bound.

@@ -169,7 +169,7 @@ async fn invalid_requests_get_problems_that_name_the_cause() {
 async fn pages_are_not_current_while_a_quorum_of_archives_is_unread() {
     let mut fixture = Fixture::start();
     fixture.stop_indexer().await;
-    // A liar and a validator that lags show empty archives, which is enough for `/ready`.
+    // A Byzantine validator and a validator that lags show empty archives, which is enough for `/ready`.
     for archive in &fixture.archives[..2] {
         archive.lock().entries.push(fixture.certify_payments([1]));
         archive.lock().is_withholding = true;

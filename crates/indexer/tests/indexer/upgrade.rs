@@ -73,7 +73,7 @@ async fn assert_serves_records(fixture: &Fixture) {
     assert_eq!(history.len(), 71);
     for payment in history.iter().map(|entry| &entry.payment) {
         let expected = match payment.amount.0.0 {
-            // The liar has refused this transfer, so its timestamp does not count.
+            // The Byzantine validator has refused this transfer, so its timestamp does not count.
             3 => "2020-09-13T12:26:40.002Z".parse().unwrap(),
             ..=70 => "2020-09-13T12:26:40.003Z".parse().unwrap(),
             71 => "2020-09-13T12:26:40.008Z".parse().unwrap(),

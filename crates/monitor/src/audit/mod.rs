@@ -33,7 +33,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The network is at rest when no validator has applied a transfer for this long.
 const REST_DURATION: Duration = Duration::from_secs(2);
 
-/// Returns how long a scan may continue after all but f have taken `duration`. A liar can send pages for ever.
+/// Returns how long a scan may continue after all but f have taken `duration`. A Byzantine validator can send pages for ever.
 fn compute_straggler_timeout(duration: Duration) -> Duration {
     Duration::from_secs(10) + 10 * duration
 }
@@ -154,7 +154,7 @@ impl Audit<'_> {
         if self.expected.is_some() {
             return counts;
         }
-        // Up to f liars must not make a network at rest look as if it were moving.
+        // Up to f Byzantine validators must not make a network at rest look as if it were moving.
         let max_faulty = self.network.get_committee().get_max_faulty();
         let ceiling = find_honest_maximum(counts.iter().flatten().copied().collect(), max_faulty);
         counts.into_iter().map(|count| Some(count?.min(ceiling))).collect()

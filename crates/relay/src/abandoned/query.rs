@@ -17,7 +17,7 @@ use super::{collection::QuorumLock, schedule::DueSlot};
 
 /// How long a query waits for the validators beyond a quorum: over three wide-area round trips.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(500);
-/// The same for a retry, so that fast liars cannot hide a slow holder: three request timeouts.
+/// The same for a retry, so that fast Byzantine validators cannot hide a slow holder: three request timeouts.
 const RETRY_STRAGGLER_TIMEOUT: Duration = Duration::from_secs(9);
 
 /// How long a recheck waits for an active peer: one request timeout.

@@ -170,7 +170,7 @@ fn conflicting_lock_at_an_active_validator_that_misses_queries_prevents_completi
 }
 
 #[test]
-fn active_liars_that_answer_no_slot_query_cannot_prevent_completion() {
+fn active_byzantine_validators_that_answer_no_slot_query_cannot_prevent_completion() {
     for response in FAILED_SLOT_RESPONSES {
         let mut cluster = Cluster::start(10);
         cluster.lock_transfers(0..4, &sign_transfers(&cluster, 0..20, 1));
@@ -225,7 +225,7 @@ fn truncated_replies_are_continued() {
 }
 
 #[test]
-fn liars_cannot_prevent_completion() {
+fn byzantine_validators_cannot_prevent_completion() {
     let mut cluster = Cluster::start(10);
     let transfers = sign_transfers(&cluster, 0..1, 1);
     cluster.lock_transfers(0..10, &transfers);

@@ -220,18 +220,19 @@ fn long_report_is_pipelined_and_has_no_entry_pages_for_single_payments() {
 
 #[test]
 fn forged_signature_in_one_report_neither_is_stored_nor_hides_the_lock_in_others() {
-    for liar in 1..7 {
+    for byzantine_validator in 1..7 {
         let (mut cluster, transfers) = start_with_long_reports(7);
-        let mutator = ResponseMutator::for_validator(&cluster.test, liar);
-        cluster.nodes[liar].interceptor = Some(Box::new(move |request, mut response| {
-            if let (Request::Report { challenge, .. }, Response::Report(page)) =
-                (request, &mut response)
-            {
-                page.body.locks.iter_mut().for_each(|lock| lock.signature[0] ^= 1);
-                **page = mutator.sign_statement(challenge, page.body.clone());
-            }
-            Some(response)
-        }));
+        let mutator = ResponseMutator::for_validator(&cluster.test, byzantine_validator);
+        cluster.nodes[byzantine_validator].interceptor =
+            Some(Box::new(move |request, mut response| {
+                if let (Request::Report { challenge, .. }, Response::Report(page)) =
+                    (request, &mut response)
+                {
+                    page.body.locks.iter_mut().for_each(|lock| lock.signature[0] ^= 1);
+                    **page = mutator.sign_statement(challenge, page.body.clone());
+                }
+                Some(response)
+            }));
         wipe_validator(&mut cluster, 0);
         cluster.start_relay(0, &Default::default());
         wait_until_active(&mut cluster, 3 * SECOND, 0);

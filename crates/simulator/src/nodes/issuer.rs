@@ -273,7 +273,7 @@ impl IssuerNode {
         }
     }
 
-    /// Combines recent and old acknowledgments with those of liars, which show no lock and the highest balance.
+    /// Combines recent and old acknowledgments with those of Byzantine validators, which show no lock and the highest balance.
     fn assemble_promises(&mut self, Environment { scheduler, scenario, .. }: &mut Environment) {
         let (random, committee) = (&mut scheduler.random, scenario.network.get_committee());
         let held =

@@ -7,7 +7,7 @@ use super::{Scenario, scenario::WARM_UP, source::Payment};
 const GOODPUT_WINDOW: Duration = Duration::from_secs(2);
 /// The windows overlap, and start at multiples of this.
 const WINDOW_STEP: Duration = Duration::from_millis(250);
-/// After an outage, the slow validator first serves requests that a liar may have made obsolete. The
+/// After an outage, the slow validator first serves requests that a Byzantine validator may have made obsolete. The
 /// recovery time covers that.
 const OUTAGE_BACKLOG_TIME: Duration = Duration::from_secs(1);
 const MIN_GOODPUT_RATIO: f64 = 0.9;
@@ -18,7 +18,7 @@ const MAX_RECOVERY_TIME: Duration = Duration::from_secs(10);
 pub struct Measurements {
     /// The lowest share, in any 2 s, of what was possible: the capacity, or the offered load if that is
     /// lower. Windows that overlap an outage are left out. The capacity excludes the slow validator's time for
-    /// applying what a liar has helped to certify without it.
+    /// applying what a Byzantine validator has helped to certify without it.
     pub goodput_ratio: f64,
     /// At the honest validator where it is highest: requested votes per distinct transfer.
     pub vote_amplification: f64,

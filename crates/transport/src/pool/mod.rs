@@ -1,6 +1,6 @@
 //! The descriptors and the buffer memory that the untrusted connections of a port share.
 //!
-//! Refusing or delaying newcomers at a limit would give the port to whoever fills it first. The pool
+//! Refusing or delaying new connections at a limit would give the port to whoever fills it first. The pool
 //! closes a connection instead, of the source address that holds the most:
 //!
 //! | exhausted | evicted connection of that source |
@@ -8,7 +8,7 @@
 //! | connections | the one whose last request is oldest |
 //! | memory | those whose buffers have held the most bytes for the longest |
 //!
-//! A busy connection is closed for a newcomer only if no connection of any source is idle.
+//! A busy connection is closed for a new connection only if no connection of any source is idle.
 
 mod meter;
 #[cfg(test)]
@@ -39,7 +39,7 @@ pub use self::meter::{Buffer, Meter};
 pub const DEFAULT_MAX_BUFFERED_BYTES: usize = 256 << 20;
 /// An eviction frees one part in this many of the memory budget, which amortizes its ranking.
 const FREED_MEMORY_DIVISOR: usize = 8;
-/// Ranking 32,768 connections takes milliseconds, so the newcomers of this interval share one ranking.
+/// Ranking 32,768 connections takes milliseconds, so the new connections of this interval share one ranking.
 const RANKING_INTERVAL: Duration = Duration::from_millis(100);
 const EVICTIONS_METRIC: &str = "quorumpay_evicted_connections_total";
 /// One subscriber normally controls all IPv6 addresses that share their first 64 bits.
@@ -66,7 +66,7 @@ pub struct PoolLimits {
 /// Admits connections within [`PoolLimits`], and evicts them to stay there.
 pub struct ConnectionPool {
     limits: PoolLimits,
-    /// Whether a newcomer may replace an idle connection of a source that holds fewer than its own.
+    /// Whether a new connection may replace an idle connection of a source that holds fewer than its own.
     evicts_any_idle: bool,
     /// An evicted connection keeps its permit until its socket is closed.
     permits: Arc<Semaphore>,
@@ -83,7 +83,7 @@ struct Table {
     /// The connections of each source, by id.
     sources: HashMap<IpAddr, HashMap<u64, Arc<Meter>>>,
     next_id: u64,
-    /// The order of eviction for newcomers at `ranking_time`, from the end.
+    /// The order of eviction for new connections at `ranking_time`, from the end.
     ranking: Vec<Weak<Meter>>,
     /// Those of `ranking` that were idle.
     idle_ranking: Vec<Weak<Meter>>,
@@ -140,7 +140,7 @@ impl ConnectionPool {
         deadline: Instant,
     ) -> Option<Lease> {
         let source = identify_source(address);
-        // The request is queued before the eviction, so no later newcomer takes the freed permit.
+        // The request is queued before the eviction, so no later new connection takes the freed permit.
         let permit = tokio::select! {
             biased;
             permit = unconstrained(self.permits.clone().acquire_owned()) => permit.ok()?,
@@ -160,9 +160,9 @@ impl ConnectionPool {
             || self.table.lock().find_victim(identify_source(address), self).is_some()
     }
 
-    /// Evicts one connection for a newcomer of `source`. Completes only if it has found none by `deadline`.
+    /// Evicts one connection for a new connection of `source`. Completes only if it has found none by `deadline`.
     async fn evict_or_expire(&self, source: IpAddr, deadline: Instant) {
-        while !self.evict_for_newcomer(source) {
+        while !self.evict_for_new_connection(source) {
             if Instant::now() >= deadline {
                 return;
             }
@@ -172,7 +172,7 @@ impl ConnectionPool {
         std::future::pending().await
     }
 
-    fn evict_for_newcomer(&self, source: IpAddr) -> bool {
+    fn evict_for_new_connection(&self, source: IpAddr) -> bool {
         let mut table = self.table.lock();
         table.find_victim(source, self).inspect(|victim| victim.close()).is_some()
     }
@@ -250,7 +250,7 @@ impl Table {
         ranking.into_iter().map(|(_, meter)| meter).collect()
     }
 
-    /// Returns the connection that a newcomer of `source` may replace.
+    /// Returns the connection that a new connection of `source` may replace.
     fn find_victim(&mut self, source: IpAddr, pool: &ConnectionPool) -> Option<Arc<Meter>> {
         let now = Instant::now();
         let is_idle = |meter: &Meter| meter.get_idle_time(now) >= pool.limits.min_idle_time;
@@ -272,11 +272,11 @@ impl Table {
         }
         let victim = self.ranking.last()?.upgrade()?;
         let sources = [*victim.source.lock(), source];
-        let [victim_count, newcomer_count] =
+        let [victim_count, source_count] =
             sources.map(|source| self.sources.get(&source).map_or(0, HashMap::len));
         // With a difference of one, two busy sources would evict each other in turn.
         let min_difference = if is_idle(&victim) { 0 } else { 2 };
-        (victim_count >= newcomer_count + min_difference).then_some(victim)
+        (victim_count >= source_count + min_difference).then_some(victim)
     }
 }
 

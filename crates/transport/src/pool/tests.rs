@@ -69,11 +69,11 @@ async fn largest_source_replaces_its_own_idle_connections_and_then_others() {
 
 #[tokio::test(start_paused = true)]
 async fn busy_connections_of_one_source_outlast_idle_ones_of_any_other() {
-    for newcomer in [1, 2, 4] {
+    for new_connection in [1, 2, 4] {
         let (pool, meters) = fill_pool([1, 1, 3, 2]).await;
         advance(LIMITS.min_idle_time).await;
         [0, 1, 3].into_iter().for_each(|index| meters[index].record_request());
-        assert!(open_connection(&pool, newcomer).await.is_some(), "{newcomer}");
+        assert!(open_connection(&pool, new_connection).await.is_some(), "{new_connection}");
         assert_eq!(list_evicted(&meters), [2]);
     }
 }
@@ -102,7 +102,7 @@ async fn flood_of_handshakes_does_not_replace_a_slow_one_of_another_source() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn newcomer_replaces_the_longest_idle_of_equal_sources() {
+async fn new_connection_replaces_the_longest_idle_of_equal_sources() {
     let (pool, meters) = fill_pool([1, 2, 3, 4]).await;
     assert!(open_connection(&pool, 5).await.is_none());
     advance(LIMITS.min_idle_time).await;
@@ -165,7 +165,7 @@ async fn reads_wait_until_an_evicted_connection_has_freed_its_buffer() {
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: the pool")]
-async fn known_issue_as_many_busy_addresses_as_connections_exclude_a_newcomer() {
+async fn known_issue_as_many_busy_addresses_as_connections_exclude_a_new_connection() {
     let (pool, _meters) = fill_pool([1, 2, 3, 4]).await;
     assert!(open_connection(&pool, 5).await.is_some(), "known issue: the pool admits nobody");
 }

@@ -22,7 +22,8 @@ async fn server_learns_the_optional_client_key() {
 async fn client_rejects_another_server_key() {
     let listener = bind_listener(ListenerOptions::new(OPTIONS));
     let pinned_key = SigningKey::from_seed(&[2; 32]).get_public_key();
-    let result = connect(&listener.local_address().to_string(), pinned_key, None, OPTIONS).await;
+    let result =
+        connect(&listener.get_local_address().to_string(), pinned_key, None, OPTIONS).await;
     assert!(matches!(
         result,
         Err(TransportError::ServerKeyMismatch { expected, actual })
@@ -72,14 +73,14 @@ async fn client_handshake_times_out() {
 async fn server_handshake_times_out() {
     let options = ConnectionOptions { handshake_timeout: Duration::from_millis(50), ..OPTIONS };
     let listener = bind_listener(ListenerOptions::new(options));
-    let mut silent_client = TcpStream::connect(listener.local_address()).await.unwrap();
+    let mut silent_client = TcpStream::connect(listener.get_local_address()).await.unwrap();
     assert_eq!(expect_completion(silent_client.read(&mut [0])).await.unwrap(), 0);
 }
 
 #[tokio::test]
 async fn plaintext_client_does_not_affect_the_listener() {
     let listener = bind_listener(ListenerOptions::new(OPTIONS));
-    let mut http_client = TcpStream::connect(listener.local_address()).await.unwrap();
+    let mut http_client = TcpStream::connect(listener.get_local_address()).await.unwrap();
     http_client.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
     expect_completion(http_client.read_to_end(&mut Vec::new())).await.unwrap();
     assert!(connect_client(&listener, None, OPTIONS).await.is_ok());
@@ -89,7 +90,7 @@ async fn plaintext_client_does_not_affect_the_listener() {
 async fn stalled_handshake_is_evicted_for_a_new_client() {
     let options = ListenerOptions { max_pending_handshakes: 1, ..ListenerOptions::new(OPTIONS) };
     let listener = bind_listener(options);
-    let mut silent_client = TcpStream::connect(listener.local_address()).await.unwrap();
+    let mut silent_client = TcpStream::connect(listener.get_local_address()).await.unwrap();
     assert!(connect_client(&listener, None, OPTIONS).await.is_ok());
     assert_eq!(expect_completion(silent_client.read(&mut [0])).await.unwrap(), 0);
 }
@@ -121,7 +122,7 @@ async fn connection_limit_admits_listed_keys_and_is_released() {
 #[tokio::test]
 async fn bind_error_names_the_address() {
     let listener = bind_listener(ListenerOptions::new(OPTIONS));
-    let address = listener.local_address();
+    let address = listener.get_local_address();
     let identity = SigningKey::from_seed(&SERVER_SEED);
     let error = Listener::bind(address, &identity, ListenerOptions::new(OPTIONS)).err().unwrap();
     assert!(error.to_string().starts_with(&format!("cannot listen on {address}: ")), "{error}");

@@ -62,7 +62,7 @@ async fn backlog_of_silent_clients_is_refused_instead_of_delaying_a_new_client()
     let options = ListenerOptions { max_pending_handshakes: 1, ..ListenerOptions::new(OPTIONS) };
     let (listener, mut silent_clients) = (bind_listener(options), Vec::new());
     for _ in 0..500 {
-        silent_clients.push(TcpStream::connect(listener.local_address()).await.unwrap());
+        silent_clients.push(TcpStream::connect(listener.get_local_address()).await.unwrap());
     }
     wait_until(async || connect_client(&listener, None, OPTIONS).await.is_ok()).await;
 }

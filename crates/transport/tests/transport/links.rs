@@ -5,7 +5,7 @@ use quorumpay_transport::{LinkEvent, LinkEvents, Links, Peer, SendError};
 use super::*;
 
 fn describe_peer(listener: &Listener) -> Peer {
-    Peer { endpoint: listener.local_address().to_string(), key: get_server_key() }
+    Peer { endpoint: listener.get_local_address().to_string(), key: get_server_key() }
 }
 
 async fn receive_event(events: &mut LinkEvents) -> LinkEvent {
@@ -37,7 +37,7 @@ async fn link_reconnects_and_keeps_no_frames_from_the_outage() {
 #[tokio::test]
 async fn link_reports_its_error_and_recovers_after_a_server_restart() {
     let mut listener = bind_listener(ListenerOptions::new(OPTIONS));
-    let address = listener.local_address();
+    let address = listener.get_local_address();
     let (links, mut events) = Links::start([describe_peer(&listener)], None, OPTIONS);
     let server = expect_completion(listener.accept()).await;
     assert_eq!(receive_event(&mut events).await, LinkEvent::Connected(0));

@@ -45,7 +45,7 @@ async fn connect_client(
     identity: Option<&SigningKey>,
     options: ConnectionOptions,
 ) -> Result<(FrameReceiver, FrameSender), TransportError> {
-    let endpoint = listener.local_address().to_string();
+    let endpoint = listener.get_local_address().to_string();
     expect_completion(connect(&endpoint, get_server_key(), identity, options)).await
 }
 

@@ -26,7 +26,7 @@ async fn start_client(listener: &Listener) -> (JoinHandle<Connection>, TcpStream
     let endpoint = proxy.local_addr().unwrap().to_string();
     let client =
         tokio::spawn(async move { connect(&endpoint, get_server_key(), None, OPTIONS).await });
-    let upstream = TcpStream::connect(listener.local_address()).await.unwrap();
+    let upstream = TcpStream::connect(listener.get_local_address()).await.unwrap();
     upstream.set_nodelay(true).unwrap();
     (client, proxy.accept().await.unwrap().0, upstream)
 }
@@ -70,7 +70,7 @@ async fn header_of_an_untrusted_peer_fails_the_handshake() {
     connect_client(&listener, None, OPTIONS).await.unwrap();
 }
 
-/// With the proxy's address for all three, the newcomer would be refused.
+/// With the proxy's address for all three, the new connection would be refused.
 #[tokio::test]
 async fn connection_limit_is_shared_by_the_named_clients() {
     let mut listener =
@@ -85,7 +85,7 @@ async fn connection_limit_is_shared_by_the_named_clients() {
 }
 
 #[tokio::test]
-async fn started_handshake_outlasts_the_newcomers_of_a_full_port() {
+async fn started_handshake_outlasts_the_new_connections_of_a_full_port() {
     let options = ListenerOptions { max_pending_handshakes: 1, ..ListenerOptions::new(OPTIONS) };
     let listener = bind_listener(options);
     let (client, mut socket, mut upstream) = start_client(&listener).await;

@@ -70,7 +70,7 @@ async fn connect_slow_pair(
 ) -> (FrameReceiver, FrameSender, AcceptedConnection) {
     let mut listener = bind_listener(ListenerOptions::new(server_options));
     let (proxy, proxy_address) = bind_socket(([127, 0, 0, 1], 0).into()).unwrap();
-    let server = TcpStream::connect(listener.local_address()).await.unwrap();
+    let server = TcpStream::connect(listener.get_local_address()).await.unwrap();
     tokio::spawn(async move {
         let (mut requests, mut client) = accept_socket(&proxy).await.0.into_split();
         let (mut replies, mut server) = server.into_split();

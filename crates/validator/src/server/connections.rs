@@ -98,7 +98,7 @@ impl Connections {
         tracing::info!(open_file_limit, options.max_connections, "set the connection limit");
         let mut listener =
             Listener::bind(config.listen, key, options).context("configuration key `listen`")?;
-        tracing::info!(address = %listener.local_address(), "listening");
+        tracing::info!(address = %listener.get_local_address(), "listening");
         let own_index = self
             .network
             .get_committee()

@@ -116,7 +116,7 @@ mod tests {
             ..ListenerOptions::new(options)
         };
         let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), &server_key, limits).unwrap();
-        let endpoint = listener.local_address().to_string();
+        let endpoint = listener.get_local_address().to_string();
         let connect_as = |key| connect(&endpoint, server_key.get_public_key(), key, options);
 
         let _public = (connect_as(None).await.unwrap(), listener.accept().await);

@@ -203,7 +203,7 @@ fn votes_that_an_honest_validator_may_sign_are_no_evidence() {
 }
 
 #[test]
-fn stranger_learns_who_has_voted_twice_but_not_for_which_transfers() {
+fn unauthorized_client_learns_who_has_voted_twice_but_not_for_which_transfers() {
     let mut cluster = Cluster::start(4, 1);
     let transfers = cluster.sign_equivocation();
     let sender = transfers[0].transfer.get_slot().sender;

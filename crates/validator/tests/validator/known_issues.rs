@@ -36,7 +36,9 @@ fn activate_node(cluster: &mut Cluster, subject: usize, peers: &[usize]) -> bool
 }
 
 #[test]
-#[should_panic(expected = "known issue: a rolled-back machine and f liars certify twice")]
+#[should_panic(
+    expected = "known issue: a rolled-back machine and f Byzantine validators certify twice"
+)]
 fn known_issue_machine_rollback() {
     let mut cluster = Cluster::start(4, 1);
     let images = cluster.save_images(0);
@@ -44,27 +46,38 @@ fn known_issue_machine_rollback() {
         cluster.load_images(0, &images);
         cluster.restart_node(0);
     });
-    assert!(!is_certified_twice, "known issue: a rolled-back machine and f liars certify twice");
+    assert!(
+        !is_certified_twice,
+        "known issue: a rolled-back machine and f Byzantine validators certify twice"
+    );
 }
 
 #[test]
-#[should_panic(expected = "known issue: a second init and f liars certify twice")]
+#[should_panic(expected = "known issue: a second init and f Byzantine validators certify twice")]
 fn known_issue_second_init() {
     let is_certified_twice = certify_twice(&mut Cluster::start(4, 1), |cluster| {
         cluster.nodes[0] = Node::create(&cluster.test, 0);
         cluster.nodes[0].start();
     });
-    assert!(!is_certified_twice, "known issue: a second init and f liars certify twice");
+    assert!(
+        !is_certified_twice,
+        "known issue: a second init and f Byzantine validators certify twice"
+    );
 }
 
 #[test]
-#[should_panic(expected = "known issue: an undetected duplicate and f liars certify twice")]
+#[should_panic(
+    expected = "known issue: an undetected duplicate and f Byzantine validators certify twice"
+)]
 fn known_issue_undetected_duplicate() {
     let (mut cluster, mut copies) = (Cluster::start(4, 1), Cluster::start(4, 1));
     let is_certified_twice = certify_twice(&mut cluster, |cluster| {
         std::mem::swap(&mut cluster.nodes[0], &mut copies.nodes[0]);
     });
-    assert!(!is_certified_twice, "known issue: an undetected duplicate and f liars certify twice");
+    assert!(
+        !is_certified_twice,
+        "known issue: an undetected duplicate and f Byzantine validators certify twice"
+    );
 }
 
 #[test]
@@ -95,7 +108,7 @@ fn known_issue_equivocators_certificate_needs_its_holder() {
     let [a, b] = cluster.sign_equivocation();
     assert!(certify_transfer(&mut cluster, &[0, 1], &a));
     cluster.collect_votes(&[2], &b);
-    // The liar does not repeat its vote.
+    // The Byzantine validator does not repeat its vote.
     let vote_count = (0..3).filter_map(|voter| cluster.request_vote(voter, &a)).count();
     assert_eq!(
         vote_count, 3,

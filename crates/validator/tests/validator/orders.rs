@@ -259,7 +259,7 @@ fn recovery_adopts_the_orders_and_the_locks_of_a_frozen_account() {
 }
 
 #[test]
-fn seizure_proof_subtracts_the_highest_lock_and_resists_a_liar() {
+fn seizure_proof_subtracts_the_highest_lock_and_resists_a_byzantine_validator() {
     let (mut cluster, config) = start_cluster();
     cluster.collect_votes(&[0], &cluster.sign_transfer(0, 5));
     cluster.collect_votes(&[1], &cluster.sign_transfer(0, 7));

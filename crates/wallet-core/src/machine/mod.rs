@@ -76,7 +76,7 @@ use crate::{
     AccountKey, IdempotencyKey, Payment, Store, WalletError, limits::MAX_RECEIVED_CERTIFICATES,
 };
 
-/// The first grace period of a state query. It doubles after each failure, so that fast liars cannot
+/// The first grace period of a state query. It doubles after each failure, so that fast Byzantine validators cannot
 /// keep slow honest validators from being heard.
 const GRACE_PERIOD: Backoff = Backoff::new(Duration::from_millis(100), Duration::MAX);
 

@@ -65,7 +65,7 @@ impl<S: Store> WalletMachine<S> {
     }
 
     /// Returns whether the check for a newer copy must close the next slot. An owner's transfer is in no ballot,
-    /// and a silent validator, a liar or a gateway can hold it, so no replies prove its absence. A wallet that
+    /// and a silent validator, a Byzantine validator or a gateway can hold it, so no replies prove its absence. A wallet that
     /// always agrees closes no slot just to read the status, as a dry run does.
     pub(super) fn may_have_owning_copy(&self) -> bool {
         self.get_slot_access() == SlotAccess::Owned

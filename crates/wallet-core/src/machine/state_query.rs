@@ -1,6 +1,6 @@
 //! State queries: what the validators know about the account's next slot, reduced to what is proven.
 //!
-//! A liar can withhold evidence but cannot invent it. A lock counts only with the account's own
+//! A Byzantine validator can withhold evidence but cannot invent it. A lock counts only with the account's own
 //! signature, a balance only if f + 1 signed replies reach it, and a later sequence likewise or with its
 //! certificate.
 

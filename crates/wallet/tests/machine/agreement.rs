@@ -21,7 +21,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use crate::{devices::*, model::*, openings::build_payment_to};
 
 #[test]
-fn interleaved_devices_pay_once_despite_liars_restarts_and_lost_messages() {
+fn interleaved_devices_pay_once_despite_byzantine_validators_restarts_and_lost_messages() {
     for seed in 0..60 {
         let (mut model, mut random) = (Model::new(100), StdRng::seed_from_u64(seed));
         for index in 2..4 {
@@ -551,7 +551,7 @@ fn sign_pause_request(network_id: &NetworkId, device: u8, sequence: Sequence) ->
 }
 
 #[test]
-fn liar_cannot_hide_a_request_behind_a_later_one() {
+fn byzantine_validator_cannot_hide_a_request_behind_a_later_one() {
     let mut model = Model::new(10_000);
     let network_id = *model.cluster.test.network.get_id();
     falsify_pause_requests(&mut model, move |sequence| {

@@ -65,7 +65,7 @@ fn backup_that_misses_a_lock_takes_the_slot_and_stops_its_newer_copy() {
 
 #[test]
 fn backup_closes_the_slot_before_it_reports_an_unpaid_payment() {
-    // Without a lock, a liar or a gateway holds the transfer, and every validator answers.
+    // Without a lock, a Byzantine validator or a gateway holds the transfer, and every validator answers.
     for flags in 0..8 {
         let [is_expiry, has_lock, is_agreeing] = [1, 2, 4].map(|mask| flags & mask != 0);
         let (mut model, mut backup, _, signed) = open_copies();

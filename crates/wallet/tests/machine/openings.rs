@@ -199,13 +199,13 @@ fn full_transfer_leaves_an_output_for_the_fee() {
 }
 
 #[test]
-fn liars_neither_cause_nor_prevent_a_fee() {
+fn byzantine_validators_neither_cause_nor_prevent_a_fee() {
     for (recipient, false_existence, expected_fee) in [(1, false, 0), (10, true, 10)] {
         let (mut model, _, mut machine) = open_wallet(100);
         model.set_down_count(2);
-        for liar in 0..2 {
+        for byzantine_validator in 0..2 {
             model.cluster.set_mutation(
-                liar,
+                byzantine_validator,
                 PreflightMutation::ReplaceRecipients(false_existence, build_fee(50, 1)),
             );
         }

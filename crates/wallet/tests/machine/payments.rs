@@ -81,10 +81,12 @@ fn unknown_outcome_is_not_a_receipt() {
 }
 
 #[test]
-fn liars_cannot_make_the_wallet_sign_an_unfunded_transfer() {
+fn byzantine_validators_cannot_make_the_wallet_sign_an_unfunded_transfer() {
     let (mut model, _, mut machine) = open_wallet(100);
-    for liar in 0..2 {
-        model.cluster.set_mutation(liar, ReadMutation::ReplaceBalances(Amount(u64::MAX)));
+    for byzantine_validator in 0..2 {
+        model
+            .cluster
+            .set_mutation(byzantine_validator, ReadMutation::ReplaceBalances(Amount(u64::MAX)));
     }
     machine.enqueue(&[build_payment("large", 101), build_payment("small", 100)]).unwrap();
     let results = model.run_machine(&mut machine);
@@ -101,7 +103,7 @@ fn liars_cannot_make_the_wallet_sign_an_unfunded_transfer() {
 }
 
 #[test]
-fn liars_cannot_stop_a_funded_payment() {
+fn byzantine_validators_cannot_stop_a_funded_payment() {
     let (mut model, _, mut machine) = open_wallet(100);
     model.distributes_certificates = false;
     machine.enqueue(&[build_payment("a", 100)]).unwrap();

@@ -144,7 +144,9 @@ fn lock_of_a_newer_copy_leads_to_a_state_query_and_no_signature() {
     let mut outdated = model.open_default(store.copy_contents());
     let signed = model.sign_payments(&mut model.open_default(store), &[build_payment("a", 1)]);
     model.cluster.lock_transfers(2..QUORUM, &[signed]);
-    (0..2).for_each(|liar| model.cluster.set_mutation(liar, PreflightMutation::AcceptAll));
+    (0..2).for_each(|byzantine_validator| {
+        model.cluster.set_mutation(byzantine_validator, PreflightMutation::AcceptAll)
+    });
     assert_eq!(
         trace_payment(&mut model, &mut outdated, build_payment("b", 2)),
         ["preflight", "query"]

@@ -36,10 +36,13 @@ fn outdated_copy_signs_nothing_until_it_is_restored() {
     let backup = store.copy_contents();
     pay_each(&mut model, &mut original, &["b", "c"]);
 
-    // The two liars hide the later transfers, and two honest validators are unreachable.
-    for liar in 0..2 {
+    // The two Byzantine validators hide the later transfers, and two honest validators are unreachable.
+    for byzantine_validator in 0..2 {
         let status = SlotStatus::Open { lock: None, proof: None };
-        model.cluster.set_mutation(liar, [ReplaceSequences(Sequence(1)), ReplaceSlots(status)]);
+        model.cluster.set_mutation(
+            byzantine_validator,
+            [ReplaceSequences(Sequence(1)), ReplaceSlots(status)],
+        );
     }
     model.set_down_count(2);
     let results = model.run_machine(&mut model.open_machine(backup.clone()).unwrap());
@@ -90,7 +93,7 @@ fn imported_key_needs_every_validator_or_a_confirmation() {
 }
 
 #[test]
-fn liars_cannot_set_the_restored_sequence() {
+fn byzantine_validators_cannot_set_the_restored_sequence() {
     let mut model = Model::new(100);
     let mut original = model.open_machine(create_store(KeyOrigin::Generated)).unwrap();
     pay_each(&mut model, &mut original, &["a", "b"]);
@@ -99,13 +102,13 @@ fn liars_cannot_set_the_restored_sequence() {
         other_network.certify_transfer(&other_network.sign_transfer(0, 8, &[(1, 1)])),
         model.cluster.test.certify_transfer(&model.cluster.test.sign_transfer(3, 8, &[(1, 1)])),
     ];
-    for (liar, certificate) in false_certificates.into_iter().enumerate() {
+    for (byzantine_validator, certificate) in false_certificates.into_iter().enumerate() {
         let mutations = [
             ReplaceSequences(Sequence(9)),
             ReplaceSlots(SlotStatus::Applied),
             ReplaceCertificate(certificate.into()),
         ];
-        model.cluster.set_mutation(liar, mutations);
+        model.cluster.set_mutation(byzantine_validator, mutations);
     }
     model
         .cluster

@@ -95,7 +95,7 @@ impl Source {
         }
         let credential = arguments.auditor.load_credential(network)?;
         let listed = list_checkpoints(network).await.map_err(report_unavailable)?;
-        // Up to f holders may all be liars.
+        // Up to f holders may all be Byzantine validators.
         let reliable = listed
             .iter()
             .find(|entry| entry.holders.len() > network.get_committee().get_max_faulty());

@@ -47,7 +47,7 @@ async fn assert_has_free_descriptors(process: &Process) {
 }
 
 /// Asserts that a listed gateway and an unlisted wallet can both connect to validator 0, and pay.
-async fn assert_validator_admits_newcomers(test: &TestCluster) {
+async fn assert_validator_admits_new_connections(test: &TestCluster) {
     let gateway = test.cluster.get_process(ProcessId::gateway(0));
     gateway.kill().await.unwrap();
     gateway.start().unwrap();
@@ -65,7 +65,7 @@ async fn idle_connections_leave_a_validator_its_descriptors() {
             start_idle_clients(get_validator_port(&test)),
             start_silent_clients(Ipv4Addr::LOCALHOST, validator.get_setup().admin),
         );
-        assert_validator_admits_newcomers(&test).await;
+        assert_validator_admits_new_connections(&test).await;
     })
     .await;
 }
@@ -87,7 +87,7 @@ async fn busy_connections_and_stalled_handshakes_do_not_exclude_another_address(
     run_with_caps(&test, async {
         let _busy = start_reconnecting_clients(OPEN_FILE_LIMIT, poll_status).await;
         let _stalled = start_silent_clients(OTHER_SOURCE, port.address).await;
-        assert_validator_admits_newcomers(&test).await;
+        assert_validator_admits_new_connections(&test).await;
     })
     .await;
 }

@@ -40,7 +40,7 @@ def encode_slot_scope(sequence: int) -> bytes:
     return b"\x01" + encode_integer(sequence, 8)
 
 
-class Stranger:
+class UnauthorizedClient:
     def __init__(self, senders: Senders) -> None:
         self.senders = senders
         self.client = senders.client
@@ -122,7 +122,7 @@ class Stranger:
     async def request_private_data(self) -> None:
         """After each payment of the owner, queries one honest validator and one gateway."""
         senders, urls, earlier = self.senders, self.client.cluster.gateway_urls, None
-        honest = sorted(set(self.record.network.validators) - self.record.liars)
+        honest = sorted(set(self.record.network.validators) - self.record.byzantine_validators)
         while not senders.stop.is_set():
             signed = senders.sign_next(self.owner_key, [senders.draw_output()], Intent.FUNDED)
             if not await senders.settle_transfers([signed]):
