@@ -81,7 +81,7 @@ impl Frame {
         Ok(payload.map(|payload| Self { payload, end: start + length }))
     }
 
-    /// Returns whether a frame with `seed` may start after `offset`. It does not search a long remainder.
+    /// Returns whether a frame with `seed` may follow the damaged one at `offset`. It does not search a long remainder.
     pub fn may_follow(file: &dyn File, offset: u64, seed: u64) -> Result<bool> {
         let length = file.get_length()? - offset;
         if length > MAX_SEARCHED_BYTES {
@@ -93,7 +93,11 @@ impl Frame {
             let (length, rest) = bytes[start..].split_first_chunk()?;
             rest.get(..usize::try_from(u64::from_le_bytes(*length)).ok()?)
         };
-        Ok((0..bytes.len()).filter_map(find_block).any(|block| is_intact(block, seed)))
+        // The next frame may be damaged too. An unwritten length is zero.
+        let ends_early = find_block(0)
+            .is_some_and(|block| !block.is_empty() && LENGTH_BYTES + block.len() < bytes.len());
+        Ok(ends_early
+            || (0..bytes.len()).filter_map(find_block).any(|block| is_intact(block, seed)))
     }
 
     pub fn decode<T: BorshDeserialize>(&self) -> Result<T> {

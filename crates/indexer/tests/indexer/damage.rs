@@ -127,6 +127,11 @@ async fn damage_before_a_later_commit_or_segment_is_refused_without_a_watermark(
     };
     for (start, end) in starts.into_iter().tuple_windows() {
         [start, start + 7, start + 20, end - 1].into_iter().for_each(assert_damage_is_refused);
+        // A lost sector that also covers the start of the next commit.
+        let mut damaged = intact.clone();
+        damaged[end - 20..end + 20].fill(0);
+        fs::write(&path, &damaged).unwrap();
+        assert_is_refused(&fixture, ".records is damaged");
     }
     fs::write(path.with_file_name("0000000002.records"), []).unwrap();
     assert_damage_is_refused(intact.len() - 1);
