@@ -5,14 +5,17 @@
 #![warn(clippy::print_stdout, clippy::print_stderr)] // They panic on a closed pipe; use `Console`.
 
 mod allocator;
+mod approval_files;
 mod commands;
+mod console;
+mod error;
+mod output_file;
 mod prompt;
 mod text;
 
 use std::{process::ExitCode, thread, time::Duration};
 
 use clap::{Parser, error::ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand};
-use quorumpay::{console, error, output_file};
 
 use crate::{
     commands::Command,

@@ -2,7 +2,6 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use quorumpay::approval_files::load_validator_key;
 use quorumpay_client::{
     format_delegation_file, get_delegation_path, list_delegation_changes, sign_delegation,
 };
@@ -11,6 +10,7 @@ use quorumpay_service::load_or_generate_key_file;
 use serde_json::json;
 
 use crate::{
+    approval_files::load_validator_key,
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},
     output_file::{check_output_path, write_output_file},

@@ -6,12 +6,12 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use quorumpay::approval_files::{ApproverArguments, load_validator_key};
 use quorumpay_protocol::{Hash, KeyId, KeyProposal, Network, ValidatorIndex};
 use quorumpay_service::{create_private_file, load_or_generate_key_file, load_toml};
 
 use super::NetworkArgument;
 use crate::{
+    approval_files::{ApproverArguments, load_validator_key},
     commands::genesis::check_endpoint,
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},

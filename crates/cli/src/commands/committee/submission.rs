@@ -7,7 +7,6 @@ use std::{
 
 use anyhow::{Context, bail};
 use futures::future::join_all;
-use quorumpay::approval_files::load_approvals;
 use quorumpay_client::{ValidatorConnection, fetch_key_changes};
 use quorumpay_monitor::status::{is_voting, request_status};
 use quorumpay_protocol::{
@@ -21,6 +20,7 @@ use tokio::{runtime::Runtime, time::timeout};
 
 use super::{NetworkArgument, proposal::load_proposal};
 use crate::{
+    approval_files::load_approvals,
     commands::genesis::write_network_file,
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},

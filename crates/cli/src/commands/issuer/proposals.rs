@@ -2,7 +2,6 @@
 
 use std::path::{Path, PathBuf};
 
-use quorumpay::approval_files::{ApproverArguments, load_approvals};
 use quorumpay_issuer::{IssuerClient, IssuerFile, Proposal, list_order_lists};
 use quorumpay_protocol::Network;
 use serde_json::json;
@@ -13,6 +12,7 @@ use super::{
     view::{AccountView, ProposalView, describe_state},
 };
 use crate::{
+    approval_files::{ApproverArguments, load_approvals},
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},
     output_file::{check_output_path, write_output_file},
