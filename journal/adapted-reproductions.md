@@ -5,12 +5,12 @@ and its control passes in both, in one run each.
 
 | bug | why the original failed | adaptation |
 | --- | --- | --- |
-| [No pruning without a free block](bug-full-disk-hangs-or-aborts-a-validator.md) | It has no consumer and no limit, so [nothing may be pruned](bug-default-pruning-deletes-the-only-history.md) | An exporter in `history_keys`. An explicit limit passes in 0.4.0 too |
-| [No reply during an installation](bug-full-disk-hangs-or-aborts-a-validator.md) | It pays random bytes, which validators [now refuse](bug-admission-bypasses.md) | Valid keys. The validator may postpone the installation, and must catch up once it has space |
-| [A partial `checkpoint export`](bug-output-files.md) | The same, and it waits for the first bytes of a file that now appears whole | Valid keys. The signal follows the first bytes of the temporary file |
-| [A missing snapshot costs the archives](bug-damage-costs-intact-archives.md) | The recovery uses the peers' records, and installs no checkpoint | It waits until the peers have pruned them |
+| [No pruning without a free block](bugs/full-disk-hangs-or-aborts-a-validator.md) | It has no consumer and no limit, so [nothing may be pruned](bugs/default-pruning-deletes-the-only-history.md) | An exporter in `history_keys`. An explicit limit passes in 0.4.0 too |
+| [No reply during an installation](bugs/full-disk-hangs-or-aborts-a-validator.md) | It pays random bytes, which validators [now refuse](bugs/admission-bypasses.md) | Valid keys. The validator may postpone the installation, and must catch up once it has space |
+| [A partial `checkpoint export`](bugs/output-files.md) | The same, and it waits for the first bytes of a file that now appears whole | Valid keys. The signal follows the first bytes of the temporary file |
+| [A missing snapshot costs the archives](bugs/damage-costs-intact-archives.md) | The recovery uses the peers' records, and installs no checkpoint | It waits until the peers have pruned them |
 
-A fifth script has [two devices sign 10 s apart](bug-second-transfer-for-a-slot.md). Its set-up expected the second device to time out, and that device now gets `not_sent`, so no second
+A fifth script has [two devices sign 10 s apart](bugs/second-transfer-for-a-slot.md). Its set-up expected the second device to time out, and that device now gets `not_sent`, so no second
 transfer is signed. A copy that accepts either, and requires that each order is paid once, passes. It was not run on 0.3.0.
 
 A model that had written none of the copies compared each with its original, and found the same faults and limits.

@@ -3,8 +3,8 @@
 ## Problem
 
 Under `address,name,gross,amount,memo`, the row `ADDRESS,Smith, John,5000.00,4200.50` paid 5,000 with `--yes`. It is a valid CSV row, so no rule about
-one row can refuse it. [Four rounds of heuristics](bug-unquoted-commas.md) still missed such rows, and refused ordinary ones such as `Week 22,850.50,1047`.
-The [checks of colors, shapes and widths](bug-illegible-workbook-amounts.md) had five expected failures, and could only be completed by rendering the sheet.
+one row can refuse it. [Four rounds of heuristics](bugs/unquoted-commas.md) still missed such rows, and refused ordinary ones such as `Week 22,850.50,1047`.
+The [checks of colors, shapes and widths](bugs/illegible-workbook-amounts.md) had five expected failures, and could only be completed by rendering the sheet.
 
 ## Options
 

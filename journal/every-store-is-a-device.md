@@ -4,10 +4,10 @@
 
 **Problem.** In 0.4.0 a store agreed on a slot only if its user had given it a device number. With default options, two copies that paid at once
 with `--direct`, each 50 ms from half of four honest validators, locked the account in the first round. Two Python wallets of one key did so in 1 of 20 trials.
-A state query leaves no trace at a validator, so [no wallet rule without an agreement](bug-two-devices-freeze-an-account.md) can order two stores.
+A state query leaves no trace at a validator, so [no wallet rule without an agreement](bugs/two-devices-freeze-an-account.md) can order two stores.
 
 **Decision.** Every store agrees before it signs. `exclusive` skips only that, so the mode without a number is gone: all transfers have a number, the marker and a
-[key tag](bug-two-devices-pay-one-key.md). The marker has one assigned value, and [a second one has a cost](bug-random-bytes-look-like-a-key-tag.md).
+[key tag](bugs/two-devices-pay-one-key.md). The marker has one assigned value, and [a second one has a cost](bugs/random-bytes-look-like-a-key-tag.md).
 
 ## The automatic number
 

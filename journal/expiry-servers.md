@@ -24,7 +24,7 @@ needed the same empty arm, so it exists now. Three of them indexed an output, an
 
 ## What failed
 
-- Old gateways were still exposed, through `GetCertificate`: see [that bug](bug-cancellation-disconnects-old-gateways.md).
+- Old gateways were still exposed, through `GetCertificate`: see [that bug](bugs/cancellation-disconnects-old-gateways.md).
 - Relays first asked their validator for its decisions every second. That broke the limit of 30 requests per second for an idle relay (309 in 10 s). They now
   ask only while the validator's status counts a lock, and that count includes expiry requests. The first attempt comes up to 5 s later.
 - A revoked slot refuses a transfer as a conflict, and a conflict stores an equivocation proof. With no lock to pair it with, each refusal would have

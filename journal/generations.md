@@ -27,7 +27,7 @@ The watermark's replacement still commits a recovery, and its format and the inc
 | `retained.log`, `retained.archives` | Never written: the originals keep their names. |
 | `restore.pending`, `superseded.restore` | Never written for a new restore, which renames nothing. Its undo deletes `*@N`. |
 | `archive.rebuilt`, `archive.recovered`, `original-record-count` | Kept, as the record of a pending generation. See the third option. |
-| `archive.truncated` | Kept for a replay. [Overwriting the tail instead](bug-killed-start-hides-rollback.md) fails on an unreadable block. |
+| `archive.truncated` | Kept for a replay. [Overwriting the tail instead](bugs/killed-start-hides-rollback.md) fails on an unreadable block. |
 | `log.restored` | Kept. It now also excludes the log before it. |
 
 **The code did not shrink.** The review estimated 550 fewer lines. These files had 1,196 lines in release 0.4.0, and their successors have about 1,820. Of those, 490 are

@@ -1,6 +1,6 @@
 # Only the operator drops the last commit of an old indexer store
 
-**Problem.** Before 0.4.0 a store has no `synced_end`, so damage in its last commit [looks like a torn write](bug-indexer-journal-damage.md). The upgrade
+**Problem.** Before 0.4.0 a store has no `synced_end`, so damage in its last commit [looks like a torn write](bugs/indexer-journal-damage.md). The upgrade
 dropped that commit silently, although clients had seen its credits and validators could have pruned them.
 
 **Decision.** Without `synced_end`, a start refuses any incomplete commit at the end of the journal, and changes nothing. The error has the `truncate`

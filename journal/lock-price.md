@@ -34,6 +34,6 @@ older segments exceed twice the bytes of the last pass plus 512 per open entry. 
 
 ## Cost
 
-- An equivocation between uncovered locks gets no proof. [Relays must not depend on one](bug-completion-of-large-transfers.md).
+- An equivocation between uncovered locks gets no proof. [Relays must not depend on one](bugs/completion-of-large-transfers.md).
 - Anyone can exhaust the allowance with 64 accounts. Current wallets split their payments and do not need it. Others then wait, or add at most 10.24 coins.
 - With f validators that endorse everything, each honest validator's allowance admits a transfer everywhere, as for openings.

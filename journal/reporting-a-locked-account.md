@@ -23,7 +23,7 @@ The fourth rule trusts unsigned refusals, but only for an account that has reall
 route after each refusal, so a reachable honest route completes a transfer that can complete. The wallet submits the second transfer only after the first is refused,
 and gateways list the one with more locks first.
 
-That argument was wrong for a slow validator: see [A slow validator looked like a lock](bug-slow-validator-looks-like-a-lock.md).
+That argument was wrong for a slow validator: see [A slow validator looked like a lock](bugs/slow-validator-looks-like-a-lock.md).
 
 ## Design
 

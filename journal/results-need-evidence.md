@@ -13,7 +13,7 @@ Offline, a backup and an only copy have the same store and inputs, so they must 
 | answer | verdict |
 | --- | --- |
 | `cancelled`, `not_sent` | False for the backup. It was the rule of 0.4.0. |
-| `indeterminate` | [Tried](bug-cancelled-order-is-paid.md) [twice](bug-offline-backup-reports-not-sent.md). It is permanent and asks an only copy for a restore. |
+| `indeterminate` | [Tried](bugs/cancelled-order-is-paid.md) [twice](bugs/offline-backup-reports-not-sent.md). It is permanent and asks an only copy for a restore. |
 | **`unavailable`** | Chosen. It is true for both: this store does not pay, and the network decides the rest later. |
 
 ## Rule

@@ -23,7 +23,7 @@ The model has no disk losses. The simulator has them, with a generator and an im
 
 ## The claim's bit
 
-The transfer format [cannot change](bug-random-bytes-look-like-a-key-tag.md), and a nonce has four bytes. These shares are computed.
+The transfer format [cannot change](bugs/random-bytes-look-like-a-key-tag.md), and a nonce has four bytes. These shares are computed.
 
 | option | cost |
 | --- | --- |

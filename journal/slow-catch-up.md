@@ -27,7 +27,7 @@ Fetches from peers that send nothing leave the window after 200 ms, so they cann
 
 The changes were not measured one by one, nor on a fast link, where the window opens in a few round trips.
 
-[Probes](bug-imitated-slow-link.md) have since replaced the factor of eight on a fast link.
+[Probes](bugs/imitated-slow-link.md) have since replaced the factor of eight on a fast link.
 
 ## Clocks
 

@@ -1,6 +1,6 @@
 # A truncated fingerprint gets no vote
 
-**Problem.** A lock of release 0.3.0 has [16 bytes of its fingerprint](bug-lock-fingerprint-collision.md). If its index entry is damaged, no start
+**Problem.** A lock of release 0.3.0 has [16 bytes of its fingerprint](bugs/lock-fingerprint-collision.md). If its index entry is damaged, no start
 completes them, and a second transfer with the same 16 bytes got a vote. Nobody has run that attack, which takes a leaked backup and 2^64 hashes.
 
 **Decision.** Such a lock answers like an abstention. Reports and repairs still compare the 16 bytes, because a recovery needs the lock.

@@ -1,6 +1,6 @@
 # Typed entries and lock votes in recovery reports
 
-**Problem.** [Recoveries could drop a certified transfer](bug-abstention-drops-a-certified-transfer.md), and the modelled fix needs signed votes in reports, in the log and in snapshots.
+**Problem.** [Recoveries could drop a certified transfer](bugs/abstention-drops-a-certified-transfer.md), and the modelled fix needs signed votes in reports, in the log and in snapshots.
 Cancellations, issuer orders and key changes will need entries in all three, so the formats should change once.
 
 ## Formats

@@ -2,8 +2,8 @@
 
 **Problem.** Two kinds of old store made a wrong payment by themselves after an upgrade.
 
-- SDK stores before 0.3.0 [have no checksums](bug-sdk-power-loss.md). A damaged unsigned output was paid. A damaged key made the application's retry a second payment.
-- Release 0.3.0 could [sign a final payment again](bug-upgraded-wallet-store.md), and the upgraded wallet sent it.
+- SDK stores before 0.3.0 [have no checksums](bugs/sdk-power-loss.md). A damaged unsigned output was paid. A damaged key made the application's retry a second payment.
+- Release 0.3.0 could [sign a final payment again](bugs/upgraded-wallet-store.md), and the upgraded wallet sent it.
 
 The store cannot show the damage, and the signed transfer cannot be replaced without the risk of freezing the account. Only the user can decide.
 

@@ -1,6 +1,6 @@
 # An upgrade withholds the locks beside equivocation proofs
 
-**Problem.** Release 0.4.0 [did not withhold](bug-upgrade-ends-the-withholding.md) an older snapshot's lock if its slot had a proof. A validator that had
+**Problem.** Release 0.4.0 [did not withhold](bugs/upgrade-ends-the-withholding.md) an older snapshot's lock if its slot had a proof. A validator that had
 applied that slot, lost its disk and recovered under 0.3.0 thus signed a lower sequence than before. The exception existed for payrolls of 0.3.0, which
 no longer need to run.
 

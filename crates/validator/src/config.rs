@@ -84,7 +84,7 @@ pub struct Config {
     pub scrub_interval_s: Option<NonZero<u64>>,
     /// With `false`, it votes on no revocation, cancellation or confirmation. The default is `true`. A server of
     /// 0.4.0 closes the connection that delivers a cancellation, so set `false` until every server is upgraded.
-    /// See `journal/bug-cancellation-disconnects-old-gateways.md`.
+    /// See `journal/bugs/cancellation-disconnects-old-gateways.md`.
     pub enable_expiry: Option<bool>,
     #[serde(default)]
     pub log: LogConfig,

@@ -1,38 +1,0 @@
-# A copy replaced an archive file, and later records were lost
-
-**Found by** a model that reviewed [the check for vanished files](bug-votes-into-deleted-files.md), on real processes. 0.3.0 has it too.
-
-**How it showed.** The archive files of two running validators of four were deleted, and identical copies were put back. `/ready` returned to 200, records went to the
-deleted files, and snapshots counted them. After a restart, both needed a recovery, and payments got `no_quorum`.
-
-**Cause.** Only the log and the watermark were compared with their open files. For the archives, a file of the right name sufficed.
-
-**Fix.** Every second, and before a snapshot completes, the open files of each archive's newest 32 segments are compared with their names. A mismatch fails `/ready`
-and abandons the snapshot, until the original is back or the validator restarts. The restart replays the missing entries from the log.
-
-**Limits, by reading.** A copy that lacks entries of the last snapshot still costs a recovery, as a deleted file does. That includes a snapshot that completed while the file
-was missing. Older segments are not compared. So `/ready` and the runbook ask for the original file.
-
-**A mistake on the way.** Pruning itself replaces the first index file, so pruned segments must be left out.
-
-**Review.** A model that tested the fix saw no false report during pruning, repairs, checkpoint installations or 16 random faults. It did not test file systems with
-unstable inode numbers. An identical copy of a completed segment also counts as replaced.
-
-**A bug in that fix.** The next installation of a checkpoint could not complete its snapshot, and aborted the process without naming the file. A validator now
-neither starts a download nor installs one while a file is replaced (`no_checkpoint_is_installed_while_a_copy_replaces_an_archive_file`). A replacement during the
-snapshot itself still ends the process, with the name: the installed state is then only in memory, and the restart is the repair.
-
-**Test.** `archive_file_that_a_copy_replaces_is_reported_and_a_restart_restores_its_entries`.
-
-**Cost.** Up to 128 `open` and 256 `stat` calls a second, off the commit path. While a file is replaced, the log grows, and a validator that needs a checkpoint stays behind.
-
-**Open.** A copy that lacks entries of the last snapshot costs a recovery: `known_issue_copy_of_an_archive_file_from_before_the_snapshot_needs_a_recovery`.
-The validator reports the replacement and gives no wrong answer, and it counts as one lost disk.
-
-**A fix was tried, and reverted.** The running validator appended the missing bytes from its open file to a copy that was a prefix of it and had one link. That covered only the newest 32 segments.
-A model that reviewed it found two regressions on real processes:
-
-- A current copy that was still being written in append mode got the same bytes twice, so the restart needed a recovery. Waiting for a constant length would only narrow that window.
-- If the name was a symbolic link to a backup's file, the validator appended to the backup.
-
-Renaming the original back was not built: the operator may still be copying that file, or it may be the only copy of another log's archive.
