@@ -52,6 +52,16 @@ Reading the code found two more:
 With those fixes, all 11,433 states give the expected result, as do a third of them after any further operation, and 280 after a power loss at any step of one. Simulator seeds 0 to 1,999 pass.
 The executable of 0.4.0 was also killed during the recovery after a restore, and this release completed that recovery.
 
+## Test on processes
+
+A second test killed a validator of four before a random rename, link, removal, truncation or file creation of a restore, a recovery or a start. It combined that with empty or old
+directories and an old or missing watermark, and a third of the networks began each trial with 0.4.0. None of about 540 trials resumed on an outdated log.
+
+An undo failed when the kill came after the last commit had begun to discard the replaced log, while `log.restored` still existed. No file is deleted, and renaming them back lets the log resume.
+We kept the order: removing `log.restored` first lets a rolled-back log resume, and replacing the watermark first would let the undo delete the current log.
+
+A generation number is unique only among the mounted directories. A restore beside an unmounted archive volume chose the number of that volume's current archives, so the runbook's undo now requires the pending marker.
+
 ## Limits
 
 - Messages name a file without its suffix.
