@@ -165,3 +165,24 @@ before the restart and 86 after it. A gateway's traffic still rises by a third, 
 
 The latencies overlap. The last row is worse in every pair, and those runs did not record it by source. One pair on 12 cores with IFMA, against
 `b1b60bf`, had only equivocations unfinished: 4,780 before and 1,402 after.
+
+## Wallets at the peak
+
+The question and the first runs are in [witnesses.md](witnesses.md). Each row is one run of 20 to 30 s on unselected hosts, and **each commit had other hosts**, so the rows do not separate the code's gain from theirs.
+
+| commit | change | floor p99, ms | with wallets, per second | raw, per second |
+| --- | --- | --- | --- | --- |
+| `218b9e8` | | 66 | 69,000 | 170,000 |
+| `21aab85` | [No single signatures for reads](wallet-traffic-cost.md) | 122 to 141 | 145,000 | About 165,000, and all in a second run |
+| `7aa8550` | [Slow start](slow-start.md), and a tenth of a core for [side traffic](side-traffic-budget.md) | 39 to 104 | All; `finality` p99 263 ms, `retail` 430 | All; p99 461 ms |
+| The same | `coordinate_hints = false` | | All; 310 and 512 ms | All; 415 ms |
+
+The default for hints stays: one run each shows no difference. The full-length runs in [docs/performance.md](../docs/performance.md) followed on the last hosts, and were worse with wallets than the short one.
+
+**A step from idle.** Before the slow start, a gateway's window took 8 s to open. That left a backlog of about 700,000 payments, which a capacity of 225,000/s cleared only at the end of the run. Its p99 of 10 s
+looked like a collapse.
+
+**What limits it now.** In the run that settled 173,560/s, one host withheld 1.9 cores on average, and its validator completed most quorums. A vote there took 22 ms until its admission, 73 in the queue, 70 in verification and 59 in the commit.
+The median host was 2.3 to 2.5 cores busy with wallets, and 1.7 to 1.8 without. Preflights raise a validator's input from 49 to 78 MB/s, and its tunnel's cost with it. Address prefixes in preflights are untried.
+
+**Wrong guess.** Runs with equivocators ended without a report, which looked like slots that never converge. The shards had not been given `--down`, and waited two minutes for the 13 stopped validators.
