@@ -320,12 +320,18 @@ impl ArchiveReader {
         Ok(true)
     }
 
-    /// Returns the chain of the entries below `number`, which is at most the length.
+    /// Returns the chain of the entries below `number`. It fails if one of those is not yet flushed.
     pub fn read_chain(&self, number: u64) -> Result<[u8; 32]> {
         let previous = number.checked_sub(1).map(|previous| self.read_records(previous, 1));
         match (self.get_start(), previous) {
             (start, _) if start.number == number => Ok(start.chain),
-            (_, Some(records)) => Ok(records?[0].chain),
+            (_, Some(records)) => records?.pop().map(|record| record.chain).ok_or_else(|| {
+                StorageError::ArchiveTooShort {
+                    name: self.0.names.prefix.trim_end_matches('.').into(),
+                    expected_count: number,
+                    actual_count: self.get_length(),
+                }
+            }),
             (_, None) => Err(StorageError::Pruned { number }),
         }
     }

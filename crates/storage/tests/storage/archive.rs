@@ -179,6 +179,16 @@ fn pruning_deletes_only_whole_segments_below_the_end() {
     assert!(matches!(expect_error(open_archive(&fixture, 6)), StorageError::ArchiveTooNew { .. }));
 }
 
+/// A repair can name an entry that a full disk has kept from being flushed.
+#[test]
+fn chain_beyond_the_length_is_an_error() {
+    let fixture = Fixture::new(1);
+    let reader = create_segments(&fixture).0.get_reader();
+    reader.read_chain(reader.get_length()).unwrap();
+    let result = reader.read_chain(reader.get_length() + 1);
+    assert!(matches!(result, Err(StorageError::ArchiveTooShort { .. })), "{result:?}");
+}
+
 #[test]
 fn any_missing_file_of_a_pruned_archive_is_data_loss() {
     let fixture = Fixture::new(1);
