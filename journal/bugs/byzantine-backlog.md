@@ -34,7 +34,7 @@ Four full-rate runs followed on an idle machine. With the cache and IFMA nothing
 its processes got 26 cores, against 28 without the cache and 30 for 0.3.0. We did not record the host's steal time.
 
 Even with IFMA the attack phase used 24 cores, 9 of them for the 13 liars and their proxies. So 32 cores without IFMA lack the capacity for this workload, with either release.
-On another machine, two of three runs with IFMA also left a backlog ([figures](../../docs/performance.md#the-byzantine-workload-on-one-machine)). The host withheld 2 to 5% of the
+On another machine, two of three runs with IFMA also left a backlog (88,095 and 63,993 honest arrivals unfinished). The host withheld 2 to 5% of the
 CPU time in the runs that left none, and we did not record it for the other two.
 There is no expected failure in CI, because the result depends on the CPU's speed.
 
