@@ -374,8 +374,9 @@ impl Simulation {
 
         let (first, expected) =
             (ledgers[0].0, ledgers[0].1.get_accounts().read_states(&scenario.addresses));
+        let honest_ledgers = Vec::from_iter(ledgers.iter().map(|(_, ledger)| *ledger));
         for (index, ledger) in ledgers {
-            let slot = checker.find_unsettled_slot(ledger);
+            let slot = checker.find_unsettled_slot(ledger, &honest_ledgers);
             require!(slot.is_none(), Liveness, "validator {index} has not applied {slot:?}");
             let is_equal = ledger.get_accounts().read_states(&scenario.addresses) == expected;
             require!(is_equal, Liveness, "validators {first} and {index} have different accounts");

@@ -37,15 +37,20 @@ impl SlotState {
 
     /// Returns whether the slot is still open in `ledger` although relays can close it. It has at most one
     /// signed transfer.
-    pub(super) fn is_unsettled(&self, slot: &Slot, ledger: &Ledger) -> bool {
+    pub(super) fn is_unsettled(
+        &self,
+        slot: &Slot,
+        ledger: &Ledger,
+        is_record_obtainable: bool,
+    ) -> bool {
         let SentExpiries { has_revocation, has_cancellation, has_confirmation, .. } = self.expiries;
         let stored = ledger.get_locks().get_expiry(slot).unwrap_or_default();
         match &ledger.get_locks().locate_slots(&[*slot])[0] {
             SlotLocation::Applied => false,
             _ if has_cancellation && has_confirmation => false,
             _ if stored.cancellation.is_some() || stored.confirmation.is_some() => true,
-            // Only the owner can end a revoked slot, unless it has handed over a certificate.
-            _ if has_revocation => self.record.is_some(),
+            // Only the owner can end a revoked slot, unless it has handed over a certificate that is not lost.
+            _ if has_revocation => self.record.is_some() && is_record_obtainable,
             SlotLocation::Open { lock: Some(_), .. } => true,
             _ => self.certified.is_some(),
         }
@@ -53,6 +58,17 @@ impl SlotState {
 }
 
 impl Checker {
+    /// Returns whether relays can fetch a record of `slot` from a validator that has lost no disk since it
+    /// applied one, or collect the votes again from a quorum of `honest_ledgers` without a revocation.
+    pub(super) fn is_record_obtainable(&self, slot: &Slot, honest_ledgers: &[&Ledger]) -> bool {
+        let is_stored = (self.slots[slot].applier_loss_counts.iter())
+            .any(|(validator, loss_count)| self.validators[*validator].loss_count == *loss_count);
+        let voters = honest_ledgers.iter().filter(|ledger| {
+            ledger.get_locks().get_expiry(slot).is_none_or(|stored| stored.revocation.is_none())
+        });
+        is_stored || voters.count() >= self.network.get_committee().get_quorum()
+    }
+
     /// Registers a request that has reached a validator.
     pub fn record_expiries(&mut self, batch: &ExpiryBatch) {
         let invalid = ExpiryRequest::find_invalid(&self.network, batch.get_requests());

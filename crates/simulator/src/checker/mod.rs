@@ -105,6 +105,8 @@ struct SlotState {
     certified: Option<TransferId>,
     /// The first record of the slot that a validator applied.
     record: Option<Arc<Record>>,
+    /// The honest validators that have applied the slot, each with its `loss_count` when it last did.
+    applier_loss_counts: BTreeMap<usize, u32>,
 }
 
 struct ValidatorState {
@@ -264,7 +266,9 @@ impl Checker {
         let state = &mut self.validators[validator];
         state.loss_count = returned.loss_count;
         for slot in self.slots.values_mut() {
-            if let Some(count) = slot.initial_loss_counts.get_mut(validator) {
+            let initial_count = slot.initial_loss_counts.get_mut(validator);
+            let applier_count = slot.applier_loss_counts.get_mut(&validator);
+            for count in initial_count.into_iter().chain(applier_count) {
                 *count = returned.loss_count.min(*count);
             }
         }
@@ -400,11 +404,9 @@ impl Checker {
             self.validators[validator].history.apply_record(entry.chain, &record.transfers)?;
             let record = Arc::new(record);
             for transfer in &record.transfers {
-                self.slots
-                    .entry(*transfer.get_slot())
-                    .or_default()
-                    .record
-                    .get_or_insert(record.clone());
+                let state = self.slots.entry(*transfer.get_slot()).or_default();
+                state.record.get_or_insert(record.clone());
+                state.applier_loss_counts.insert(validator, self.validators[validator].loss_count);
             }
         }
         self.validators[validator].history.compare_ledger(validator, ledger)
@@ -564,12 +566,14 @@ impl Checker {
 
     /// Returns a slot without an equivocation that is certified but not applied in `ledger`, or that
     /// is still locked there.
-    pub fn find_unsettled_slot(&self, ledger: &Ledger) -> Option<Slot> {
+    pub fn find_unsettled_slot(&self, ledger: &Ledger, honest_ledgers: &[&Ledger]) -> Option<Slot> {
         let mut slots = self.slots.iter().filter(|(slot, state)| {
             state.signed.len() == 1
                 && (Some(slot.sender) != self.seized_address || state.record.is_some())
         });
-        let unsettled = slots.find(|(slot, state)| state.is_unsettled(slot, ledger));
+        let unsettled = slots.find(|(slot, state)| {
+            state.is_unsettled(slot, ledger, self.is_record_obtainable(slot, honest_ledgers))
+        });
         unsettled.map(|(slot, _)| *slot)
     }
 }
@@ -602,6 +606,20 @@ mod tests {
 
     use super::*;
     use crate::environment::Random;
+
+    #[test]
+    fn record_is_obtainable_until_every_applier_has_lost_its_disk() {
+        let scenario = Scenario::draw(&mut Random::seed_from_u64(0));
+        let slot = Slot { sender: scenario.addresses[0], sequence: Sequence(0) };
+        let mut checker = Checker::new(&scenario);
+        checker.slots.entry(slot).or_default().applier_loss_counts.extend([(0, 0), (1, 0)]);
+        checker.record_disk_loss(0);
+        assert!(checker.is_record_obtainable(&slot, &[]));
+        let lost = checker.record_disk_loss(1);
+        assert!(!checker.is_record_obtainable(&slot, &[]));
+        checker.cancel_disk_loss(1, lost);
+        assert!(checker.is_record_obtainable(&slot, &[]));
+    }
 
     #[test]
     fn disk_loss_counts_only_for_a_slot_with_an_earlier_proposal() {
