@@ -85,3 +85,8 @@ A later change of that seat did not help.
 | **Each approver records the versions that it has approved** | Chosen. Two quorums share an honest operator, as for votes. Its price is a file that the operator must keep. |
 
 An approver also requires the next counter. It had accepted 65,535, after which no proposal could replace that holder.
+
+Seed 16,527 reported 5 of 6 transfers, and was the checker's error too. During a recovery after the loss of the archives, a corrupt byte destroyed the watermark's newest copy,
+which moved it from commit 15 to 14. The checker identified the lost log by that position, so at the key change it replaced its record with the state of the abandoned recovery.
+The log then returned whole; only the validator's own relay had submitted the sixth transfer. The record now follows the watermark through damage, so such a log
+is held to everything that it had stored, also without a key change.

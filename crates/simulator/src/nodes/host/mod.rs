@@ -205,6 +205,10 @@ impl Host {
         self.crash_process(environment, Crash::PowerLoss, downtime);
         self.record_loss(environment);
         self.disks.inject_disk_fault(&mut environment.scheduler, damage);
+        // If the watermark's newest copy is corrupt, the other names the same log one commit earlier.
+        if let (Some(lost), Some(watermark)) = (&mut self.lost_log, self.disks.read_watermark()) {
+            lost.watermark = watermark;
+        }
         self.is_recovery_due = true;
         self.misplaced = None;
     }
