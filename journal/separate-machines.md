@@ -186,3 +186,8 @@ looked like a collapse.
 The median host was 2.3 to 2.5 cores busy with wallets, and 1.7 to 1.8 without. Preflights raise a validator's input from 49 to 78 MB/s, and its tunnel's cost with it. Address prefixes in preflights are untried.
 
 **Wrong guess.** Runs with equivocators ended without a report, which looked like slots that never converge. The shards had not been given `--down`, and waited two minutes for the 13 stopped validators.
+
+## Faults at the peak
+
+**Questions that one machine cannot answer.** Does the new commit path lose a vote in a real power loss at the peak? Do the flash sale and the ten-minute outage
+meet their limits with the new threads? What does a continent's distance add? Do validators of 8 cores hold a million transfers per second?
