@@ -3,7 +3,7 @@
 **Problem.** The command line, numbered devices, shared slots and expiries send two Paxos proposals for a transfer. Every validator verified and signed each alone, the gateway verified two
 signatures of every answer, and so it admitted only 2,000 proposals per second.
 
-**Decision.** Without a competing device, every acceptor has the same state after a proposal. So a proposal is a leaf of a [batch](../docs/protocol.md#proposals) with the format of preflights, and its
+**Decision.** Without a competing device, every acceptor has the same state after a proposal. So a proposal is a leaf of a [batch](../docs/reference/protocol.md#proposals) with the format of preflights, and its
 acceptance means exactly that state. Any other state is a refusal, after which the device repeats the proposal alone. A repeat changes no acceptor's state, so no rule of the model changes.
 
 | question | choice | alternative |

@@ -3,7 +3,7 @@
 ## Problem
 
 [cancellation-model.md](cancellation-model.md) has one store of the owner's key. The product has several, and an owner who sends both a cancellation and a
-confirmation can lock the account. Wallets also have queues, outdated copies and stores that older releases read. [docs/expiry.md](../docs/expiry.md) has the result.
+confirmation can lock the account. Wallets also have queues, outdated copies and stores that older releases read. [docs/reference/expiry.md](../docs/reference/expiry.md) has the result.
 
 ## Decisions
 

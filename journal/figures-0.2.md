@@ -1,8 +1,8 @@
 # The figures of release 0.2
 
 Every run uses real signatures, TLS and `fdatasync`. Load is open-loop, and latency counts from a payment's scheduled time to
-its verified certificate. Each run ends with an audit of all validators. [Benchmarking](../docs/benchmarking.md) has the commands,
-and [workloads](../docs/workloads.md) the traffic. A **bold** figure misses its target.
+its verified certificate. Each run ends with an audit of all validators. [Benchmarking](../docs/development/benchmarking.md) has the commands,
+and [workloads](../docs/development/workloads.md) the traffic. A **bold** figure misses its target.
 
 ## One machine
 
@@ -147,5 +147,5 @@ Single runs on one machine, unless stated.
 | --- | --- |
 | Payroll of 100,000 rows | 2.3 s |
 | One paying account | 4,100 payments/s with 100 concurrent callers, 79 with one |
-| [HTTP](../docs/http-api.md#performance): one gateway, 10,000 TLS connections, without IFMA, three runs | 25,000 payments/s with a p99 of 83 to 221 ms, at **6,600 to 7,100** per gateway core (target: 10,000) |
+| [HTTP](../docs/reference/http-api.md#performance): one gateway, 10,000 TLS connections, without IFMA, three runs | 25,000 payments/s with a p99 of 83 to 221 ms, at **6,600 to 7,100** per gateway core (target: 10,000) |
 | Indexer with 11.4 million credits | Lag of 256 to 496 ms at p99; a page takes 2.3 ms at p99 |

@@ -28,7 +28,7 @@ batch interval alone causes the third loop, and that tolerating a few refusals e
 
 **Decide by verified results alone.** Chosen. No timeout, reply count or latency rank ends a batch or sizes a window. The driver's health scores,
 refusal penalties, forger quarantine and batch expiry are deleted, as are the gateway's delay signal and the client's balancer.
-[docs/gateway.md](../docs/gateway.md) has the rules.
+[docs/reference/gateway.md](../docs/reference/gateway.md) has the rules.
 
 ## Where the result differs from the plan
 

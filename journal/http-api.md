@@ -36,7 +36,7 @@ So the target is missed on that machine: 5,900 payments/s per core, and goodput 
 That run was not profiled. Untested guesses: three worker threads serve both HTTP and the quorum driver, so HTTP work delays
 votes and shrinks the admission window; and at this low rate the fixed cost of each batch is a large part of the 170 us.
 
-At `49f20d0`, on the same machine type, the target is still missed (docs/http-api.md has each run). At 12,500/s the p99 is 49
+At `49f20d0`, on the same machine type, the target is still missed (docs/reference/http-api.md has each run). At 12,500/s the p99 is 49
 to 111 ms, and the gateway's cost rose to 172 to 192 us. At 25,000/s two runs certified 17,900 and 20,300/s, and one, on a
 contended host, collapsed to 4,200/s. The two commits were not run alternately, and no change was measured alone. The 25,000/s
 runs used the binary of `8aec487`, which has the same Rust sources.

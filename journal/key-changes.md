@@ -67,7 +67,7 @@ A certificate file at n = 4 has 315 bytes before any change, and 1,739 with four
 
 ## Simulator
 
-Seed 1,758 reported lost transfers. A new holder had lost its archives, and a restart in its recovery returned it to the old key's log, as [designed](../docs/recovery.md#a-log-that-returns).
+Seed 1,758 reported lost transfers. A new holder had lost its archives, and a restart in its recovery returned it to the old key's log, as [designed](../docs/reference/recovery.md#a-log-that-returns).
 The checker recognized such a return only by the phase `checking`, which a new key never has. It now also requires that log's locks and acknowledgments of the new holder.
 
 In seed 1,836 the simulated issuer stopped 0.5 s after its last orders, although every validator had refused them: a new key had approved their configuration, and its change had not spread yet. It now resubmits until they are acknowledged.

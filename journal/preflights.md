@@ -8,7 +8,7 @@ A state query of the Rust wallet also opened a TLS connection to every validator
 
 ## Design
 
-Validators can share a Merkle path only if they sign the same leaves, so a leaf is a list of [predicates](../docs/protocol.md#preflights) and not a state.
+Validators can share a Merkle path only if they sign the same leaves, so a leaf is a list of [predicates](../docs/reference/protocol.md#preflights) and not a state.
 Only the first row below was built and measured. The others are arguments.
 
 | question | chosen | rejected |

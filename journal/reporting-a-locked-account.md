@@ -34,4 +34,4 @@ replaces the two errors that advise a restore. `wallet balance` has no store, so
 
 - `wallet balance` submits nothing. Behind a gateway it can therefore only warn of the conflict, and it checks an encrypted key only with `QUORUMPAY_PASSPHRASE`.
 - A payer gets no warning.
-- If more than f validators [withhold the account](../docs/recovery.md#withheld-accounts), reads fail and there is no verdict.
+- If more than f validators [withhold the account](../docs/reference/recovery.md#withheld-accounts), reads fail and there is no verdict.

@@ -4,7 +4,7 @@
 The option `exclusive` skipped that, but a second store that paid at the same time could then lock the account. A wallet was either safe or fast.
 
 **Decision.** A certified transfer with a claim gives the next slot to its author, who signs without an agreement. Any other store first fences that slot by the steps of an
-[expiry](../docs/expiry.md). The option is deleted. [docs/wallet.md](../docs/wallet.md#slot-ownership) has the rules.
+[expiry](../docs/reference/expiry.md). The option is deleted. [docs/reference/wallet.md](../docs/reference/wallet.md#slot-ownership) has the rules.
 
 The store keeps one number: how many of the last transfers it has built, up to 3. A generated key starts at 3. The last certificate and that number decide the access, so an owner's payment writes nothing more.
 

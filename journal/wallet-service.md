@@ -3,7 +3,7 @@
 **Problem.** A backend kept one SDK wallet for each user. Each took a store, 175 to 313 KB and several descriptors, and a core made 51 to 277 payments/s.
 After a crash, nothing knew which of millions of stores had an unfinished payment.
 
-**Decision.** [One process](../docs/wallet-service.md) runs the unchanged `WalletMachine` for each account that has work, as one task, and drops it afterwards.
+**Decision.** [One process](../docs/reference/wallet-service.md) runs the unchanged `WalletMachine` for each account that has work, as one task, and drops it afterwards.
 
 | question | choice | alternatives |
 | --- | --- | --- |

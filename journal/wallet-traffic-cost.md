@@ -15,7 +15,7 @@ The cause of that collapse was the balance read. A preflight proved only an exac
 | A range around the guess | Rejected: a gateway could show any balance within it, and a merchant's range is thousands of credits wide. |
 | One signed read of all busy addresses | Rejected: each client would get the others' addresses. |
 | A Merkle root of all read states in each answer | Rejected: one differing state changes a validator's root, so every read would need 14 paths. |
-| The same root over only the reads whose guesses failed | Chosen: [`Report`](../docs/protocol.md#preflights). The gateway uses it as its last correction, so a client needs no further round trip, and gets the same medians as before. |
+| The same root over only the reads whose guesses failed | Chosen: [`Report`](../docs/reference/protocol.md#preflights). The gateway uses it as its last correction, so a client needs no further round trip, and gets the same medians as before. |
 
 A batch with a report adds 33 bytes to each answer of all its proofs. A gateway sheds reports beyond 48 MiB/s, and counts their requests as unproductive.
 

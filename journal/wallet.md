@@ -1,7 +1,7 @@
 # The wallet: evidence, storage and payroll identity
 
 Three decisions, each about not paying twice or signing twice. None of the alternatives below was built: they lost on
-an argument, not on a measurement. docs/wallet.md has the measured figures.
+an argument, not on a measurement. docs/reference/wallet.md has the measured figures.
 
 ## How a wallet learns that it is outdated
 

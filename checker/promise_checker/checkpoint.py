@@ -1,4 +1,4 @@
-"""Checkpoints and their certificates, as docs/protocol.md specifies them."""
+"""Checkpoints and their certificates, as docs/reference/protocol.md specifies them."""
 
 from typing import NamedTuple
 

@@ -1,4 +1,4 @@
-"""The binary primitives, hashes, Merkle trees and amounts of docs/protocol.md."""
+"""The binary primitives, hashes, Merkle trees and amounts of docs/reference/protocol.md."""
 
 import hashlib
 from collections.abc import Callable, Sequence
@@ -12,7 +12,7 @@ MAX_BATCH_SIZE = 4096
 
 
 class ProtocolError(Exception):
-    """Bytes that docs/protocol.md does not allow."""
+    """Bytes that docs/reference/protocol.md does not allow."""
 
 
 class Domain(IntEnum):

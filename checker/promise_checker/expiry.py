@@ -1,4 +1,4 @@
-"""An owner that closes the slots of expired transfers, with the requests of docs/protocol.md."""
+"""An owner that closes the slots of expired transfers, as in docs/reference/protocol.md."""
 
 import asyncio
 from collections.abc import Sequence

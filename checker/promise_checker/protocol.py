@@ -1,4 +1,4 @@
-"""Transfers, votes, certificates and signed reads, as docs/protocol.md specifies them.
+"""Transfers, votes, certificates and signed reads, as docs/reference/protocol.md specifies them.
 
 Signatures are verified by libsodium, which is stricter than ZIP 215. No process of a run makes a
 signature on which the two differ.

@@ -1,4 +1,4 @@
-"""A client with a random key that requests what docs/access.md keeps private.
+"""A client with a random key that requests what docs/reference/access.md keeps private.
 
 Slot queries are also sent with the owner's proof, which shows that they are well formed.
 """

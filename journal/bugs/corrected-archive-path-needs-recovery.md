@@ -7,4 +7,4 @@
 **Cause.** The validator had written a snapshot, and a replay rebuilds only the archive entries after that. The earlier archives lack the others, so the refusal is necessary: a snapshot can refer to archived locks,
 and recovering peers need the records. 0.3.0 had not yet reached `snapshot_interval_bytes`, because it counts payloads instead of whole frames. With a tenth of the interval, it refuses those archives too.
 
-**Fix.** None in the code. The [runbook](../../docs/runbook.md#missing-files) says to keep or move the current archives.
+**Fix.** None in the code. The [runbook](../../docs/operations/runbook.md#missing-files) says to keep or move the current archives.

@@ -7,7 +7,7 @@ had returned. If checkpoints had stopped everywhere, all validators filled toget
 
 **Cause.** Pruning needs two checkpoints that cover a record, and a full validator neither computed, downloaded nor installed one.
 
-**Fix.** If checkpoints are necessary and sufficient to free the volume, the validator [stops payments early](../../docs/pruning.md#a-volume-that-fills-without-checkpoints).
+**Fix.** If checkpoints are necessary and sufficient to free the volume, the validator [stops payments early](../../docs/reference/pruning.md#a-volume-that-fills-without-checkpoints).
 It still takes its relay's records, so that signers that stopped at different records reach one cut. After the first checkpoint it votes until one more transfer is applied,
 which makes the second one due. Checkpoints may use the reserve, and a relay whose records are refused downloads them. No pruning rule changes, so the model does not either.
 

@@ -32,7 +32,7 @@ partitions and a power loss within 8 disk operations of each recovery's end. No 
 | --- | --- | --- |
 | 474d830 | Only honest validators' checkpoint rows were checked | Restored. The checker now also learns the transfers that a Byzantine validator has applied first |
 | 4bf2940 | A log that had recovered in place did not need its earlier records and locks | Restored. Since cbcce13 the check of locks accepts an abstention, which was the reason for the exemption. The second run reached the case once, and the first never |
-| 96410d6 | No wrong path at a validator whose key the adversary holds | Stands. It omits a fault and no assertion, and that fault found nothing in either run. Such a validator is one of the f, and docs/recovery.md promises no resumption if a peer holds a later vote, which the adversary can sign. Neither run reproduced the original failure, so nothing shows that restoring the fault is free of false alarms |
+| 96410d6 | No wrong path at a validator whose key the adversary holds | Stands. It omits a fault and no assertion, and that fault found nothing in either run. Such a validator is one of the f, and docs/reference/recovery.md promises no resumption if a peer holds a later vote, which the adversary can sign. Neither run reproduced the original failure, so nothing shows that restoring the fault is free of false alarms |
 
 ## Tests that the confirmation rounds had weakened
 

@@ -15,7 +15,7 @@ asks validators for no earlier certificate, which leaves only the indexer.
 from the validators. The Python and TypeScript SDKs reach only gateways, and need an indexer as documented.
 
 The checker was also wrong. It ignored the restore's `missing_transfer_count`, although a certificate can be pruned, or the
-validators and the indexer down, during a restore. It now repeats the restore as docs/cli.md says, for at most its usual
+validators and the indexer down, during a restore. It now repeats the restore as docs/reference/cli.md says, for at most its usual
 timeout. It still never accepts missing history, and the next payment must still be final without `--allow-repeat`.
 A restore that always needed a repeat would have passed, so a run now also fails if no first restore was complete, or, as a model that reviewed this asked, if the repeats time out.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Flushed indexes cover records that the copy lacks. The earlier test stored too few payments for a flush.
 
-**Fix.** The first error and docs/indexer.md name both.
+**Fix.** The first error and docs/reference/indexer.md name both.
 
 **Test.** `refusal_of_a_restored_log_names_each_file_to_delete`.
 

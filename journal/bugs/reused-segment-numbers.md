@@ -10,7 +10,7 @@ missing. The next connection took both its cursor and its number from the store.
 
 **Fix.** The number never decreases while the process runs. The cursor still comes from the store, because a move cannot be told
 from an older copy of the volume: exporting the retained records again is safe in both cases. The store is the only durable
-cursor, so a restart on an emptied store starts at 0, as in 0.3.0. docs/history.md says to leave the last segment.
+cursor, so a restart on an emptied store starts at 0, as in 0.3.0. docs/operations/history.md says to leave the last segment.
 
 **Test.** `export_has_no_hole_after_its_directory_was_empty_or_outdated`, whose last assertion fails without the fix.
 

@@ -11,7 +11,7 @@ transfer locked half of the validators, so the balance could never move again.
 
 ## Fix
 
-The devices choose the unsigned transfer by single-decree Paxos, and sign only that ([protocol](../../docs/protocol.md#proposals)). The
+The devices choose the unsigned transfer by single-decree Paxos, and sign only that ([protocol](../../docs/reference/protocol.md#proposals)). The
 vote rule, the apply rule, certificates and checkpoints are unchanged.
 
 - The owner signs each ballot, and a validator's answer repeats those signatures. So a liar can only hide a proposal, and two quorums

@@ -15,7 +15,7 @@
 
 ## Fix
 
-The nonce or seed carries 16 bits of a hash of the key or, for several payments, of their keys' common prefix ([layout](../../docs/wallet.md#one-key-on-two-devices)).
+The nonce or seed carries 16 bits of a hash of the key or, for several payments, of their keys' common prefix ([layout](../../docs/reference/wallet.md#one-key-on-two-devices)).
 A device stores each output that it follows under that tag. An equal payment whose key matches needs a confirmation. A device proposes a payment only after it has the
 certificates of all earlier slots, so of two simultaneous ones the second sees the first.
 

@@ -3,7 +3,7 @@
 //! A sender signs a [`Transfer`] for one [`Slot`]. A gateway puts unrelated transfers into a
 //! [`Batch`], and each validator answers with one [`Vote`] for the whole batch. A quorum of
 //! accepting votes makes a transfer final: a [`Certificate`] proves that for one transfer, and a
-//! [`Record`] for many. `docs/protocol.md` specifies the bytes.
+//! [`Record`] for many. `docs/reference/protocol.md` specifies the bytes.
 
 pub mod access;
 mod account;

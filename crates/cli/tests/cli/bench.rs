@@ -162,7 +162,7 @@ fn invalid_workload_names_the_key() {
 
 /// Runs two shards with the directories of `hosts`, and writes their output to the file `results`.
 fn run_shards(shell: &Shell, hosts: &[String; 2]) {
-    // docs/benchmarking.md requires more than 10 s for the set-up on a used network.
+    // docs/development/benchmarking.md requires more than 10 s for the set-up on a used network.
     let start_at = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 15;
     let run_shard = |index: usize| {
         let arguments = format!(

@@ -20,22 +20,22 @@ use crate::{
 
 #[test]
 fn access_page_runs() {
-    run_page("access.md", &Shell::start_devnet());
+    run_page("reference/access.md", &Shell::start_devnet());
 }
 
 #[test]
 fn cli_reference_runs() {
-    run_page("cli.md", &Shell::start_devnet());
+    run_page("reference/cli.md", &Shell::start_devnet());
 }
 
 #[test]
 fn genesis_guide_runs() {
-    run_page("guides/genesis.md", &Shell::new());
+    run_page("operations/genesis.md", &Shell::new());
 }
 
 #[test]
 fn http_api_reference_runs() {
-    run_page("http-api.md", &Shell::start_devnet());
+    run_page("reference/http-api.md", &Shell::start_devnet());
 }
 
 #[test]
@@ -78,7 +78,7 @@ fn payroll_guide_runs() {
 
 #[test]
 fn status_and_audit_page_runs() {
-    run_page("status-and-audit.md", &Shell::start_devnet());
+    run_page("operations/monitoring.md", &Shell::start_devnet());
 }
 
 #[test]

@@ -33,7 +33,7 @@ fn emulated_and_real_wallets_send_the_same_requests() {
             assert_eq!(emulated["sources"][name][key], real["sources"][name][key], "{name}.{key}");
         }
     }
-    // The table of `docs/workloads.md`.
+    // The table of `docs/development/workloads.md`.
     let get_count = |name: &str| real["sources"][name]["offered"].as_u64().unwrap();
     for (name, _) in &SOURCES[..2] {
         let count = get_count(name);

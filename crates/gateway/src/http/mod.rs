@@ -1,4 +1,4 @@
-//! The HTTP/JSON API, which `docs/http-api.md` describes.
+//! The HTTP/JSON API, which `docs/reference/http-api.md` describes.
 //!
 //! A request becomes an operation of the [`GatewayHandle`](crate::GatewayHandle), so it shares the
 //! admission control and the batches of the binary interface. Only a final transfer gets a 2xx

@@ -112,7 +112,7 @@ async fn send_until_answered(request: RequestBuilder) -> (u16, Value) {
 
 #[test]
 fn committed_openapi_document_is_current() {
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/openapi.json");
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/reference/openapi.json");
     expect_file![path].assert_eq(&build_openapi_document());
 }
 

@@ -1,6 +1,6 @@
 //! The report of a run, as JSON, as a text summary and as an HTML page.
 //!
-//! `docs/workloads.md` specifies the keys. A figure that a run cannot measure is `null`.
+//! `docs/development/workloads.md` specifies the keys. A figure that a run cannot measure is `null`.
 
 mod html;
 mod latency;

@@ -1,6 +1,6 @@
 //! Workload files: the accounts, the traffic and the faults of one run.
 //!
-//! `docs/workloads.md` specifies the keys. Parsing validates everything, so the rest of the crate
+//! `docs/development/workloads.md` specifies the keys. Parsing validates everything, so the rest of the crate
 //! relies on the bounds that each type documents.
 
 mod fault;

@@ -1,4 +1,4 @@
-//! The HTTP/JSON API, which `docs/indexer.md` describes. It has the listener, the limits, the
+//! The HTTP/JSON API, which `docs/reference/indexer.md` describes. It has the listener, the limits, the
 //! encodings and the problem documents of the gateway's API.
 
 pub(crate) mod access;

@@ -19,7 +19,7 @@ async fn fetch_body(fixture: &Fixture, path: &str) -> (u16, Vec<u8>) {
 
 #[test]
 fn openapi_document_is_current() {
-    expect_test::expect_file!["../../../../docs/indexer-openapi.json"]
+    expect_test::expect_file!["../../../../docs/reference/indexer-openapi.json"]
         .assert_eq(&build_openapi_document());
 }
 

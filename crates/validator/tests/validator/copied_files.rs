@@ -375,7 +375,7 @@ fn undo_restore(cluster: &Cluster) {
     undo_restore_on([&cluster.nodes[0].data, &cluster.nodes[0].archive]);
 }
 
-/// Applies the steps of docs/runbook.md to the last restore.
+/// Applies the steps of docs/operations/runbook.md to the last restore.
 pub fn undo_restore_on([data, archive]: [&MemoryDisk; 2]) {
     let Some(number) = find_restored_generation(&data.save_image()) else { return };
     for disk in [archive, data] {

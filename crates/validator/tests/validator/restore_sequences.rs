@@ -125,7 +125,7 @@ impl Search {
         self.get_disks(RIGHT_PATHS).verify_files(self.cluster.test.network.get_id()).is_ok()
     }
 
-    /// If the check passes, docs/runbook.md asks for no undo. The operator then starts the validator, unless
+    /// If the check passes, docs/operations/runbook.md asks for no undo. The operator then starts the validator, unless
     /// the restore has copied nothing.
     fn undo_restore(&self, state: &State) {
         let Some((paths, prefix)) = &state.restore else { return };

@@ -1,4 +1,4 @@
-//! The HTTP/JSON API, which `docs/wallet-service.md` describes. It has the listener and the limits of the
+//! The HTTP/JSON API, which `docs/reference/wallet-service.md` describes. It has the listener and the limits of the
 //! gateway's API.
 
 mod accounts;
@@ -225,7 +225,7 @@ pub(crate) fn build_router() -> Router {
 mod tests {
     #[test]
     fn openapi_document_matches_the_routes() {
-        expect_test::expect_file!["../../../../docs/wallet-service-openapi.json"]
+        expect_test::expect_file!["../../../../docs/reference/wallet-service-openapi.json"]
             .assert_eq(&super::build_openapi_document());
     }
 }

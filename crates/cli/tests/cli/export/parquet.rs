@@ -1,4 +1,4 @@
-//! The indexer's Parquet files, read by DuckDB with the query of docs/history.md.
+//! The indexer's Parquet files, read by DuckDB with the query of docs/operations/history.md.
 
 use std::{fs, process::Command};
 
@@ -40,7 +40,7 @@ async fn apply_transfer(
 }
 
 fn query_statement(shell: &Shell, address: &str) -> String {
-    let page = include_str!("../../../../../docs/history.md");
+    let page = include_str!("../../../../../docs/operations/history.md");
     let query = page.split("```sql").nth(1).unwrap().split("```").next().unwrap();
     let mut command = Command::new("python3");
     command

@@ -59,19 +59,22 @@ async fn every_named_metric_is_exported_and_every_exported_one_is_documented() {
 
     deployment.stop_process(0, "indexer");
 
-    let mut documented = find_table_names("docs/operations.md", "validator");
-    documented.extend(find_table_names("docs/operations.md", "relay"));
-    documented.extend(find_table_names("docs/history.md", "exporter"));
-    documented.extend(find_table_names("docs/gateway.md", "gateway"));
-    documented.extend(find_full_names(&read_repository_file("docs/indexer.md")));
-    documented.extend(find_full_names(&read_repository_file("docs/operations.md")));
+    let mut documented = find_table_names("docs/operations/deployment.md", "validator");
+    documented.extend(find_table_names("docs/operations/deployment.md", "relay"));
+    documented.extend(find_table_names("docs/operations/history.md", "exporter"));
+    documented.extend(find_table_names("docs/reference/gateway.md", "gateway"));
+    documented.extend(find_full_names(&read_repository_file("docs/reference/indexer.md")));
+    documented.extend(find_full_names(&read_repository_file("docs/operations/deployment.md")));
     let undocumented = exported.difference(&documented);
-    // docs/http-api.md has the gateway's HTTP metrics.
+    // docs/reference/http-api.md has the gateway's HTTP metrics.
     let undocumented = Vec::from_iter(undocumented.filter(|name| !name.contains("_http_")));
     assert!(undocumented.is_empty(), "the docs lack {undocumented:?}");
 
-    let paths =
-        ["deploy/prometheus/alerts.yml", "deploy/grafana/dashboard.json", "docs/runbook.md"];
+    let paths = [
+        "deploy/prometheus/alerts.yml",
+        "deploy/grafana/dashboard.json",
+        "docs/operations/runbook.md",
+    ];
     let files = paths.map(|path| (path, find_full_names(&read_repository_file(path))));
     for (source, names) in files.into_iter().chain([("a table of metrics", documented)]) {
         assert!(!names.is_empty(), "{source} names no metric");
@@ -83,7 +86,7 @@ async fn every_named_metric_is_exported_and_every_exported_one_is_documented() {
 #[test]
 fn runbook_has_every_alert() {
     let [alerts, runbook] =
-        ["deploy/prometheus/alerts.yml", "docs/runbook.md"].map(read_repository_file);
+        ["deploy/prometheus/alerts.yml", "docs/operations/runbook.md"].map(read_repository_file);
     let names = Vec::from_iter(alerts.lines().filter_map(|line| line.split("- alert: ").nth(1)));
     assert!(!names.is_empty());
     for name in names {

@@ -1,4 +1,4 @@
-//! Tests of deploy/, docs/operations.md and docs/runbook.md.
+//! Tests of deploy/, docs/operations/deployment.md and docs/operations/runbook.md.
 
 mod configuration;
 mod deployment;

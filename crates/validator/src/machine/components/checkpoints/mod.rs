@@ -1,4 +1,4 @@
-//! Publishes cuts, signs checkpoints, and stores their certificates (docs/checkpoints.md).
+//! Publishes cuts, signs checkpoints, and stores their certificates (docs/reference/checkpoints.md).
 //!
 //! A validator signs a cut that it has applied, and that includes its **base**: its own state at the
 //! start of the turn. It takes a base only while active, and signs once with it, in the same
