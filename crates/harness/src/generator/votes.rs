@@ -1,6 +1,9 @@
 //! Votes on batches of one, for senders that do not follow the protocol and so use no driver.
 
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -14,6 +17,8 @@ use quorumpay_transport::{LinkEvent, LinkEvents, Links};
 
 /// Replies whose signatures are verified together.
 const MAX_REPLIES_PER_ROUND: usize = 1024;
+/// For this long after an invalid signature, a validator's votes are verified apart from the others'.
+const FORGERY_LIFETIME: Duration = Duration::from_secs(1);
 
 /// A validator's answer to a vote request.
 pub struct VoteResult {
@@ -33,6 +38,8 @@ pub struct VoteClient {
     _key_follower: KeyFollower,
     /// The requests whose replies matter. Others are dropped unverified.
     requests: HashMap<u64, BatchId>,
+    /// The time of each recent forger's last invalid signature.
+    forgery_times: HashMap<ValidatorIndex, Instant>,
 }
 
 impl VoteClient {
@@ -40,7 +47,8 @@ impl VoteClient {
         let (links, events) = Links::start(list_validator_peers(&network), None, VALIDATOR_OPTIONS);
         let options = FollowerOptions { links: Some(links.clone()), ..Default::default() };
         let _key_follower = KeyFollower::start(network.clone(), options);
-        Self { network, links, events, _key_follower, requests: HashMap::default() }
+        let (requests, forgery_times) = Default::default();
+        Self { network, links, events, _key_follower, requests, forgery_times }
     }
 
     /// Asks `validators` to vote on `transfer`. Returns how many were reachable.
@@ -77,7 +85,10 @@ impl VoteClient {
         let first = self.events.receive().await;
         let events = first.into_iter().chain(std::iter::from_fn(|| self.events.try_receive()));
         let committee = self.network.get_committee();
-        let (mut results, mut signatures, mut positions) = (Vec::new(), Vec::new(), Vec::new());
+        let now = Instant::now();
+        self.forgery_times.retain(|_, time| now < *time + FORGERY_LIFETIME);
+        // One invalid signature makes its whole group several times as expensive, so forgers have their own.
+        let (mut results, mut groups) = (Vec::new(), <[(Vec<_>, Vec<_>); 2]>::default());
         for event in events.take(MAX_REPLIES_PER_ROUND) {
             let LinkEvent::Frame(index, frame) = event else { continue };
             let Ok(Envelope { id: request_id, body }) = codec::decode(&frame) else { continue };
@@ -93,19 +104,21 @@ impl VoteClient {
             let signature =
                 vote.as_ref().and_then(|vote| vote.prepare_signature(committee, batch_id));
             let vote = vote.filter(|_| signature.is_some());
+            let validator = ValidatorIndex(index as u8);
             if let Some(signature) = signature {
+                let (signatures, positions) =
+                    &mut groups[usize::from(self.forgery_times.contains_key(&validator))];
                 signatures.push(signature);
                 positions.push(results.len());
             }
-            results.push(VoteResult {
-                request_id,
-                validator: ValidatorIndex(index as u8),
-                is_shed,
-                vote,
-            });
+            results.push(VoteResult { request_id, validator, is_shed, vote });
         }
-        for invalid in committee.get_prepared_keys().find_invalid(&signatures) {
-            results[positions[invalid]].vote = None;
+        for (signatures, positions) in groups {
+            for invalid in committee.get_prepared_keys().find_invalid(&signatures) {
+                let result = &mut results[positions[invalid]];
+                result.vote = None;
+                self.forgery_times.insert(result.validator, now);
+            }
         }
         results
     }
