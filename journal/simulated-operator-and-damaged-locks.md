@@ -4,7 +4,7 @@
 that transfer. Only `ListLocks` reads the entry, and omits it. The simulated operator replaced disks only after `Rejection::Unreadable`, so the lock stayed.
 
 The simulator was wrong. In a server, the scrub follows each failed read and raises `damaged_items`, which fires `QuorumPayArchiveUnreadable`, and
-[the runbook](../docs/operations/runbook.md#a-corrupt-archive-entry) has the operator restore or discard the state. The simulator ran no scrub.
+[the runbook](../docs/operations/runbook.md#quorumpayarchiveunreadable) has the operator restore or discard the state. The simulator ran no scrub.
 
 | option | result |
 | --- | --- |

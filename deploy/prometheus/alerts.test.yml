@@ -17,6 +17,7 @@ tests:
           - exp_labels: {instance: bad, severity: critical, job: quorumpay-relay}
             exp_annotations:
               summary: The process does not answer scrapes.
+              runbook: docs/operations/runbook.md#quorumpayprocessdown
 
   - interval: 1m
     input_series:
@@ -32,6 +33,7 @@ tests:
           - exp_labels: {instance: bad, severity: critical}
             exp_annotations:
               summary: The validator does not vote, and counts as faulty.
+              runbook: docs/operations/runbook.md#quorumpayvalidatornotactive
 
   - interval: 1m
     input_series:
@@ -47,6 +49,7 @@ tests:
           - exp_labels: {instance: bad, severity: warning}
             exp_annotations:
               summary: The validator found an old or empty disk, or a later signature of its own.
+              runbook: docs/operations/runbook.md#quorumpayvalidatorrecovered
 
   - interval: 1m
     input_series:
@@ -62,6 +65,7 @@ tests:
           - exp_labels: {instance: bad, severity: critical}
             exp_annotations:
               summary: The validator does not vote, because a disk has less than min_free_bytes free.
+              runbook: docs/operations/runbook.md#quorumpaydiskfull
 
   - interval: 1m
     input_series:
@@ -77,6 +81,7 @@ tests:
           - exp_labels: {instance: bad, severity: critical}
             exp_annotations:
               summary: The process runs, and cannot do its job.
+              runbook: docs/operations/runbook.md#quorumpaynotready
 
   - interval: 1m
     input_series:
@@ -92,6 +97,7 @@ tests:
           - exp_labels: {instance: bad, severity: warning}
             exp_annotations:
               summary: The validator found an old or empty disk, or a later signature of its own.
+              runbook: docs/operations/runbook.md#quorumpayvalidatorrecovered
 
   - interval: 1m
     input_series:
@@ -107,6 +113,7 @@ tests:
           - exp_labels: {instance: bad, severity: warning}
             exp_annotations:
               summary: The disk has damaged stored data.
+              runbook: docs/operations/runbook.md#quorumpayarchiveunreadable
 
   - interval: 1m
     input_series:
@@ -120,6 +127,7 @@ tests:
           - exp_labels: {instance: bad, severity: critical}
             exp_annotations:
               summary: A disk hangs, or a file that a restart needs has vanished.
+              runbook: docs/operations/runbook.md#quorumpaydiskfault
 
   - interval: 1m
     input_series:
@@ -135,6 +143,7 @@ tests:
           - exp_labels: {instance: bad, severity: warning}
             exp_annotations:
               summary: At the present rate, a disk is full within a day.
+              runbook: docs/operations/runbook.md#quorumpaydiskfillssoon
 
   - interval: 1m
     input_series:
@@ -150,6 +159,7 @@ tests:
           - exp_labels: {instance: a, severity: warning}
             exp_annotations:
               summary: Over half of archive_limit_bytes waits for a checkpoint, an exporter or an indexer.
+              runbook: docs/operations/runbook.md#quorumpayarchivenotprunable
 
   - interval: 1m
     input_series:
@@ -173,6 +183,7 @@ tests:
           - exp_labels: {instance: bad, severity: warning}
             exp_annotations:
               summary: The p99 of a commit, with its two fdatasync calls, is above 10 ms.
+              runbook: docs/operations/runbook.md#quorumpayslowcommits
 
   - interval: 1m
     input_series:
@@ -188,6 +199,7 @@ tests:
           - exp_labels: {instance: bad, severity: warning}
             exp_annotations:
               summary: The disk has damaged stored data.
+              runbook: docs/operations/runbook.md#quorumpayarchiveunreadable
 
   - interval: 1m
     input_series:
@@ -203,6 +215,7 @@ tests:
           - exp_labels: {instance: bad, severity: warning, reason: overloaded}
             exp_annotations:
               summary: The validator rejects requests as overloaded.
+              runbook: docs/operations/runbook.md#quorumpayvalidatorshedsload
 
   - interval: 1m
     input_series:
@@ -218,6 +231,7 @@ tests:
           - exp_labels: {instance: bad, severity: warning}
             exp_annotations:
               summary: Certified transfers wait for earlier certificates that the relay does not deliver.
+              runbook: docs/operations/runbook.md#quorumpaytransfersstaydeferred
 
   - interval: 1m
     input_series:
@@ -233,6 +247,7 @@ tests:
           - exp_labels: {instance: bad, severity: warning}
             exp_annotations:
               summary: Over 100,000 slots have a vote and no certificate.
+              runbook: docs/operations/runbook.md#quorumpaylocksaccumulate
 
   - interval: 1m
     input_series:
@@ -248,6 +263,7 @@ tests:
           - exp_labels: {instance: bad, severity: warning}
             exp_annotations:
               summary: The validator is over 10,000 records behind the other validators.
+              runbook: docs/operations/runbook.md#quorumpayvalidatorlags
 
   - interval: 1m
     input_series:
@@ -271,9 +287,11 @@ tests:
           - exp_labels: {instance: bad, severity: warning}
             exp_annotations:
               summary: At least half of the tolerated validator failures have occurred. Postpone maintenance.
+              runbook: docs/operations/runbook.md#quorumpayquorummarginlow
           - exp_labels: {instance: bad, severity: warning, job: quorumpay-relay}
             exp_annotations:
               summary: At least half of the tolerated validator failures have occurred. Postpone maintenance.
+              runbook: docs/operations/runbook.md#quorumpayquorummarginlow
 
   - interval: 1m
     input_series:
@@ -289,6 +307,7 @@ tests:
           - exp_labels: {instance: bad, severity: critical}
             exp_annotations:
               summary: Fewer than a quorum of validators are reachable and active.
+              runbook: docs/operations/runbook.md#quorumpayquorumlost
 
   - interval: 1m
     input_series:
@@ -312,6 +331,7 @@ tests:
           - exp_labels: {instance: bad, severity: warning}
             exp_annotations:
               summary: The p99 time to finality is above 500 ms.
+              runbook: docs/operations/runbook.md#quorumpayslowfinality
 
   - interval: 1m
     input_series:
@@ -331,6 +351,7 @@ tests:
           - exp_labels: {instance: bad, severity: warning}
             exp_annotations:
               summary: The gateway sheds over 1% of its operations.
+              runbook: docs/operations/runbook.md#quorumpaygatewayshedsload
 
   - interval: 1m
     input_series:
@@ -344,6 +365,7 @@ tests:
           - exp_labels: {instance: bad, severity: warning}
             exp_annotations:
               summary: The exporter has been failing for 15 minutes.
+              runbook: docs/operations/runbook.md#quorumpayexportfailing
 
   - interval: 1m
     input_series:
@@ -357,6 +379,7 @@ tests:
           - exp_labels: {instance: bad, severity: warning}
             exp_annotations:
               summary: The export may lack records.
+              runbook: docs/operations/runbook.md#quorumpayexportdiscontinuous
 
   - interval: 1m
     input_series:
@@ -370,6 +393,7 @@ tests:
           - exp_labels: {instance: bad, severity: warning}
             exp_annotations:
               summary: The indexer's delegation expires within two weeks.
+              runbook: docs/operations/runbook.md#quorumpaydelegationexpiring
 
   - interval: 1m
     input_series:
@@ -385,6 +409,7 @@ tests:
           - exp_labels: {instance: bad, severity: critical}
             exp_annotations:
               summary: There is new evidence that a validator has voted twice or has run as two processes.
+              runbook: docs/operations/runbook.md#quorumpaydoublesigning
 
   - interval: 1m
     input_series:
@@ -400,6 +425,7 @@ tests:
           - exp_labels: {instance: bad, severity: critical}
             exp_annotations:
               summary: A second process has run with the validator's key, and neither votes until an operator acts.
+              runbook: docs/operations/runbook.md#quorumpayduplicateinstance
 
   - interval: 1m
     input_series:
@@ -419,6 +445,7 @@ tests:
           - exp_labels: {instance: bad, severity: warning}
             exp_annotations:
               summary: The validator has applied transfers for an hour without storing the checkpoint that is due.
+              runbook: docs/operations/runbook.md#quorumpaycheckpointoverdue
 
   - interval: 1m
     input_series:
@@ -440,18 +467,21 @@ tests:
           - exp_labels: {instance: bad, severity: warning}
             exp_annotations:
               summary: The indexer has failed to write Parquet files for 15 minutes.
+              runbook: docs/operations/runbook.md#quorumpayparquetfailing
       - alertname: QuorumPayHistoryGapGrew
         eval_time: 20m
         exp_alerts:
           - exp_labels: {instance: bad, severity: warning}
             exp_annotations:
               summary: The indexer lacks more payments than it did within the last day.
+              runbook: docs/operations/runbook.md#quorumpayhistorygapgrew
       - alertname: QuorumPayRetentionBlocked
         eval_time: 65m
         exp_alerts:
           - exp_labels: {instance: bad, severity: warning}
             exp_annotations:
               summary: The indexer's retention has waited an hour for a resubmission or a Parquet file.
+              runbook: docs/operations/runbook.md#quorumpayretentionblocked
 
   - interval: 1m
     input_series:
@@ -473,9 +503,11 @@ tests:
           - exp_labels: {instance: validator, reason: wrong_store, severity: warning}
             exp_annotations:
               summary: A validator refuses the store of an indexer or exporter, so its pruning waits.
+              runbook: docs/operations/runbook.md#quorumpayhistorystorerefused
           - exp_labels: {instance: indexer, source: "0", severity: warning}
             exp_annotations:
               summary: A validator refuses the store of an indexer or exporter, so its pruning waits.
+              runbook: docs/operations/runbook.md#quorumpayhistorystorerefused
       - {alertname: QuorumPayHistoryStoreRefused, eval_time: 15m}
 
   - interval: 1m
@@ -519,21 +551,25 @@ tests:
           - exp_labels: {instance: bad, status: indeterminate, severity: critical}
             exp_annotations:
               summary: Payments have ended without a known outcome in the last hour.
+              runbook: docs/operations/runbook.md#quorumpaypaymentsindeterminate
       - alertname: QuorumPayPaymentsStalled
         eval_time: 20m
         exp_alerts:
           - exp_labels: {instance: bad, severity: warning}
             exp_annotations:
               summary: Accounts have had work for 5 minutes, and no payment has ended.
+              runbook: docs/operations/runbook.md#quorumpaypaymentsstalled
       - alertname: QuorumPayActiveAccountsNearLimit
         eval_time: 20m
         exp_alerts:
           - exp_labels: {instance: bad, severity: warning}
             exp_annotations:
               summary: Over 80% of max_active_accounts are in memory.
+              runbook: docs/operations/runbook.md#quorumpayactiveaccountsnearlimit
       - alertname: QuorumPaySlowWalletStore
         eval_time: 20m
         exp_alerts:
           - exp_labels: {instance: bad, severity: warning}
             exp_annotations:
               summary: The p99 of a group commit is above 500 ms.
+              runbook: docs/operations/runbook.md#quorumpayslowwalletstore

@@ -1,4 +1,4 @@
-# docs/operations/runbook.md says what to do about each alert.
+# Each `runbook` annotation is the path of the alert's entry in the source repository.
 groups:
   - name: quorumpay
     rules:
@@ -8,6 +8,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The process does not answer scrapes.
+          runbook: docs/operations/runbook.md#quorumpayprocessdown
 
       - alert: QuorumPayNotReady
         expr: quorumpay_ready == 0
@@ -15,6 +16,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The process runs, and cannot do its job.
+          runbook: docs/operations/runbook.md#quorumpaynotready
 
       - alert: QuorumPayValidatorNotActive
         expr: quorumpay_validator_active == 0
@@ -22,6 +24,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The validator does not vote, and counts as faulty.
+          runbook: docs/operations/runbook.md#quorumpayvalidatornotactive
 
       - alert: QuorumPayValidatorRecovered
         expr: >-
@@ -30,30 +33,35 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The validator found an old or empty disk, or a later signature of its own.
+          runbook: docs/operations/runbook.md#quorumpayvalidatorrecovered
 
       - alert: QuorumPayDuplicateInstance
         expr: quorumpay_validator_duplicate == 1
         labels: {severity: critical}
         annotations:
           summary: A second process has run with the validator's key, and neither votes until an operator acts.
+          runbook: docs/operations/runbook.md#quorumpayduplicateinstance
 
       - alert: QuorumPayDoubleSigning
         expr: delta(quorumpay_validator_double_signing_evidence[1h]) > 0
         labels: {severity: critical}
         annotations:
           summary: There is new evidence that a validator has voted twice or has run as two processes.
+          runbook: docs/operations/runbook.md#quorumpaydoublesigning
 
       - alert: QuorumPayDiskFull
         expr: quorumpay_validator_disk_full == 1
         labels: {severity: critical}
         annotations:
           summary: The validator does not vote, because a disk has less than min_free_bytes free.
+          runbook: docs/operations/runbook.md#quorumpaydiskfull
 
       - alert: QuorumPayDiskFault
         expr: quorumpay_validator_disk_fault == 1
         labels: {severity: critical}
         annotations:
           summary: A disk hangs, or a file that a restart needs has vanished.
+          runbook: docs/operations/runbook.md#quorumpaydiskfault
 
       - alert: QuorumPayDiskFillsSoon
         expr: predict_linear(quorumpay_validator_disk_headroom_bytes[6h], 24 * 3600) < 0
@@ -61,6 +69,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: At the present rate, a disk is full within a day.
+          runbook: docs/operations/runbook.md#quorumpaydiskfillssoon
 
       - alert: QuorumPayArchiveNotPrunable
         expr: quorumpay_validator_archive_required_bytes > quorumpay_validator_archive_limit_bytes / 2
@@ -68,6 +77,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Over half of archive_limit_bytes waits for a checkpoint, an exporter or an indexer.
+          runbook: docs/operations/runbook.md#quorumpayarchivenotprunable
 
       # A refused indexer or exporter retries at least every 15 s.
       - alert: QuorumPayHistoryStoreRefused
@@ -78,12 +88,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A validator refuses the store of an indexer or exporter, so its pruning waits.
+          runbook: docs/operations/runbook.md#quorumpayhistorystorerefused
 
       - alert: QuorumPayCheckpointOverdue
         expr: quorumpay_validator_checkpoint_overdue_seconds > 3600 and increase(quorumpay_validator_applied_transfers_total[1h]) > 0
         labels: {severity: warning}
         annotations:
           summary: The validator has applied transfers for an hour without storing the checkpoint that is due.
+          runbook: docs/operations/runbook.md#quorumpaycheckpointoverdue
 
       - alert: QuorumPaySlowCommits
         expr: histogram_quantile(0.99, rate(quorumpay_validator_commit_seconds_bucket[5m])) > 0.01
@@ -91,6 +103,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The p99 of a commit, with its two fdatasync calls, is above 10 ms.
+          runbook: docs/operations/runbook.md#quorumpayslowcommits
 
       - alert: QuorumPayArchiveUnreadable
         expr: >-
@@ -99,6 +112,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The disk has damaged stored data.
+          runbook: docs/operations/runbook.md#quorumpayarchiveunreadable
 
       - alert: QuorumPayValidatorShedsLoad
         expr: rate(quorumpay_validator_rejected_requests_total{reason="overloaded"}[5m]) > 1
@@ -106,6 +120,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The validator rejects requests as overloaded.
+          runbook: docs/operations/runbook.md#quorumpayvalidatorshedsload
 
       - alert: QuorumPayTransfersStayDeferred
         expr: min_over_time(quorumpay_validator_deferred_transfers[5m]) > 0
@@ -113,6 +128,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Certified transfers wait for earlier certificates that the relay does not deliver.
+          runbook: docs/operations/runbook.md#quorumpaytransfersstaydeferred
 
       - alert: QuorumPayLocksAccumulate
         expr: min_over_time(quorumpay_validator_locks[10m]) > 100000
@@ -120,6 +136,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Over 100,000 slots have a vote and no certificate.
+          runbook: docs/operations/runbook.md#quorumpaylocksaccumulate
 
       - alert: QuorumPayValidatorLags
         expr: quorumpay_relay_lag_records > 10000
@@ -127,6 +144,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The validator is over 10,000 records behind the other validators.
+          runbook: docs/operations/runbook.md#quorumpayvalidatorlags
 
       - alert: QuorumPayQuorumMarginLow
         # With 40 validators the margin is at most 13, so this fires once 7 do not vote.
@@ -137,6 +155,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: At least half of the tolerated validator failures have occurred. Postpone maintenance.
+          runbook: docs/operations/runbook.md#quorumpayquorummarginlow
 
       - alert: QuorumPayQuorumLost
         expr: quorumpay_relay_quorum_margin < 0 or quorumpay_gateway_quorum_margin < 0
@@ -144,6 +163,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Fewer than a quorum of validators are reachable and active.
+          runbook: docs/operations/runbook.md#quorumpayquorumlost
 
       - alert: QuorumPaySlowFinality
         expr: histogram_quantile(0.99, rate(quorumpay_gateway_finality_seconds_bucket[5m])) > 0.5
@@ -151,6 +171,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The p99 time to finality is above 500 ms.
+          runbook: docs/operations/runbook.md#quorumpayslowfinality
 
       - alert: QuorumPayGatewayShedsLoad
         expr: >-
@@ -160,12 +181,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The gateway sheds over 1% of its operations.
+          runbook: docs/operations/runbook.md#quorumpaygatewayshedsload
 
       - alert: QuorumPayDelegationExpiring
         expr: quorumpay_indexer_delegation_expiry_time_seconds - time() < 14 * 86400
         labels: {severity: warning}
         annotations:
           summary: The indexer's delegation expires within two weeks.
+          runbook: docs/operations/runbook.md#quorumpaydelegationexpiring
 
       - alert: QuorumPayParquetFailing
         expr: increase(quorumpay_indexer_parquet_errors_total[5m]) > 0
@@ -173,6 +196,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The indexer has failed to write Parquet files for 15 minutes.
+          runbook: docs/operations/runbook.md#quorumpayparquetfailing
 
       - alert: QuorumPayHistoryGapGrew
         expr: quorumpay_indexer_missing_entries > min_over_time(quorumpay_indexer_missing_entries[1d])
@@ -180,6 +204,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The indexer lacks more payments than it did within the last day.
+          runbook: docs/operations/runbook.md#quorumpayhistorygapgrew
 
       - alert: QuorumPayRetentionBlocked
         expr: quorumpay_indexer_overdue_records > 0
@@ -187,6 +212,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The indexer's retention has waited an hour for a resubmission or a Parquet file.
+          runbook: docs/operations/runbook.md#quorumpayretentionblocked
 
       - alert: QuorumPayExportFailing
         expr: increase(quorumpay_exporter_errors_total[5m]) > 0
@@ -194,6 +220,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The exporter has been failing for 15 minutes.
+          runbook: docs/operations/runbook.md#quorumpayexportfailing
 
       # A discontinuity at a start precedes the first scrape, so this alert lasts until a restart.
       - alert: QuorumPayExportDiscontinuous
@@ -201,12 +228,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The export may lack records.
+          runbook: docs/operations/runbook.md#quorumpayexportdiscontinuous
 
       - alert: QuorumPayPaymentsIndeterminate
         expr: increase(quorumpay_wallet_service_payment_results_total{status="indeterminate"}[1h]) > 0
         labels: {severity: critical}
         annotations:
           summary: Payments have ended without a known outcome in the last hour.
+          runbook: docs/operations/runbook.md#quorumpaypaymentsindeterminate
 
       - alert: QuorumPayPaymentsStalled
         expr: >-
@@ -216,6 +245,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Accounts have had work for 5 minutes, and no payment has ended.
+          runbook: docs/operations/runbook.md#quorumpaypaymentsstalled
 
       - alert: QuorumPayActiveAccountsNearLimit
         expr: quorumpay_wallet_service_active_accounts > 0.8 * quorumpay_wallet_service_max_active_accounts
@@ -223,6 +253,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Over 80% of max_active_accounts are in memory.
+          runbook: docs/operations/runbook.md#quorumpayactiveaccountsnearlimit
 
       - alert: QuorumPaySlowWalletStore
         expr: histogram_quantile(0.99, rate(quorumpay_wallet_service_group_commit_seconds_bucket[5m])) > 0.5
@@ -230,3 +261,4 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The p99 of a group commit is above 500 ms.
+          runbook: docs/operations/runbook.md#quorumpayslowwalletstore

@@ -1,4 +1,4 @@
-//! Command errors and their exit codes, which `docs/reference/cli.md` lists.
+//! Command errors and their exit codes, which `docs/reference/cli-conventions.md` lists.
 
 use std::{fmt::Display, process::ExitCode};
 

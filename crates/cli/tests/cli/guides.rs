@@ -24,8 +24,8 @@ fn access_page_runs() {
 }
 
 #[test]
-fn cli_reference_runs() {
-    run_page("reference/cli.md", &Shell::start_devnet());
+fn command_line_guide_runs() {
+    run_page("guides/command-line.md", &Shell::start_devnet());
 }
 
 #[test]
@@ -77,7 +77,7 @@ fn payroll_guide_runs() {
 }
 
 #[test]
-fn status_and_audit_page_runs() {
+fn monitoring_page_runs() {
     run_page("operations/monitoring.md", &Shell::start_devnet());
 }
 

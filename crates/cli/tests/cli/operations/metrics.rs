@@ -59,12 +59,12 @@ async fn every_named_metric_is_exported_and_every_exported_one_is_documented() {
 
     deployment.stop_process(0, "indexer");
 
-    let mut documented = find_table_names("docs/operations/deployment.md", "validator");
-    documented.extend(find_table_names("docs/operations/deployment.md", "relay"));
-    documented.extend(find_table_names("docs/operations/history.md", "exporter"));
+    let mut documented = find_table_names("docs/reference/metrics.md", "validator");
+    documented.extend(find_table_names("docs/reference/metrics.md", "relay"));
+    documented.extend(find_table_names("docs/reference/metrics.md", "exporter"));
     documented.extend(find_table_names("docs/reference/gateway.md", "gateway"));
     documented.extend(find_full_names(&read_repository_file("docs/reference/indexer.md")));
-    documented.extend(find_full_names(&read_repository_file("docs/operations/deployment.md")));
+    documented.extend(find_full_names(&read_repository_file("docs/reference/metrics.md")));
     let undocumented = exported.difference(&documented);
     // docs/reference/http-api.md has the gateway's HTTP metrics.
     let undocumented = Vec::from_iter(undocumented.filter(|name| !name.contains("_http_")));
@@ -84,14 +84,20 @@ async fn every_named_metric_is_exported_and_every_exported_one_is_documented() {
 }
 
 #[test]
-fn runbook_has_every_alert() {
+fn runbook_has_an_entry_for_each_alert_in_order_and_each_alert_links_to_it() {
+    const RUNBOOK_PATH: &str = "docs/operations/runbook.md";
     let [alerts, runbook] =
-        ["deploy/prometheus/alerts.yml", "docs/operations/runbook.md"].map(read_repository_file);
-    let names = Vec::from_iter(alerts.lines().filter_map(|line| line.split("- alert: ").nth(1)));
-    assert!(!names.is_empty());
-    for name in names {
-        assert!(runbook.contains(&format!("`{name}`")), "the runbook lacks {name}");
+        ["deploy/prometheus/alerts.yml", RUNBOOK_PATH].map(read_repository_file);
+    let mut expected_headings = Vec::new();
+    for rule in alerts.split("- alert: ").skip(1) {
+        let name = rule.lines().next().unwrap();
+        let annotation = format!("runbook: {RUNBOOK_PATH}#{}\n", name.to_lowercase());
+        assert!(rule.contains(&annotation), "{name} lacks the annotation {annotation:?}");
+        expected_headings.push(format!("### {name}"));
     }
+    assert!(!expected_headings.is_empty());
+    let headings = runbook.lines().filter(|line| line.starts_with("### QuorumPay"));
+    assert_eq!(Vec::from_iter(headings), expected_headings);
 }
 
 #[tokio::test]

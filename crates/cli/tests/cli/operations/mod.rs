@@ -1,4 +1,4 @@
-//! Tests of deploy/, docs/operations/deployment.md and docs/operations/runbook.md.
+//! Tests of deploy/ and docs/operations/.
 
 mod configuration;
 mod deployment;

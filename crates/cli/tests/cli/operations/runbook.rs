@@ -1,4 +1,4 @@
-//! Each procedure of docs/operations/runbook.md, on host 0, while payments continue.
+//! Each procedure of docs/operations/, on host 0, while payments continue.
 
 use std::{
     fs::{self, File},
