@@ -140,6 +140,10 @@ Each file records one design decision: the problem, the options with their numbe
 - [Reproductions that no longer fitted the product](adapted-reproductions.md)
 - [What the code assumes about the file system and its libraries](library-assumptions.md)
 
+## Documentation
+
+- [The manual's layout, and its generated pages](manual.md)
+
 ## Benchmarks
 
 - [The load generator and its audit](load-generator.md)
