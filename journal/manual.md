@@ -1,6 +1,6 @@
 # The manual's layout, and its generated pages
 
-**Problem.** Before 0.5.0, docs/ had 38 pages in one directory and guides/. The guides and operations pages had about 26,000 words by `wc -w`. The runbook alone had 5,000, and mixed alerts,
+**Problem.** Before 0.5.0, docs/ had 38 pages in one directory and guides/. The guides and operations pages had about 24,000 words by `wc -w`. The runbook alone had 5,000, and mixed alerts,
 planned maintenance, sizing and recovery internals. The command and route tables were written by hand, and nothing compared them with the programs.
 
 **Decision.** Pages are grouped by what the reader is doing: guides/ and operations/ are read in order, and reference/ is for look-up. A guide keeps its steps, and the warnings without which a reader loses money.
@@ -17,7 +17,7 @@ The project has no public URL, so an alert's annotation is `runbook`, with a pat
 | OpenAPI | `openapi-markdown` 0.4.3 | It works, but its default output had 881 lines, mostly empty, for the wallet service. It would need our own template, and Python in a Rust test. |
 | OpenAPI | A `minijinja` template | Chosen. It has about 80 lines, and runs in the same kind of `expect-test` test as the OpenAPI documents. |
 
-Generation adds words: the four pages have about 18,000, most of them table syntax and repeated options. They replace about 900 that could go stale.
+Generation adds words: the four pages have about 18,000, most of them table syntax and repeated options.
 
 ## Following the merchant guide
 
