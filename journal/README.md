@@ -124,6 +124,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The indexer's store and sources](indexer.md)
 - [The indexer's segments](indexer-segments.md)
 - [The streaming feed](indexer-streams.md)
+- [The support page](support-page.md)
 - [Only the operator drops the last commit of an old indexer store](indexer-unconfirmed-tail.md)
 - [Keeping history once validators prune](history-export.md)
 - [An acknowledgment identifies its store](history-store-identity.md)

@@ -23,7 +23,7 @@ use crate::{
     backfill::ExportReader,
     follower::Follower,
     gaps::GapTracker,
-    http::{Api, StreamLimits, access::AccessPolicy, build_router},
+    http::{Api, StreamLimits, VerificationState, access::AccessPolicy, build_router},
     parquet::{LAYOUT, ParquetWriter},
     progress::record_progress,
     resubmission::{BacklogSettler, Resubmitter},
@@ -121,14 +121,15 @@ impl Indexer {
             sources: sources.clone(),
             access: access.into(),
             stream_limits: StreamLimits::new(config.http.get_timeout()).into(),
+            verification: VerificationState::new(config.http.get_timeout()).into(),
             draining: draining.clone(),
         };
         let mut listener =
             HttpListener::bind(&config.http, build_router(), move || api.create_client_state())?;
-        // Resubmissions and a checkpoint's download each have their own connections to the validators.
+        // Resubmissions, state reads and a checkpoint's download each have their own connections to the validators.
         let open_file_limit = raise_open_file_limit()?;
         let own_count = count_store_descriptors(open_file_limit)
-            + 2 * sources.network.get_committee().get_size() as u64;
+            + 3 * sources.network.get_committee().get_size() as u64;
         let client_count = count_client_descriptors(open_file_limit.saturating_sub(own_count));
         listener.share_pool(config.http.create_pool(client_count));
         let _key_follower = KeyFollower::start_periodic(sources.network.clone());

@@ -1,23 +1,19 @@
 /** The browser build in headless Chromium, on another origin than the gateways. */
 
 import assert from "node:assert/strict";
-import { existsSync, readFileSync } from "node:fs";
-import { delimiter } from "node:path";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 
 import { build } from "esbuild";
-import { chromium, type Page } from "playwright-core";
+import type { Page } from "playwright-core";
 
+import { launchChromium, skip } from "./chromium.js";
 import type * as script from "./page.js";
 import { startDevnet, startServer, waitUntil } from "./support.js";
 
 /** The bundle's global name. */
 declare const bundle: typeof script;
-
-const candidates = (process.env.PATH ?? "").split(delimiter).map((each) => `${each}/chromium`);
-const executablePath = candidates.find((path) => existsSync(path));
-const skip = executablePath === undefined && "chromium is not on the PATH";
 
 test(
   "page with a wrong clock pays once, and only one tab holds the wallet, which needs persistence",
@@ -31,8 +27,7 @@ test(
       write: false,
     });
     const url = await startServer(context, (_, response) => response.end("<!doctype html>"));
-    const browser = await chromium.launch({ executablePath, args: ["--disable-quic"] });
-    context.after(() => browser.close());
+    const browser = await launchChromium(context);
     const profile = await browser.newContext();
     const openPage = async () => {
       const page = await profile.newPage();

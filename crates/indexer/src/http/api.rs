@@ -6,7 +6,7 @@ use quorumpay_http::schema::FieldError;
 use quorumpay_protocol::{Address, Network};
 use tokio_util::sync::CancellationToken;
 
-use super::{StreamLimits, access::AccessPolicy};
+use super::{StreamLimits, VerificationState, access::AccessPolicy};
 use crate::{sources::Sources, store::HistoryStore};
 
 /// Finding a transfer or counting one step of credits costs at most as much as a page of 100 entries.
@@ -23,6 +23,7 @@ pub(crate) struct Api {
     pub sources: Arc<Sources>,
     pub access: Arc<AccessPolicy>,
     pub stream_limits: Arc<StreamLimits>,
+    pub verification: Arc<VerificationState>,
     /// Ends the long polls and the streams.
     pub draining: CancellationToken,
 }

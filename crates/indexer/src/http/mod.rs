@@ -7,7 +7,9 @@ mod api;
 mod conversion;
 mod search;
 mod stream;
+mod support_page;
 mod transfers;
+mod verification;
 
 use std::sync::Arc;
 
@@ -20,7 +22,7 @@ use utoipa::{
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-pub(crate) use self::{api::Api, stream::StreamLimits};
+pub(crate) use self::{api::Api, stream::StreamLimits, verification::VerificationState};
 use crate::store::{CursorError, QueryError, StoreError};
 
 #[derive(OpenApi)]
@@ -49,6 +51,8 @@ fn list_routes() -> OpenApiRouter {
         .routes(routes!(transfers::find_by_id))
         .routes(routes!(transfers::find_by_slot))
         .routes(routes!(transfers::download_certificate))
+        .routes(routes!(verification::read_state))
+        .routes(routes!(verification::verify_certificate))
 }
 
 /// Returns the OpenAPI document as JSON.
@@ -58,7 +62,8 @@ pub fn build_openapi_document() -> String {
 
 pub(crate) fn build_router() -> Router {
     let forbid_caching = async |response: Response| ([(CACHE_CONTROL, "no-store")], response);
-    complete_router::<Arc<Api>>(list_routes().layer(map_response(forbid_caching)))
+    let routes = list_routes().merge(support_page::build_router().into());
+    complete_router::<Arc<Api>>(routes.layer(map_response(forbid_caching)))
 }
 
 impl From<StoreError> for Problem {
