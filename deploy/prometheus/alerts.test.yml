@@ -573,3 +573,35 @@ tests:
             exp_annotations:
               summary: The p99 of a group commit is above 500 ms.
               runbook: docs/operations/runbook.md#quorumpayslowwalletstore
+
+  - interval: 1m
+    input_series:
+      - series: quorumpay_webhooks_pending_messages{endpoint="bad"}
+        values: 3x30
+      - series: quorumpay_webhooks_pending_messages{endpoint="good"}
+        values: 3x30
+      - series: quorumpay_webhooks_pending_messages{endpoint="idle"}
+        values: 0x30
+      - series: quorumpay_webhooks_attempts_total{endpoint="bad",result="failed"}
+        values: 0+1x30
+      - series: quorumpay_webhooks_attempts_total{endpoint="good",result="delivered"}
+        values: 0+9x30
+      - series: quorumpay_webhooks_feed_current{endpoint="bad"}
+        values: 0x30
+      - series: quorumpay_webhooks_feed_current{endpoint="good"}
+        values: 1x30
+    alert_rule_test:
+      - alertname: QuorumPayWebhooksUndelivered
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {endpoint: bad, severity: warning}
+            exp_annotations:
+              summary: An endpoint has undelivered payments, and has accepted none for 10 minutes.
+              runbook: docs/operations/runbook.md#quorumpaywebhooksundelivered
+      - alertname: QuorumPayWebhooksFeedStale
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {endpoint: bad, severity: warning}
+            exp_annotations:
+              summary: No indexer supplies a current and complete feed, so payments go unreported.
+              runbook: docs/operations/runbook.md#quorumpaywebhooksfeedstale

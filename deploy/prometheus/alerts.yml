@@ -262,3 +262,21 @@ groups:
         annotations:
           summary: The p99 of a group commit is above 500 ms.
           runbook: docs/operations/runbook.md#quorumpayslowwalletstore
+
+      - alert: QuorumPayWebhooksUndelivered
+        expr: >-
+          quorumpay_webhooks_pending_messages > 0
+          unless ignoring (result) increase(quorumpay_webhooks_attempts_total{result="delivered"}[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: An endpoint has undelivered payments, and has accepted none for 10 minutes.
+          runbook: docs/operations/runbook.md#quorumpaywebhooksundelivered
+
+      - alert: QuorumPayWebhooksFeedStale
+        expr: quorumpay_webhooks_feed_current == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: No indexer supplies a current and complete feed, so payments go unreported.
+          runbook: docs/operations/runbook.md#quorumpaywebhooksfeedstale

@@ -26,3 +26,6 @@ scrape_configs:
   - job_name: quorumpay-wallet-service
     static_configs:
       - targets: ["127.0.0.1:9705"]
+  - job_name: quorumpay-webhooks
+    static_configs:
+      - targets: ["127.0.0.1:9706"]

@@ -197,3 +197,25 @@ fn invalid_configuration_names_its_cause() {
         assert!(message.contains(expected) && !message.contains("c2hvcnQ"), "{message}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deployment_example_delivers_a_payment() {
+    let shell = Shell::start_devnet();
+    let (shop, receiver) =
+        (shell.create_wallet("shop"), Receiver::start(build_secret(1), 204).await);
+    let network = Network::load(&shell.get_path("devnet/network.toml")).unwrap();
+    let config = include_str!("../../../../deploy/config/webhooks.toml")
+        .replace("/var/lib/quorumpay-webhooks", "..")
+        .replace("YOUR_ADDRESS", &shop)
+        .replace("http://127.0.0.1:8090", &network.get_file().indexers[0])
+        .replace("https://shop.example/payments", &receiver.url)
+        .replace(":9706", ":0");
+    shell.write_file("devnet/webhooks.toml", config);
+    shell.write_file("indexer.token", "0".repeat(64));
+    shell.write_file("orders.secret", build_secret(1));
+    let mut unit = include_str!("../../../../deploy/systemd/quorumpay-webhooks.service").lines();
+    let arguments = unit.find_map(|line| line.strip_prefix("ExecStart=/usr/local/bin/quorumpay "));
+    let _process = shell.spawn_command(&arguments.unwrap().replace("/etc/quorumpay", "devnet"));
+    pay_order(&shell, &shop, "first");
+    receiver.wait_for_attempts(204, "first", 1).await;
+}
