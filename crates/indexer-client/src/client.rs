@@ -25,7 +25,8 @@ pub use self::{
 };
 use crate::{
     Credential,
-    schema::{AccountCounts, FeedPage, FinalTransfer, HistoryPage},
+    filter::{DateRange, SearchFilter},
+    schema::{AccountCounts, FeedPage, FinalTransfer, HistoryPage, TotalsPage},
 };
 
 /// Above the largest page with certificates.
@@ -152,6 +153,28 @@ impl IndexerClient {
     ) -> Result<HistoryPage, ClientError> {
         let query = PageQuery { cursor, limit, wait_ms: None, certificates: Some(true) };
         self.fetch_json(&format!("{address}/history"), query, self.timeout).await
+    }
+
+    /// Returns the payments of `address` that match `filter`, newest first, with unverified certificates.
+    pub async fn search_payments(
+        &self,
+        address: &str,
+        filter: &SearchFilter,
+        cursor: Option<&str>,
+    ) -> Result<HistoryPage, ClientError> {
+        self.fetch_json(&format!("{address}/search"), filter.list_parameters(cursor), self.timeout)
+            .await
+    }
+
+    /// Returns the daily totals of `address` within `dates`, newest first.
+    pub async fn read_totals(
+        &self,
+        address: &str,
+        dates: &DateRange,
+        cursor: Option<&str>,
+    ) -> Result<TotalsPage, ClientError> {
+        self.fetch_json(&format!("{address}/totals"), dates.list_parameters(cursor), self.timeout)
+            .await
     }
 
     /// Returns the transfer that is final for `sequence` of `address`.

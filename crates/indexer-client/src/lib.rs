@@ -6,6 +6,7 @@
 mod client;
 mod credential;
 mod feed_reader;
+pub mod filter;
 pub mod schema;
 mod verified;
 pub mod vote_time;

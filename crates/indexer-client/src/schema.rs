@@ -1,7 +1,8 @@
 //! The JSON bodies of the API. The doc comments are the descriptions in the OpenAPI document.
 
-use std::time::Duration;
+use std::{fmt, time::Duration};
 
+use anyhow::Context;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use jiff::{Timestamp, civil::Date};
 use quorumpay_http::schema::{Amount, Bytes32, Certificate, Integer};
@@ -198,6 +199,32 @@ pub struct HistoryPage {
     pub gap: Option<Gap>,
 }
 
+/// Base units. In JSON it is coins with exactly 6 decimal places.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct AmountSum(pub u128);
+
+impl fmt::Display for AmountSum {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}.{:06}", self.0 / 1_000_000, self.0 % 1_000_000)
+    }
+}
+
+impl From<AmountSum> for String {
+    fn from(sum: AmountSum) -> Self {
+        sum.to_string()
+    }
+}
+
+impl TryFrom<String> for AmountSum {
+    type Error = anyhow::Error;
+
+    fn try_from(text: String) -> anyhow::Result<Self> {
+        let sum = text.replace('.', "").parse().ok().map(Self);
+        sum.filter(|sum| sum.to_string() == text).context("expected coins with 6 decimal places")
+    }
+}
+
 /// The sums of an account's payments of one day. An amount can exceed 2^64 units.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct DayTotals {
@@ -205,11 +232,13 @@ pub struct DayTotals {
     pub date: Date,
     pub credit_count: Integer,
     /// Coins in decimal, with 6 decimal places.
-    pub credit_amount: String,
+    #[schema(value_type = String)]
+    pub credit_amount: AmountSum,
     /// The outputs that the account has paid.
     pub debit_count: Integer,
     /// Coins in decimal, with 6 decimal places.
-    pub debit_amount: String,
+    #[schema(value_type = String)]
+    pub debit_amount: AmountSum,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -15,7 +15,7 @@ use crate::{
     SdkError,
     error::select_name,
     network::NetworkSummary,
-    readers::{FeedEvent, FinalPayment},
+    readers::{DailyTotals, FeedEvent, FinalPayment},
 };
 
 pub type Bytes32 = ByteArray<32>;
@@ -44,6 +44,7 @@ pub enum Value {
     Payment(Payment),
     FeedEvent(FeedEvent),
     FinalPayments(Vec<FinalPayment>),
+    DailyTotals(Vec<DailyTotals>),
     UnfinishedPayments(Vec<UnfinishedPayment>),
     FailedPayments(Vec<FailedPayment>),
 }

@@ -6,7 +6,8 @@ use anyhow::{Context, Result, anyhow, ensure};
 use quorumpay_http::redact_url;
 use quorumpay_indexer_client::{
     ClientError, Credential, FeedSource, FeedStream, IndexerClient, IndexerSource,
-    schema::{AccountCounts, FeedEvent, HistoryPage, MAX_PAGE_LENGTH, StreamRequest},
+    filter::{DateRange, SearchFilter},
+    schema::{AccountCounts, FeedEvent, HistoryPage, MAX_PAGE_LENGTH, StreamRequest, TotalsPage},
 };
 use quorumpay_protocol::{Address, Network, access::QueryScope};
 use quorumpay_service::read_unix_time;
@@ -132,6 +133,28 @@ impl IndexerSource for Indexers {
             index,
             client.read_certified_history(address, cursor, MAX_PAGE_LENGTH).await,
         )
+    }
+
+    async fn search_payments(
+        &self,
+        index: usize,
+        address: &str,
+        filter: &SearchFilter,
+        cursor: Option<&str>,
+    ) -> Result<HistoryPage> {
+        let client = self.authorize_client(index).await?;
+        self.name_indexer(index, client.search_payments(address, filter, cursor).await)
+    }
+
+    async fn read_totals(
+        &self,
+        index: usize,
+        address: &str,
+        dates: &DateRange,
+        cursor: Option<&str>,
+    ) -> Result<TotalsPage> {
+        let client = self.authorize_client(index).await?;
+        self.name_indexer(index, client.read_totals(address, dates, cursor).await)
     }
 
     fn report_invalid(&self, index: usize, cause: impl Display) -> anyhow::Error {

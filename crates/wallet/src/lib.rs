@@ -54,6 +54,8 @@ pub use network_time::{fetch_gateway_time, fetch_network_time};
 pub use other_copies::{complete_copy_check, run_copy_check};
 pub use quorumpay_indexer_client::{
     VerifiedEvent, VerifiedFeed, VerifiedHistory, VerifiedPayment,
+    filter::{DateRange, SearchFilter},
+    schema::DayTotals,
     schema::{Direction, StreamStart},
 };
 pub use quorumpay_wallet_core::*;

@@ -32,13 +32,16 @@ export type { WalletErrorCode } from "./errors.js";
 export { Network } from "./network.js";
 export { formatPaymentRequest, parsePaymentRequest } from "./payment-request.js";
 export type { PaymentRequest } from "./payment-request.js";
-export { followFeed, readHistory } from "./readers.js";
+export { followFeed, readDailyTotals, readHistory, searchPayments } from "./readers.js";
 export type {
+  DailyTotals,
+  DateOptions,
   FeedEvent,
   FeedOptions,
   FinalPayment,
   HistoryOptions,
   IndexerOptions,
+  SearchOptions,
 } from "./readers.js";
 export type { Store } from "./store.js";
 export { buildRandomizedTransfer, computeTransferId, signTransfer } from "./transfer.js";

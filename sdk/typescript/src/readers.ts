@@ -1,7 +1,8 @@
-/** The feed and the history of indexers. A certificate proves each payment. */
+/** The feed, history, search and totals of indexers. A certificate proves each payment. */
 
 import type { Client } from "./client.js";
 import type { Signer } from "./crypto.js";
+import { FormatError } from "./errors.js";
 
 /** One output of a final transfer. `transferId` and `outputIndex` identify it. */
 export interface FinalPayment {
@@ -50,6 +51,30 @@ export interface HistoryOptions extends IndexerOptions {
   readonly acceptMissingHistory?: boolean;
 }
 
+export interface DateOptions extends HistoryOptions {
+  /** The first time, or a day such as "2027-01-31". */
+  readonly from?: Date | string;
+  /** The last time or day, which is included. */
+  readonly to?: Date | string;
+  /** The time zone of days, in minutes east of UTC. The default is 0. */
+  readonly utcOffsetMinutes?: number;
+}
+
+export interface SearchOptions extends DateOptions {
+  /** The whole memo. Without it, any memo matches. */
+  readonly reference?: string | Uint8Array;
+}
+
+/** An indexer's claim of one day's payments. Amounts are base units. */
+export interface DailyTotals {
+  /** Such as "2027-01-31". */
+  readonly day: string;
+  readonly creditCount: bigint;
+  readonly creditAmount: bigint;
+  readonly debitCount: bigint;
+  readonly debitAmount: bigint;
+}
+
 type CorePayment = Omit<FinalPayment, "date"> & { dateMs: number };
 
 /**
@@ -79,6 +104,47 @@ export async function* readHistory(
   for await (const page of readValues<CorePayment[]>(client, account, { ...options, kind })) {
     yield* page.map(convertPayment);
   }
+}
+
+/**
+ * Iterates over the matching debits and credits, newest first. The indexer must claim the
+ * validators' counts, but it can omit a match unnoticed.
+ */
+export async function* searchPayments(
+  client: Client,
+  account: Signer | string,
+  { reference: memo, acceptMissingHistory = false, ...options }: SearchOptions = {},
+): AsyncGenerator<FinalPayment, void> {
+  const reference = typeof memo === "string" ? new TextEncoder().encode(memo) : memo;
+  const kind = { search: { reference, dates: encodeDates(options), acceptMissingHistory } };
+  for await (const page of readValues<CorePayment[]>(client, account, { ...options, kind })) {
+    yield* page.map(convertPayment);
+  }
+}
+
+/** Iterates over the days with payments, newest first. No certificate proves these sums. */
+export async function* readDailyTotals(
+  client: Client,
+  account: Signer | string,
+  { acceptMissingHistory = false, ...options }: DateOptions = {},
+): AsyncGenerator<DailyTotals, void> {
+  type AmountName = "creditAmount" | "debitAmount";
+  type CoreTotals = Omit<DailyTotals, AmountName> & Record<AmountName, string>;
+  const kind = { totals: { dates: encodeDates(options), acceptMissingHistory } };
+  for await (const days of readValues<CoreTotals[]>(client, account, { ...options, kind })) {
+    for (const { creditAmount, debitAmount, ...totals } of days) {
+      yield { ...totals, creditAmount: BigInt(creditAmount), debitAmount: BigInt(debitAmount) };
+    }
+  }
+}
+
+function encodeDates({ from, to, utcOffsetMinutes = 0 }: DateOptions): object {
+  const encodeBound = (name: string, bound?: Date | string) => {
+    if (!(bound instanceof Date)) return bound;
+    if (Number.isNaN(bound.getTime())) throw new FormatError(`${name} is an invalid Date`);
+    return bound.toISOString();
+  };
+  return { from: encodeBound("from", from), to: encodeBound("to", to), utcOffsetMinutes };
 }
 
 async function* readValues<T>(

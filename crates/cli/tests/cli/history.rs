@@ -13,7 +13,7 @@ use quorumpay_protocol::{
     testing::TestNetwork,
 };
 use quorumpay_wallet::{KeyOrigin, WalletDirectory};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::{
     indexer::restart_indexer,
@@ -225,6 +225,23 @@ async fn wallet_signs_queries_for_a_private_indexer() {
     let add_secrets = |url: &str| url.replace("//", "//shop:s3cret@") + "/?api_key=s3cret";
     let command = format!("wallet history --wallet payee --indexer {}", add_secrets(&urls[0]));
     assert_eq!(run_with_passphrase(&command)["entries"], history["entries"]);
+
+    let (entry, options) =
+        (&history["entries"][0], format!("--wallet payee --indexer {}", urls[0]));
+    let day = &entry["indexed_at"].as_str().unwrap()[..10];
+    let search = |filter: &str| {
+        run_with_passphrase(&format!("wallet search {options} {filter}"))["entries"].take()
+    };
+    assert_eq!(search(&format!("--from {day} --to {day}")), history["entries"]);
+    assert_eq!(search("--reference other"), json!([]));
+    let expected = json!([{
+        "date": day,
+        "credit_count": 1, "credit_amount": "0.000001",
+        "debit_count": 0, "debit_amount": "0.000000",
+    }]);
+    assert_eq!(run_with_passphrase(&format!("wallet totals {options}"))["days"], expected);
+    let message = shell.expect_error(2, &format!("wallet totals {options} --from 31.01.2027"));
+    assert!(message.contains("from: expected a day"), "{message}");
 
     let mut client = IndexerClient::new(&urls[0], TIMEOUT).unwrap();
     let address = test.get_network().format_address(&TestNetwork::derive_address(1));

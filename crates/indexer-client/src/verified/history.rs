@@ -5,8 +5,14 @@ use std::{collections::HashSet, time::Duration};
 use anyhow::ensure;
 use quorumpay_protocol::{AccountState, Address, TransferId};
 
-use super::{HistoryVerifier, IndexerSource, VerifiedPayment, fetch_missing_keys};
-use crate::schema::{Direction, Gap, HistoryPage};
+use super::{
+    HistoryVerifier, IndexerSource, VerifiedPayment, fetch_missing_keys,
+    search::{check_gap, verify_search_page},
+};
+use crate::{
+    filter::{DateRange, SearchFilter},
+    schema::{DayTotals, Direction, Gap, HistoryPage},
+};
 
 /// Five times the target for an indexer's lag at the peak rate.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -27,6 +33,7 @@ pub struct VerifiedHistory<S> {
     expected: AccountState,
     /// Whether an indexer's claim that entries have expired or are missing is accepted. Nothing proves it.
     pub accepts_gap: bool,
+    filter: Option<SearchFilter>,
     indexer_index: usize,
     listing: Option<Listing>,
     returned: HashSet<(Direction, TransferId, u16)>,
@@ -41,10 +48,61 @@ impl<S: IndexerSource> VerifiedHistory<S> {
             address,
             expected,
             accepts_gap: false,
+            filter: None,
             indexer_index: 0,
             listing: None,
             returned: HashSet::new(),
             is_finished: false,
+        }
+    }
+
+    /// Like [`Self::new`], for only the payments that match `filter`. The indexer must claim the counts of
+    /// `expected`, but an omitted match goes unnoticed.
+    pub fn for_search(
+        source: S,
+        address: Address,
+        expected: AccountState,
+        filter: SearchFilter,
+    ) -> Self {
+        Self { filter: Some(filter), ..Self::new(source, address, expected) }
+    }
+
+    /// Returns the sums of all payments of each day in `dates` that has one, newest first. They are the claim
+    /// of the first indexer that also claims the validators' counts, and nothing proves them.
+    pub async fn read_daily_totals(
+        &mut self,
+        dates: &DateRange,
+    ) -> Result<Vec<DayTotals>, S::Error> {
+        for _ in 1..self.source.count_indexers() {
+            if let Ok(days) = self.read_totals_from_current_indexer(dates).await {
+                return Ok(days);
+            }
+            self.indexer_index = (self.indexer_index + 1) % self.source.count_indexers();
+            self.listing = None;
+        }
+        self.read_totals_from_current_indexer(dates).await
+    }
+
+    async fn read_totals_from_current_indexer(
+        &self,
+        dates: &DateRange,
+    ) -> Result<Vec<DayTotals>, S::Error> {
+        let (source, index) = (&self.source, self.indexer_index);
+        let address = source.get_network().format_address(&self.address);
+        self.wait_for_counts(&address).await?;
+        let (mut days, mut cursor) = (Vec::<DayTotals>::new(), None);
+        loop {
+            let page = source.read_totals(index, &address, dates, cursor.as_deref()).await?;
+            check_gap(page.gap, self.accepts_gap)
+                .map_err(|cause| source.report_invalid(index, cause))?;
+            if !days.last().into_iter().chain(&page.days).is_sorted_by(|a, b| a.date > b.date) {
+                return Err(source.report_invalid(index, "its days repeat or are out of order"));
+            }
+            days.extend(page.days);
+            cursor = page.cursor;
+            if cursor.is_none() {
+                return Ok(days);
+            }
         }
     }
 
@@ -88,7 +146,11 @@ impl<S: IndexerSource> VerifiedHistory<S> {
                 Listing { cursor: None, verifier }
             }
         };
-        let page = self.source.read_history(index, &address, listing.cursor.as_deref()).await?;
+        let cursor = listing.cursor.as_deref();
+        let page = match &self.filter {
+            Some(filter) => self.source.search_payments(index, &address, filter, cursor).await?,
+            None => self.source.read_history(index, &address, cursor).await?,
+        };
         match self.verify_page(&mut listing.verifier, &page) {
             Ok(payments) => {
                 self.is_finished = page.cursor.is_none();
@@ -105,6 +167,10 @@ impl<S: IndexerSource> VerifiedHistory<S> {
         verifier: &mut HistoryVerifier,
         page: &HistoryPage,
     ) -> anyhow::Result<Vec<VerifiedPayment>> {
+        if let Some(filter) = &self.filter {
+            check_gap(page.gap, self.accepts_gap)?;
+            return verify_search_page(self.source.get_network(), self.address, filter, page);
+        }
         let is_empty = page.entries.is_empty() && page.cancellations.is_empty();
         ensure!(!is_empty || page.cursor.is_none(), "its page has a cursor and no entry");
         let gap = page.gap.filter(|_| self.accepts_gap);

@@ -4,6 +4,7 @@ mod certificates;
 mod feed;
 mod history;
 mod listing;
+mod search;
 
 use std::fmt::Display;
 
@@ -17,7 +18,8 @@ pub use self::{
 };
 use crate::{
     FeedSource,
-    schema::{AccountCounts, Direction, HistoryPage},
+    filter::{DateRange, SearchFilter},
+    schema::{AccountCounts, Direction, HistoryPage, TotalsPage},
 };
 
 /// One output of a final transfer. `transfer_id` and `output_index` identify it.
@@ -54,6 +56,22 @@ pub trait IndexerSource: FeedSource {
         address: &str,
         cursor: Option<&str>,
     ) -> impl Future<Output = Result<HistoryPage, Self::Error>> + Send;
+
+    fn search_payments(
+        &self,
+        index: usize,
+        address: &str,
+        filter: &SearchFilter,
+        cursor: Option<&str>,
+    ) -> impl Future<Output = Result<HistoryPage, Self::Error>> + Send;
+
+    fn read_totals(
+        &self,
+        index: usize,
+        address: &str,
+        dates: &DateRange,
+        cursor: Option<&str>,
+    ) -> impl Future<Output = Result<TotalsPage, Self::Error>> + Send;
 
     /// Returns the error for a response that has failed its verification.
     fn report_invalid(&self, index: usize, cause: impl Display) -> Self::Error;

@@ -143,18 +143,9 @@ pub async fn read_history(
     api.access.authorize_request(&headers, Resource::Account(account))?;
     let (network, is_current) = (api.network.clone(), api.sources.is_current());
     let page = api.store.run_scan(move |store, max_skipped_count| {
-        // The page's charge counts toward its certificates, so the largest page allows any transfer.
-        let (mut charged_count, mut output_total) =
-            (limit.div_ceil(ENTRIES_PER_OPERATION), 0_usize);
-        let mut admission = Ok(());
-        let admit_transfer = |output_count: usize| {
-            output_total += OUTPUTS_PER_CERTIFICATE + output_count;
-            let due_count = (output_total / OUTPUTS_PER_OPERATION).saturating_sub(charged_count);
-            admission = client.charge_further_operations(charged_count, due_count);
-            charged_count += due_count;
-            admission.is_ok()
-        };
-        let admit_transfer = (certificates == Some(true)).then_some(admit_transfer);
+        let mut charges = CertificateCharges::new(&client, limit);
+        let admit_transfer =
+            (certificates == Some(true)).then_some(|count| charges.admit_transfer(count));
         let history = store.read_history(
             &account,
             cursor.as_deref(),
@@ -164,7 +155,7 @@ pub async fn read_history(
         )?;
         let Some(history) = history else { return Ok(None) };
         if history.entries.is_empty() {
-            admission?;
+            charges.admission?;
         }
         let mut files = history.certificate_files.into_iter();
         let (mut entries, mut cancellations) = (Vec::new(), Vec::new());
@@ -237,4 +228,31 @@ pub(super) fn charge_page(client: &IndexerContext, limit: Option<usize>) -> Resu
     }
     client.charge_operations(limit.div_ceil(ENTRIES_PER_OPERATION))?;
     Ok(limit)
+}
+
+/// Counts the certificates of one page against the client's rate.
+pub(super) struct CertificateCharges<'a> {
+    client: &'a IndexerContext,
+    charged_count: usize,
+    output_total: usize,
+    /// The result of the last charge.
+    pub admission: Result<(), Problem>,
+}
+
+impl<'a> CertificateCharges<'a> {
+    /// The page's charge counts toward its certificates, so the largest page allows any transfer.
+    pub fn new(client: &'a IndexerContext, limit: usize) -> Self {
+        let charged_count = limit.div_ceil(ENTRIES_PER_OPERATION);
+        Self { client, charged_count, output_total: 0, admission: Ok(()) }
+    }
+
+    /// Returns whether the rate allows the certificate of a transfer with `output_count` outputs.
+    pub fn admit_transfer(&mut self, output_count: usize) -> bool {
+        self.output_total += OUTPUTS_PER_CERTIFICATE + output_count;
+        let due_count =
+            (self.output_total / OUTPUTS_PER_OPERATION).saturating_sub(self.charged_count);
+        self.admission = self.client.charge_further_operations(self.charged_count, due_count);
+        self.charged_count += due_count;
+        self.admission.is_ok()
+    }
 }

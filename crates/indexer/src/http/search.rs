@@ -8,21 +8,25 @@ use axum::{
     },
     http::HeaderMap,
 };
-use jiff::{Span, Timestamp, civil::Date, tz::Offset};
+use base64::{Engine, prelude::BASE64_STANDARD};
+use jiff::{Span, civil::Date};
 use quorumpay_http::{
     Problem,
     schema::{FieldError, Integer},
 };
-use quorumpay_indexer_client::schema::{
-    DayTotals, Direction, HistoryEntry, HistoryPage, MAX_PAGE_LENGTH, TotalsPage,
+use quorumpay_indexer_client::{
+    filter::{self, DateRange},
+    schema::{
+        AmountSum, DayTotals, Direction, HistoryEntry, HistoryPage, MAX_PAGE_LENGTH, TotalsPage,
+    },
 };
-use quorumpay_protocol::{Address, Memo};
+use quorumpay_protocol::Address;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::{
     access::Resource,
-    accounts::charge_page,
+    accounts::{CertificateCharges, charge_page},
     api::IndexerContext,
     conversion::{convert_gap, convert_payment},
 };
@@ -30,7 +34,6 @@ use crate::store::{self, SearchFilter};
 
 /// The payments that one request sums.
 const MAX_SUMMED_PAYMENTS: usize = 10_000;
-const MAX_OFFSET_MINUTES: i32 = 14 * 60;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -52,6 +55,8 @@ pub struct SearchParameters {
     /// The most entries to return: 100.
     #[param(minimum = 1, maximum = 1000)]
     limit: Option<usize>,
+    /// Whether the entries come with their certificates: false. A page may then end before `limit`.
+    certificates: Option<bool>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -92,19 +97,27 @@ pub async fn search_payments(
         utc_offset_minutes,
         cursor,
         limit,
+        certificates,
     }) = parameters?;
     let api = client.handle.clone();
     let (limit, account) = (charge_page(&client, limit)?, api.parse_address(&address?)?);
     api.access.authorize_request(&headers, Resource::Account(account))?;
-    let mut filter = parse_dates(account, from, to, parse_offset(utc_offset_minutes)?)?;
-    filter.reference = parse_reference(reference, memo_hex)?;
+    let dates = DateRange::parse(from, to, utc_offset_minutes.unwrap_or(0))?;
+    let filter = build_filter(account, parse_reference(reference, memo_hex)?, &dates);
     let (network, is_current) = (api.network.clone(), api.sources.is_current());
     let page = api.store.run_query(move |store| {
-        let page = store.search_payments(&filter, cursor.as_deref(), limit)?;
+        let mut charges = CertificateCharges::new(&client, limit);
+        let admit_transfer =
+            (certificates == Some(true)).then_some(|count| charges.admit_transfer(count));
+        let page = store.search_payments(&filter, cursor.as_deref(), limit, admit_transfer)?;
+        if page.items.is_empty() {
+            charges.admission?;
+        }
+        let mut files = page.certificate_files.into_iter();
         let entries = page.items.into_iter().map(|(payment, is_debit)| HistoryEntry {
             direction: if is_debit { Direction::Debit } else { Direction::Credit },
             payment: convert_payment(&network, payment),
-            certificate_file: None,
+            certificate_file: files.next().flatten().map(|file| BASE64_STANDARD.encode(file)),
         });
         let (cancellations, gap) = (Vec::new(), convert_gap(page.gap));
         Ok(Json(HistoryPage {
@@ -139,11 +152,10 @@ pub async fn sum_days(
     charge_page(&client, Some(MAX_PAGE_LENGTH))?;
     let account = api.parse_address(&address?)?;
     api.access.authorize_request(&headers, Resource::Account(account))?;
-    let (offset, is_current) = (parse_offset(utc_offset_minutes)?, api.sources.is_current());
-    let (filter, mut days, mut step_count) =
-        (parse_dates(account, from, to, offset)?, Vec::new(), 0);
+    let dates = DateRange::parse(from, to, utc_offset_minutes.unwrap_or(0))?;
+    let (is_current, mut days, mut step_count) = (api.sources.is_current(), Vec::new(), 0);
     loop {
-        let (filter, offset_ms) = (filter.clone(), i64::from(offset.seconds()) * 1000);
+        let (filter, offset_ms) = (build_filter(account, Vec::new(), &dates), dates.utc_offset_ms);
         let sum_step = move |store: &store::HistoryStore| {
             store.sum_days(&filter, offset_ms, cursor.as_deref(), MAX_PAGE_LENGTH)
         };
@@ -160,58 +172,21 @@ pub async fn sum_days(
 }
 
 fn convert_totals(totals: store::DayTotals) -> DayTotals {
-    let format_amount = |units: u128| format!("{}.{:06}", units / 1_000_000, units % 1_000_000);
     let date = Span::new()
         .try_days(totals.day)
         .map(|days| Date::constant(1970, 1, 1).saturating_add(days));
     DayTotals {
         date: date.unwrap_or(Date::MAX),
         credit_count: Integer(totals.credit_count),
-        credit_amount: format_amount(totals.credit_amount),
+        credit_amount: AmountSum(totals.credit_amount),
         debit_count: Integer(totals.debit_count),
-        debit_amount: format_amount(totals.debit_amount),
+        debit_amount: AmountSum(totals.debit_amount),
     }
 }
 
-fn parse_offset(minutes: Option<i32>) -> Result<Offset, FieldError> {
-    match minutes.unwrap_or(0) {
-        minutes if (-MAX_OFFSET_MINUTES..=MAX_OFFSET_MINUTES).contains(&minutes) => {
-            Ok(Offset::from_seconds(60 * minutes).expect("an offset may have 25 hours"))
-        }
-        minutes => Err(FieldError::new(
-            "utc_offset_minutes",
-            format!("{minutes} is outside ±{MAX_OFFSET_MINUTES}"),
-        )),
-    }
-}
-
-/// Returns the filter of all payments of `account` from `from` to `to`.
-fn parse_dates(
-    account: Address,
-    from: Option<String>,
-    to: Option<String>,
-    offset: Offset,
-) -> Result<SearchFilter, FieldError> {
-    let parse_bound = |name, text: &str, day_length_ms: i64| {
-        // A date's parser would accept a time too, and ignore it.
-        let time_ms = match text.contains(':') {
-            true => text.parse::<Timestamp>().map(|time| time.as_millisecond()),
-            false => (text.parse::<Date>().and_then(|date| offset.to_timestamp(date.into())))
-                .map(|time| time.as_millisecond() + day_length_ms),
-        };
-        time_ms.map(|time_ms| time_ms.max(0).cast_unsigned()).map_err(|error| {
-            FieldError::new(
-                name,
-                format!("expected a day such as 2027-01-31, or an RFC 3339 time: {error}"),
-            )
-        })
-    };
-    let first_time_ms = from.map_or(Ok(0), |text| parse_bound("from", &text, 0))?;
-    let last_time_ms = to.map_or(Ok(u64::MAX), |text| parse_bound("to", &text, 86_399_999))?;
-    match first_time_ms <= last_time_ms {
-        true => Ok(SearchFilter { account, reference: Vec::new(), first_time_ms, last_time_ms }),
-        false => Err(FieldError::new("to", "precedes `from`")),
-    }
+fn build_filter(account: Address, reference: Vec<u8>, dates: &DateRange) -> SearchFilter {
+    let &DateRange { first_time_ms, last_time_ms, .. } = dates;
+    SearchFilter { account, reference, first_time_ms, last_time_ms }
 }
 
 fn parse_reference(
@@ -226,11 +201,5 @@ fn parse_reference(
         }
         (Some(_), Some(_)) => return Err(FieldError::new("memo_hex", "excludes `reference`")),
     };
-    match Memo::new(&bytes) {
-        Ok(_) if bytes.is_empty() => {
-            Err(FieldError::new(name, "is empty; omit it to match every memo"))
-        }
-        Ok(_) => Ok(bytes),
-        Err(error) => Err(FieldError::new(name, error)),
-    }
+    filter::parse_reference(name, &bytes).map(|_| bytes)
 }

@@ -41,6 +41,8 @@ pub struct DayTotals {
 
 pub struct SearchPage<T> {
     pub items: Vec<T>,
+    /// As in a history.
+    pub certificate_files: Vec<Option<Vec<u8>>>,
     pub cursor: Option<String>,
     pub gap: AccountGap,
 }
@@ -54,14 +56,18 @@ struct SearchState<T> {
 }
 
 impl HistoryStore {
-    /// Returns up to `limit` payments, newest first, each with whether it is a debit.
+    /// Returns up to `limit` payments, newest first, each with whether it is a debit. `admit_transfer`
+    /// requests certificates, as in [`Self::read_history`].
     pub fn search_payments(
         &self,
         filter: &SearchFilter,
         cursor: Option<&str>,
         limit: usize,
+        admit_transfer: Option<impl FnMut(usize) -> bool>,
     ) -> Result<SearchPage<(Payment, bool)>, QueryError> {
-        self.read_search_page(filter, None, cursor, limit, |payments, (), _| payments)
+        self.read_search_page(filter, None, cursor, limit, admit_transfer, |payments, (), _| {
+            payments
+        })
     }
 
     /// Reads up to `limit` payments, and returns the days that those complete, newest first. A day's
@@ -94,7 +100,14 @@ impl HistoryStore {
                 days.extend(partial.take_if(|_| is_last));
                 days
             };
-        self.read_search_page(filter, Some(utc_offset_ms), cursor, limit, sum_payments)
+        self.read_search_page(
+            filter,
+            Some(utc_offset_ms),
+            cursor,
+            limit,
+            None::<fn(_) -> _>,
+            sum_payments,
+        )
     }
 
     /// `convert_payments` gets the page's payments, the state that its cursor carries, and whether it is the
@@ -105,6 +118,7 @@ impl HistoryStore {
         utc_offset_ms: Option<i64>,
         cursor: Option<&str>,
         limit: usize,
+        admit_transfer: Option<impl FnMut(usize) -> bool>,
         convert_payments: impl FnOnce(Vec<(Payment, bool)>, &mut S, bool) -> Vec<T>,
     ) -> Result<SearchPage<T>, QueryError> {
         let (start, account) = (self.log.lock_start(), &filter.account);
@@ -151,6 +165,14 @@ impl HistoryStore {
                 false => skipped_count += 1,
             }
         }
+        let mut certificate_files = Vec::new();
+        if let Some(admit_transfer) = admit_transfer {
+            // Of a debit's sequence, only its presence matters.
+            let page =
+                entries.iter().map(|&(_, position, is_debit)| (position, is_debit.then_some(0)));
+            certificate_files = self.encode_certificates(&page.collect_vec(), admit_transfer)?;
+            next = entries.drain(certificate_files.len()..).next().or(next);
+        }
         let payments =
             self.log.read_payments(&entries.iter().map(|entry| entry.1).collect_vec())?;
         let payments = payments.into_iter().zip(entries.iter().map(|entry| entry.2)).collect();
@@ -159,7 +181,7 @@ impl HistoryStore {
             cursor.state.next = next;
             Ok::<_, QueryError>(cursor.encode(account, read_chain(&cursor)?)?)
         });
-        Ok(SearchPage { items, cursor: cursor.transpose()?, gap })
+        Ok(SearchPage { items, certificate_files, cursor: cursor.transpose()?, gap })
     }
 
     fn iter_search_entries(

@@ -1,6 +1,7 @@
 //! The search by reference and by date, and the daily totals.
 
 use itertools::Itertools;
+use quorumpay_indexer_client::schema::{Direction, HistoryEntry};
 use quorumpay_protocol::{Amount, Memo, Output, Sequence, Slot, testing::TestNetwork};
 use serde_json::{Value, json};
 
@@ -115,4 +116,29 @@ async fn totals_list_each_day_once_across_pages() {
     assert_eq!(read_all(&fixture, "totals?from=2027-01-01", "days").await, expected);
     let days = read_all(&fixture, "totals?to=2026-12-31&utc_offset_minutes=-60", "days").await;
     assert_eq!(days, [build_day("2026-12-31", (1, "0.000001"), (0, "0.000000"))]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn page_that_its_certificates_end_early_continues_without_a_loss() {
+    let fixture = start_with_payments().await;
+    // The certificate of each has 170 KB, and only its last output matches.
+    let mut outputs = vec![(1, 1, ""); 4000];
+    for sequence in 1..=6 {
+        outputs[3999] = (1, sequence, "order-1");
+        publish_transfer(&fixture, 48 + sequence, (MERCHANT, sequence), &outputs).await;
+    }
+    let route = "search?reference=order-1&certificates=true";
+    let first_page = fixture.get_route(MERCHANT, route).await.1;
+    assert!(first_page["entries"].as_array().unwrap().len() < 6);
+    let mut entries = read_all(&fixture, route, "entries").await;
+    for entry in &mut entries {
+        let parsed: HistoryEntry = serde_json::from_value(entry.clone()).unwrap();
+        let file = parsed.decode_certificate().unwrap().unwrap();
+        assert_eq!(file.verify(&fixture.keys.network).unwrap().0, parsed.payment.transfer_id.0);
+        // A recipient gets no other output.
+        assert_eq!(file.iter_outputs().count() == 1, parsed.direction == Direction::Credit);
+        entry.as_object_mut().unwrap().remove("certificate_file");
+    }
+    assert_eq!(entries.len(), 9);
+    assert_eq!(entries, read_all(&fixture, "search?reference=order-1", "entries").await);
 }

@@ -1,4 +1,4 @@
-//! An open feed or history of the host's `Client`.
+//! An open feed, history, search or list of daily totals of the host's `Client`.
 
 mod source;
 mod stream;
@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use quorumpay_indexer_client::{
     VerifiedFeed, VerifiedHistory, VerifiedPayment,
-    schema::{Direction, StreamStart},
+    filter::{DateRange, SearchFilter},
+    schema::{DayTotals, Direction, StreamStart},
 };
 use quorumpay_protocol::{Network, Sequence};
 use serde::{Deserialize, Serialize};
@@ -39,11 +40,29 @@ pub struct ReaderOptions {
 enum ReaderKind {
     Feed { cursor: Option<String>, start: StreamStart },
     History { accept_missing_history: bool },
+    Search { accept_missing_history: bool, reference: Option<ByteBuf>, dates: Dates },
+    Totals { accept_missing_history: bool, dates: Dates },
+}
+
+#[derive(Deserialize)]
+#[cfg_attr(target_family = "wasm", serde(rename_all = "camelCase"))]
+struct Dates {
+    from: Option<String>,
+    to: Option<String>,
+    utc_offset_minutes: i32,
+}
+
+impl Dates {
+    fn parse(self) -> Result<DateRange, SdkError> {
+        DateRange::parse(self.from, self.to, self.utc_offset_minutes)
+            .map_err(SdkError::report_malformed)
+    }
 }
 
 pub enum Reader {
     Feed(Box<Mutex<VerifiedFeed<HostIndexers>>>),
     History(Box<Mutex<VerifiedHistory<HostIndexers>>>),
+    Totals(Mutex<Option<Vec<DailyTotals>>>),
 }
 
 impl Reader {
@@ -68,21 +87,35 @@ impl Reader {
         }
         let signer = signer.map(|signer| client.build_signer(signer));
         let source = HostIndexers::new(client.clone(), first, urls, signer, token);
+        let state = client.try_gateways(first, |gateway| gateway.read_account(first, Sequence(0)));
         Ok(match kind {
             ReaderKind::Feed { cursor, start } => {
                 Self::Feed(Mutex::new(VerifiedFeed::new(source, &addresses, cursor, start)).into())
             }
             ReaderKind::History { accept_missing_history } => {
-                let state =
-                    client.try_gateways(first, |gateway| gateway.read_account(first, Sequence(0)));
                 let mut history = VerifiedHistory::new(source, first, state.await?);
                 history.accepts_gap = accept_missing_history;
                 Self::History(Mutex::new(history).into())
             }
+            ReaderKind::Search { accept_missing_history, reference, dates } => {
+                let filter =
+                    SearchFilter::new(reference.as_ref().map(|bytes| &bytes[..]), dates.parse()?)
+                        .map_err(SdkError::report_malformed)?;
+                let mut history = VerifiedHistory::for_search(source, first, state.await?, filter);
+                history.accepts_gap = accept_missing_history;
+                Self::History(Mutex::new(history).into())
+            }
+            ReaderKind::Totals { accept_missing_history, dates } => {
+                let dates = dates.parse()?;
+                let mut history = VerifiedHistory::new(source, first, state.await?);
+                history.accepts_gap = accept_missing_history;
+                let days = history.read_daily_totals(&dates).await?;
+                Self::Totals(Mutex::new(Some(days.into_iter().map(DailyTotals::from).collect())))
+            }
         })
     }
 
-    /// Returns an event of a feed, a page of a history, or nothing at the end of that.
+    /// Returns an event of a feed, a page of a history, all daily totals, or nothing at the end.
     pub async fn read_next(&self, network: &Network) -> Result<Value, SdkError> {
         let convert = |payments: Vec<VerifiedPayment>| {
             payments.into_iter().map(|payment| FinalPayment::new(network, payment)).collect()
@@ -101,6 +134,7 @@ impl Reader {
                 let page = history.lock().await.read_page().await?;
                 page.map(convert).map_or(Value::None, Value::FinalPayments)
             }
+            Self::Totals(days) => days.lock().await.take().map_or(Value::None, Value::DailyTotals),
         })
     }
 }
@@ -143,6 +177,29 @@ impl FinalPayment {
             memo: ByteBuf::from(payment.output.memo.as_bytes()),
             date_ms: payment.date.as_millisecond() as f64,
             certificate_file: payment.certificate.map(|file| file.encode().into()),
+        }
+    }
+}
+
+/// The amounts are base units in decimal, because they can exceed 64 bits.
+#[derive(Serialize)]
+#[cfg_attr(target_family = "wasm", serde(rename_all = "camelCase"))]
+pub struct DailyTotals {
+    day: String,
+    credit_count: u64,
+    credit_amount: String,
+    debit_count: u64,
+    debit_amount: String,
+}
+
+impl From<DayTotals> for DailyTotals {
+    fn from(totals: DayTotals) -> Self {
+        Self {
+            day: totals.date.to_string(),
+            credit_count: totals.credit_count.0,
+            credit_amount: totals.credit_amount.0.to_string(),
+            debit_count: totals.debit_count.0,
+            debit_amount: totals.debit_amount.0.to_string(),
         }
     }
 }

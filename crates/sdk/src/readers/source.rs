@@ -4,7 +4,8 @@ use std::{fmt::Display, sync::Arc, time::Duration};
 
 use quorumpay_indexer_client::{
     Credential, FeedSource, IndexerSource,
-    schema::{AccountCounts, FeedEvent, HistoryPage, MAX_PAGE_LENGTH, StreamRequest},
+    filter::{DateRange, QueryParameters, SearchFilter},
+    schema::{AccountCounts, FeedEvent, HistoryPage, MAX_PAGE_LENGTH, StreamRequest, TotalsPage},
 };
 use quorumpay_protocol::{Address, Network, access::QueryScope};
 use quorumpay_wallet_core::{RequestError, sign_account_query};
@@ -148,7 +149,32 @@ impl IndexerSource for HostIndexers {
         self.get_json(index, &path).await
     }
 
+    async fn search_payments(
+        &self,
+        index: usize,
+        address: &str,
+        filter: &SearchFilter,
+        cursor: Option<&str>,
+    ) -> Result<HistoryPage, RequestError> {
+        self.get_json(index, &format_path(address, "search", filter.list_parameters(cursor))).await
+    }
+
+    async fn read_totals(
+        &self,
+        index: usize,
+        address: &str,
+        dates: &DateRange,
+        cursor: Option<&str>,
+    ) -> Result<TotalsPage, RequestError> {
+        self.get_json(index, &format_path(address, "totals", dates.list_parameters(cursor))).await
+    }
+
     fn report_invalid(&self, index: usize, cause: impl Display) -> RequestError {
         self.build_transport(index).report_invalid(cause)
     }
+}
+
+fn format_path(address: &str, route: &str, parameters: QueryParameters) -> String {
+    let query = form_urlencoded::Serializer::new(String::new()).extend_pairs(parameters).finish();
+    format!("accounts/{address}/{route}?{query}")
 }

@@ -33,6 +33,10 @@ pub enum Arguments {
     Balance(session::SessionArguments),
     /// List the payments that the wallet made and received, newest first, from an indexer.
     History(history::Arguments),
+    /// Find the wallet's payments by reference and by date, at an indexer.
+    Search(history::search::SearchArguments),
+    /// Print the number and the sum of each day's payments, as an indexer states them.
+    Totals(history::search::QueryArguments),
     /// Print an `Authorization` header value that opens the history at indexers for 30 minutes.
     SignQuery(sign_query::Arguments),
     /// Print a payment request as a `quorumpay:` URI and a QR code.
@@ -65,6 +69,8 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
         Arguments::Address(arguments) => keys::print_address(arguments, console),
         Arguments::Balance(arguments) => balance::run(arguments, console),
         Arguments::History(arguments) => history::run(arguments, console),
+        Arguments::Search(arguments) => history::search::print_payments(arguments, console),
+        Arguments::Totals(arguments) => history::search::print_totals(arguments, console),
         Arguments::SignQuery(arguments) => sign_query::run(arguments, console),
         Arguments::Pay(arguments) => pay::run(arguments, console),
         Arguments::Request(arguments) => request::run(arguments, console),

@@ -2,6 +2,7 @@
 
 mod reader;
 mod row;
+pub(super) mod search;
 
 use std::{
     num::NonZeroUsize,

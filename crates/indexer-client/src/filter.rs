@@ -1,0 +1,106 @@
+//! What a search or the daily totals select of an account's payments.
+
+use jiff::{Timestamp, civil::Date, tz::Offset};
+use quorumpay_http::schema::FieldError;
+use quorumpay_protocol::Memo;
+
+const MAX_OFFSET_MINUTES: i32 = 14 * 60;
+const DAY_MS: i64 = 86_400_000;
+
+/// The parameters of a request, by name.
+pub type QueryParameters = Vec<(&'static str, String)>;
+
+/// Inclusive bounds of a payment's date, and the time zone of days.
+#[derive(Clone, Debug)]
+pub struct DateRange {
+    pub first_time_ms: u64,
+    pub last_time_ms: u64,
+    pub utc_offset_ms: i64,
+    parameters: QueryParameters,
+}
+
+impl DateRange {
+    /// `from` and `to` are days, such as `2027-01-31`, or RFC 3339 times. An absent one is no bound.
+    pub fn parse(
+        from: Option<String>,
+        to: Option<String>,
+        utc_offset_minutes: i32,
+    ) -> Result<Self, FieldError> {
+        if !(-MAX_OFFSET_MINUTES..=MAX_OFFSET_MINUTES).contains(&utc_offset_minutes) {
+            let cause = format!("{utc_offset_minutes} is outside ±{MAX_OFFSET_MINUTES}");
+            return Err(FieldError::new("utc_offset_minutes", cause));
+        }
+        let offset =
+            Offset::from_seconds(60 * utc_offset_minutes).expect("an offset may have 25 hours");
+        let parse_bound = |name, text: &str, time_of_day_ms: i64| {
+            // A date's parser would accept a time too, and ignore it.
+            let time_ms = match text.contains(':') {
+                true => text.parse::<Timestamp>().map(|time| time.as_millisecond()),
+                false => (text.parse::<Date>().and_then(|date| offset.to_timestamp(date.into())))
+                    .map(|time| time.as_millisecond() + time_of_day_ms),
+            };
+            time_ms.map(|time_ms| time_ms.max(0).cast_unsigned()).map_err(|error| {
+                FieldError::new(
+                    name,
+                    format!("expected a day such as 2027-01-31, or an RFC 3339 time: {error}"),
+                )
+            })
+        };
+        let first_time_ms = from.as_ref().map_or(Ok(0), |text| parse_bound("from", text, 0))?;
+        let last_time_ms =
+            to.as_ref().map_or(Ok(u64::MAX), |text| parse_bound("to", text, DAY_MS - 1))?;
+        if first_time_ms > last_time_ms {
+            return Err(FieldError::new("to", "precedes `from`"));
+        }
+        let mut parameters = vec![("utc_offset_minutes", utc_offset_minutes.to_string())];
+        parameters
+            .extend(from.map(|text| ("from", text)).into_iter().chain(to.map(|text| ("to", text))));
+        let utc_offset_ms = i64::from(offset.seconds()) * 1000;
+        Ok(Self { first_time_ms, last_time_ms, utc_offset_ms, parameters })
+    }
+
+    /// Returns the parameters of a page of daily totals.
+    pub fn list_parameters(&self, cursor: Option<&str>) -> QueryParameters {
+        let cursor = cursor.map(|text| ("cursor", text.to_owned()));
+        self.parameters.iter().cloned().chain(cursor).collect()
+    }
+}
+
+/// The payments that a search lists.
+#[derive(Clone, Debug)]
+pub struct SearchFilter {
+    reference: Option<Memo>,
+    dates: DateRange,
+}
+
+impl SearchFilter {
+    /// `reference` is a whole memo. Without it, any memo matches.
+    pub fn new(reference: Option<&[u8]>, dates: DateRange) -> Result<Self, FieldError> {
+        let reference = reference.map(|bytes| parse_reference("reference", bytes)).transpose()?;
+        Ok(Self { reference, dates })
+    }
+
+    /// Returns the parameters of a page of the largest length, with certificates.
+    pub fn list_parameters(&self, cursor: Option<&str>) -> QueryParameters {
+        let mut parameters = self.dates.list_parameters(cursor);
+        parameters
+            .extend(self.reference.iter().map(|memo| ("memo_hex", hex::encode(memo.as_bytes()))));
+        let limit = crate::schema::MAX_PAGE_LENGTH.to_string();
+        parameters.extend([("limit", limit), ("certificates", true.to_string())]);
+        parameters
+    }
+
+    pub(crate) fn matches_payment(&self, memo: &Memo, date: Timestamp) -> bool {
+        let times_ms = self.dates.first_time_ms..=self.dates.last_time_ms;
+        self.reference.as_ref().is_none_or(|reference| reference == memo)
+            && times_ms.contains(&date.as_millisecond().cast_unsigned())
+    }
+}
+
+/// Returns the memo that the parameter `name` searches for.
+pub fn parse_reference(name: &'static str, bytes: &[u8]) -> Result<Memo, FieldError> {
+    if bytes.is_empty() {
+        return Err(FieldError::new(name, "is empty; omit it to match every memo"));
+    }
+    Memo::new(bytes).map_err(|error| FieldError::new(name, error))
+}
