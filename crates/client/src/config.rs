@@ -33,6 +33,9 @@ pub struct ClientConfig {
     pub resend_pending: bool,
     /// Gets an operation's tag each time that a gateway sheds it and it stays open.
     pub overload_observer: Option<UnboundedSender<u64>>,
+    /// The bits of the caller's tags that gateways get in their tags: none. The other bits are a counter, so
+    /// these must be the highest, and few enough that it does not wrap while an operation is open.
+    pub sent_tag_mask: u64,
 }
 
 impl ClientConfig {
@@ -46,6 +49,7 @@ impl ClientConfig {
             resend_overloaded: true,
             resend_pending: true,
             overload_observer: None,
+            sent_tag_mask: 0,
         }
     }
 }

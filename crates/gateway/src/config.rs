@@ -52,8 +52,11 @@ pub struct Config {
     pub verifier_threads: Option<NonZeroUsize>,
     /// The number of threads for the HTTP API: one per core, up to 8.
     pub http_threads: Option<NonZeroUsize>,
-    /// The batching delay under load: 5, or more if the network file lists over four gateways. Give
-    /// all gateways the same value, to align their batches.
+    /// The endpoints of the gateways of the network file that batch for this one, unless it is among them. By
+    /// default the first six, if the file lists over eight. With an empty list, it batches for itself.
+    pub batchers: Option<Vec<String>>,
+    /// The batching delay under load: 5, or more with over four batchers. Give all batchers the same value,
+    /// to align their batches.
     pub batch_delay_ms: Option<u8>,
     /// The upper bound of the adaptive window, in payments: 65,536.
     pub max_in_flight: Option<NonZeroUsize>,
@@ -81,6 +84,7 @@ impl Config {
             worker_threads: None,
             verifier_threads: None,
             http_threads: None,
+            batchers: None,
             batch_delay_ms: None,
             max_in_flight: None,
             cached_outputs: None,
@@ -114,8 +118,8 @@ impl Config {
         self.max_in_flight.map_or(DEFAULT_MAX_IN_FLIGHT, NonZeroUsize::get)
     }
 
-    pub(crate) fn to_driver_config(&self, gateway_count: usize) -> DriverConfig {
-        let batch_delay_ms = self.batch_delay_ms.unwrap_or(choose_batch_delay_ms(gateway_count));
+    pub(crate) fn to_driver_config(&self, batcher_count: usize) -> DriverConfig {
+        let batch_delay_ms = self.batch_delay_ms.unwrap_or(choose_batch_delay_ms(batcher_count));
         DriverConfig {
             monitors_activity: true,
             cancels_deferred_requests: true,
@@ -134,11 +138,11 @@ impl Config {
     }
 }
 
-/// Every batch of every gateway costs each validator two messages, a signature and the verification
+/// Every batch of every batcher costs each validator two messages, a signature and the verification
 /// of a certificate. Beyond about 1,500 batches per second, that adds more latency than a shorter
 /// delay saves (journal/separate-machines.md).
-fn choose_batch_delay_ms(gateway_count: usize) -> u8 {
-    match gateway_count {
+fn choose_batch_delay_ms(batcher_count: usize) -> u8 {
+    match batcher_count {
         ..=4 => 5,
         5..=15 => 10,
         _ => 20,

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::future::OptionFuture;
 use quorumpay_client::{ValidatorLinks, driver::TransferClass, stream::TaggedOperation};
 use quorumpay_protocol::Network;
 use quorumpay_service::{Readiness, read_unix_time};
@@ -10,8 +11,9 @@ use rayon::ThreadPool;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
+    ingress::{Forwarder, decode_client},
     machine::{GatewayMachine, PAYMENT_BYTES, VerificationResult},
-    session::{ReplyAddress, Session, send_completions},
+    session::{Origin, ReplyAddress, Session, send_completions},
     telemetry::Telemetry,
 };
 
@@ -31,6 +33,8 @@ pub struct Engine {
     pub network: Arc<Network>,
     pub machine: GatewayMachine<ReplyAddress>,
     pub links: ValidatorLinks,
+    /// Only an ingress has one.
+    pub forwarder: Option<Forwarder>,
     pub submissions: mpsc::Receiver<Submission>,
     pub verifier_threads: ThreadPool,
     pub telemetry: Telemetry,
@@ -50,20 +54,14 @@ impl Engine {
                 1.. = self.submissions.recv_many(&mut submissions, MAX_SUBMISSIONS_PER_POLL) => {}
                 () = self.links.wait_for_input(self.machine.get_driver_mut(), timeout) => {}
                 Some(result) = results.recv() => self.machine.handle_verification(self.links.get_time(), result),
+                Some(()) = OptionFuture::from(self.forwarder.as_mut().map(Forwarder::wait_for_input)) => {}
                 _ = status_interval.tick() => self.update_status(),
             }
             let now = self.links.handle_queued_events(self.machine.get_driver_mut());
             for submission in submissions.drain(..) {
                 match submission {
                     Submission::Operations(session, operations, _permit) => {
-                        let address = |(tag, operation)| {
-                            (ReplyAddress { session: session.clone(), tag }, operation)
-                        };
-                        self.machine.submit_operations(
-                            now,
-                            session.client,
-                            operations.into_iter().map(address),
-                        );
+                        self.submit_operations(now, &session, operations);
                     }
                     Submission::Drain(sender) => {
                         self.machine.start_draining();
@@ -71,9 +69,34 @@ impl Engine {
                     }
                 }
             }
+            if let Some(forwarder) = &mut self.forwarder {
+                forwarder.poll(now, &mut self.machine);
+            }
             self.start_jobs(now, &result_sender);
             self.poll_machine();
-            drain_sender.take_if(|_| self.machine.get_open_count() == 0);
+            drain_sender.take_if(|_| {
+                self.machine.get_open_count() == 0 && self.forwarder.iter().all(Forwarder::is_idle)
+            });
+        }
+    }
+
+    fn submit_operations(
+        &mut self,
+        now: Duration,
+        session: &Arc<Session>,
+        mut operations: Vec<TaggedOperation>,
+    ) {
+        if let Some(forwarder) = self.forwarder.as_mut().filter(|_| !self.machine.is_draining()) {
+            forwarder.forward_operations(now, session, &mut operations);
+        }
+        let operations = (operations.into_iter())
+            .map(|(tag, operation)| (ReplyAddress::new(session.clone(), tag), operation));
+        if session.origin != Origin::Ingress {
+            return self.machine.submit_operations(now, session.client, operations);
+        }
+        for (address, operation) in operations {
+            let client = decode_client(session.client, address.tag);
+            self.machine.submit_operations(now, client, [(address, operation)]);
         }
     }
 

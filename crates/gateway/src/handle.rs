@@ -14,7 +14,7 @@ use tokio::sync::{mpsc, oneshot};
 use crate::{
     engine::Submission,
     machine::ClientId,
-    session::{Session, Sink},
+    session::{Origin, Session, Sink},
 };
 
 /// Executes operations in the gateway's process, under the same admission control and in the same
@@ -51,7 +51,7 @@ impl GatewayHandle {
     /// Returns the first reply to `operation`. Dropping the future does not cancel the operation.
     pub async fn execute(&self, operation: Operation) -> Reply {
         let (caller, reply) = oneshot::channel();
-        let session = self.open_session(Sink::Call(Mutex::new(Some(caller))));
+        let session = self.open_session(Sink::Call(Mutex::new(Some(caller))), Origin::Client);
         let shed_reply = operation.to_overloaded_reply();
         self.submit_operations(session, vec![(0, operation)], FramePermit::default()).await;
         // The sender is dropped without a reply only when the gateway has stopped, which sheds like a draining one.
@@ -64,8 +64,10 @@ impl GatewayHandle {
             return vec![self.execute(operation).await];
         }
         let (caller, mut receiver) = mpsc::unbounded_channel();
-        let (session, shed_reply) =
-            (self.open_session(Sink::Channel(caller)), operation.to_overloaded_reply());
+        let (session, shed_reply) = (
+            self.open_session(Sink::Channel(caller), Origin::Client),
+            operation.to_overloaded_reply(),
+        );
         self.submit_operations(session, vec![(0, operation)], FramePermit::default()).await;
         let mut replies = vec![receiver.recv().await.unwrap_or(shed_reply)];
         if let [Reply::Outcome(Outcome::Final(_))] = replies[..] {
@@ -74,13 +76,8 @@ impl GatewayHandle {
         replies
     }
 
-    pub(crate) fn open_session(&self, sink: Sink) -> Arc<Session> {
-        Arc::new(Session {
-            sink,
-            client: self.client,
-            network: self.network.clone(),
-            key_change_count: 0.into(),
-        })
+    pub(crate) fn open_session(&self, sink: Sink, origin: Origin) -> Arc<Session> {
+        Session::new(sink, self.client, origin, self.network.clone())
     }
 
     /// Waits while the engine is behind, so that its clients are read more slowly.

@@ -1,5 +1,5 @@
 //! The gateway: it batches its clients' transfers, collects the validators' votes, and returns
-//! certificates. It stores nothing, knows no other gateway, and is trusted for availability only.
+//! certificates. It stores nothing, trusts no other gateway, and is trusted for availability only.
 //!
 //! ```text
 //! connection tasks --operations--> engine task (machine) <--> validators
@@ -7,12 +7,14 @@
 //!        +---------- replies -----------+       +--long jobs--> verifier threads
 //! ```
 //!
-//! Each arrow carries many operations per message.
+//! Each arrow carries many operations per message. In a network with many gateways, the engine of most
+//! forwards operations to a few others first: see `ingress`.
 
 mod config;
 mod engine;
 mod handle;
 pub mod http;
+mod ingress;
 mod machine;
 mod server;
 mod session;

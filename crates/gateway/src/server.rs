@@ -35,8 +35,9 @@ use crate::{
     Config, GatewayHandle,
     engine::Engine,
     http::{HttpConfig, build_router},
+    ingress::{Forwarder, select_batchers},
     machine::GatewayMachine,
-    session::Sink,
+    session::{Origin, Sink},
     telemetry::Telemetry,
 };
 
@@ -121,6 +122,13 @@ impl Gateway {
         readiness: Readiness,
         http_runtime: &Handle,
     ) -> anyhow::Result<Self> {
+        let batchers = select_batchers(&network, config.batchers.as_deref(), &key.get_public_key())
+            .context("configuration key `batchers`")?;
+        let forwarder = (!batchers.targets.is_empty()).then(|| {
+            let endpoints = Vec::from_iter(batchers.targets.iter().map(|entry| &entry.endpoint));
+            tracing::info!(?endpoints, "forwarding to batchers");
+            Forwarder::start(network.clone(), batchers.targets, key)
+        });
         let (listener, shared_pool) = bind_listener(config, key)?;
         let verifier_threads = (rayon::ThreadPoolBuilder::new())
             .num_threads(config.get_verifier_threads())
@@ -135,11 +143,12 @@ impl Gateway {
             network: network.clone(),
             machine: GatewayMachine::new(
                 network.clone(),
-                config.to_driver_config(network.get_file().gateways.len()),
+                config.to_driver_config(batchers.batching_count),
                 config.get_max_in_flight(),
                 rand::random(),
             ),
             links: ValidatorLinks::start(&network, Some(key)).poll_key_changes(network.clone()),
+            forwarder,
             submissions,
             verifier_threads,
             telemetry: Telemetry::new(network.get_committee()),
@@ -263,8 +272,9 @@ async fn serve_connection(
     voter_statistics: watch::Receiver<Bytes>,
     budget: FrameBudget,
 ) {
-    let AcceptedConnection { mut receiver, sender, peer_address, .. } = connection;
-    let session = handle.open_session(Sink::Stream(sender.clone()));
+    let AcceptedConnection { mut receiver, sender, peer_address, peer_key } = connection;
+    let origin = Origin::classify_peer(handle.get_network(), peer_key);
+    let session = handle.open_session(Sink::Stream(sender.clone()), origin);
     let error = loop {
         let frame = match receiver.receive().await {
             Ok(frame) => frame,

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use quorumpay_client::{Completion, Reply, stream::FrameBuilder};
+use quorumpay_client::{Completion, Failure, Outcome, Reply, stream::FrameBuilder};
 use quorumpay_protocol::Network;
-use quorumpay_transport::{FrameSender, SendError};
+use quorumpay_transport::{FrameSender, PublicKey, SendError};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
@@ -22,10 +22,32 @@ pub enum Sink {
     Channel(mpsc::UnboundedSender<Reply>),
 }
 
+/// Who has opened a session. Only a client's operations are forwarded, so none is forwarded twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    Client,
+    /// A gateway of the network file, whose tags name its clients.
+    Ingress,
+    /// A peer with another TLS key. It may be a gateway of a later network file.
+    UnlistedKey,
+}
+
+impl Origin {
+    pub fn classify_peer(network: &Network, peer_key: Option<PublicKey>) -> Self {
+        let gateways = &network.get_file().gateways;
+        match peer_key {
+            None => Self::Client,
+            Some(key) if gateways.iter().any(|entry| entry.public_key == key) => Self::Ingress,
+            Some(_) => Self::UnlistedKey,
+        }
+    }
+}
+
 /// One connection, or one in-process call.
 pub struct Session {
     pub sink: Sink,
     pub client: ClientId,
+    pub origin: Origin,
     pub network: Arc<Network>,
     /// The key changes that a stream has been sent. The lock keeps them ahead of every later reply.
     pub key_change_count: Mutex<usize>,
@@ -36,9 +58,21 @@ pub struct Session {
 pub struct ReplyAddress {
     pub session: Arc<Session>,
     pub tag: u64,
+    /// Whether the client has its certificate from a batcher, and awaits only the second reply.
+    pub has_certificate: bool,
+}
+
+impl ReplyAddress {
+    pub fn new(session: Arc<Session>, tag: u64) -> Self {
+        Self { session, tag, has_certificate: false }
+    }
 }
 
 impl Session {
+    pub fn new(sink: Sink, client: ClientId, origin: Origin, network: Arc<Network>) -> Arc<Self> {
+        Arc::new(Self { sink, client, origin, network, key_change_count: 0.into() })
+    }
+
     /// Returns false if the connection was closed, because its send queue is full.
     pub fn send_replies(&self, replies: impl Iterator<Item = (u64, Reply)>) -> bool {
         match &self.sink {
@@ -70,6 +104,17 @@ pub fn send_completions(
     mut completions: Vec<Completion<OpenOperation<ReplyAddress>>>,
     telemetry: &Telemetry,
 ) {
+    completions.retain_mut(|Completion { tag: open, reply }| {
+        // The fallback of a second reply is a resubmission, whose own outcome the client must not get.
+        match reply {
+            Reply::Outcome(Outcome::Final(_)) if open.tag.has_certificate => return false,
+            Reply::Outcome(_) if open.tag.has_certificate => {
+                *reply = Reply::Failed(Failure::NoQuorum)
+            }
+            _ => {}
+        }
+        true
+    });
     // A completion is large, and this sort moves each only once.
     completions.sort_by_cached_key(|completion| Arc::as_ptr(&completion.tag.tag.session));
     let mut completions = completions.into_iter().map(|each| (each.tag.tag, each.reply)).peekable();

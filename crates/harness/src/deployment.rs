@@ -244,8 +244,20 @@ impl ProcessSetup {
         })
     }
 
-    pub fn write_gateway_config(&self, listen: SocketAddr, http: Option<HttpConfig>) -> Result<()> {
+    /// With a `batcher_count`, the batchers are that many of the first gateways of `network`.
+    pub fn write_gateway_config(
+        &self,
+        listen: SocketAddr,
+        http: Option<HttpConfig>,
+        network: &Network,
+        batcher_count: Option<usize>,
+    ) -> Result<()> {
         let mut config = toml! { listen = (listen.to_string()) };
+        if let Some(count) = batcher_count {
+            let batchers = network.get_file().gateways.iter().take(count);
+            let endpoints = Vec::from_iter(batchers.map(|entry| entry.endpoint.clone()));
+            config.insert("batchers".into(), endpoints.into());
+        }
         if listen.ip().is_loopback() {
             // The whole network is on this machine, where bytes are nearly free and cores are scarce.
             config.insert("coordinate_hints".into(), true.into());

@@ -3,6 +3,7 @@
 mod access;
 mod admission;
 mod audit;
+mod batchers;
 mod bench;
 mod byzantine;
 mod checkpoint;

@@ -116,8 +116,10 @@ impl GatewayRouter {
 
     pub fn submit_operations(&mut self, now: Duration, operations: Vec<TaggedOperation>) {
         for (caller_tag, operation) in operations {
+            let mask = self.config.sent_tag_mask;
+            let tag = caller_tag & mask | self.next_tag & !mask;
             let mut open =
-                OpenOperation::new(self.next_tag, caller_tag, operation, now + self.config.timeout);
+                OpenOperation::new(tag, caller_tag, operation, now + self.config.timeout);
             if self.set.gateways.is_empty()
                 || (has_direct_fallback(&open.operation) && self.have_all_failed())
             {

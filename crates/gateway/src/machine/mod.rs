@@ -152,6 +152,23 @@ impl<T: Clone + Send> GatewayMachine<T> {
         }
     }
 
+    /// Has the next poll return a batcher's `reply`. It counts toward the limits of `client` like any other.
+    pub fn complete_forwarded(
+        &mut self,
+        now: Duration,
+        client: ClientId,
+        tag: T,
+        arrival_time: Duration,
+        cost: usize,
+        reply: Reply,
+    ) {
+        self.clients.record_admitted(now, client, cost);
+        self.open_count += 1;
+        let (class, cost) = (Class::Payment, cost as u32);
+        let tag = OpenOperation { tag, arrival_time, client, class, cost, notify_spendable: false };
+        self.completions.push(Completion { tag, reply });
+    }
+
     /// Returns a job for each class that admits operations now. The host passes every job's result to
     /// [`Self::handle_verification`], before the next poll or later.
     pub fn admit_operations(&mut self, now: Duration) -> Vec<VerificationJob<T>> {

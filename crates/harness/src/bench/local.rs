@@ -24,6 +24,7 @@ pub async fn run_local(bench: Bench<'_>, executable: &Path, directory: &Path) ->
     let (count, genesis) = (workload.validator_count, accounts.get_summary());
     let options = ClusterOptions {
         gateway_count: workload.gateway_count,
+        batcher_count: workload.batcher_count,
         keys: KeySource::Seed(workload.seed),
         opening_fee: accounts.derive_opening_fee(),
         faults: workload.faults.clone(),

@@ -129,7 +129,12 @@ pub fn prepare_host(
             .add_process(ProcessId::gateway(index), endpoint.get_admin_address(ADMIN_PORT_OFFSET));
         KeySource::Seed(workload.seed)
             .load_or_create_key(ProcessId::gateway(index), &setup.key_directory)?;
-        setup.write_gateway_config(endpoint.get_local_addresses()[0], None)?;
+        setup.write_gateway_config(
+            endpoint.get_local_addresses()[0],
+            None,
+            &network,
+            workload.batcher_count,
+        )?;
     }
     Ok(host.processes)
 }

@@ -111,7 +111,12 @@ impl<'a> Layout<'a> {
             router.reroute_member(gateway, &network, &addresses)?;
             let tls = identity.as_ref().map(|each| each.write_files(&gateway.setup.directory));
             let http = HttpConfig { tls: tls.transpose()?, ..build_http_config(*http_address) };
-            gateway.setup.write_gateway_config(*listen, Some(http))?;
+            gateway.setup.write_gateway_config(
+                *listen,
+                Some(http),
+                &network,
+                self.options.batcher_count,
+            )?;
         }
         for (index, relay) in self.relays.iter_mut().enumerate() {
             router.reroute_member(relay, &network, &addresses)?;

@@ -68,6 +68,8 @@ pub struct ClusterOptions {
     pub directory: PathBuf,
     pub validator_count: usize,
     pub gateway_count: usize,
+    /// The number of first gateways that are batchers. `None` leaves the gateways' default.
+    pub batcher_count: Option<usize>,
     pub indexer_count: usize,
     pub keys: KeySource,
     pub genesis_path: PathBuf,
@@ -104,6 +106,7 @@ impl ClusterOptions {
             directory: directory.into(),
             validator_count,
             gateway_count: 2,
+            batcher_count: None,
             indexer_count: 0,
             keys: KeySource::Random,
             genesis_path: genesis_path.into(),

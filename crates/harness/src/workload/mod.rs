@@ -52,6 +52,8 @@ pub struct Workload {
     pub seed: u64,
     pub validator_count: usize,
     pub gateway_count: usize,
+    /// The number of first gateways that are batchers. `None` leaves the gateways' default.
+    pub batcher_count: Option<usize>,
     pub account_count: u32,
     /// The accounts beyond these are opened and funded by transfers, before the warm-up.
     pub genesis_account_count: u32,
@@ -82,6 +84,7 @@ struct WorkloadTable {
     seed: u64,
     validators: Option<usize>,
     gateways: Option<usize>,
+    batchers: Option<usize>,
     accounts: u32,
     genesis_accounts: Option<u32>,
     initial_balance: Option<u64>,
@@ -119,6 +122,9 @@ impl Workload {
                 MAX_VALIDATORS,
             )?,
             gateway_count: key_path.check_range("gateways", table.gateways.unwrap_or(2), 1, 256)?,
+            batcher_count: (table.batchers)
+                .map(|count| key_path.check_range("batchers", count, 1, 256))
+                .transpose()?,
             account_count: key_path.check_range("accounts", table.accounts, 1, u32::MAX)?,
             genesis_account_count: key_path.check_range(
                 "genesis_accounts",
