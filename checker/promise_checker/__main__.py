@@ -2,20 +2,19 @@
 
 import argparse
 import asyncio
-import shutil
 import sys
 import tempfile
+from functools import partial
 from pathlib import Path
 
-from .checks import find_violations
-from .cluster import Cluster
+from .cluster import Cluster, create_network
 from .coverage import count_coverage
-from .record import Record
-from .scenario import record_run
+from .partitions import enter_network_namespace
+from .report import report_run
+from .scenario import Scenario, record_run
 
 # One read must list every account, at most 4,096, and a run needs about 8.4 for each second.
 DURATIONS_S = range(10, 451)
-PRINTED_VIOLATIONS = 3
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -23,8 +22,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--binary", type=Path, required=True, help="the quorumpay executable")
     parser.add_argument("--seed", type=int, default=1, help="selects the faults and the keys")
     parser.add_argument("--duration", type=int, default=30, help="the minimum seconds of faults")
-    # The search for compatible quorums is exponential in the size of the committee.
-    parser.add_argument("--validators", type=int, default=4, choices=range(4, 14))
+    parser.add_argument("--validators", type=int, default=4, choices=range(4, 41), metavar="4..40")
+    parser.add_argument("--partitions", action="store_true", help="cut processes off; needs root")
+    parser.add_argument("--postgres-url", help="an empty database for two wallet service instances")
     parser.add_argument(
         "--pruning",
         action="store_true",
@@ -37,31 +37,23 @@ def parse_arguments() -> argparse.Namespace:
     return arguments
 
 
-def print_report(record: Record) -> bool:
-    """Returns whether every check passed and none was vacuous."""
-    coverage, violations = count_coverage(record), find_violations(record)
-    for name, count in coverage.items():
-        print(f"{count or 'NONE':>8} {name}")
-    for name, found in violations.items():
-        print(f"VIOLATED {name}, {len(found)} times" if found else f"  passed {name}")
-        for violation in found[:PRINTED_VIOLATIONS]:
-            print(f"         {violation}")
-    return all(coverage.values()) and not any(violations.values())
-
-
 def main() -> int:
     arguments = parse_arguments()
+    if arguments.partitions:
+        enter_network_namespace()
     directory = Path(tempfile.mkdtemp(prefix="quorumpay-checker-"))
     print(f"seed {arguments.seed}, {arguments.validators} validators, in {directory}", flush=True)
-    cluster = Cluster(arguments.binary.resolve(), directory / "network", arguments.validators)
-    record = asyncio.run(record_run(cluster, arguments.seed, arguments.duration, arguments.pruning))
-    if print_report(record):
-        shutil.rmtree(directory)
-        print("every promise held")
-        return 0
-    record.save(directory / "record.jsonl")
-    print(f"FAILED: the record, the logs and the data are in {directory}")
-    return 1
+    create_network(arguments.binary.resolve(), directory / "network", arguments.validators)
+    cluster = Cluster(arguments.binary.resolve(), directory / "network")
+    create_scenario = partial(
+        Scenario,
+        seed=arguments.seed,
+        duration_s=arguments.duration,
+        postgres_url=arguments.postgres_url,
+    )
+    options = {"has_pruning": arguments.pruning, "has_partitions": arguments.partitions}
+    record = asyncio.run(record_run(cluster, arguments.seed, create_scenario, **options))
+    return report_run(record, count_coverage(record), directory)
 
 
 if __name__ == "__main__":

@@ -1,6 +1,7 @@
 """A local network of the checker's own child processes, started by the documented commands."""
 
 import asyncio
+import base64
 import contextlib
 import json
 import random
@@ -40,6 +41,23 @@ checkpoint_interval_s = 1
 [store]
 location = "store"
 """
+SERVICE_CONFIG = """network = "../network.toml"
+seed_file = "../wallet-service/seed.toml"
+token_file = "../wallet-service/token"
+{store}
+
+[http]
+listen = "{address}"
+"""
+WEBHOOKS_CONFIG = """network = "../network.toml"
+data_directory = "data"
+addresses = ["{address}"]
+
+[[endpoints]]
+name = "checker"
+url = "{url}"
+secret_file = "secret"
+"""
 TCP_LISTEN_STATE = "0A"
 LOOPBACK_ADDRESS = re.compile(r"127\.0\.0\.1:\d+")
 
@@ -74,27 +92,36 @@ def reserve_address() -> str:
     return f"127.0.0.1:{next(filter(reserve_port, random.sample(PORTS, len(PORTS))))}"
 
 
+def create_network(binary: Path, directory: Path, validator_count: int) -> None:
+    """Lets `quorumpay devnet` create the keys and configuration files, and stops it again."""
+    command = [str(binary), "devnet", "--json", "--directory", str(directory)]
+    command += ["--validators", str(validator_count)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as devnet:
+        try:
+            assert devnet.stdout is not None
+            description = json.loads(devnet.stdout.readline())
+        finally:
+            devnet.send_signal(signal.SIGINT)
+    if "error" in description:
+        raise RuntimeError(f"quorumpay devnet failed: {description['error']['message']}")
+    for path in directory.glob("validator-*/config.toml"):
+        path.write_text(f"snapshot_interval_bytes = {SNAPSHOT_INTERVAL_BYTES}\n{path.read_text()}")
+
+
 class Cluster:
-    def __init__(self, binary: Path, directory: Path, validator_count: int) -> None:
-        """Lets `quorumpay devnet` create the keys and configuration files, and stops it again."""
+    def __init__(self, binary: Path, directory: Path) -> None:
+        """Gives the stopped network in `directory` new ports."""
         self.binary = binary
         self.directory = directory
         self.network_file = directory / "network.toml"
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.unexpected_exits: list[str] = []
         self.exporter_names: list[str] = []
-        command = [str(binary), "devnet", "--json", "--directory", str(directory)]
-        command += ["--validators", str(validator_count)]
-        with subprocess.Popen(command, stdout=subprocess.PIPE) as devnet:
-            try:
-                assert devnet.stdout is not None
-                description = json.loads(devnet.stdout.readline())
-            finally:
-                devnet.send_signal(signal.SIGINT)
-        if "error" in description:
-            raise RuntimeError(f"quorumpay devnet failed: {description['error']['message']}")
-        self.names: list[str] = [process["name"] for process in description["processes"]]
+        self.service_names: list[str] = []
+        self.names = sorted(path.parent.name for path in directory.glob("*/config.toml"))
         self.rewrite_configuration()
+        # Only this copy gets the key changes.
+        shutil.copy(self.network_file, directory / "current.toml")
         file = tomllib.loads(self.network_file.read_text())
         self.validator_endpoints: list[str] = [entry["endpoint"] for entry in file["validators"]]
         self.gateway_urls: list[str] = [entry["http_url"] for entry in file["gateways"]]
@@ -108,8 +135,6 @@ class Cluster:
         addresses = set(LOOPBACK_ADDRESS.findall("\n".join(texts.values())))
         replacements = {address: reserve_address() for address in addresses}
         for path, text in texts.items():
-            if path.parent.name.startswith("validator-"):
-                text = f"snapshot_interval_bytes = {SNAPSHOT_INTERVAL_BYTES}\n{text}"
             path.write_text(LOOPBACK_ADDRESS.sub(lambda match: replacements[match[0]], text))
 
     async def enable_pruning(self, byzantine_validators: Container[int]) -> None:
@@ -143,10 +168,13 @@ class Cluster:
                 size += path.stat().st_size
         return size
 
+    def get_binary(self, name: str) -> Path:
+        return self.binary
+
     def get_config_path(self, name: str) -> Path:
         return self.directory / name / "config.toml"
 
-    def get_indexer_url(self, name: str) -> str:
+    def get_http_url(self, name: str) -> str:
         return f"http://{tomllib.loads(self.get_config_path(name).read_text())['http']['listen']}"
 
     async def initialize_store(self, name: str) -> None:
@@ -154,13 +182,35 @@ class Cluster:
         role = name.partition("-")[0]
         await self.run_command(role, "init", "--config", self.get_config_path(name))
 
-    async def add_indexer(self, name: str, source: int) -> None:
-        """Starts an empty indexer that follows only validator `source`."""
+    def add_process(self, name: str, config: str) -> None:
+        self.names.append(name)
+        (self.directory / name).mkdir()
+        self.get_config_path(name).write_text(config)
+
+    async def add_wallet_service(self, postgres_url: str | None) -> None:
+        """Starts one instance with the embedded store, or two on an empty database."""
+        store = f'postgres.url = "{postgres_url}"' if postgres_url else 'data_directory = "data"'
+        self.service_names = [f"service-{index}" for index in range(2 if postgres_url else 1)]
+        for name in self.service_names:
+            self.add_process(name, SERVICE_CONFIG.format(store=store, address=reserve_address()))
+        await self.run_command("wallet-service", "init", "--config", self.get_config_path(name))
+        for name in self.service_names:
+            self.start_process(name)
+
+    def add_webhooks(self, address: str, url: str, secret: bytes) -> None:
+        self.add_process("webhooks-0", WEBHOOKS_CONFIG.format(address=address, url=url))
+        path = self.directory / "webhooks-0/secret"
+        path.write_bytes(b"whsec_" + base64.b64encode(secret))
+        self.start_process("webhooks-0")
+
+    async def add_indexer(self, name: str, source: int | None = None) -> None:
+        """Starts an empty indexer that follows every validator, or only `source`."""
         ignored = shutil.ignore_patterns("data", "output.log")
         shutil.copytree(self.directory / "indexer-0", self.directory / name, ignore=ignored)
         path = self.get_config_path(name)
         text = LOOPBACK_ADDRESS.sub(lambda _: reserve_address(), path.read_text())
-        path.write_text(f"sources = [{source}]\n{text}")
+        path.write_text(text if source is None else f"sources = [{source}]\n{text}")
+        self.names.append(name)
         await self.initialize_store(name)
         self.start_process(name)
 
@@ -181,12 +231,12 @@ class Cluster:
         self, name: str, behavior: str | None = None, config_path: Path | None = None
     ) -> None:
         """Starts a process, or with `behavior` a validator that lies."""
-        role = name.partition("-")[0]
+        role = name.partition("-")[0].replace("service", "wallet-service")
         arguments = [role, "run"] if role in ("validator", "exporter") else [role]
         if behavior:
             arguments = ["byzantine", "--behavior", behavior]
         config_path = config_path or self.get_config_path(name)
-        command = [str(self.binary), *arguments, "--config", str(config_path)]
+        command = [str(self.get_binary(name)), *arguments, "--config", str(config_path)]
         with (self.directory / name / "output.log").open("ab") as log:
             self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log)
 

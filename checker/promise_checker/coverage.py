@@ -1,5 +1,6 @@
 """Counts what a run exercised. A count of zero fails the run, because some check was vacuous."""
 
+import itertools
 from collections import Counter
 
 from .protocol import CONFIRMATION_FLAG, OPENING_FEE_MEMO
@@ -19,6 +20,20 @@ def count_pruning_coverage(record: Record) -> dict[str, int]:
         "locks challenged after a state sync": record.challenged_lock_count,
         "replays of pruned records": len(record.record_replays),
         "repaired files": sum(entry.outcome == "repaired" for entry in record.bit_flips),
+    }
+
+
+def count_service_coverage(record: Record) -> dict[str, int]:
+    outcomes = Counter(call.outcome for call in record.wallet_calls if call.wallet == "service")
+    indexers = [event.indexer for event in record.stream_events if event.reader == "two indexers"]
+    return {
+        "replies of the service": len(record.service_replies),
+        "final payments of the service": outcomes["final"],
+        "refused payments of the service": outcomes["insufficient_funds"],
+        "cancelled or expired payments of the service": outcomes["cancelled"] + outcomes["expired"],
+        "balances of the service": len(record.service_balances),
+        "changes of a stream's indexer": sum(a != b for a, b in itertools.pairwise(indexers)),
+        "webhook requests": len(record.webhook_requests),
     }
 
 
@@ -60,6 +75,7 @@ def count_coverage(record: Record) -> dict[str, int]:
         "signed replies from gateways": len(record.gateway_reads),
         "quorum reads": len(record.quorum_reads),
         "feed payments": len(record.final_feed),
+        "streamed payments": sum(len(event.payments) for event in record.stream_events),
         "history entries": sum(map(len, record.histories.values())),
         "dates from a new indexer": sum(d.indexer == "indexer-1" for d in record.statement_dates),
         **{
@@ -76,5 +92,6 @@ def count_coverage(record: Record) -> dict[str, int]:
         ),
         "wallet kills": outcomes["killed"],
         **{f"final calls of wallet {name}": paid[name] for name in WALLET_NAMES},
+        **(count_service_coverage(record) if record.cancelling_senders else {}),
         **(count_pruning_coverage(record) if record.has_pruning else {}),
     }

@@ -11,6 +11,7 @@ from nacl.signing import SigningKey
 
 from .cluster import wait_until
 from .key_changes import replace_key
+from .partitions import set_isolation
 from .protocol import SignedTransfer, assemble_certificate
 from .pruning import FLIPPED_BYTE_OFFSET, SNAPSHOT_FILES, PruningObserver, flip_bit
 from .record import DISK_LOSSES, KEY_CHANGES, Fault, Intent, Round
@@ -59,6 +60,22 @@ SERVICE_FAULTS = (
     ("delete_indexes", "indexer-0"),
     ("wipe", "indexer-0"),
 )
+# Each round also has one of these.
+APPLICATION_FAULTS = (
+    ("kill", "service-0"),
+    ("pause", "service-0"),
+    ("terminate", "service-0"),
+    ("kill", "webhooks-0"),
+    ("kill", "indexer-2"),
+)
+# With partitions: f validators are cut off, also beside f liars, and then half of the committee.
+PARTITION_ROUND_KINDS = ("isolate", "lie_and_isolate", "isolate_half")
+PARTITION_FAULTS = (("isolate", "gateway-0"), ("isolate", "indexer-0"))
+KINDS_WITHOUT_QUORUM = (
+    *OUTAGE_ROUND_KINDS,
+    *MISCONFIGURATIONS,
+    *("lie_and_replace_holder", "lie_and_isolate", "isolate_half"),
+)
 MIN_ROUND_S, MAX_ROUND_S = 1.0, 3.0
 MAX_STARTUP_KILL_DELAY_S = 0.3
 KEYS_PER_ROUND = 4
@@ -86,6 +103,10 @@ class FaultInjector:
         self.duration_s = duration_s
         self.kinds: tuple[str, ...] = ROUND_KINDS
         self.final_kinds: tuple[str, ...] = KEY_ROUND_KINDS + MISCONFIGURATIONS
+        self.service_faults: tuple[tuple[str, str], ...] = SERVICE_FAULTS
+        if self.record.has_partitions:
+            self.kinds += PARTITION_ROUND_KINDS
+            self.service_faults += PARTITION_FAULTS
         if self.record.has_pruning:
             self.kinds += PRUNING_ROUND_KINDS
             # By then a snapshot covers the first archived lock, so a restart does not rewrite it.
@@ -117,6 +138,12 @@ class FaultInjector:
         elif kind == "lie_and_lose_disk":
             faults = [("sign_everything", index) for index in byzantine_validators]
             faults += [(self.random.choice(DISK_LOSSES), index) for index in targets]
+        elif kind == "lie_and_isolate":
+            faults = [("sign_everything", index) for index in byzantine_validators]
+            faults += [("isolate", index) for index in targets]
+        elif kind == "isolate_half":
+            half = self.random.sample(network.validators, (len(network.validators) + 1) // 2)
+            faults = [("isolate", index) for index in half]
         elif kind == "lie_and_replace_holder":
             faults = [("sign_everything", index) for index in byzantine_validators]
             faults += [("replace_holder", index) for index in targets]
@@ -187,6 +214,8 @@ class FaultInjector:
         start = monotonic()
         if kind == "pause":
             self.cluster.processes[name].send_signal(signal.SIGSTOP)
+        elif kind == "isolate":
+            set_isolation(self.cluster, name, is_isolated=True)
         elif kind == "terminate":
             await self.cluster.terminate_process(name)
         else:
@@ -200,6 +229,9 @@ class FaultInjector:
         if fault.kind == "pause":
             self.cluster.processes[fault.process].send_signal(signal.SIGCONT)
             return
+        if fault.kind == "isolate":
+            set_isolation(self.cluster, fault.process, is_isolated=False)
+            return
         if fault.kind in BEHAVIORS:
             self.cluster.stop_process(fault.process)
         self.cluster.start_process(fault.process)
@@ -207,7 +239,7 @@ class FaultInjector:
     async def interrupt_startups(self, faults: Sequence[Fault]) -> None:
         """Kills a third of the restarted processes again, during their start-up or recovery."""
         for fault in faults:
-            if fault.kind != "pause" and self.random.random() < 1 / 3:
+            if fault.kind not in ("pause", "isolate") and self.random.random() < 1 / 3:
                 await asyncio.sleep(self.random.uniform(0, MAX_STARTUP_KILL_DELAY_S))
                 self.cluster.stop_process(fault.process)
                 self.cluster.start_process(fault.process)
@@ -272,6 +304,16 @@ class FaultInjector:
         waits = [wait_for_vote(index, signed) for index in validators for signed in transfers]
         return all(await asyncio.gather(*waits))
 
+    async def wait_for_payment(self, start: float) -> bool:
+        """Waits until an honest transfer that was signed after `start` is final."""
+
+        async def has_new_payment() -> bool:
+            transfers = self.senders.final_transfers[-1:]
+            signings = (self.record.signings[signed.transfer] for signed in transfers)
+            return any(intent == Intent.FUNDED and time > start for intent, time in signings)
+
+        return await wait_until(has_new_payment)
+
     async def run_round(self, kind: str, plan: Plan, hold_s: float) -> Round:
         """Background faults begin before the slots are locked, and outlast the others' repair."""
         lies = [entry for entry in plan if entry[0] in BEHAVIORS]
@@ -290,20 +332,13 @@ class FaultInjector:
         sender = await self.apply_only_at(targets)
         await self.read_account(targets, sender)
         faults = [await self.inject_fault(*entry) for entry in others]
-        outage_kinds = (*OUTAGE_ROUND_KINDS, "lie_and_replace_holder", *MISCONFIGURATIONS)
-        start, has_quorum = monotonic(), kind not in outage_kinds
-
-        async def has_new_payment() -> bool:
-            transfers = self.senders.final_transfers[-1:]
-            signings = (self.record.signings[signed.transfer] for signed in transfers)
-            return any(intent == Intent.FUNDED and time > start for intent, time in signings)
-
+        start, has_quorum = monotonic(), kind not in KINDS_WITHOUT_QUORUM
         if kind in MISCONFIGURATIONS:
             await asyncio.gather(*(self.run_misconfigured(kind, i, hold_s) for i in targets))
         else:
             await asyncio.sleep(hold_s)
         if has_quorum:
-            await wait_until(has_new_payment)
+            await self.wait_for_payment(start)
         marker = None
         if kind in PRUNING_ROUND_KINDS:
             marker = await self.pruning.wait_for_pruning(targets, list_validators(plan, "exporter"))
@@ -336,11 +371,13 @@ class FaultInjector:
 
     async def run_rounds(self) -> None:
         kind_indexes = cycle_shuffled(Random(self.random.random()), len(self.kinds))
-        service_indexes = cycle_shuffled(Random(self.random.random()), len(SERVICE_FAULTS))
+        service_indexes = cycle_shuffled(Random(self.random.random()), len(self.service_faults))
+        application_indexes = cycle_shuffled(Random(self.random.random()), len(APPLICATION_FAULTS))
         for kind in self.list_round_kinds(kind_indexes):
             plan = self.plan_round(kind)
             if kind != "outage":
-                plan.append(SERVICE_FAULTS[next(service_indexes)])
+                plan.append(self.service_faults[next(service_indexes)])
+                plan.append(APPLICATION_FAULTS[next(application_indexes)])
             summary = ", ".join(f"{fault} {name}" for fault, name in plan)
             if kind == "outage":
                 summary = f"{plan[0][0]} every process"

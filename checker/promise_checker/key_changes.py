@@ -1,6 +1,6 @@
 """Gives a seat a new key by the runbook. Every other process keeps the original network file."""
 
-import shutil
+import asyncio
 import tomllib
 
 from .cluster import Cluster
@@ -13,8 +13,6 @@ DELEGATION_FILES = ("auditor.delegation", "indexer-0/key/key.delegation")
 async def replace_key(cluster: Cluster, network: Network, seat: int) -> None:
     """Certifies a new key for the stopped validator `seat`, and installs it."""
     directory, current = cluster.directory, cluster.directory / "current.toml"
-    if not current.exists():
-        shutil.copy(cluster.network_file, current)
     keys = [directory / f"validator-{index}/key/key.toml" for index in network.validators]
     new_key, proposal = directory / "new.key", directory / "new.proposal"
 
@@ -28,9 +26,10 @@ async def replace_key(cluster: Cluster, network: Network, seat: int) -> None:
     network.later_keys.append(SeatKey(seat, version, public_key))
     approvers = [index for index in network.validators if index != seat][: network.quorum]
     approvals = [str(directory / f"{index}.approval") for index in approvers]
-    for index, approval in zip(approvers, approvals, strict=True):
-        options = f"--validator-key={keys[index]}", f"--output={approval}"
-        await run_committee("approve", f"--proposal={proposal}", *options)
+    async with asyncio.TaskGroup() as tasks:
+        for index, approval in zip(approvers, approvals, strict=True):
+            options = f"--validator-key={keys[index]}", f"--output={approval}"
+            tasks.create_task(run_committee("approve", f"--proposal={proposal}", *options))
     await run_committee("submit", f"--proposal={proposal}", *approvals)
     await run_committee("update")
 

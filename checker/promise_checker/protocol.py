@@ -6,7 +6,7 @@ signature on which the two differ.
 
 import functools
 import tomllib
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
@@ -374,35 +374,46 @@ def find_proof_error(network: Network, transfer_id: bytes, proof: Proof) -> str 
     return None
 
 
-def list_compatible_sets(
-    candidates: Sequence[Vote], size: int, chosen: tuple[Vote, ...] = ()
-) -> Iterator[tuple[Vote, ...]]:
-    """Yields each compatible set of `size` votes that adds other signers' votes to `chosen`."""
-    if len(chosen) == size:
-        yield chosen
-        return
-    for index, vote in enumerate(candidates):
-        if len(chosen) + len({entry.signer for entry in candidates[index:]}) < size:
-            return
-        remaining = [
-            entry
-            for entry in candidates[index + 1 :]
-            if entry.signer != vote.signer and are_compatible((vote, entry))
-        ]
-        yield from list_compatible_sets(remaining, size, (*chosen, vote))
+def find_compatible_set(votes: Sequence[Vote], size: int) -> tuple[Vote, ...] | None:
+    """Returns compatible votes of `size` ascending signers, if `votes` has any.
+
+    It branches on the vote with the most conflicts: a set omits either it or all of those.
+    """
+    conflicts: dict[Vote, set[Vote]] = {vote: set() for vote in votes}
+    incarnations = {vote: vote.incarnation for vote in votes}
+    for vote in votes:
+        view = dict(vote.view)
+        for other, incarnation in incarnations.items():
+            if other.signer != vote.signer and view.get(other.signer, 0) > incarnation:
+                conflicts[vote].add(other)
+                conflicts[other].add(vote)
+
+    def search_subsets(candidates: set[Vote]) -> tuple[Vote, ...] | None:
+        by_signer = {vote.signer: vote for vote in candidates}
+        if len(by_signer) < size:
+            return None
+        vote = max(candidates, key=lambda entry: len(conflicts[entry] & candidates))
+        if conflicts[vote].isdisjoint(candidates):
+            return tuple(by_signer[signer] for signer in sorted(by_signer)[:size])
+        return search_subsets(candidates - {vote}) or search_subsets(candidates - conflicts[vote])
+
+    return search_subsets(set(votes))
 
 
 def assemble_proof(
     network: Network, leaf: bytes, votes: Iterable[Vote], leaf_count: int = 1
 ) -> Proof | None:
     """Searches votes on the batch that holds only `leaf` for a compatible quorum."""
-    candidates = {(vote.signer, vote.view): vote for vote in votes if not vote.refused}
-    ordered = [candidates[key] for key in sorted(candidates)]
-    for subset in list_compatible_sets(ordered, network.quorum):
-        proof = Proof(leaf_count, 0, (), subset)
-        if find_proof_error(network, leaf, proof) is None:
-            return proof
-    return None
+    proof = Proof(leaf_count, 0, (), ())
+    batch_id = compute_batch_id(leaf, proof)
+    candidates: dict[tuple[int, object], Vote] = {}
+    for vote in votes:
+        if not (vote.refused or (vote.signer, vote.view) in candidates) and is_signed(
+            network, Domain.VOTE, batch_id, vote.encoding, vote.key_version
+        ):
+            candidates[vote.signer, vote.view] = vote
+    subset = find_compatible_set(list(candidates.values()), network.quorum)
+    return proof._replace(votes=subset) if subset else None
 
 
 def assemble_certificate(

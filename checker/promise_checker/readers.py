@@ -12,12 +12,12 @@ from .record import FeedPage, Payment, StatementDate
 
 
 async def poll_validator(
-    client: Client, validator: int, addresses: Sequence[bytes], stop: asyncio.Event
+    client: Client, validator: int, addresses: Sequence[bytes], scale: int, stop: asyncio.Event
 ) -> None:
     """Polls faster while there is no answer, to get the first one after a restart."""
     while not stop.is_set():
         read = await client.read_validator(validator, addresses)
-        await asyncio.sleep(0.4 if read else 0.03)
+        await asyncio.sleep(scale * (0.4 if read else 0.03))
 
 
 class IndexerReader:
@@ -25,7 +25,7 @@ class IndexerReader:
         self.client = client
         self.record = client.record
         self.name = name
-        self.url = client.cluster.get_indexer_url(name)
+        self.url = client.cluster.get_http_url(name)
         self.feed_cursor: str | None = None
 
     async def get_page(self, address: bytes, route: str, cursor: str | None) -> Json:

@@ -18,6 +18,8 @@ RECORD_VERSION = 1
 DISK_LOSSES = ("wipe", "rollback", "restore", "corrupt", "delete_watermark")
 # The new key starts on the directories of the old one, or on empty ones. It recovers too.
 KEY_CHANGES = ("rotate_key", "replace_holder")
+# After these replies of the wallet service, a client repeats its request.
+UNFINISHED_STATUSES = ("pending", "no_response", "unavailable", "overloaded")
 
 
 class Intent(StrEnum):
@@ -167,6 +169,49 @@ class FeedPage(NamedTuple):
     credit_count: int
 
 
+class ServiceReply(NamedTuple):
+    """The wallet service's reply about one payment, to a submission, a read or a cancellation."""
+
+    sender: bytes
+    key: str
+    start: float
+    end: float
+    status: str
+    """The payment's status, or the code of its failure or of the request's error."""
+    output: Output | None
+    """None after an error of the request."""
+    position: tuple[int, bytes, int] | None
+    """The sequence, transfer id and output index of a final payment."""
+
+
+class ServiceBalance(NamedTuple):
+    sender: bytes
+    start: float
+    end: float
+    balance: int
+    next_sequence: int
+
+
+class StreamEvent(NamedTuple):
+    """An event that follows the previous one of `reader`, or an `error` in its place."""
+
+    reader: str
+    indexer: str
+    start: float
+    """When its connection was opened."""
+    end: float
+    payments: tuple[Payment, ...]
+    error: str | None
+
+
+class WebhookRequest(NamedTuple):
+    message_id: str
+    payment: Payment
+    receipt: Receipt
+    is_signed: bool
+    is_accepted: bool
+
+
 class StatementDate(NamedTuple):
     """The date of a transfer in an indexer's history, and the proof that this indexer holds."""
 
@@ -234,6 +279,7 @@ class Record:
     byzantine_validators: frozenset[int]
     """The f validators that may lie. All others are honest, though they crash and lose disks."""
     has_pruning: bool = False
+    has_partitions: bool = False
     unix_offset_s: float = 0
     """The Unix time minus the monotonic time."""
     signings: dict[Transfer, Signing] = field(default_factory=dict)
@@ -252,6 +298,14 @@ class Record:
     complete_first_restore_count: int = 0
     """Outdated wallet copies whose first restore left no transfer missing."""
     feed_pages: list[FeedPage] = field(default_factory=list)
+    service_replies: list[ServiceReply] = field(default_factory=list)
+    service_balances: list[ServiceBalance] = field(default_factory=list)
+    cancelling_senders: frozenset[bytes] = frozenset()
+    """The service's accounts that cancel payments, and so may close any of their slots."""
+    stream_addresses: dict[str, frozenset[bytes]] = field(default_factory=dict)
+    stream_events: list[StreamEvent] = field(default_factory=list)
+    webhook_recipient: bytes = b""
+    webhook_requests: list[WebhookRequest] = field(default_factory=list)
     access_attempts: list[AccessAttempt] = field(default_factory=list)
     rounds: list[Round] = field(default_factory=list)
     validator_sockets: list[Socket] = field(default_factory=list)

@@ -1,10 +1,11 @@
 """One run: start a network, fund clients, inject faults under load, and read the final state."""
 
 import asyncio
+import contextlib
 import functools
 import signal
 import time
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from random import Random
 from typing import Any
@@ -18,10 +19,13 @@ from .evidence import assemble_direct_certificates
 from .expiry import ExpiringOwner
 from .faults import FaultInjector
 from .issuer import FrozenOwner
+from .partitions import assign_destinations
 from .protocol import Network, Output, Slot, parse_address
 from .readers import IndexerReader, poll_validator
 from .record import Intent, Record
 from .senders import INITIAL_BALANCE, Senders, get_address
+from .service import ServiceClient
+from .streams import StreamReader, WebhookReceiver
 from .unauthorized_client import UnauthorizedClient
 from .wallets import SDK_COMMANDS, CommandWallet, DirectWallet, PayrollWallet, SdkWallet, Wallet
 
@@ -36,7 +40,10 @@ VALIDATOR_CALL_THREADS = 256
 
 
 class Scenario:
-    def __init__(self, client: Client, seed: int, duration_s: float) -> None:
+    def __init__(
+        self, client: Client, seed: int, duration_s: float, postgres_url: str | None = None
+    ) -> None:
+        self.postgres_url = postgres_url
         self.client = client
         self.cluster = client.cluster
         self.record = client.record
@@ -50,6 +57,11 @@ class Scenario:
         self.treasury = PayrollWallet(client, "payroll", self.record.treasury, treasury_directory)
         self.wallets: list[Wallet] = [self.treasury]
         self.addresses: list[bytes] = []
+        # The cost of a direct request grows with the committee.
+        self.interval_scale = max(1, len(self.record.network.validators) // 10)
+        self.service = ServiceClient(self.senders)
+        self.followers: list[StreamReader | WebhookReceiver] = []
+        self.resources = contextlib.AsyncExitStack()
 
     async def create_wallets(self) -> None:
         for name, wallet_class in (("gateway", CommandWallet), ("direct", DirectWallet)):
@@ -63,25 +75,52 @@ class Scenario:
             (key,) = self.senders.create_keys(1)
             self.wallets.append(SdkWallet(self.client, name, get_address(key), bytes(key)))
 
+    async def start_wallet_service(self) -> None:
+        await self.cluster.add_wallet_service(self.postgres_url)
+        await self.service.create_accounts()
+
+    def start_stream(self, name: str, indexers: list[str], addresses: list[bytes]) -> None:
+        reader = StreamReader(self.senders, name, indexers, addresses)
+        self.followers.append(reader)
+        self.resources.callback(asyncio.create_task(reader.follow_stream()).cancel)
+
+    async def start_followers(self) -> None:
+        """Starts the readers of streams and webhooks, which run until the final state is read."""
+        await self.cluster.add_indexer("indexer-2")
+        self.start_stream("one indexer", ["indexer-0"], self.senders.payees[:1])
+        self.start_stream("two indexers", ["indexer-0", "indexer-2"], self.senders.payees)
+        receiver = WebhookReceiver(self.senders)
+        self.followers.append(receiver)
+        await self.resources.enter_async_context(receiver.serve_requests(self.senders.payees[1]))
+
+    def create_senders_since_0_5(self) -> list[Coroutine[Any, Any, None]]:
+        senders = self.senders
+        return [
+            *self.service.create_callers(),
+            *(ExpiringOwner(senders, key).expire_transfers() for key in senders.create_keys(2)),
+            *(
+                FrozenOwner(senders, key, holder_count).spend_while_frozen()
+                for holder_count, key in enumerate(senders.create_keys(2))
+            ),
+        ]
+
     def create_senders(self) -> list[Coroutine[Any, Any, None]]:
         senders, create_keys = self.senders, self.senders.create_keys
         honest_keys = [create_keys(size) for size in HONEST_CLIENT_SIZES]
         senders.payees += [get_address(key) for keys in honest_keys for key in keys]
-        conflict_keys = create_keys(int(self.duration_s / CONFLICT_INTERVAL_S))
-        abandoning_keys = create_keys(int(self.duration_s / ABANDONMENT_INTERVAL_S))
+        conflict_interval_s = CONFLICT_INTERVAL_S * self.interval_scale
+        abandonment_interval_s = ABANDONMENT_INTERVAL_S * self.interval_scale
+        conflict_keys = create_keys(int(self.duration_s / conflict_interval_s))
+        abandoning_keys = create_keys(int(self.duration_s / abandonment_interval_s))
         return [
             *map(senders.pay_honestly, honest_keys),
             senders.forward_balance(*create_keys(1), *create_keys(1, is_funded=False)),
             senders.pay_with_collisions(senders.create_colliding_key(), *create_keys(1)),
             senders.disclose_single_outputs(*create_keys(1)),
-            senders.abandon_transfers(abandoning_keys, ABANDONMENT_INTERVAL_S),
-            senders.send_conflicts(conflict_keys, CONFLICT_INTERVAL_S),
+            senders.abandon_transfers(abandoning_keys, abandonment_interval_s),
+            senders.send_conflicts(conflict_keys, conflict_interval_s),
             senders.reuse_old_slots(*create_keys(1)),
-            *(ExpiringOwner(senders, key).expire_transfers() for key in create_keys(2)),
-            *(
-                FrozenOwner(senders, key, holder_count).spend_while_frozen()
-                for holder_count, key in enumerate(create_keys(2))
-            ),
+            *self.create_senders_since_0_5(),
             senders.send_overdrafts(*create_keys(1)),
             senders.send_forgeries(*create_keys(1)),
             senders.send_replays(),
@@ -150,6 +189,8 @@ class Scenario:
             )
 
         await wait_until(is_feed_current)
+        for follower in self.followers:
+            await wait_until(follower.is_complete)
         record.final_feed = await self.indexer.read_whole_feed()
         for address in [*self.senders.payees[1:4], *(wallet.address for wallet in self.wallets)]:
             await wait_until(functools.partial(is_history_current, address))
@@ -185,30 +226,44 @@ class Scenario:
                 ):
                     return
 
+    async def run_rounds(self) -> None:
+        await self.injector.run_rounds()
+
     async def run_clients(self) -> None:
         await self.create_wallets()
+        await self.start_wallet_service()
         clients = self.create_senders()
         for wallet in self.wallets:
             (key,) = self.senders.create_keys(1, is_funded=False)
             clients.append(wallet.make_payments(self.senders, get_address(key)))
         await self.fund_accounts()
+        await self.start_followers()
         clients.append(self.indexer.follow_feed(self.stop))
         for validator in sorted(
             set(self.record.network.validators) - self.record.byzantine_validators
         ):
-            clients.append(poll_validator(self.client, validator, self.addresses, self.stop))
+            polling = self.addresses, self.interval_scale, self.stop
+            clients.append(poll_validator(self.client, validator, *polling))
             if self.record.has_pruning:
                 clients.append(self.injector.pruning.poll_checkpoints(validator))
         async with asyncio.TaskGroup() as tasks:
             for client in clients:
                 tasks.create_task(client)
-            await self.injector.run_rounds()
+            await self.run_rounds()
             self.stop.set()
+        await self.service.repeat_all_orders()
         if self.record.has_pruning:
             await self.injector.pruning.certify_final_markers()
 
 
-async def record_run(cluster: Cluster, seed: int, duration_s: float, has_pruning: bool) -> Record:
+async def record_run(
+    cluster: Cluster,
+    seed: int,
+    create_scenario: Callable[[Client], Scenario],
+    *,
+    has_pruning: bool,
+    has_partitions: bool = False,
+) -> Record:
     loop, task = asyncio.get_running_loop(), asyncio.current_task()
     assert task is not None
     # Like SIGINT, SIGTERM cancels this task, which then stops the network's processes.
@@ -224,17 +279,21 @@ async def record_run(cluster: Cluster, seed: int, duration_s: float, has_pruning
         byzantine_validators=frozenset(random.sample(network.validators, network.max_faulty)),
         unexpected_exits=cluster.unexpected_exits,
         has_pruning=has_pruning,
+        has_partitions=has_partitions,
         unix_offset_s=time.time() - time.monotonic(),
     )
     if has_pruning:
         await cluster.enable_pruning(record.byzantine_validators)
+    if has_partitions:
+        assign_destinations(cluster)
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
-        scenario = Scenario(Client(cluster, record, session), seed, duration_s)
+        scenario = create_scenario(Client(cluster, record, session))
         try:
             for name in cluster.names:
                 cluster.start_process(name)
-            await scenario.run_clients()
-            await scenario.read_final_state()
+            async with scenario.resources:
+                await scenario.run_clients()
+                await scenario.read_final_state()
             await scenario.read_statement_dates()
         finally:
             cluster.stop_all_processes()

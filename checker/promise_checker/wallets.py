@@ -42,6 +42,8 @@ class Wallet(ABC):
         self.address = address
         self.directory = directory
         self.process: asyncio.subprocess.Process | None = None
+        self.forgotten_keys: set[str] = set()
+        """Paid keys that the store has lost in a rollback."""
 
     @abstractmethod
     async def send_request(self, key: str, outputs: Sequence[Output]) -> None:
@@ -131,6 +133,7 @@ class CommandWallet(Wallet):
         outcome = await self.call_pay(key, outputs, "final")
         shutil.rmtree(self.directory)
         copy.rename(self.directory)
+        self.forgotten_keys.add(key)
         refused = outputs[0]._replace(memo=f"{key} from a copy".encode())
         await self.call_pay(f"{key}-copy", [refused], "needs_restore")
         if await self.restore_store():
@@ -202,15 +205,20 @@ class SdkWallet(Wallet):
 
     def __init__(self, client: Client, name: str, address: bytes, seed: bytes) -> None:
         super().__init__(client, name, address, client.cluster.directory / "wallets" / name)
-        self.directory.mkdir()
+        self.origin = "imported" if self.directory.exists() else "generated"
+        self.directory.mkdir(exist_ok=True)
         (self.directory / "seed").write_bytes(seed)
-        self.origin = "generated"
+        self.command = self.running_command = SDK_COMMANDS[name]
 
     async def send_request(self, key: str, outputs: Sequence[Output]) -> None:
+        """Replaces the process first if `self.command` has changed."""
+        if self.command != self.running_command:
+            await self.kill_process()
         if self.process is None:
+            self.running_command = self.command
             arguments = str(self.client.cluster.network_file), str(self.directory), self.origin
             self.process = await asyncio.create_subprocess_exec(
-                *SDK_COMMANDS[self.name], *arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+                *self.command, *arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE
             )
             self.origin = "imported"
         ((recipient, amount, memo),) = outputs

@@ -50,8 +50,12 @@ from promise_checker.record import (
     Intent,
     QuorumRead,
     Retention,
+    ServiceBalance,
+    ServiceReply,
     Signing,
     Socket,
+    StreamEvent,
+    WebhookRequest,
 )
 
 CORRECT = build_record()
@@ -123,7 +127,90 @@ HONEST_ALICE = {"signings": {PURCHASE: CORRECT.signings[PURCHASE]}, "direct_vote
 LAGGING = {"final_reads": [*CORRECT.final_reads[:3], sign_read(BYZANTINE, 9, FUNDED_ACCOUNTS)]}
 MISPLACED_VOTE = DirectVote(PURCHASE, 7, sign_vote(0, CONFLICT))
 
+PAYMENT = build_payment(PURCHASE)
+SERVICE_CALL = build_wallet_call(PURCHASE)._replace(sender=ALICE, key="order", start=3, end=4)
+PENDING = ServiceReply(ALICE, "order", 3, 3.5, "pending", PAYMENT.output, None)
+FINAL = ServiceReply(ALICE, "order", 3.6, 4, "final", PAYMENT.output, (0, PAYMENT.transfer_id, 0))
+BALANCE = ServiceBalance(ALICE, 5, 6, 70, 1)
+EVENT = StreamEvent("shop", "indexer-0", 4, 5, (PAYMENT,), None)
+LATER_EVENT = EVENT._replace(start=7, end=8)
+WEBHOOK = WebhookRequest(
+    f"{PAYMENT.transfer_id.hex()}_0", PAYMENT, SERVICE_CALL.receipts[0], True, True
+)
+# The service makes the purchase, and a stream and a webhook deliver it.
+SERVICES: Changes = {
+    "wallet_calls": [CALL, SERVICE_CALL],
+    "service_replies": [PENDING, FINAL],
+    "service_balances": [BALANCE],
+    "stream_addresses": {"shop": frozenset([MERCHANT])},
+    "stream_events": [EVENT, LATER_EVENT._replace(indexer="indexer-2")],
+    "webhook_recipient": MERCHANT,
+    "webhook_requests": [WEBHOOK._replace(is_accepted=False), WEBHOOK, WEBHOOK],
+}
+
+
+def add_service_reply(**fields: Any) -> Changes:
+    later = FINAL._replace(start=5, end=6, position=None)._replace(**fields)
+    return SERVICES | {"service_replies": [PENDING, FINAL, later]}
+
+
+def withhold_account(time: float) -> Changes:
+    read = sign_read(0, time, FUNDED_ACCOUNTS)._replace(withheld=frozenset([ALICE]))
+    return {"direct_reads": [*CORRECT.direct_reads, read]}
+
+
+def wipe_validator(time: float) -> Changes:
+    return {"rounds": [ROUND._replace(faults=(Fault("wipe", "validator-0", time),))]}
+
+
 FALSIFICATIONS: dict[str, list[Changes]] = {
+    "service_statuses_are_permanent": [
+        add_service_reply(status="pending"),
+        add_service_reply(status="cancelled"),
+        add_service_reply(status="unknown_payment", output=None),
+        add_service_reply(position=(1, PAYMENT.transfer_id, 0)),
+    ],
+    "service_replies_are_true": [
+        add_service_reply(position=(0, bytes(32), 0)),
+        add_service_reply(output=CONFLICT.outputs[0]),
+        add_service_reply(status="storage_failure", output=None),
+    ],
+    "service_balances_are_bounded": [
+        SERVICES | {"service_balances": [balance]}
+        for balance in (
+            BALANCE._replace(balance=100),
+            BALANCE._replace(balance=69),
+            BALANCE._replace(next_sequence=0),
+            BALANCE._replace(start=1, end=2),
+        )
+    ],
+    "streams_miss_nothing": [
+        SERVICES | {"stream_events": events}
+        for events in (
+            [EVENT._replace(payments=())],
+            [EVENT._replace(payments=(PAYMENT, build_payment(CONFLICT)))],
+            [EVENT, LATER_EVENT._replace(payments=(), error="unknown_cursor")],
+        )
+    ],
+    "streams_continue_exactly": [
+        SERVICES | {"stream_events": [EVENT, event]} for event in (EVENT, LATER_EVENT)
+    ],
+    "webhooks_deliver_at_least_once": [
+        SERVICES | {"webhook_requests": requests}
+        for requests in (
+            [WEBHOOK._replace(is_accepted=False)],
+            [WEBHOOK._replace(is_signed=False)],
+            [WEBHOOK._replace(message_id="1")],
+            [WEBHOOK._replace(receipt=CALL.receipts[0])],
+            [WEBHOOK._replace(receipt=WEBHOOK.receipt._replace(proof=CALL.receipts[0].proof))],
+            [WEBHOOK, WEBHOOK._replace(payment=build_payment(CONFLICT))],
+        )
+    ],
+    "withholding_follows_recovery": [
+        withhold_account(3),
+        withhold_account(3) | wipe_validator(4),
+        withhold_account(7) | wipe_validator(1),
+    ],
     "certificates_verify": [
         change_submission(certificate=certify_transfer(PURCHASE, [0, 1])),
         change_last_vote(sign_vote(1, PURCHASE)),
@@ -291,6 +378,22 @@ FALSIFICATIONS: dict[str, list[Changes]] = {
 
 def test_correct_record_has_no_violation() -> None:
     assert find_violations(CORRECT) == {name: [] for name in CHECKS}
+
+
+def test_correct_record_with_services_has_no_violation() -> None:
+    assert not any(find_violations(dataclasses.replace(CORRECT, **SERVICES)).values())
+
+
+@pytest.mark.parametrize("outcome", ["cancelled", "expired"])
+def test_service_must_not_make_a_payment_that_it_has_ended(outcome: str) -> None:
+    call = SERVICE_CALL._replace(expected_outcome=outcome, outcome=outcome, receipts=())
+    record = dataclasses.replace(CORRECT, wallet_calls=[CALL, call])
+    assert find_violations(record)["wallets_pay_exactly_once"]
+
+
+def test_validator_may_withhold_a_slot_that_its_lost_disk_had_applied() -> None:
+    record = dataclasses.replace(CORRECT, **withhold_account(7), **wipe_validator(6))
+    assert find_violations(record)["withholding_follows_recovery"] == []
 
 
 def test_every_check_has_a_falsification() -> None:

@@ -24,8 +24,8 @@ from promise_checker.protocol import (
     compute_transfer_id,
     decode_receipts,
     decode_votes,
+    find_compatible_set,
     find_proof_error,
-    list_compatible_sets,
 )
 
 VECTORS = Path(__file__).parents[2] / "test-vectors"
@@ -38,7 +38,7 @@ def draw_vote(random: Random) -> Vote:
     return Vote(random.choice(SIGNERS), frozenset(), 0, view, b"")
 
 
-def test_pruned_search_equals_exhaustive_search() -> None:
+def test_search_finds_a_set_exactly_if_an_exhaustive_search_does() -> None:
     random, set_counts = Random(1), []
     for _ in range(300):
         votes = [draw_vote(random) for _ in range(random.randint(0, 9))]
@@ -47,7 +47,8 @@ def test_pruned_search_equals_exhaustive_search() -> None:
             for subset in itertools.combinations(votes, QUORUM)
             if len({vote.signer for vote in subset}) == QUORUM and are_compatible(subset)
         ]
-        assert list(list_compatible_sets(votes, QUORUM)) == expected
+        found = find_compatible_set(votes, QUORUM)
+        assert set(found) in map(set, expected) if found else not expected
         set_counts.append(len(expected))
     assert min(set_counts) == 0 < max(set_counts)
 

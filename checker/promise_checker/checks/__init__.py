@@ -4,11 +4,11 @@ from collections.abc import Callable, Iterator
 
 from ..evidence import Evidence
 from ..record import Record
-from . import clients, history, reads, settlement
+from . import clients, history, reads, services, settlement
 
 CHECKS: dict[str, Callable[[Evidence], Iterator[str]]] = {
     name.removeprefix("check_"): function
-    for module in (settlement, reads, clients, history)
+    for module in (settlement, reads, clients, services, history)
     for name, function in vars(module).items()
     if name.startswith("check_")
 }

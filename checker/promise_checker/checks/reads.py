@@ -92,6 +92,23 @@ def check_sequences_never_decrease(evidence: Evidence) -> Iterator[str]:
         yield from find_regressions(read for read in honest_reads if read.validator == validator)
 
 
+def check_withholding_follows_recovery(evidence: Evidence) -> Iterator[str]:
+    """An honest validator withholds an account only from a recovery until it applies that slot."""
+    reads = sorted(evidence.list_honest_reads(), key=lambda read: read.start)
+    for validator in evidence.network.validators:
+        losses = evidence.list_disk_losses(f"validator-{validator}")
+        applied: dict[bytes, SignedRead] = {}
+        for read in (read for read in reads if read.validator == validator):
+            last_loss = max((time for time in losses if time < read.end), default=None)
+            for address in read.withheld:
+                earlier = applied.get(address)
+                if last_loss is None or (
+                    earlier and last_loss < earlier.start and earlier.end < read.start
+                ):
+                    yield f"validator {validator} at {read.end:.3f} withholds {address.hex()}"
+            applied |= {key: read for key, state in read.accounts.items() if state.next_sequence}
+
+
 def check_quorum_reads_are_bounded(evidence: Evidence) -> Iterator[str]:
     """A gateway's read reaches `min_sequence`, and shows only transfers that had been sent."""
     record = evidence.record

@@ -124,7 +124,8 @@ def check_expiries_end_as_decided(evidence: Evidence) -> Iterator[str]:
         if certificate is None or certificate.transfer != expected:
             yield f"{transfer.slot} has {certificate and certificate.transfer}, expected {expected}"
     for slot, transfer in evidence.final_transfers.items():
-        if not transfer.outputs and slot not in cancelled:
+        is_requested = slot in cancelled or slot.sender in evidence.record.cancelling_senders
+        if not transfer.outputs and not is_requested:
             yield f"{slot} is cancelled without its owner"
 
 

@@ -1,0 +1,228 @@
+"""Upgrades a network of release 0.4.0 under load by the runbook, and runs every check on it."""
+
+import argparse
+import asyncio
+import itertools
+import shutil
+import subprocess
+import sys
+import tempfile
+from collections import Counter
+from collections.abc import Coroutine
+from functools import partial
+from pathlib import Path
+from time import monotonic
+from typing import Any
+
+from nacl.signing import SigningKey
+
+from .client import Client
+from .cluster import Cluster, create_network, wait_until
+from .coverage import count_coverage
+from .expiry import ExpiringOwner
+from .record import Fault, Round, WalletCall
+from .report import report_run
+from .scenario import Scenario, record_run
+from .wallets import DRIVER_DIRECTORY, SDK_COMMANDS, SdkWallet, Wallet
+
+EXPIRY_SETTING = "enable_expiry = false\n"
+# The senders of conflicts and of abandoned transfers get keys for this long.
+DURATION_S = 90
+STEP_INTERVAL_S = 1
+# Each wallet completes this many calls in each phase.
+PHASE_CALL_COUNT = 8
+# These counts need an issuer, or a fault that an upgrade does not have.
+UNUSED_COUNTS = (
+    *("votes by later keys", "votes on frozen transfers", "frozen results"),
+    *("unexported markers", "state syncs", "locks challenged after a state sync", "repaired files"),
+)
+
+
+def install_packages(package_directory: Path, directory: Path) -> dict[str, list[str]]:
+    """Installs the SDK packages of `package_directory`, and returns their drivers' commands."""
+    (wheel,), (tarball,) = (package_directory.glob(f"quorumpay-*.{end}") for end in ("whl", "tgz"))
+    python = directory / "bin/python"
+    npm_options = "--silent", "--ignore-scripts", "--no-audit", "--no-fund"
+    run_program = partial(subprocess.run, check=True)
+    run_program([sys.executable, "-m", "venv", directory])
+    run_program([python, "-m", "pip", "install", "--quiet", "--disable-pip-version-check", wheel])
+    run_program(["npm", "install", *npm_options, "--prefix", directory, tarball])
+    driver = str(shutil.copy(DRIVER_DIRECTORY / "typescript-wallet.mjs", directory))
+    return {"python": [str(python), *SDK_COMMANDS["python"][1:]], "typescript": ["node", driver]}
+
+
+class UpgradingCluster(Cluster):
+    """Runs the old executable, except for the processes in `upgraded_names`."""
+
+    def __init__(self, old_binary: Path, new_binary: Path, directory: Path) -> None:
+        super().__init__(old_binary, directory)
+        self.new_binary = new_binary
+        self.upgraded_names: set[str] = set()
+
+    def get_binary(self, name: str) -> Path:
+        return self.new_binary if name in self.upgraded_names else self.binary
+
+    async def initialize_store(self, name: str) -> None:
+        """Release 0.4.0 creates a store at its first start."""
+        if self.binary == self.new_binary:
+            await super().initialize_store(name)
+
+    async def run_new_command(self, name: str, *arguments: str) -> None:
+        """Runs a subcommand of the role of process `name` with its configuration."""
+        command = [str(self.new_binary), name.partition("-")[0], *arguments]
+        command.append(f"--config={self.get_config_path(name)}")
+        await asyncio.to_thread(subprocess.run, command, check=True, stdout=subprocess.DEVNULL)
+
+
+class UpgradeScenario(Scenario):
+    def __init__(
+        self, client: Client, seed: int, cluster: UpgradingCluster, commands: dict[str, list[str]]
+    ) -> None:
+        super().__init__(client, seed, DURATION_S)
+        self.upgrading_cluster = cluster
+        self.old_sdk_commands = commands
+        self.is_expiry_enabled = asyncio.Event()
+        self.old_calls: list[WalletCall] = []
+        client.uses_partial_reads = False
+
+    async def create_wallets(self) -> None:
+        await super().create_wallets()
+        for wallet in self.wallets:
+            if isinstance(wallet, SdkWallet):
+                wallet.command = self.old_sdk_commands[wallet.name]
+
+    async def start_wallet_service(self) -> None:
+        """Release 0.4.0 has none."""
+
+    async def start_followers(self) -> None:
+        """Release 0.4.0 has no streams."""
+
+    def create_senders_since_0_5(self) -> list[Coroutine[Any, Any, None]]:
+        async def expire_transfers(key: SigningKey) -> None:
+            await self.is_expiry_enabled.wait()
+            await ExpiringOwner(self.senders, key).expire_transfers()
+
+        return list(map(expire_transfers, self.senders.create_keys(2)))
+
+    async def wait_for_wallets(self, phase: str) -> None:
+        start = monotonic()
+
+        async def has_each_wallet_paid() -> bool:
+            calls = (call for call in self.record.wallet_calls if call.start > start)
+            counts = Counter(call.wallet for call in calls if call.outcome == "final")
+            return all(counts[wallet.name] >= PHASE_CALL_COUNT for wallet in self.wallets)
+
+        if not await wait_until(has_each_wallet_paid):
+            raise RuntimeError(f"a wallet has under {PHASE_CALL_COUNT} final calls: {phase}")
+        print(f"each wallet has paid: {phase}", flush=True)
+
+    async def restart_process(self, name: str, *init_arguments: str) -> None:
+        """Restarts `name` with the new executable. A payment must become final while it is down.
+
+        Validators lock slots before, and get the conflicting transfers afterwards.
+        """
+        cluster, injector = self.upgrading_cluster, self.injector
+        role, _, index = name.partition("-")
+        conflicting = await injector.lock_slots([int(index)]) if role == "validator" else []
+        fault = Fault("terminate", name, monotonic())
+        await cluster.terminate_process(name)
+        start = monotonic()
+        await injector.wait_for_payment(start)
+        end = monotonic()
+        if init_arguments:
+            await cluster.run_new_command(name, *init_arguments)
+        cluster.upgraded_names.add(name)
+        cluster.start_process(name)
+        is_recovered = await injector.wait_for_votes(conflicting)
+        self.record.rounds.append(Round((fault,), start, end, True, is_recovered))
+        print(f"restarted {name} in {monotonic() - fault.start:.1f} s", flush=True)
+        await asyncio.sleep(STEP_INTERVAL_S)
+
+    async def upgrade_servers(self) -> None:
+        """Steps 2 to 5 of the runbook."""
+        cluster = self.upgrading_cluster
+        validators = [f"validator-{index}" for index in self.record.network.validators]
+        for name in validators:
+            path = cluster.get_config_path(name)
+            path.write_text(EXPIRY_SETTING + path.read_text())
+            await cluster.run_new_command(name, "check")
+            await self.restart_process(name)
+            await self.restart_process(name.replace("validator", "relay"))
+        self.client.uses_partial_reads = True
+        for name in ("indexer-0", *cluster.exporter_names):
+            await self.restart_process(name, "init", "--adopt")
+        for index in range(len(cluster.gateway_urls)):
+            await self.restart_process(f"gateway-{index}")
+        for name in validators:
+            path = cluster.get_config_path(name)
+            path.write_text(path.read_text().removeprefix(EXPIRY_SETTING))
+            await self.restart_process(name)
+        self.is_expiry_enabled.set()
+
+    async def verify_pruning(self) -> None:
+        await self.injector.pruning.wait_for_pruning([], [])
+        await self.injector.pruning.replay_markers()
+
+    async def wipe_validators(self) -> None:
+        plan = self.injector.plan_round("wipe")
+        self.record.rounds.append(await self.injector.run_round("wipe", plan, STEP_INTERVAL_S))
+
+    async def run_rounds(self) -> None:
+        await self.wait_for_wallets("old wallets, old servers")
+        await self.verify_pruning()
+        await self.wipe_validators()
+        await self.upgrade_servers()
+        await self.wipe_validators()
+        self.start_stream("converted store", ["indexer-0"], self.senders.payees)
+        await self.wait_for_wallets("old wallets, new servers")
+        await self.verify_pruning()
+        self.cluster.binary = self.upgrading_cluster.new_binary
+        for wallet in self.wallets:
+            if isinstance(wallet, SdkWallet):
+                wallet.command = SDK_COMMANDS[wallet.name]
+        self.old_calls = list(self.record.wallet_calls)
+        await self.wait_for_wallets("new wallets, new servers")
+
+    async def run_clients(self) -> None:
+        await super().run_clients()
+        await asyncio.gather(*map(self.repeat_old_calls, self.wallets))
+
+    async def repeat_old_calls(self, wallet: Wallet) -> None:
+        """Repeats each key that the old program has paid, which must return the same receipt."""
+        calls = [call for call in self.old_calls if call.wallet == wallet.name]
+        paid = {call.key: call.outputs for call in calls if call.outcome == "final"}
+        for key, outputs in paid.items():
+            if key not in wallet.forgotten_keys:
+                await wallet.call_pay(key, outputs, "final")
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="checker/upgrade", description=__doc__)
+    parser.add_argument("old_binary", type=Path, help="the quorumpay executable of 0.4.0")
+    parser.add_argument("new_binary", type=Path, help="the quorumpay executable of this checkout")
+    parser.add_argument("old_packages", type=Path, help="a directory with the SDKs of 0.4.0")
+    parser.add_argument("--seed", type=int, default=1, help="selects the keys")
+    parser.add_argument("--validators", type=int, default=4, choices=range(4, 14))
+    return parser.parse_args()
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    directory = Path(tempfile.mkdtemp(prefix="quorumpay-upgrade-"))
+    print(f"seed {arguments.seed}, {arguments.validators} validators, in {directory}", flush=True)
+    commands = install_packages(arguments.old_packages.resolve(), directory / "old-sdks")
+    binaries = arguments.old_binary.resolve(), arguments.new_binary.resolve()
+    create_network(binaries[0], directory / "network", arguments.validators)
+    cluster = UpgradingCluster(*binaries, directory / "network")
+    scenario = partial(UpgradeScenario, seed=arguments.seed, cluster=cluster, commands=commands)
+    record = asyncio.run(record_run(cluster, arguments.seed, scenario, has_pruning=True))
+    times = sorted(entry.end for entry in record.submissions if entry.result == "final")
+    start, end = record.rounds[1].start, record.rounds[-2].end
+    pause_s = max(b - a for a, b in itertools.pairwise(times) if start < b and a < end)
+    print(f"the longest interval without a final transfer was {pause_s:.2f} s")
+    counts = {name: n for name, n in count_coverage(record).items() if name not in UNUSED_COUNTS}
+    return report_run(record, counts, directory)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
