@@ -99,16 +99,52 @@ def test_readers_leave_an_indexer_that_alters_payments(devnet, key) -> None:
     [honest_url] = devnet.network.indexer_urls
     expected = list(qp.read_history(devnet.client, key))
     with serve_altered_indexer(honest_url) as url:
-        for open_reader in (qp.follow_feed, qp.read_history):
+        for open_reader in (qp.follow_feed, qp.read_history, qp.search_payments):
             with pytest.raises(qp.GatewayError, match="differs from the certificate"):
                 next(iter(open_reader(devnet.client, key, indexer_urls=[url])))
         urls = [url, honest_url]
         assert read_payments(qp.follow_feed(devnet.client, key, indexer_urls=urls), 1) == expected
         assert list(qp.read_history(devnet.client, key, indexer_urls=urls)) == expected
+        assert list(qp.search_payments(devnet.client, key, indexer_urls=urls)) == expected
     with pytest.raises(qp.FormatError, match="`token` needs `indexer_urls`"):
         list(qp.read_history(devnet.client, key, token="a" * 32))
     with pytest.raises(qp.GatewayError, match="cursor"):
         next(iter(qp.follow_feed(devnet.client, key, cursor="00")))
+
+
+def test_search_and_daily_totals(devnet, key, open_wallet, payment) -> None:
+    client = devnet.client
+    with open_wallet() as wallet:
+        for amount, memo in enumerate(["order 1 & é".encode(), b"\xff", "order 1 & é".encode()], 1):
+            wallet.pay(replace(payment, key=str(amount), amount=amount, memo=memo), TIMEOUT_S)
+        wallet.deliver_certificates(TIMEOUT_S)
+
+    def find_amounts(account: qp.Signer | str = key, **options) -> list[int]:
+        return [each.amount for each in qp.search_payments(client, account, **options)]
+
+    assert find_amounts(reference="order 1 & é") == [3, 1]
+    assert find_amounts(payment.recipient, reference=b"\xff") == [2]
+    assert find_amounts(reference="order 1") == []
+    history = list(qp.read_history(client, key))
+    assert find_amounts(from_=history[2].date, to=history[1].date) == [2, 1]
+
+    # All payments fall on one day of this time zone.
+    offset = timedelta(hours=12 - history[0].date.hour)
+    day, minutes = (history[0].date + offset).date(), offset // timedelta(minutes=1)
+    assert find_amounts(from_=day, to=str(day), utc_offset_minutes=minutes) == [3, 2, 1, BALANCE]
+    # A gateway has no totals, so the reader continues at the indexer.
+    urls = [*devnet.network.gateway_urls, *devnet.network.indexer_urls]
+    totals = qp.read_daily_totals(client, key, utc_offset_minutes=minutes, indexer_urls=urls)
+    assert list(totals) == [qp.DailyTotals(day, 1, BALANCE, 3, 6)]
+    assert list(qp.read_daily_totals(client, key, to=day - timedelta(days=2))) == []
+    for options, cause in [
+        ({"reference": ""}, "reference: is empty"),
+        ({"from_": datetime.fromisoformat("2027-01-31T12:00")}, "from: expected a day"),
+        ({"from_": "2027-02-01", "to": "2027-01-31"}, "precedes"),
+        ({"utc_offset_minutes": 841}, "outside"),
+    ]:
+        with pytest.raises(qp.FormatError, match=cause):
+            find_amounts(**options)
 
 
 def test_slow_reader_misses_nothing_and_resumes_from_its_cursor(

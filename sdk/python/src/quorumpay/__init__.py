@@ -17,7 +17,16 @@ from .crypto import AsyncSigner, Signer, SigningKey
 from .errors import FormatError, GatewayError, QuorumPayError, VerificationError, WalletError
 from .network import Network
 from .payment_request import format_payment_request, parse_payment_request
-from .readers import FeedEvent, FinalPayment, Reader, follow_feed, read_history
+from .readers import (
+    DailyTotals,
+    FeedEvent,
+    FinalPayment,
+    Reader,
+    follow_feed,
+    read_daily_totals,
+    read_history,
+    search_payments,
+)
 from .store import SqliteStore, Store
 from .transfer import Output, SignedTransfer, Transfer
 from .wallet import Wallet
@@ -28,6 +37,7 @@ __all__ = [
     "AsyncWallet",
     "Certificate",
     "Client",
+    "DailyTotals",
     "FailedPayment",
     "FeedEvent",
     "FinalPayment",
@@ -63,7 +73,9 @@ __all__ = [
     "format_payment_request",
     "parse_amount",
     "parse_payment_request",
+    "read_daily_totals",
     "read_history",
+    "search_payments",
     "sign_query",
     "verify_payment",
 ]

@@ -1,11 +1,11 @@
-"""The feed and the history of indexers. A certificate proves each payment."""
+"""The feed, history, search and totals of indexers. A certificate proves each payment."""
 
 import asyncio
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, date, datetime, timedelta
 from typing import Any, Generic, Literal, Self, TypeVar
 
 from ._runtime import run_cleanup, start_coroutine
@@ -50,6 +50,22 @@ class FeedEvent:
     # The indexer's claims: it has read all archives, and it lacks a credit that they have pruned.
     is_current: bool
     has_missing_credits: bool
+
+
+@dataclass(frozen=True)
+class DailyTotals:
+    """An indexer's claim of one day's payments. Amounts are base units."""
+
+    day: date
+    credit_count: int
+    credit_amount: int
+    debit_count: int
+    debit_amount: int
+
+    @classmethod
+    def _from_value(cls, value: Any) -> Self:
+        day = date.fromisoformat(value.pop("day"))
+        return cls(day=day, **{name: int(number) for name, number in value.items()})
 
 
 class Reader(Generic[T]):
@@ -138,3 +154,61 @@ def read_history(
     kind = {"history": {"accept_missing_history": accept_missing_history}}
     options: dict[str, object] = {"indexer_urls": indexer_urls, "token": token, "kind": kind}
     return Reader(client, account, options, lambda page: map(FinalPayment._from_value, page))
+
+
+def search_payments(
+    client: Client,
+    account: Signer | str,
+    *,
+    reference: str | bytes | None = None,
+    from_: date | str | None = None,
+    to: date | str | None = None,
+    utc_offset_minutes: int = 0,
+    accept_missing_history: bool = False,
+    indexer_urls: Sequence[str] | None = None,
+    token: str | None = None,
+) -> Reader[FinalPayment]:
+    """Iterates over the debits and credits with the whole memo `reference`, newest first.
+
+    `from_` and `to` are inclusive: days, which are `utc_offset_minutes` east of UTC, or times with
+    a time zone. The indexer must claim the validators' counts, but it can omit a match unnoticed.
+    """
+    search = {
+        "reference": reference.encode() if isinstance(reference, str) else reference,
+        "dates": _encode_dates(from_, to, utc_offset_minutes),
+        "accept_missing_history": accept_missing_history,
+    }
+    options: dict[str, object] = {
+        "indexer_urls": indexer_urls,
+        "token": token,
+        "kind": {"search": search},
+    }
+    return Reader(client, account, options, lambda page: map(FinalPayment._from_value, page))
+
+
+def read_daily_totals(
+    client: Client,
+    account: Signer | str,
+    *,
+    from_: date | str | None = None,
+    to: date | str | None = None,
+    utc_offset_minutes: int = 0,
+    accept_missing_history: bool = False,
+    indexer_urls: Sequence[str] | None = None,
+    token: str | None = None,
+) -> Reader[DailyTotals]:
+    """Iterates over the days with payments, newest first. No certificate proves these sums.
+
+    The parameters are those of `search_payments`.
+    """
+    dates = _encode_dates(from_, to, utc_offset_minutes)
+    kind = {"totals": {"dates": dates, "accept_missing_history": accept_missing_history}}
+    options: dict[str, object] = {"indexer_urls": indexer_urls, "token": token, "kind": kind}
+    return Reader(client, account, options, lambda days: map(DailyTotals._from_value, days))
+
+
+def _encode_dates(
+    from_: date | str | None, to: date | str | None, utc_offset_minutes: int
+) -> dict[str, object]:
+    first, last = (each.isoformat() if isinstance(each, date) else each for each in (from_, to))
+    return {"from": first, "to": last, "utc_offset_minutes": utc_offset_minutes}
