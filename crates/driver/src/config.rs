@@ -21,7 +21,7 @@ pub struct DriverConfig {
     pub cached_outputs: usize,
     /// Gateways use [`CoordinateHints::OnDemand`]; a wallet's batches are too short to gain from hints.
     pub coordinate_hints: CoordinateHints,
-    /// Whether vote requests truncate the addresses of existing accounts, which saves a third of their
+    /// Whether vote requests and preflights truncate the addresses of existing accounts, which saves a third of their
     /// bytes. Gateways turn it on; a wallet would only risk a round trip (journal/address-prefixes.md).
     pub truncates_addresses: bool,
     /// Whether the driver requests each validator's status periodically, for

@@ -19,6 +19,8 @@ pub struct Context<T> {
     pub peers: Peers,
     /// `None` if every address is sent in full.
     pub prefix_policy: Option<PrefixPolicy>,
+    /// Separate, so that a preflight's miss lengthens no vote request.
+    pub preflight_prefix_policy: Option<PrefixPolicy>,
     pub hint_policy: HintPolicy,
     pub output: DriverOutput<T>,
     request_count: u64,
@@ -32,7 +34,17 @@ impl<T> Context<T> {
         hint_policy: HintPolicy,
     ) -> Self {
         let (timer, output) = (Timer::default(), DriverOutput::default());
-        Self { network, timer, peers, prefix_policy, hint_policy, output, request_count: 0 }
+        let preflight_prefix_policy = prefix_policy.clone();
+        Self {
+            network,
+            timer,
+            peers,
+            prefix_policy,
+            preflight_prefix_policy,
+            hint_policy,
+            output,
+            request_count: 0,
+        }
     }
 
     pub fn get_time(&self) -> Duration {

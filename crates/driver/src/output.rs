@@ -42,7 +42,7 @@ impl FrameKind {
             Request::PartialVote(partial) if partial.indexes.len() < REQUEST_COST_IN_TRANSFERS => {
                 Self::Deferrable
             }
-            Request::Preflight(_) => Self::Batch,
+            Request::Preflight(_) | Request::PrefixedPreflight(_) => Self::Batch,
             _ if request.get_batch().is_some() => Self::Batch,
             _ => Self::Other,
         }

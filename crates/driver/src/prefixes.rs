@@ -1,4 +1,4 @@
-//! Decides which addresses a vote request truncates for each validator.
+//! Decides which addresses a vote request or a batch of preflights truncates for each validator.
 //!
 //! A validator that cannot resolve a prefix reports a **miss**, and gets the full form a round trip later.
 //! Any client can cause one, so a validator with recent misses gets fewer prefixes.
@@ -46,6 +46,7 @@ impl Form {
     }
 }
 
+#[derive(Clone)]
 pub struct PrefixPolicy {
     /// For each validator, the period of its last miss and its misses in that period.
     misses: Vec<(u64, u8)>,

@@ -58,7 +58,7 @@ impl Request {
             | Self::ReadUnsigned(_)
             | Self::ReadPartial(_)
             | Self::ReadAccounts(_) => RequestClass::Read,
-            Self::Preflight(_) => RequestClass::Preflight,
+            Self::Preflight(_) | Self::PrefixedPreflight(_) => RequestClass::Preflight,
             Self::QuerySlots(_)
             | Self::GetCertificate(_)
             | Self::QuerySignedSlot { .. }
@@ -114,6 +114,8 @@ pub fn compute_request_cost(request: &Request, frame_bytes: usize) -> usize {
         (codec::get_encoded_length(&hinted.hints), 0)
     } else if let Request::PrefixedVote(prefixed) = request {
         (codec::get_encoded_length(&prefixed.hints), prefixed.count_omitted_bytes())
+    } else if let Request::PrefixedPreflight(prefixed) = request {
+        (0, prefixed.count_omitted_bytes())
     } else {
         (0, 0)
     };
@@ -160,6 +162,7 @@ fn estimate_reply_cost(request: &Request) -> usize {
         | Request::ReadAccounts(_)
         | Request::CancelDeferred
         | Request::Preflight(_)
+        | Request::PrefixedPreflight(_)
         | Request::GetCertificate(_)
         | Request::SubmitProofs(_)
         | Request::SubmitNetworkEntries(_)

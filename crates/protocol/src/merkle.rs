@@ -94,6 +94,21 @@ impl MerkleTree {
     }
 }
 
+/// Returns the root of [`MerkleTree::build`], and keeps no level.
+pub fn compute_root(domain: Domain, mut level: Vec<Hash>) -> Hash {
+    while level.len() > 1 {
+        let (pairs, unpaired) = level.as_chunks::<2>();
+        let mut hashes = HashBatch::with_capacity(level.len().div_ceil(2));
+        for pair in pairs {
+            hashes.push(&[&[domain as u8], pair.as_flattened()]);
+        }
+        let mut parents = hashes.finish();
+        parents.extend(unpaired);
+        level = parents;
+    }
+    level[0]
+}
+
 /// Returns the root of [`MerkleTree::build_partial`] for one leaf, without its allocations, or `None` if `path`
 /// does not fit `index`.
 pub fn compute_path_root(
@@ -165,6 +180,7 @@ mod tests {
         for leaf_count in 1..=13 {
             let leaves = (0..leaf_count).map(|index| [index as u8; 32]);
             let tree = MerkleTree::build(Domain::BatchNode, leaves.clone());
+            assert_eq!(compute_root(Domain::BatchNode, leaves.clone().collect()), tree.get_root());
             for (index, leaf) in leaves.enumerate() {
                 let path = tree.get_path(index);
                 assert_eq!(path, tree.get_cover([index].into_iter()));

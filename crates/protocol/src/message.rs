@@ -25,7 +25,7 @@ use crate::{
     evidence::{Accusation, DoubleSigningRequest, Evidence, Heartbeat},
     expiry::{ExpiryBatch, SlotDetails},
     issuer::OrderAcknowledgment,
-    preflight::{PreflightBatch, PreflightReply, ProposalBatch},
+    preflight::{PrefixedPreflights, PreflightBatch, PreflightReply, ProposalBatch},
     proposal::{AcceptorReport, SignedProposal},
     recovery::{
         ArchiveCursor, Attestation, Challenge, EntryPage, EntryQuery, Phase, RecoveryInput,
@@ -206,6 +206,8 @@ pub enum Request {
     ProposeBatch(Arc<ProposalBatch>),
     /// Answered by [`Response::Release`].
     GetRelease,
+    /// [`Request::Preflight`] with truncated addresses. It may also get [`Rejection::UnresolvedPrefix`].
+    PrefixedPreflight(PrefixedPreflights),
 }
 
 impl Request {

@@ -99,10 +99,10 @@ impl Checker<'_> {
                     ensure!(is_valid, "an equivocated slot has {status:?}");
                 }
             }
-            (Kind::Preflights { delivered_index, .. }, Response::Preflight(reply)) => {
+            (Kind::Preflights { batch, delivered_index }, Response::Preflight(reply)) => {
                 let is_delivered =
                     delivered_index.is_some_and(|index| self.was_settled(index, outcome));
-                check_preflight_reply(self.network, &event.request, reply, is_delivered)?
+                check_preflight_reply(self.network, batch, reply, is_delivered)?
             }
             (Kind::Proofs, Response::Done) | (_, Response::Rejected(Rejection::Overloaded)) => {}
             (_, other) => bail!("unexpected response {other:?}"),

@@ -55,6 +55,9 @@ struct Options {
     /// Send a preflight before and after each payment, as a default wallet does
     #[arg(long)]
     preflights: bool,
+    /// Send the preflights without prefixes
+    #[arg(long, requires = "preflights")]
+    full_preflight_addresses: bool,
     /// The parent of the validator's temporary directory
     #[arg(long, default_value_os_t = std::env::temp_dir())]
     directory: PathBuf,

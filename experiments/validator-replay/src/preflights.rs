@@ -2,11 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use quorumpay_protocol::{
     Network, Transfer,
     message::Request,
-    preflight::{Predicate, Preflight, PreflightBatch, PreflightReply},
+    preflight::{Predicate, PrefixedPreflights, Preflight, PreflightBatch, PreflightReply},
 };
 
 use crate::{
@@ -18,7 +18,11 @@ use crate::{
 const LEAD_TIME: Duration = Duration::from_millis(20);
 
 /// Returns the preflights for the batch at `index`, with those for the deliveries of the batch 1 s before it.
-pub fn build_preflight_event(batches: &[Arc<PreparedBatch>], index: usize) -> Event {
+pub fn build_preflight_event(
+    batches: &[Arc<PreparedBatch>],
+    index: usize,
+    has_full_addresses: bool,
+) -> Event {
     let mut preflights = Vec::from_iter(iter_payments(&batches[index]).map(|transfer| {
         let (slot, balance) = (transfer.get_slot(), transfer.get_total());
         let predicate = Predicate::Unlocked { sequence: slot.sequence, balance, is_exact: false };
@@ -29,8 +33,12 @@ pub fn build_preflight_event(batches: &[Arc<PreparedBatch>], index: usize) -> Ev
     let delivered = delivered_index.into_iter().flat_map(|each| iter_payments(&batches[each]));
     preflights
         .extend(delivered.map(|each| Preflight::for_delivery(rand::random(), each.get_slot())));
-    let request = Request::Preflight(PreflightBatch(preflights).into());
-    let event = build_gateway_event(index, request, Kind::Preflights { delivered_index });
+    let batch = Arc::new(PreflightBatch(preflights));
+    let request = match has_full_addresses {
+        true => Request::Preflight(batch.clone()),
+        false => Request::PrefixedPreflight(PrefixedPreflights::new(batch.compute_id(), &batch)),
+    };
+    let event = build_gateway_event(index, request, Kind::Preflights { batch, delivered_index });
     Event { time: event.time - LEAD_TIME, ..event }
 }
 
@@ -44,11 +52,10 @@ fn iter_payments(prepared: &PreparedBatch) -> impl Iterator<Item = &Transfer> {
 /// A delivery may be refused unless `is_delivered`, and a slot only if its payment has overtaken the preflight.
 pub fn check_preflight_reply(
     network: &Network,
-    request: &Request,
+    batch: &PreflightBatch,
     reply: &PreflightReply,
     is_delivered: bool,
 ) -> Result<()> {
-    let Request::Preflight(batch) = request else { bail!("the request has no preflights") };
     let (answer, batch_id) = (&reply.answer, batch.build_tree().get_batch_id());
     let is_valid = answer.signer == SUBJECT && answer.verify(network.get_committee(), &batch_id);
     ensure!(is_valid, "the answer has no valid signature of validator {SUBJECT}");

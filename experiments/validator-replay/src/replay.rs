@@ -142,6 +142,19 @@ impl Connection {
         }
     }
 
+    async fn send_with_fallback(
+        &self,
+        request: Request,
+        full: Option<Request>,
+    ) -> Result<Response> {
+        Ok(match (self.inner.send_request(request).await?, full) {
+            (Response::Rejected(Rejection::UnresolvedPrefix), Some(request)) => {
+                self.inner.send_request(request).await?
+            }
+            (response, _) => response,
+        })
+    }
+
     async fn certify_batch(&self, batch: &PreparedBatch, response: &Response) -> Result<()> {
         let Response::Vote(reply) = response else {
             bail!("unexpected response to batch {}: {response:?}", batch.index);
@@ -165,6 +178,7 @@ impl Connection {
     async fn run_event(
         self: Arc<Self>,
         mut request: Request,
+        full_request: Option<Request>,
         batch: Option<Arc<PreparedBatch>>,
         start: Instant,
     ) -> Result<Outcome> {
@@ -175,7 +189,7 @@ impl Connection {
         }
         let response = match &batch {
             Some(batch) => self.request_vote(request, batch).await?,
-            None => self.inner.send_request(request).await?,
+            None => self.send_with_fallback(request, full_request).await?,
         };
         let (response_time, mut settlement_time) = (start.elapsed(), None);
         if let Some(batch) = batch {
@@ -216,7 +230,11 @@ pub fn run_replay(
     for event in &traffic.events {
         let connection = connections.get_connection(event.client).clone();
         let batch = if let Kind::Batch(batch) = &event.kind { Some(batch.clone()) } else { None };
-        let task = connection.run_event(event.request.clone(), batch, start);
+        let full_request = match &event.kind {
+            Kind::Preflights { batch, .. } => Some(Request::Preflight(batch.clone())),
+            _ => None,
+        };
+        let task = connection.run_event(event.request.clone(), full_request, batch, start);
         // Tokio's timer would round up to whole milliseconds.
         std::thread::sleep(event.time.saturating_sub(start.elapsed()));
         tasks.push(runtime.spawn(task));

@@ -14,7 +14,7 @@ use quorumpay_harness::{
 use quorumpay_protocol::{
     Amount, Batch, BatchId, BatchTree, EquivocationProof, IndexSet, MISSING_HINT, Memo, Network,
     Output, PrefixedBatch, SenderSignatures, Sequence, SignedTransfer, SigningKey, Slot, Transfer,
-    ValidatorIndex, Vote, VoteBody, access::SlotQuery, message::Request,
+    ValidatorIndex, Vote, VoteBody, access::SlotQuery, message::Request, preflight::PreflightBatch,
 };
 use rand::seq::SliceRandom;
 use rayon::prelude::*;
@@ -71,6 +71,7 @@ pub enum Kind {
     Proofs,
     /// Precedes a batch, and checks the deliveries of the one at `delivered_index`.
     Preflights {
+        batch: Arc<PreflightBatch>,
         delivered_index: Option<usize>,
     },
 }
@@ -142,9 +143,9 @@ impl Traffic {
             .flat_map_iter(|batch| generator.build_gateway_events(batch))
             .collect();
         if options.preflights {
-            events.par_extend(
-                batches.par_iter().map(|batch| build_preflight_event(&batches, batch.index)),
-            );
+            events.par_extend(batches.par_iter().map(|batch| {
+                build_preflight_event(&batches, batch.index, options.full_preflight_addresses)
+            }));
         }
         let bursts = (0..end_s * DIRECT_VOTE_BURSTS_PER_S).into_par_iter();
         events.par_extend(bursts.flat_map_iter(|index| generator.build_direct_votes(index)));

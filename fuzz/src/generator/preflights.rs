@@ -5,8 +5,8 @@ use quorumpay_protocol::{
     Amount, IncarnationVector, OpeningFee, ValidatorIndex,
     message::{Request, Response},
     preflight::{
-        AccountHint, Predicate, Preflight, PreflightAnswer, PreflightBatch, PreflightReply,
-        SignedPreflight,
+        AccountHint, Predicate, PrefixedPreflights, Preflight, PreflightAnswer, PreflightBatch,
+        PreflightReply, SignedPreflight,
     },
     testing::TestNetwork,
 };
@@ -17,7 +17,13 @@ impl Generator<'_> {
     pub fn generate_preflight_request(&mut self) -> Request {
         let mut preflights = self.generate_list(Self::generate_preflight);
         preflights.push(self.generate_preflight());
-        Request::Preflight(PreflightBatch(preflights).into())
+        let batch = PreflightBatch(preflights);
+        match self.choose_rarely(2) {
+            true => Request::Preflight(batch.into()),
+            false => {
+                Request::PrefixedPreflight(PrefixedPreflights::new(batch.compute_id(), &batch))
+            }
+        }
     }
 
     /// Its signature is valid only for the first account.

@@ -51,6 +51,9 @@ impl Generator<'_> {
                 let reply = ReadReply { accounts: self.generate_list(Self::generate_state) };
                 Response::Read(Self::sign_statement(signer, &read.compute_partial_hash(), reply))
             }
+            Request::PrefixedPreflight(prefixed) => {
+                self.generate_preflight_reply(signer, &prefixed.decode_batch().0)
+            }
             Request::Preflight(batch) => self.generate_preflight_reply(signer, batch),
             Request::ProposeBatch(batch) => {
                 self.generate_preflight_reply(signer, &batch.to_preflights(TEST.network.get_id()))

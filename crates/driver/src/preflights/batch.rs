@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, mem::take, ops::Range, sync::Arc, time::Duratio
 use quorumpay_protocol::{
     Sequence, ValidatorIndex,
     codec::get_encoded_length,
-    message::{Request, Response},
+    message::{Rejection, Request, Response},
     preflight::{
         AccountHint, AnswerList, Predicate, Preflight, PreflightBatch, PreflightProof,
         PreflightReply, PreflightTree, ProposalBatch, ReportRequests, ReportTree,
@@ -14,13 +14,10 @@ use quorumpay_protocol::{
 };
 use quorumpay_sansio::Budget;
 
-use super::correction::correct_predicate;
+use super::{correction::correct_predicate, request::BatchRequest};
 use crate::{
-    Announcements, DriverConfig, Failure, Reply, ValidatorSet,
-    context::Context,
-    estimate_upload_time, remove_forged_statements,
-    request::{Component, EncodedRequest},
-    round::Round,
+    Announcements, DriverConfig, Failure, Reply, ValidatorSet, context::Context,
+    estimate_upload_time, remove_forged_statements, request::Component, round::Round,
 };
 
 /// The first correction is exact, and the second also holds for an account that keeps receiving credits.
@@ -69,7 +66,7 @@ pub struct OpenBatch<T> {
     pub round: Round,
     /// The answers that a proof has: a quorum, or f + 1 in a partial batch.
     threshold: usize,
-    request: EncodedRequest,
+    request: BatchRequest,
     tree: PreflightTree,
     report_requests: ReportRequests,
     /// That of each valid reply, if the batch asks for reports.
@@ -112,20 +109,22 @@ impl<T: Clone> OpenBatch<T> {
         let upload_time = estimate_upload_time(config.output_upload_time, output_count);
         let (tree, report_requests) = (batch.build_tree(), ReportRequests::new(&batch));
         // The second phase of a ballot needs validators that have reserved its room in the first.
-        let (request, recipient_count) = match proposals.0.is_empty() {
-            true => (Request::Preflight(Arc::new(batch)), threshold),
+        let (mut request, recipient_count) = match proposals.0.is_empty() {
+            true => (
+                BatchRequest::for_preflights(context, tree.get_batch_id(), batch.into()),
+                threshold,
+            ),
             false => (
-                Request::ProposeBatch(Arc::new(proposals)),
+                BatchRequest::new(context, component, Request::ProposeBatch(Arc::new(proposals))),
                 context.network.get_committee().get_size(),
             ),
         };
-        let request = context.encode_request(component, request);
-        let mut round = Round::new(request.class);
+        let mut round = Round::new(request.initial.class);
         if threshold < context.get_quorum() {
             round = round.spare_validators(context.peers.find_lagging(context.get_time()));
         }
         let recipients = round.poll_recipients(context, recipient_count);
-        context.send_request(recipients, &request);
+        request.send_request(context, recipients);
         Self {
             round,
             threshold,
@@ -143,7 +142,7 @@ impl<T: Clone> OpenBatch<T> {
     }
 
     pub fn get_id(&self) -> u64 {
-        self.request.id
+        self.request.initial.id
     }
 
     pub fn has_entries(&self) -> bool {
@@ -169,6 +168,12 @@ impl<T: Clone> OpenBatch<T> {
         validator: ValidatorIndex,
         response: Response,
     ) {
+        if matches!(response, Response::Rejected(Rejection::UnresolvedPrefix))
+            && self.round.get_outstanding().contains(validator)
+            && self.request.resend_in_full(context, validator)
+        {
+            return;
+        }
         if !self.round.record_response(validator) {
             return;
         }
@@ -220,7 +225,7 @@ impl<T: Clone> OpenBatch<T> {
             None => self.threshold - self.replies.len() - self.unverified.len(),
         };
         let recipients = self.round.poll_recipients(context, missing_count);
-        context.send_request(recipients, &self.request);
+        self.request.send_request(context, recipients);
         if let Some((last_stage, _)) = self.evaluation
             && !self.round.poll_expected(&mut context.timer)
         {

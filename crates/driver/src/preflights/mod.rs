@@ -9,6 +9,7 @@
 mod batch;
 mod correction;
 mod guesses;
+mod request;
 
 use std::time::Duration;
 

@@ -72,6 +72,30 @@ fn preflights_of_one_tick_cost_each_validator_one_signature() {
 }
 
 #[test]
+fn unresolved_prefix_costs_one_round_trip_and_repeated_misses_end_the_truncation() {
+    let config = DriverConfig { truncates_addresses: true, ..DriverConfig::default() };
+    let mut simulation = Simulation::with_config(4, config);
+    // Returns whether the predicate is proven, and the numbers of prefixed and of full requests.
+    let mut run_preflight = |account| {
+        let preflight = build_preflight(account, build_unlocked(0, 1, false), &[ABSENT_ACCOUNT]);
+        simulation.requests.clear();
+        let tag = simulation.submit_preflight(account, &preflight);
+        simulation.run_for(100);
+        let prefixed_count = simulation.count_requests(|request| {
+            matches!(request, Request::PrefixedPreflight(each) if each.count_omitted_bytes() > 0)
+        });
+        let full_count = simulation.count_requests(|each| matches!(each, Request::Preflight(_)));
+        let predicate = simulation.verify_preflight(tag, &preflight).predicate;
+        (predicate == preflight.get_predicate(), prefixed_count, full_count)
+    };
+    assert_eq!(run_preflight(0), (true, 4, 0));
+    for _ in 0..4 {
+        assert_eq!(run_preflight(ABSENT_ACCOUNT), (false, 4, 4));
+    }
+    assert_eq!(run_preflight(0), (true, 0, 4));
+}
+
+#[test]
 fn wrong_balance_is_corrected_in_the_next_batch() {
     let mut simulation = Simulation::new(7);
     let exact = build_unlocked(0, INITIAL_BALANCE, true);

@@ -49,7 +49,7 @@ fn read_does_not_use_up_the_interval_of_preflights_under_verification() {
     assert!(
         simulation.requests[0]
             .iter()
-            .filter(|(each, _)| matches!(each, Request::Preflight(_)))
+            .filter(|(each, _)| matches!(each, Request::PrefixedPreflight(_)))
             .count()
             < 15
     );
@@ -71,6 +71,7 @@ fn flood_of_refused_preflights_is_restricted() {
     assert!(get_max_proof_latency(&simulation, &tags) < Duration::from_millis(30));
     let predicate_count = simulation.sum_requests(0, |request| match request {
         Request::Preflight(batch) => batch.count_predicates(),
+        Request::PrefixedPreflight(prefixed) => prefixed.decode_batch().0.count_predicates(),
         _ => 0,
     });
     assert!(predicate_count < 100_000, "{predicate_count} predicates for 200,000 operations");

@@ -151,6 +151,7 @@ fn list_requests(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Requ
         Request::PrefixedVote(truncate_sender(signed.clone())),
         Request::Propose(build_proposal(signed)),
         Request::Preflight(preflights::build_batch(Predicate::MinSequence(Sequence(1))).into()),
+        Request::PrefixedPreflight(preflights::build_prefixed_batch()),
         Request::GetPadding { size_kib: 8 },
         Request::ReportEntries { challenge: CHALLENGE, announcements: vec![], query: ENTRY_QUERY },
         Request::ExpiryVote(Arc::new(

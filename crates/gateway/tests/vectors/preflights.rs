@@ -5,8 +5,8 @@ use quorumpay_protocol::{
     AccountState, Amount, Incarnation, IncarnationVector, OpeningFee, Sequence, Signed,
     ValidatorIndex, codec,
     preflight::{
-        AccountHint, Predicate, Preflight, PreflightAnswer, PreflightBatch, PreflightLeaf,
-        PreflightProof, PreflightReply,
+        AccountHint, Predicate, PrefixedPreflights, Preflight, PreflightAnswer, PreflightBatch,
+        PreflightLeaf, PreflightProof, PreflightReply,
     },
     testing::TestNetwork,
 };
@@ -35,6 +35,11 @@ pub fn build_batch(predicate: Predicate) -> PreflightBatch {
         build_request(predicate),
         Preflight::for_state([2; 16], address, Sequence(300)),
     ])
+}
+
+pub fn build_prefixed_batch() -> PrefixedPreflights {
+    let batch = build_batch(Predicate::MinSequence(Sequence::ZERO));
+    PrefixedPreflights::new(batch.compute_id(), &batch)
 }
 
 /// Has the first `signer_count` validators answer. Each refuses the second recipient unless `change` alters that.

@@ -103,6 +103,27 @@ impl AccountFinder {
         self.get_view().map_accounts(keys, |account| self.get_view().read_account(account))
     }
 
+    /// Like [`Self::read_accounts`], but replaces each truncated address by that of the oldest account with its
+    /// prefix, if there is one. An address without an account has the default view.
+    pub fn resolve_accounts(
+        &self,
+        addresses: &mut [Address],
+        is_truncated: &[bool],
+    ) -> Vec<AccountView> {
+        let (view, mut views) = (self.get_view(), Vec::with_capacity(addresses.len()));
+        let flags = is_truncated.chunks(PREFETCH_GROUP_LENGTH);
+        for (group, flags) in addresses.chunks_mut(PREFETCH_GROUP_LENGTH).zip(flags) {
+            let accounts = view.find_many(group.iter().zip(flags.iter().copied()));
+            views.extend(group.iter_mut().zip(accounts).map(|(address, account)| {
+                account.map_or_else(AccountView::default, |account| {
+                    *address = *view.get_address(account);
+                    view.read_account(account)
+                })
+            }));
+        }
+        views
+    }
+
     pub(crate) fn get_view(&self) -> IndexView<'_> {
         IndexView { index: &self.index, hasher: &self.hasher, addresses: &self.addresses }
     }

@@ -11,7 +11,7 @@ use crate::{
     OpeningFee, Signed, Statement, ValidatorIndex,
     codec::{self, build_decode_error, read_list, read_validator_list},
     limits::MAX_LIST_LENGTH,
-    merkle::{MerkleTree, compute_path_root},
+    merkle::{MerkleTree, compute_path_root, compute_root},
 };
 
 /// Preflights with 1 to [`MAX_LIST_LENGTH`] predicates, which are numbered in order.
@@ -38,8 +38,20 @@ impl PreflightBatch {
     /// Returns the address of each predicate.
     pub fn list_addresses(&self) -> Vec<Address> {
         let mut addresses = Vec::with_capacity(self.count_predicates());
-        addresses.extend(self.0.iter().flat_map(Preflight::iter_addresses));
+        self.0.iter().flat_map(Preflight::iter_addresses).for_each(|each| addresses.push(*each));
         addresses
+    }
+
+    /// Replaces the address of each preflight's account by its item in `addresses`, which has the order of
+    /// [`Self::list_addresses`].
+    pub fn replace_accounts(&mut self, addresses: &[Address]) {
+        let mut first_index = 0;
+        for preflight in &mut self.0 {
+            if let Some((address, _)) = &mut preflight.account {
+                *address = addresses[first_index];
+            }
+            first_index += preflight.count_predicates();
+        }
     }
 
     /// Iterates over the preflights, each with the index of its first predicate.
@@ -54,6 +66,12 @@ impl PreflightBatch {
     pub fn build_tree(&self) -> PreflightTree {
         let leaves = hash_leaves(self.0.len(), self.iter_indexed());
         PreflightTree(MerkleTree::build(Domain::PreflightNode, leaves.into_iter()))
+    }
+
+    /// Returns [`PreflightTree::get_batch_id`] without the tree.
+    pub fn compute_id(&self) -> Hash {
+        let leaves = hash_leaves(self.0.len(), self.iter_indexed());
+        compute_batch_id(self.0.len() as u16, &compute_root(Domain::PreflightNode, leaves))
     }
 
     /// Returns the refused indexes and their hints. `accounts` has an item for each of [`Self::list_addresses`].

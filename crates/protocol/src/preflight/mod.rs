@@ -6,6 +6,7 @@
 
 mod answer_list;
 mod batch;
+mod prefixed;
 mod proof;
 mod proposals;
 mod reports;
@@ -15,6 +16,7 @@ use std::io;
 pub use answer_list::AnswerList;
 pub use batch::{AccountHint, PreflightAnswer, PreflightBatch, PreflightReply, PreflightTree};
 use borsh::{BorshDeserialize, BorshSerialize};
+pub use prefixed::PrefixedPreflights;
 pub use proof::{PreflightLeaf, PreflightProof, VerifiedPreflight};
 pub use proposals::{MAX_BATCH_PROPOSALS, ProposalBatch};
 use quorumpay_crypto::{SignedDigest, SigningKey};

@@ -132,7 +132,10 @@ fn forge_response(
                 credit_count: value,
             }))
         }
-        (Request::Preflight(_) | Request::ProposeBatch(_), _) => {
+        (Request::PrefixedPreflight(_), _) if random.random_ratio(1, 5) => {
+            return Some(Response::Rejected(Rejection::UnresolvedPrefix));
+        }
+        (_, SigningContext::Preflight(..)) => {
             let fee = OpeningFee { amount: Amount(u64::MAX), account: Some(Address([1; 32])) };
             Box::new(match random.random_range(0..3) {
                 0 => PreflightMutation::ReplaceRecipients(random.random(), fee),

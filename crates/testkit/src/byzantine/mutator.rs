@@ -105,6 +105,9 @@ impl ResponseMutator {
             Request::Preflight(batch) => {
                 SigningContext::Preflight(batch.build_tree().get_batch_id(), batch.clone())
             }
+            Request::PrefixedPreflight(prefixed) => {
+                SigningContext::Preflight(prefixed.batch_id, prefixed.decode_batch().0.into())
+            }
             Request::ProposeBatch(proposals) => {
                 let batch = proposals.to_preflights(self.network.get_id());
                 SigningContext::Preflight(batch.build_tree().get_batch_id(), batch.into())

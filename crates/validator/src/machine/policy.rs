@@ -74,7 +74,7 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
         | Request::ReadUnsigned(_)
         | Request::ReadPartial(_)
         | Request::ReadAccounts(_) => (Anyone, Payment, Active, Reads),
-        Request::Preflight(_) => (Anyone, Payment, Active, Reads),
+        Request::Preflight(_) | Request::PrefixedPreflight(_) => (Anyone, Payment, Active, Reads),
         Request::Certify(_) | Request::Apply(_) => (Anyone, Certificate, AnyPhase, Writes),
         Request::ApplyCompact(_) => (OwnRelay, Certificate, AnyPhase, Writes),
         Request::GetStatus | Request::GetHintDemand | Request::GetRelease => {

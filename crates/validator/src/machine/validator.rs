@@ -28,7 +28,7 @@ use super::{
         },
         network_entries::{acknowledge_orders, find_missing_entries},
         payment_certificates::apply_payment,
-        preflights::answer_preflights,
+        preflights::{answer_prefixed_preflights, answer_preflights},
         proposals::{record_proposal, record_proposals, verify_proposal, verify_proposals},
         record_queries::{RecordFormat, fetch_records, find_certificate, list_records},
         recovery::Recovery,
@@ -478,6 +478,12 @@ impl Validator {
                 let role = permit.role;
                 self.account_reads
                     .start_read(permit, move |state| Ok(answer_preflights(state, role, &batch)))
+            }
+            Request::PrefixedPreflight(prefixed) => {
+                let role = permit.role;
+                self.account_reads.start_read(permit, move |state| {
+                    answer_prefixed_preflights(state, role, &prefixed)
+                })
             }
             // Only a listed gateway has deferred requests, and its connection cancels them.
             Request::CancelDeferred => {

@@ -1,9 +1,9 @@
 //! What one validator accepts of a batch of preflights.
 
 use quorumpay_protocol::{
-    AccountState, Amount, Sequence, ValidatorIndex,
+    AccountState, Address, Amount, Sequence, ValidatorIndex,
     message::{Rejection, Request, Response},
-    preflight::{Predicate, Preflight, PreflightBatch, PreflightReply},
+    preflight::{Predicate, PrefixedPreflights, Preflight, PreflightBatch, PreflightReply},
     testing::TestNetwork,
 };
 use quorumpay_validator::Role;
@@ -59,6 +59,37 @@ fn each_false_predicate_is_refused_with_the_state_as_its_hint() {
     assert_eq!(list_refused(&reply), [5, 6, 7, 8, 9, 11]);
     let hints = Vec::from_iter(reply.hints.iter().map(|(index, hint)| (*index, hint.state)));
     assert_eq!(hints, Vec::from_iter((5..10).map(|index| (index, INITIAL_STATE))));
+}
+
+fn send_prefixed(cluster: &mut Cluster, batch: PreflightBatch) -> Response {
+    let prefixed = PrefixedPreflights::new(batch.compute_id(), &batch);
+    assert!(prefixed.count_omitted_bytes() > 0);
+    cluster.get_node(0).send_request(Role::Gateway, Request::PrefixedPreflight(prefixed))
+}
+
+#[test]
+fn prefixed_batch_gets_the_reply_of_the_full_one() {
+    let mut cluster = Cluster::start(4, 2);
+    let predicates = [
+        build_unlocked(0, 1, false),
+        Predicate::Report(Sequence::ZERO),
+        Predicate::MinSequence(Sequence(1)),
+    ];
+    let batch = build_batch(&predicates, &[1, 999]);
+    let reply = fetch_reply(&mut cluster, Role::Gateway, batch.clone());
+    assert_eq!(list_refused(&reply), [2, 4]);
+    assert_eq!(send_prefixed(&mut cluster, batch), Response::Preflight(reply.into()));
+}
+
+#[test]
+fn prefix_of_another_account_or_of_none_gets_no_signature() {
+    let (mut cluster, mut colliding) = (Cluster::start(4, 2), TestNetwork::derive_address(0));
+    colliding.0[31] ^= 1;
+    for address in [colliding, Address([7; 32])] {
+        let preflight = Preflight::for_account([0; 16], address, Predicate::State(INITIAL_STATE));
+        let response = send_prefixed(&mut cluster, PreflightBatch(vec![preflight]));
+        assert_eq!(response, Response::Rejected(Rejection::UnresolvedPrefix));
+    }
 }
 
 #[test]

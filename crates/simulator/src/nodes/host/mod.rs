@@ -326,6 +326,7 @@ impl Host {
                 | Request::ReadPartial(_)
                 | Request::ReadAccounts(_)
                 | Request::Preflight(_)
+                | Request::PrefixedPreflight(_)
                 | Request::Report { .. }
         ) {
             process

@@ -34,6 +34,7 @@ impl Host {
                     has_accepted_leaves(request, &reply.vote),
                     !matches!(request, Request::PrefixedVote(_)),
                 ),
+                Response::Preflight(_) => (true, !matches!(request, Request::PrefixedPreflight(_))),
                 _ => (true, true),
             });
         if let (Some(Request::PartialVote(partial)), Response::Vote(_)) =
@@ -65,6 +66,14 @@ impl Host {
             }
             (Some(Request::Preflight(batch)), Response::Preflight(reply)) => {
                 checker.check_preflight_answer(self.index, batch, &reply.answer.body.refused)?;
+            }
+            (Some(Request::PrefixedPreflight(prefixed)), Response::Preflight(reply)) => {
+                let finder = process.parts.validator.get_ledger().get_accounts().create_finder();
+                let (mut batch, is_truncated) = prefixed.decode_batch();
+                let mut addresses = batch.list_addresses();
+                finder.resolve_accounts(&mut addresses, &is_truncated);
+                batch.replace_accounts(&addresses);
+                checker.check_preflight_answer(self.index, &batch, &reply.answer.body.refused)?;
             }
             (_, Response::Applied(results)) => {
                 // The relay of a returning log fetches its records again.

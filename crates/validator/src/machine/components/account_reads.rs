@@ -57,11 +57,26 @@ impl ReadState {
     pub fn read_accounts(&mut self, addresses: &[Address]) -> Vec<AccountView> {
         let views = self.finder.get_latest().read_accounts(addresses).into_iter();
         let views = Vec::from_iter(views.map(Option::unwrap_or_default));
+        self.record_sequences(addresses, &views);
+        views
+    }
+
+    /// Like [`Self::read_accounts`], and restores each truncated address that has an account.
+    pub fn resolve_accounts(
+        &mut self,
+        addresses: &mut [Address],
+        is_truncated: &[bool],
+    ) -> Vec<AccountView> {
+        let views = self.finder.get_latest().resolve_accounts(addresses, is_truncated);
+        self.record_sequences(addresses, &views);
+        views
+    }
+
+    fn record_sequences(&mut self, addresses: &[Address], views: &[AccountView]) {
         let hash_address = |(address, view): (_, &AccountView)| {
             self.hasher.hash_address(address, view.state.next_sequence)
         };
-        self.sequences.extend(addresses.iter().zip(&views).map(hash_address));
-        views
+        self.sequences.extend(addresses.iter().zip(views).map(hash_address));
     }
 
     fn read_public_states(&mut self, addresses: &[Address]) -> Vec<AccountState> {
