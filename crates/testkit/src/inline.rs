@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use quorumpay_storage::StorageError;
-use quorumpay_validator::{Action, Effect, Event, RoutedResponse, ValidatorComponents};
+use quorumpay_validator::{
+    Action, Effect, Event, Maintenance, RoutedResponse, SnapshotRequest, Validator,
+    ValidatorComponents,
+};
 
 /// Does all the work that is due at `now`, and returns the replies.
 pub fn run_until_idle(
@@ -22,15 +25,7 @@ pub fn run_until_idle(
                 let committed = store.commit(commit)?;
                 validator.handle_event(now, Event::Committed);
                 if let Some(request) = committed.snapshot {
-                    maintenance.start_snapshot(request)?;
-                    while let Some(chunk) =
-                        validator.continue_snapshot(maintenance.get_base_row_count())
-                    {
-                        maintenance.write_snapshot(Some(&chunk))?;
-                    }
-                    if let Some(event) = maintenance.write_snapshot(None)? {
-                        validator.handle_event(now, event);
-                    }
+                    write_snapshot(validator, maintenance, now, request)?;
                 }
                 committed.actions
             }
@@ -44,4 +39,21 @@ pub fn run_until_idle(
             }
         }
     }
+}
+
+/// Writes the whole snapshot that a commit has started.
+pub fn write_snapshot(
+    validator: &mut Validator,
+    maintenance: &mut Maintenance,
+    now: Duration,
+    request: SnapshotRequest,
+) -> Result<(), StorageError> {
+    maintenance.start_snapshot(request)?;
+    while let Some(chunk) = validator.continue_snapshot(maintenance.get_base_row_count()) {
+        maintenance.write_snapshot(Some(&chunk))?;
+    }
+    if let Some(event) = maintenance.write_snapshot(None)? {
+        validator.handle_event(now, event);
+    }
+    Ok(())
 }

@@ -30,7 +30,7 @@ pub use quorumpay_validator::{ClientId, MAX_RECENT_LOCK_AGE, RequestSource, Role
 
 pub use crate::{
     cluster::{Cluster, build_vote_request},
-    inline::run_until_idle,
+    inline::{run_until_idle, write_snapshot},
     node::Node,
     server::ServedCluster,
     slow_link::SlowLink,
