@@ -63,3 +63,30 @@ The worst run of the new build, outside this series and on a loaded machine, too
 - The snapshot and the log load on one thread, while three cores idle.
 - This machine's disk is fast. At 200 MB/s, reading those 930 MB takes 4.7 s beside the genesis. Once every account is used, a snapshot
   of 520 MB and up to 1 GB of log would take 7.6 s. A shorter snapshot interval would write the snapshot almost continuously.
+
+## 500 million accounts
+
+A validator with a genesis of 500 million accounts took 57 s to start on 10 cores of a busy machine, in 40.2 GB, before any snapshot or log. Its loading thread was the limit, and the
+eight that fault in memory were not:
+
+| work of that thread | seconds | change |
+| --- | --: | --- |
+| Waking the index's seven builders for every 4,096 accounts | 19 | Runs of 65,536 |
+| SHA-256 of the genesis | 12 | None |
+| Writing the rows | 9 | None |
+| Hashing the addresses | 6 | A thread of its own |
+| Copying the list of blocks, which the builders share, for each new block | 5 | 128 blocks are mapped at once |
+
+A snapshot is now also read and checksummed beside its decoding, and eight threads sum its balances. `restart_cost` with 100 million opened accounts, 67 million payments in the snapshot and 10 million in the
+log, on tmpfs and the same cores:
+
+| build | seconds |
+| --- | --- |
+| Before | 15.4, 14.3, 14.4, and 18.4 in an earlier run |
+| Longer runs, mapping and sums, in that earlier run | 13.8, 13.6 |
+| Also the two threads | 11.6, 10.2, 10.7 |
+
+The queues between the threads take up to 340 MB during the start. The snapshot's rows and the log's replay remain on one thread.
+
+**Not built: incremental checkpoints.** A checkpoint's root covers the rows in address order, in chunks of equal length, so one new account changes every later chunk. A cost that follows the changed accounts
+needs a tree whose shape follows the addresses, which changes what validators sign, their files and every proof.

@@ -25,7 +25,7 @@ use crate::{
     replicated::ResolvedTransfer,
     rules::ApplyDecision,
     snapshot::{AccountRow, Header, SnapshotItem, read_base_rows},
-    table::{Flag, PREFETCH_GROUP_LENGTH},
+    table::{Broadcast, Flag, PREFETCH_GROUP_LENGTH},
 };
 
 /// The bytes of lock entries that a replay postpones, because nearly all are released soon: 200 ms of the peak.
@@ -33,6 +33,8 @@ const MAX_POSTPONED_BYTES: usize = 4 << 20;
 /// Each record searches the postponed entries, so each entry counts as at least this much. The 2,048 that
 /// fit are 200 ms of 5,000 equivocations per second.
 const MIN_POSTPONED_ENTRY_BYTES: usize = 2 << 10;
+/// A smaller snapshot is read in under 50 ms.
+const MIN_PIPELINED_SNAPSHOT_BYTES: u64 = 64 << 20;
 /// At 200,000 per second, a counter takes a million years to reach this, and as long to overflow.
 const MAX_COUNTER: u64 = 1 << 63;
 
@@ -128,6 +130,31 @@ impl LedgerLoader {
             }
         }
         compare_installations(&CheckpointTable::default(), logged_table)
+    }
+
+    /// Loads the chunks that `read_chunk` returns, those of a large snapshot on another thread. It reads all of them, and an error of
+    /// `read_chunk` takes precedence: the cause of the other may be a missing or damaged part, which a recovery repairs.
+    pub fn load_snapshot<E: From<LoadError>>(
+        self,
+        mut read_chunk: impl FnMut() -> Result<Option<Vec<u8>>, E>,
+    ) -> Result<Self, E> {
+        let is_large = self.snapshot_bytes >= MIN_PIPELINED_SNAPSHOT_BYTES;
+        let mut loading = Broadcast::start(
+            vec![(self, Ok(()))],
+            is_large,
+            |(loader, result), chunk: &Vec<u8>| {
+                if result.is_ok() {
+                    *result = loader.load_snapshot_chunk(chunk);
+                }
+            },
+        );
+        let read_result = std::iter::from_fn(|| read_chunk().transpose())
+            .try_for_each(|chunk| chunk.map(|chunk| loading.send_item(chunk)));
+        let (loader, result) = loading.finish().remove(0);
+        read_result?;
+        result?;
+        loader.check_snapshot()?;
+        Ok(loader)
     }
 
     /// Loads the next chunk of a snapshot. [`Self::check_snapshot`] follows the last one.

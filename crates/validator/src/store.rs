@@ -200,14 +200,8 @@ impl LedgerStore {
         let mut loader = LedgerLoader::new(genesis, snapshot_bytes.unwrap_or(0));
         let has_snapshot = snapshot.is_some();
         if let Some(mut snapshot) = snapshot {
-            while let Some(chunk) = snapshot.read_chunk()? {
-                if let Err(error) = loader.load_snapshot_chunk(chunk) {
-                    // The cause may be a missing or damaged part, which a recovery repairs.
-                    while snapshot.read_chunk()?.is_some() {}
-                    return Err(error.into());
-                }
-            }
-            loader.check_snapshot()?;
+            loader = loader
+                .load_snapshot::<OpenError>(|| Ok(snapshot.read_chunk()?.map(<[u8]>::to_vec)))?;
             loader.withhold_unlisted_accounts(index);
             tracing::info!("loaded the snapshot");
         }

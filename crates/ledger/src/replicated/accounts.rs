@@ -260,11 +260,7 @@ impl AccountStore {
         if indexed_count < account_count {
             return Err(Inconsistency::AccountsIncomplete { indexed_count, account_count });
         }
-        let (mut balance_sum, mut sequence_sum) = (0, 0);
-        for account in (0..account_count).map(|index| &self.table[AccountIndex(index)]) {
-            balance_sum += u128::from(account.balance);
-            sequence_sum += u128::from(account.get_next_sequence().0);
-        }
+        let [balance_sum, sequence_sum] = self.table.sum_accounts();
         if balance_sum != supply.0.into() {
             return Err(Inconsistency::WrongSupply { balance_sum, supply });
         }

@@ -1,6 +1,10 @@
 //! The rows and their hash index, kept consistent.
 
-use std::{io::Read, ops::Index, sync::mpsc::Receiver};
+use std::{
+    io::Read,
+    ops::{Index, Range},
+    sync::mpsc::Receiver,
+};
 
 use quorumpay_protocol::{
     Address, Amount,
@@ -11,17 +15,17 @@ use quorumpay_protocol::{
 use super::{
     account::Account,
     finder::{AddressHasher, IndexView, SharedAccountFinder},
-    index::{AccountRun, BulkInsertion, HashIndex, Splits},
+    index::{BulkInsertion, HashIndex, Splits},
     memory::{Block, PREFETCH_GROUP_LENGTH, prefetch},
-    parallel::get_loader_count,
+    parallel::{get_loader_count, map_ranges},
     rows::{AccountMut, AddressReader, ROWS_PER_BLOCK, RowBit, Rows},
 };
 use crate::error::{Inconsistency, LoadError};
 
 /// Below this, huge pages would cost more memory and zeroing than they save in TLB misses.
 const MIN_HUGE_PAGE_ACCOUNTS: usize = 1 << 15;
-/// Accounts that are handed to the builders of the index at once: 16 KB of hashes.
-const RUN_LENGTH: usize = 4096;
+/// Rows that a load maps at once. The list of blocks is copied whenever it grows while the index's builders share it.
+const MAPPING_STEP: u32 = 1 << 22;
 
 pub struct AccountTable {
     /// The accounts whose addresses are not published are being loaded, and are not in `index` yet.
@@ -192,7 +196,7 @@ impl AccountTable {
     pub fn start_loading(&mut self, length: u32) {
         assert!(self.insertion.is_none(), "the table is already being loaded");
         self.splits = Splits::default();
-        let indexed_count = self.length;
+        let mut indexed_count = self.length;
         self.length = self.length.max(length);
         let new_count = (self.length - indexed_count) as usize;
         let thread_count = get_loader_count(new_count);
@@ -200,13 +204,11 @@ impl AccountTable {
             let block_count = (length as usize - self.rows.get_capacity()).div_ceil(ROWS_PER_BLOCK);
             self.prefaulted_blocks = Some(Block::prefault(block_count, thread_count));
         }
-        if self.index.has_capacity(length as usize) {
-            self.insertion = Some(BulkInsertion::start(&self.index, new_count));
-        } else {
-            self.index = HashIndex::with_capacity(self.length as usize);
-            self.insertion = Some(BulkInsertion::start(&self.index, self.length as usize));
-            self.index_accounts(0, indexed_count);
+        if !self.index.has_capacity(length as usize) {
+            (self.index, indexed_count) = (HashIndex::with_capacity(self.length as usize), 0);
         }
+        let accounts = indexed_count..self.length;
+        self.insertion = Some(BulkInsertion::start(&self.index, self.hasher.clone(), accounts));
     }
 
     pub fn is_loading(&self) -> bool {
@@ -225,12 +227,15 @@ impl AccountTable {
     ) {
         let start = self.get_address_reader().len();
         let end = start + accounts.len() as u32;
-        self.map_rows(end);
+        self.map_rows(end.checked_next_multiple_of(MAPPING_STEP).unwrap_or(end).min(self.length));
         for (account, (address, balance)) in (start..end).map(AccountIndex).zip(accounts) {
             self.rows.set_address(account, address);
             load_balance(&mut self.rows.get_account_mut(account), balance);
         }
-        self.index_accounts(start, end);
+        self.rows.publish_addresses(end);
+        if let Some(insertion) = &mut self.insertion {
+            insertion.insert_accounts(self.rows.get_address_reader());
+        }
     }
 
     /// Sets the address of an account that is being loaded.
@@ -246,13 +251,26 @@ impl AccountTable {
         Ok(())
     }
 
+    /// Returns the sums of the balances and of the next sequences.
+    pub fn sum_accounts(&self) -> [u128; 2] {
+        let addresses = self.get_address_reader();
+        let sum_range = |range: Range<u32>| {
+            let accounts = range.map(|index| addresses.load_account(AccountIndex(index)));
+            accounts
+                .map(|account| [account.balance, account.get_next_sequence().0].map(u128::from))
+                .fold([0; 2], add_pairs)
+        };
+        map_ranges(self.length, sum_range).into_iter().fold([0; 2], add_pairs)
+    }
+
     /// Makes the loaded accounts findable, unless an address occurs twice.
     pub fn finish_loading(&mut self) -> Result<(), LoadError> {
-        self.index_accounts(self.get_address_reader().len(), self.length);
+        self.rows.publish_addresses(self.length);
         let Some(insertion) = self.insertion.take() else { return Ok(()) };
         self.prefaulted_blocks = None;
         self.start_prefaulting();
-        for account in insertion.finish(&mut self.index).map_err(LoadError::RepeatedAddress)? {
+        let collisions = insertion.finish(&mut self.index, self.rows.get_address_reader());
+        for account in collisions.map_err(LoadError::RepeatedAddress)? {
             let address = self.get_address(account);
             match self.get_view().find_address(address) {
                 Ok(_) => return Err(LoadError::RepeatedAddress(*address)),
@@ -263,19 +281,10 @@ impl AccountTable {
         self.shared_finder.publish_length(self.length);
         Ok(())
     }
+}
 
-    fn index_accounts(&mut self, start: u32, end: u32) {
-        self.rows.publish_addresses(end);
-        for first in (start..end).step_by(RUN_LENGTH) {
-            let addresses = self.get_address_reader().clone();
-            let accounts = (first..end).take(RUN_LENGTH).map(AccountIndex);
-            let hashes =
-                accounts.map(|account| self.hasher.hash_prefix(addresses.get_address(account)));
-            let run =
-                AccountRun { first: AccountIndex(first), hashes: hashes.collect(), addresses };
-            self.insertion.as_mut().expect("the table is being loaded").insert_run(run);
-        }
-    }
+fn add_pairs(left: [u128; 2], right: [u128; 2]) -> [u128; 2] {
+    [left[0] + right[0], left[1] + right[1]]
 }
 
 impl Index<AccountIndex> for AccountTable {

@@ -8,6 +8,7 @@
 
 use std::{
     collections::BTreeMap,
+    ops::Range,
     sync::atomic::Ordering::Relaxed,
     thread::{self, JoinHandle},
 };
@@ -16,6 +17,7 @@ use bytemuck::{Pod, Zeroable};
 use quorumpay_protocol::{Address, compact::AccountIndex};
 
 use super::{
+    finder::AddressHasher,
     memory::{AtomicBlock, Block, PREFETCH_GROUP_LENGTH, prefetch},
     parallel::{Broadcast, get_loader_count},
     rows::AddressReader,
@@ -36,6 +38,8 @@ const MAX_SHARD_LENGTH: usize = SLOT_COUNT / 4 * 3;
 const MAX_SPLITTING_SHARD_LENGTH: usize = SLOT_COUNT / 16 * 13;
 /// Entries that a bulk insertion collects for a shard before it visits that shard: 64 KB.
 const BULK_GROUP_LENGTH: usize = 1 << 13;
+/// Accounts that are handed to the builders at once. Waking them takes up to 150 µs in a virtual machine.
+const RUN_LENGTH: u32 = 1 << 16;
 
 #[derive(Clone)]
 struct Shard {
@@ -139,12 +143,12 @@ fn get_prefix(hash: u32, depth: u32) -> usize {
 }
 
 /// Consecutive accounts for a [`BulkInsertion`].
-pub struct AccountRun {
-    pub first: AccountIndex,
+struct AccountRun {
+    first: u32,
     /// The hash of each prefix.
-    pub hashes: Vec<u32>,
+    hashes: Vec<u32>,
     /// Covers these accounts.
-    pub addresses: AddressReader,
+    addresses: AddressReader,
 }
 
 /// Fills some shards, a group of entries at a time, which is several times faster than in random order.
@@ -165,7 +169,7 @@ impl ShardBuilder {
         if self.addresses.is_err() {
             return;
         }
-        let result = (run.first.0..).zip(&run.hashes).try_for_each(|(account, &hash)| {
+        let result = (run.first..).zip(&run.hashes).try_for_each(|(account, &hash)| {
             let offset = self.index.find_shard(hash).wrapping_sub(self.first_shard);
             let Some(group) = self.groups.get_mut(offset) else { return Ok(()) };
             group.push(Entry { hash, account: account + 1 });
@@ -189,14 +193,37 @@ impl ShardBuilder {
     }
 }
 
+/// Hashes each run of accounts once, for all builders.
+struct RunHasher {
+    hasher: AddressHasher,
+    builders: Broadcast<ShardBuilder, AccountRun>,
+}
+
+impl RunHasher {
+    fn hash_run(&mut self, (accounts, addresses): &(Range<u32>, AddressReader)) {
+        let hash_account =
+            |index| self.hasher.hash_prefix(addresses.get_address(AccountIndex(index)));
+        let hashes = accounts.clone().map(hash_account).collect();
+        self.builders.send_item(AccountRun {
+            first: accounts.start,
+            hashes,
+            addresses: addresses.clone(),
+        });
+    }
+}
+
 /// Inserts runs of accounts on other threads. Until [`Self::finish`], nothing else may insert.
-pub struct BulkInsertion(Broadcast<ShardBuilder, AccountRun>);
+pub struct BulkInsertion {
+    hasher: Broadcast<RunHasher, (Range<u32>, AddressReader)>,
+    /// The first account that `hasher` has yet to receive.
+    next_account: u32,
+}
 
 impl BulkInsertion {
-    /// `index` has the capacity for `account_count` more accounts.
-    pub fn start(index: &HashIndex, account_count: usize) -> Self {
-        let builder_count = (get_loader_count(account_count) - 1).max(1);
-        let part_length = index.shards.len().div_ceil(builder_count);
+    /// `index` has the accounts before `accounts`, and the capacity for those.
+    pub fn start(index: &HashIndex, hasher: AddressHasher, accounts: Range<u32>) -> Self {
+        let thread_count = get_loader_count(accounts.len());
+        let part_length = index.shards.len().div_ceil((thread_count - 1).max(1));
         let parts = index.shards.chunks(part_length).zip((0..).step_by(part_length));
         let builders = parts.map(|(shards, first_shard)| ShardBuilder {
             index: index.clone(),
@@ -206,19 +233,37 @@ impl BulkInsertion {
             collisions: Vec::new(),
             addresses: Ok(AddressReader::default()),
         });
-        Self(Broadcast::start(builders.collect(), ShardBuilder::insert_run))
+        let builders =
+            Broadcast::start(builders.collect(), thread_count > 1, ShardBuilder::insert_run);
+        let hasher = Broadcast::start(
+            vec![RunHasher { hasher, builders }],
+            thread_count > 1,
+            RunHasher::hash_run,
+        );
+        Self { hasher, next_account: accounts.start }
     }
 
-    /// `run` follows all inserted accounts.
-    pub fn insert_run(&mut self, run: AccountRun) {
-        self.0.send_item(run);
+    /// Inserts the whole runs of new accounts that `addresses` covers.
+    pub fn insert_accounts(&mut self, addresses: &AddressReader) {
+        while addresses.len() - self.next_account >= RUN_LENGTH {
+            let run = self.next_account..self.next_account + RUN_LENGTH;
+            self.next_account = run.end;
+            self.hasher.send_item((run, addresses.clone()));
+        }
     }
 
-    /// Returns the accounts that it has not inserted, because an earlier one has the same prefix, or else
-    /// an address that occurs twice.
-    pub fn finish(self, index: &mut HashIndex) -> Result<Vec<AccountIndex>, Address> {
-        let results = self.0.finish().into_iter().map(ShardBuilder::finish);
-        let (shards, collisions): (Vec<_>, Vec<_>) = results.collect::<Result<_, _>>()?;
+    /// Inserts the rest of `addresses`. Returns the accounts that it has not inserted, because an earlier one has the same
+    /// prefix, or else an address that occurs twice.
+    pub fn finish(
+        mut self,
+        index: &mut HashIndex,
+        addresses: &AddressReader,
+    ) -> Result<Vec<AccountIndex>, Address> {
+        self.insert_accounts(addresses);
+        self.hasher.send_item((self.next_account..addresses.len(), addresses.clone()));
+        let builders = self.hasher.finish().into_iter().flat_map(|hasher| hasher.builders.finish());
+        let (shards, collisions): (Vec<_>, Vec<_>) =
+            builders.map(ShardBuilder::finish).collect::<Result<_, _>>()?;
         index.shards = shards.concat();
         Ok(collisions.concat())
     }

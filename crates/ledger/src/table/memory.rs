@@ -51,7 +51,7 @@ impl<T: Pod + Send> Block<T> {
         // the faults would therefore let only one thread fault at a time.
         let mut parts: Vec<Vec<Self>> = (0..thread_count).map(|_| Vec::new()).collect();
         (0..count).for_each(|number| parts[number % thread_count].push(Self::new(true)));
-        let (sender, receiver) = mpsc::sync_channel(4 * thread_count);
+        let (sender, receiver) = mpsc::channel();
         for part in parts {
             let sender = sender.clone();
             thread::spawn(move || {

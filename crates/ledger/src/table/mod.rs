@@ -15,6 +15,6 @@ pub use self::{
     annotations::{Annotations, Flag},
     finder::{AccountFinder, IndexView, SharedAccountFinder},
     memory::{PREFETCH_GROUP_LENGTH, prefetch},
-    parallel::get_loader_count,
+    parallel::{Broadcast, get_loader_count},
     rows::{AccountMut, AddressReader},
 };

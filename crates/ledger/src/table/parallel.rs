@@ -2,6 +2,7 @@
 
 use std::{
     num::NonZero,
+    ops::Range,
     sync::{
         Arc,
         mpsc::{SyncSender, sync_channel},
@@ -13,7 +14,7 @@ use std::{
 const MIN_PARALLEL_ACCOUNTS: usize = 1 << 22;
 /// Beyond this many threads, reading and hashing the genesis file is the limit.
 const MAX_THREADS: usize = 8;
-/// Items that a consumer may lag behind. A builder of the index pauses for about 200 runs of accounts
+/// Items that a consumer may lag behind. With 500 million accounts, a builder of the index pauses for about 150 runs
 /// whenever its groups fill up.
 const QUEUE_CAPACITY: usize = 512;
 
@@ -25,16 +26,29 @@ pub fn get_loader_count(account_count: usize) -> usize {
     thread::available_parallelism().map_or(1, NonZero::get).min(MAX_THREADS)
 }
 
-/// Consumers that each receive every item. Each has its own thread, unless it is the only one.
+/// Divides `0..account_count` among the loading threads, and returns their results.
+pub fn map_ranges<T: Send>(account_count: u32, map: impl Fn(Range<u32>) -> T + Sync) -> Vec<T> {
+    let thread_count = get_loader_count(account_count as usize) as u64;
+    let get_bound = |part: u64| (u64::from(account_count) * part / thread_count) as u32;
+    let map_part = |part| map(get_bound(part)..get_bound(part + 1));
+    thread::scope(|scope| {
+        let others =
+            Vec::from_iter((1..thread_count).map(|part| scope.spawn(move || map_part(part))));
+        let others = others.into_iter().map(|handle| handle.join().expect("`map` does not panic"));
+        [map_part(0)].into_iter().chain(others).collect()
+    })
+}
+
+/// Consumers that each receive every item. Each has its own thread, or all run on the caller's.
 pub enum Broadcast<C, T> {
-    Inline(C, fn(&mut C, &T)),
+    Inline(Vec<C>, fn(&mut C, &T)),
     Threads(Vec<(SyncSender<Arc<T>>, JoinHandle<C>)>),
 }
 
 impl<C: Send + 'static, T: Send + Sync + 'static> Broadcast<C, T> {
-    pub fn start(mut consumers: Vec<C>, consume: fn(&mut C, &T)) -> Self {
-        if consumers.len() == 1 {
-            return Self::Inline(consumers.remove(0), consume);
+    pub fn start(consumers: Vec<C>, has_threads: bool, consume: fn(&mut C, &T)) -> Self {
+        if !has_threads {
+            return Self::Inline(consumers, consume);
         }
         let spawn_consumer = |mut consumer: C| {
             let (sender, items) = sync_channel::<Arc<T>>(QUEUE_CAPACITY);
@@ -49,7 +63,9 @@ impl<C: Send + 'static, T: Send + Sync + 'static> Broadcast<C, T> {
 
     pub fn send_item(&mut self, item: T) {
         match self {
-            Self::Inline(consumer, consume) => consume(consumer, &item),
+            Self::Inline(consumers, consume) => {
+                consumers.iter_mut().for_each(|consumer| consume(consumer, &item))
+            }
             Self::Threads(threads) => {
                 let item = Arc::new(item);
                 for (sender, _) in threads {
@@ -62,7 +78,7 @@ impl<C: Send + 'static, T: Send + Sync + 'static> Broadcast<C, T> {
     /// Returns the consumers, once they have consumed every item.
     pub fn finish(self) -> Vec<C> {
         match self {
-            Self::Inline(consumer, _) => vec![consumer],
+            Self::Inline(consumers, _) => consumers,
             Self::Threads(threads) => (threads.into_iter().map(|(_, handle)| handle))
                 .map(|handle| handle.join().expect("a consumer does not panic"))
                 .collect(),
