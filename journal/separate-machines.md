@@ -191,3 +191,10 @@ The median host was 2.3 to 2.5 cores busy with wallets, and 1.7 to 1.8 without. 
 
 **Questions that one machine cannot answer.** Does the new commit path lose a vote in a real power loss at the peak? Do the flash sale and the ten-minute outage
 meet their limits with the new threads? What does a continent's distance add? Do validators of 8 cores hold a million transfers per second?
+
+`617679e` ran on 40 unselected hosts with 6 gateways and 6 load generators. [docs/performance.md](../docs/performance.md#faults-at-the-peak) has the results.
+
+**The same mistake three times.** Two flash sales and the outage ended without a report, because the hosts were stopped 45, 150 and 70 s after the load. The generator was still resolving the attacked
+slots, which waits for a slow liar in each of up to eight scans. The outage's figures therefore come from the shards' progress lines and the validators' metrics, and its audit is `quorumpay audit` after a restart.
+
+**The disk.** The runs of the previous section kept their data on a loop device that can drop unsynced writes, and so did their floor. These use it only for the power loss.
