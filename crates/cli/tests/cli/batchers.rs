@@ -1,6 +1,10 @@
 //! An ingress whose batchers work, fail or lie. Its clients know no other gateway.
 
-use std::{fs, sync::Arc};
+use std::{
+    collections::HashSet,
+    fs,
+    sync::{Arc, mpsc},
+};
 
 use futures::future::join_all;
 use quorumpay_client::{
@@ -100,10 +104,10 @@ impl IngressCluster {
     }
 
     /// Restarts the ingress, which forgets earlier failures, with a mock at the endpoint of the stopped
-    /// batcher 0. The mock answers probes, and gives each operation the replies of `answer`.
+    /// batcher 0. The mock answers probes, and gives each tag and operation the replies of `answer`.
     async fn start_mock_batcher(
         &self,
-        answer: impl Fn(&Operation) -> Vec<Reply> + Send + 'static,
+        answer: impl Fn(u64, &Operation) -> Vec<Reply> + Send + 'static,
     ) -> AbortOnDropHandle<()> {
         let ingress = self.get_gateway(self.ingress_index);
         ingress.kill().await.unwrap();
@@ -123,8 +127,9 @@ impl IngressCluster {
                     builder.push_probe();
                 } else {
                     for (tag, operation) in decode_frame::<TaggedOperation>(&frame).unwrap() {
-                        builder
-                            .push_replies(answer(&operation).into_iter().map(|each| (tag, each)));
+                        builder.push_replies(
+                            answer(tag, &operation).into_iter().map(|each| (tag, each)),
+                        );
                     }
                 }
                 for frame in builder.take_frames() {
@@ -175,7 +180,7 @@ async fn ingress_returns_no_unproven_reply_of_a_batcher() {
         (None, None),
     ];
     for (sender, (outcome, other_reply)) in lies.into_iter().enumerate() {
-        let answer = move |operation: &Operation| match operation {
+        let answer = move |_, operation: &Operation| match operation {
             Operation::Submit { .. } => Vec::from_iter(outcome.clone().map(Reply::Outcome)),
             _ => Vec::from_iter(other_reply.clone()),
         };
@@ -203,7 +208,7 @@ async fn certificate_that_a_batcher_withholds_reaches_the_validators() {
     let certificates = withheld.each_ref().map(|transfer| {
         CertifiedTransfer::verify(&keys.network, &keys.certify_transfer(transfer)).unwrap()
     });
-    let answer = move |operation: &Operation| {
+    let answer = move |_, operation: &Operation| {
         let Operation::Submit { transfer: signed, notify_spendable } = operation else {
             return vec![Reply::Failed(Failure::Overloaded)];
         };
@@ -242,4 +247,22 @@ async fn gateways_that_name_each_other_as_batchers_forward_once() {
     cluster.pay_from_all_senders(0).await;
     assert!(cluster.fetch_metric(0, ADMITTED_METRIC).await > 0.0);
     assert_eq!(cluster.fetch_metric(0, FORWARDED_METRIC).await, 0.0);
+}
+
+#[tokio::test]
+async fn forwarded_tags_tell_a_batcher_the_clients_apart() {
+    let cluster = IngressCluster::start(1).await;
+    cluster.get_gateway(0).kill().await.unwrap();
+    let (tag_sender, tags) = mpsc::channel();
+    let answer = move |tag, operation: &Operation| {
+        tag_sender.send(tag).ok();
+        vec![operation.to_overloaded_reply()]
+    };
+    let _mock = cluster.start_mock_batcher(answer).await;
+    cluster.pay_from_all_senders(0).await;
+    // A probe of the ingress itself has no client.
+    let clients =
+        HashSet::<_>::from_iter(tags.try_iter().map(|tag| tag >> 40).filter(|bits| *bits > 0));
+    let sources = HashSet::<_>::from_iter(clients.iter().map(|bits| bits >> 12));
+    assert!(clients.len() > SENDER_COUNT / 2 && sources.len() == 1, "{clients:x?}");
 }
