@@ -299,10 +299,7 @@ impl Follower {
         if checkpoint == CheckpointRank::ZERO {
             return Ok(());
         }
-        self.sources.update_omissions(|omissions| {
-            let rank = omissions.ranks.entry(source).or_default();
-            *rank = checkpoint.max(*rank);
-        })
+        self.sources.update_completeness(|state, _| state.handle_omission(source, checkpoint))
     }
 
     /// Lets a source with this indexer in its `history_keys` prune up to `list_start`, if the store has

@@ -12,13 +12,13 @@
 mod acknowledgment;
 mod backfill;
 mod checkpoint_download;
+mod completeness;
 mod config;
 mod follower;
 mod gaps;
 pub mod http;
 mod ingest;
 mod number_set;
-mod omissions;
 mod parquet;
 mod progress;
 mod resubmission;

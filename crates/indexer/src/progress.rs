@@ -28,7 +28,6 @@ pub async fn record_progress(
     let store = &sources.store;
     let (mut saved, mut save_time) =
         (store.progress_marks.lock().clone(), Instant::now() + SAVE_INTERVAL);
-    let mut pending: Option<(Instant, u64)> = None;
     loop {
         sleep(MARK_INTERVAL).await;
         let confirmed_count = *confirmed_count.borrow();
@@ -37,17 +36,12 @@ pub async fn record_progress(
             Err(error) => return error,
         };
         let local_time_ms = read_unix_time().as_millis() as u64;
-        // Fewer sources than a quorum can all lack a final transfer.
-        let complete = pending.take_if(|(time, _)| {
-            sources.is_following_quorum()
-                && sources.is_current()
-                && sources.has_records_listed_at(*time, |_| true)
-        });
-        pending.get_or_insert((Instant::now(), local_time_ms.min(vote_time_ms)));
+        let date_ms = local_time_ms.min(vote_time_ms);
+        let complete_date_ms = sources.poll_complete_date(date_ms);
         let marks = {
             let mut marks = store.progress_marks.lock();
             marks.mark_confirmed(confirmed_count, local_time_ms.max(vote_time_ms));
-            if let Some((_, time_ms)) = complete {
+            if let Some(time_ms) = complete_date_ms {
                 marks.mark_complete(store.get_published_count(), time_ms);
             }
             (*marks != saved && Instant::now() >= save_time).then(|| marks.clone())

@@ -195,8 +195,7 @@ fn start_tasks(
     let follower =
         Follower::new(sources.clone(), validators.clone(), resubmitter.confirmations.clone())?;
     let backlog = BacklogSettler::new(resubmitter.confirmations.clone());
-    let tracker =
-        GapTracker { sources, validators, exports, retention, backlog, stale_ranks: Vec::new() };
+    let tracker = GapTracker { sources, validators, exports, retention, backlog };
     tasks.spawn(async move {
         match tracker.fill_new_store().await {
             Ok(()) => {

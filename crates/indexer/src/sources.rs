@@ -1,22 +1,19 @@
-//! The follower's inputs, and how current the store is with the sources.
+//! The follower's inputs, and the [`Completeness`] that the tasks share.
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
-use foldhash::HashMap;
 use metrics::gauge;
 use parking_lot::Mutex;
 use quorumpay_client::{DelegateCredential, ValidatorConnection};
-use quorumpay_protocol::{CheckpointRank, Network, ValidatorIndex};
+use quorumpay_protocol::{Network, ValidatorIndex};
 use quorumpay_service::{Readiness, read_unix_time};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    omissions::Omissions,
+    completeness::{Completeness, Omissions},
     store::{Comparison, HistoryStore, StoreError},
 };
 
-/// A source is current for this long after it listed only records that the store now holds.
-const CURRENT_DURATION: Duration = Duration::from_secs(10);
 /// The transport's own limits for a name lookup and a handshake, and 5 s for `Authorize`.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(40);
 const READINESS_INTERVAL: Duration = Duration::from_millis(250);
@@ -27,12 +24,8 @@ pub struct Sources {
     pub network: Arc<Network>,
     pub store: Arc<HistoryStore>,
     credential: Mutex<Arc<DelegateCredential>>,
-    /// Among f + 1 validators one is honest.
-    required_count: usize,
-    /// A quorum of sources includes an honest member of every other quorum.
-    complete_count: usize,
-    list_times: Mutex<ListTimes>,
-    omissions: Mutex<Omissions>,
+    completeness: Mutex<Completeness>,
+    start_time: Instant,
     /// Held while the omissions are saved, which a stalled disk must not make their readers wait for.
     update_lock: Mutex<()>,
     readiness: Readiness,
@@ -46,16 +39,15 @@ impl Sources {
         validators: &[ValidatorIndex],
         readiness: Readiness,
     ) -> Result<Self, StoreError> {
-        let source_count = validators.len();
+        let omissions = load_omissions(&store, validators)?;
         Ok(Self {
-            omissions: Mutex::new(load_omissions(&store, validators)?),
+            completeness: Completeness::new(network.get_committee(), validators.len(), omissions)
+                .into(),
+            start_time: Instant::now(),
             update_lock: Mutex::default(),
-            required_count: source_count.min(network.get_committee().get_max_faulty() + 1),
-            complete_count: source_count.min(network.get_committee().get_quorum()),
             network,
             store,
             credential: Mutex::new(credential.into()),
-            list_times: ListTimes::new(Instant::now()).into(),
             readiness,
         })
     }
@@ -101,64 +93,31 @@ impl Sources {
         Ok(())
     }
 
-    pub fn get_omissions(&self) -> Omissions {
-        self.omissions.lock().clone()
-    }
-
-    pub fn update_omissions(&self, update: impl FnOnce(&mut Omissions)) -> Result<(), StoreError> {
-        let (_guard, old) = (self.update_lock.lock(), self.get_omissions());
-        let mut omissions = old.clone();
-        update(&mut omissions);
-        if omissions == old {
-            return Ok(());
-        }
-        self.omissions.lock().clone_from(&omissions);
-        self.store.get_log().save_metadata(OMISSIONS_KEY, &omissions)
-    }
-
-    /// Returns a checkpoint of which the store may lack transfers that no gap states.
-    pub fn find_uncompared_rank(&self) -> Option<CheckpointRank> {
-        self.omissions.lock().find_uncompared_rank(self.required_count)
-    }
-
-    /// Returns a checkpoint that every honest followed source may have omitted. With fewer sources than
-    /// a quorum, that takes fewer than f + 1 claims, which may all be false.
-    pub fn find_claimed_rank(&self) -> Option<CheckpointRank> {
-        let honest_count =
-            self.complete_count.saturating_sub(self.network.get_committee().get_max_faulty());
-        self.omissions.lock().find_lowest_claim(honest_count.max(1))
-    }
-
-    /// Returns whether the store has what a quorum of the selected sources, or all, listed at `time`.
-    pub fn has_records_listed_at(
+    /// Calls `update` with the time, and saves the omissions.
+    pub fn update_completeness<T>(
         &self,
-        time: Instant,
-        is_selected: impl Fn(ValidatorIndex) -> bool,
-    ) -> bool {
-        let times = self.list_times.lock().complete_list_times.clone();
-        let followed =
-            times.into_iter().filter(|(source, listed)| *listed >= time && is_selected(*source));
-        followed.count() >= self.complete_count
+        update: impl FnOnce(&mut Completeness, Duration) -> T,
+    ) -> Result<T, StoreError> {
+        let (_guard, mut completeness) = (self.update_lock.lock(), self.completeness.lock());
+        let result = update(&mut completeness, self.start_time.elapsed());
+        let omissions = completeness.get_omissions().clone();
+        drop(completeness);
+        self.store.get_log().save_metadata(OMISSIONS_KEY, &omissions).map(|()| result)
     }
 
-    pub fn is_following_quorum(&self) -> bool {
-        self.complete_count == self.network.get_committee().get_quorum()
-    }
-
-    /// Returns whether the store or its gaps have every transfer that a quorum had applied
-    /// [`CURRENT_DURATION`] ago. With fewer sources than a quorum, it refers to all of theirs.
+    /// See [`Completeness::is_current`].
     pub fn is_current(&self) -> bool {
-        self.are_sources_current() && self.find_claimed_rank().is_none()
+        self.completeness.lock().is_current(self.start_time.elapsed())
     }
 
-    /// Like [`Self::is_current`], whatever the sources have omitted.
-    pub fn are_sources_current(&self) -> bool {
-        self.list_times.lock().count_current(Instant::now()) >= self.complete_count
+    /// See [`Completeness::poll_complete_date`].
+    pub fn poll_complete_date(&self, date_ms: u64) -> Option<u64> {
+        self.completeness.lock().poll_complete_date(self.start_time.elapsed(), date_ms)
     }
 
     /// Records the result of one attempt to reach the end of the archive of `source`.
-    pub fn update_readiness(&self, source: ValidatorIndex, is_current: bool) {
-        self.list_times.lock().record_attempt(Instant::now(), source, is_current);
+    pub fn update_readiness(&self, source: ValidatorIndex, has_reached_end: bool) {
+        self.completeness.lock().handle_attempt(self.start_time.elapsed(), source, has_reached_end);
         self.publish_readiness();
     }
 
@@ -192,16 +151,12 @@ impl Sources {
     }
 
     fn publish_readiness(&self) {
-        let times = self.list_times.lock();
-        let (count, required_count) = (times.count_current(Instant::now()), self.required_count);
-        gauge!("quorumpay_indexer_current_sources").set(count as f64);
-        if self.find_uncompared_rank().is_some() {
-            self.readiness.set_not_ready("recovering history that the validators have pruned");
-        } else if count >= required_count {
-            self.readiness.set_ready();
-        } else {
-            let reason = format!("current with {count} sources, expected {required_count}");
-            self.readiness.set_not_ready(reason);
+        let (completeness, now) = (self.completeness.lock(), self.start_time.elapsed());
+        gauge!("quorumpay_indexer_current_sources")
+            .set(completeness.count_current_sources(now) as f64);
+        match completeness.check_readiness(now) {
+            Ok(()) => self.readiness.set_ready(),
+            Err(reason) => self.readiness.set_not_ready(reason.to_string()),
         }
     }
 }
@@ -219,33 +174,6 @@ fn load_omissions(
     }
     log.convert_incomplete_count(std::mem::take(&mut omissions.incomplete_account_count))?;
     log.save_metadata(OMISSIONS_KEY, &omissions).map(|()| omissions)
-}
-
-/// A lower bound of the time of each source's last complete list. Indexing the records of one list
-/// can take minutes, so an attempt counts from the end of the one before it, not from its own end.
-struct ListTimes {
-    start_time: Instant,
-    attempt_end_times: HashMap<ValidatorIndex, Instant>,
-    complete_list_times: HashMap<ValidatorIndex, Instant>,
-}
-
-impl ListTimes {
-    fn new(start_time: Instant) -> Self {
-        Self {
-            start_time,
-            attempt_end_times: HashMap::default(),
-            complete_list_times: HashMap::default(),
-        }
-    }
-
-    fn record_attempt(&mut self, now: Instant, source: ValidatorIndex, has_reached_end: bool) {
-        let list_time = self.attempt_end_times.insert(source, now).unwrap_or(self.start_time);
-        self.complete_list_times.extend(has_reached_end.then_some((source, list_time)));
-    }
-
-    fn count_current(&self, now: Instant) -> usize {
-        self.complete_list_times.values().filter(|time| now < **time + CURRENT_DURATION).count()
-    }
 }
 
 #[cfg(test)]
@@ -324,16 +252,5 @@ pub(crate) mod tests {
             timeout(2 * CREDENTIAL_INTERVAL, reload).await.unwrap_err();
             assert_eq!(sources.credential.lock().delegation, delegations[expected_index]);
         }
-    }
-
-    #[test]
-    fn end_of_an_old_list_is_not_current() {
-        let (start_time, source) = (Instant::now(), ValidatorIndex(0));
-        let (mut times, now) = (ListTimes::new(start_time), start_time + 6 * CURRENT_DURATION);
-        times.record_attempt(now, source, true);
-        assert_eq!(times.count_current(now), 0);
-        times.record_attempt(now, source, true);
-        assert_eq!(times.count_current(now), 1);
-        assert_eq!(times.count_current(now + CURRENT_DURATION), 0);
     }
 }
