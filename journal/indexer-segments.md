@@ -48,9 +48,13 @@ The first version only seemed to keep up. The guess had been 0.3 cores for the e
 the lock that the snapshot only tried, so no segment was deleted and the start replayed everything. A profile of the second version had 45% of its CPU time
 in cache misses of the account table, about 1.2 µs for each access. The changes of the third were not measured separately.
 
+## Bytes for each retained transfer
+
+The run of 130 s ended at 165, with 136 written. Each transfer had its vote time in 6 bytes, and now has an offset from its chunk's: 87 bytes of log instead of 92. A segment was as long as
+the commits between two snapshots, so up to two of them waited for their deletion. Segments are now sealed at a 64th of the log. With both, the same run had 150, 145 and 156 bytes at 110, 120 and 130 s, on tmpfs. The second change was not
+measured alone.
+
 ## Not done
 
 - Daily totals read every payment. Stored sums would add an entry for each account and file.
 - The account table has no huge pages and no prefetching, which the validator's has.
-- Partitions. Each of four would still fetch and verify every record, and keep the 44% that one of its accounts sends or receives. So 2.5 times the rate needs
-  sources that filter, or a partition that stores only its own side of a transfer.

@@ -32,6 +32,28 @@ pub struct Chunk {
     pub transfers: Vec<StoredTransfer>,
 }
 
+/// A chunk in a segment. The transfers of a batch mostly share their vote time, so each has only its offset.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct PackedChunk {
+    base_time_ms: u64,
+    chunk: Chunk,
+}
+
+impl PackedChunk {
+    pub fn new(mut chunk: Chunk) -> Self {
+        let times_ms = chunk.transfers.iter().map(|stored| stored.vote_time_ms);
+        let base_time_ms = times_ms.min().unwrap_or(0);
+        chunk.transfers.iter_mut().for_each(|stored| stored.vote_time_ms -= base_time_ms);
+        Self { base_time_ms, chunk }
+    }
+
+    pub fn into_chunk(self) -> Chunk {
+        let Self { base_time_ms, mut chunk } = self;
+        chunk.transfers.iter_mut().for_each(|stored| stored.vote_time_ms += base_time_ms);
+        chunk
+    }
+}
+
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct StoredTransfer {
     /// The transfer, cut to [`HEAD_LENGTH`] outputs.

@@ -9,7 +9,7 @@ use quorumpay_storage::File;
 
 use super::{
     Header, LogEntry,
-    chunk::{CHUNK_LENGTH, Chunk, build_chunks, iter_slices},
+    chunk::{CHUNK_LENGTH, Chunk, PackedChunk, build_chunks, iter_slices},
 };
 use crate::store::{
     Position, Result, StoreError,
@@ -42,7 +42,7 @@ pub fn encode_record(number: u64, chain: ChainHash, entry: &LogEntry) -> (Vec<u8
         starts.push((Position::new(0, transfer_index, output_index).0 as u32, bytes.len()));
         Position::new(number, transfer_index, output_index).0
     };
-    let mut chunks = build_chunks(&entry.record).into_iter();
+    let mut chunks = build_chunks(&entry.record).into_iter().map(PackedChunk::new);
     for (index, transfer) in entry.record.record.transfers.iter().enumerate() {
         if index % CHUNK_LENGTH == 0 {
             let seed = start_block(&bytes, index, 0);
@@ -95,6 +95,7 @@ impl RecordReader {
     /// Returns the chunk that holds the transfer at `transfer_index`.
     pub fn read_chunk(&self, transfer_index: usize) -> Result<Chunk> {
         self.read_block(transfer_index - transfer_index % CHUNK_LENGTH, 0)
+            .map(PackedChunk::into_chunk)
     }
 
     pub fn read_outputs(&self, transfer_index: usize, start: usize) -> Result<Vec<Output>> {

@@ -13,6 +13,8 @@ use crate::store::Result;
 pub const SEGMENT_SUFFIX: &str = ".records";
 /// The [`Location`] of each record of a sealed segment.
 const LOCATIONS_SUFFIX: &str = ".locations";
+/// A segment's share of the log, which bounds the expired records that a snapshot cannot delete yet.
+const SHARE_DIVISOR: u64 = 64;
 /// The most index files that are open: those of ten levels.
 const MAX_RUN_COUNT: u64 = 64;
 
@@ -129,6 +131,14 @@ impl Segments {
             .take_while(|segment| segment.locations.is_some())
             .map(|segment| segment.length)
             .sum()
+    }
+
+    /// Returns whether the active segment has `min_bytes`, and its share of the log.
+    pub fn is_active_segment_full(&self, min_bytes: u64) -> bool {
+        let list = self.list.read();
+        let total_bytes: u64 = list.iter().map(|segment| segment.length).sum();
+        list.last()
+            .is_some_and(|active| active.length >= min_bytes.max(total_bytes / SHARE_DIVISOR))
     }
 
     /// Returns whether a snapshot would delete a record before `start`, or must seal the active segment first.

@@ -30,8 +30,10 @@ use crate::store::{
 pub const SNAPSHOT_NAME: &str = "snapshot";
 const TEMPORARY_NAME: &str = "snapshot.tmp";
 const HEAD_SEED: u64 = u64::MAX;
-/// A segment is at least this many times as large as the snapshot, which bounds the share of the writes.
-const SEGMENT_SIZE_FACTOR: u64 = 2;
+/// The commits between two snapshots are this many times as large as one, which bounds its share of the writes.
+const REPLAY_SIZE_FACTOR: u64 = 2;
+/// The most segments between two snapshots that are `min_replay_bytes` apart.
+const SEGMENTS_PER_REPLAY: u64 = 4;
 /// The least time between two snapshots that only serve to delete expired records.
 const MIN_DELETION_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -212,15 +214,21 @@ impl RecordLog {
         }
     }
 
-    /// Writes a snapshot if the replay has grown to `min_segment_bytes`, or if that deletes expired records.
-    pub fn write_due_snapshot(&self, min_segment_bytes: u64) -> Result<()> {
+    /// Writes a snapshot if the replay has grown to `min_replay_bytes`, or if that deletes expired records.
+    /// Otherwise it seals a full segment.
+    pub fn write_due_snapshot(&self, min_replay_bytes: u64) -> Result<()> {
         let mut last = self.last_snapshot.lock();
         let start = self.lock_start().get_record_count();
         let is_due = self.segments.count_replayed_bytes()
-            >= min_segment_bytes.max(SEGMENT_SIZE_FACTOR * last.length)
+            >= min_replay_bytes.max(REPLAY_SIZE_FACTOR * last.length)
             || (last.time.elapsed() >= MIN_DELETION_INTERVAL
                 && self.segments.has_expired_segment(start));
-        if is_due { self.replace_snapshot(&mut last) } else { Ok(()) }
+        if is_due {
+            self.replace_snapshot(&mut last)?;
+        } else if self.segments.is_active_segment_full(min_replay_bytes / SEGMENTS_PER_REPLAY) {
+            self.seal_segment()?;
+        }
+        Ok(())
     }
 
     /// Starts a new segment, and returns its position.
