@@ -123,6 +123,8 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [The indexer's store and sources](indexer.md)
 - [The indexer's segments](indexer-segments.md)
+- [The indexer's partitions](indexer-partitions.md)
+- [The indexer's completeness](indexer-completeness.md)
 - [The streaming feed](indexer-streams.md)
 - [The support page](support-page.md)
 - [Only the operator drops the last commit of an old indexer store](indexer-unconfirmed-tail.md)

@@ -51,6 +51,7 @@ pub enum ProblemCode {
     OutcomeUnknown,
     UnknownCursor,
     NotRetained,
+    WrongPartition,
     StorageFailure,
     UnsupportedVersion,
 }
@@ -79,6 +80,7 @@ impl ProblemCode {
             | Self::OutcomeUnknown
             | Self::UnknownCursor => StatusCode::CONFLICT,
             Self::NotRetained => StatusCode::GONE,
+            Self::WrongPartition => StatusCode::MISDIRECTED_REQUEST,
             Self::StorageFailure => StatusCode::INTERNAL_SERVER_ERROR,
         }
     }

@@ -2,6 +2,7 @@
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use percent_encoding::percent_decode_str;
+use quorumpay_protocol::{Partition, PartitionError};
 use url::{Host, Url};
 
 /// Replaces `Authorization` for a QuorumPay credential, where a proxy needs that header for itself.
@@ -16,6 +17,8 @@ pub enum UrlError {
     UnsupportedScheme,
     #[error("the URL has a fragment; write `#` in a password or an API key as %23")]
     Fragment,
+    #[error("the URL has a malformed `#partition=`: {0}")]
+    Partition(#[from] PartitionError),
     #[error(
         "plain HTTP to a host outside loopback exposes payments and credentials; use https://, or \
          set `allow_plaintext = true` in the network file"
@@ -114,7 +117,12 @@ fn has_loopback_host(url: &Url) -> bool {
     }
 }
 
-fn parse_http_url(text: &str) -> Result<Url, UrlError> {
+/// The result lacks an indexer's partition, which only selects the server.
+fn parse_http_url(mut text: &str) -> Result<Url, UrlError> {
+    if let Some((base, partition)) = text.split_once(Partition::URL_MARKER) {
+        partition.parse::<Partition>()?;
+        text = base;
+    }
     let url = Url::parse(text)?;
     match url.scheme() {
         "http" | "https" if url.fragment().is_some() => Err(UrlError::Fragment),
@@ -138,6 +146,14 @@ mod tests {
             assert_eq!(ServerUrl::parse(&format!("http://{host}"), true).err(), None);
             assert_eq!(ServerUrl::parse(&format!("https://{host}"), false).err(), None);
         }
+    }
+
+    #[test]
+    fn partition_is_checked_and_is_no_part_of_a_request() {
+        let url = ServerUrl::parse("https://pay.example/?key=1#partition=0000-3fff", false);
+        assert_eq!(url.unwrap().build_request_url("x"), "https://pay.example/v1/x?key=1");
+        let error = ServerUrl::parse("https://pay.example#partition=1/4", false).err();
+        assert_eq!(error, Some(UrlError::Partition(PartitionError)));
     }
 
     #[test]

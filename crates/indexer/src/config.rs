@@ -9,8 +9,8 @@ use std::{
 
 use anyhow::{Context, ensure};
 use quorumpay_export::StoreConfig;
-use quorumpay_http::HttpConfig;
-use quorumpay_protocol::{Committee, Network, ValidatorIndex};
+use quorumpay_http::{HttpConfig, redact_url};
+use quorumpay_protocol::{Committee, Network, Partition, ValidatorIndex};
 use quorumpay_service::{AdminConfig, ConfigError, LogConfig, load_config, resolve_path};
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +45,8 @@ pub struct Config {
     pub cache_mib: Option<u32>,
     /// The addresses whose transfers are kept: all.
     pub accounts: Option<Vec<String>>,
+    /// The range of accounts whose transfers are kept, such as "0000-3fff": all.
+    pub partition: Option<Partition>,
     /// How long a payment is kept after it was indexed, in running time: for ever.
     pub retention_s: Option<NonZeroU32>,
     /// The exports that supply what the validators have pruned: none.
@@ -74,6 +76,7 @@ impl Config {
             buffered_payments: None,
             cache_mib: None,
             accounts: None,
+            partition: None,
             retention_s: None,
             exports: Vec::new(),
             parquet: None,
@@ -113,12 +116,18 @@ impl Config {
     }
 
     pub(crate) fn parse_filter(&self, network: &Network) -> anyhow::Result<AccountFilter> {
-        let Some(accounts) = &self.accounts else { return Ok(AccountFilter(None)) };
+        let partition = self.partition.unwrap_or_default();
+        let describe_url = |url: &String| (Partition::from_url(url), redact_url(url));
+        let listed_indexers = network.get_file().indexers.iter().map(describe_url).collect();
+        let filter = AccountFilter { accounts: None, partition, listed_indexers };
+        let Some(accounts) = &self.accounts else { return Ok(filter) };
+        ensure!(self.partition.is_none(), "`accounts` and `partition` exclude each other");
         ensure!(!accounts.is_empty(), "`accounts` is empty; omit it to index every account");
         let parse_address = |text: &String| {
             network.parse_address(text).with_context(|| format!("`accounts` has {text:?}"))
         };
-        Ok(AccountFilter(Some(accounts.iter().map(parse_address).collect::<Result<_, _>>()?)))
+        let accounts = accounts.iter().map(parse_address).collect::<Result<_, _>>()?;
+        Ok(AccountFilter { accounts: Some(accounts), ..filter })
     }
 
     pub(crate) fn get_retention(&self) -> Option<Duration> {

@@ -33,6 +33,7 @@ mod network;
 mod network_entry;
 mod opening_fee;
 mod operation;
+mod partition;
 mod position;
 mod prefixed_batch;
 pub mod preflight;
@@ -73,6 +74,7 @@ pub use network::{
 pub use network_entry::{EntryError, NetworkEntry, NetworkEntryTable};
 pub use opening_fee::OpeningFee;
 pub use operation::{BalanceChange, Direction, PaymentBody, SlotOperation};
+pub use partition::{Partition, PartitionError};
 pub use position::{ArchivePosition, CheckpointRank, LockPosition, LogPosition, Sequence};
 pub use prefixed_batch::{KEY_PREFIX_BYTES, KeyPrefix, PrefixedBatch};
 pub use quorumpay_crypto::{CoordinateHint, MISSING_HINT, PreparedSignature, SigningKey};

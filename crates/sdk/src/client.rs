@@ -321,7 +321,7 @@ impl Client {
             }
             ClientCall::FetchCertificate { signer, sequence } => {
                 let signer = self.build_signer(signer);
-                let urls = &self.network.get_file().indexers;
+                let urls = &self.network.list_indexers(&signer.get_address());
                 let certificate = self.fetch_certificate(urls, &signer, Sequence(sequence)).await?;
                 Value::Certificate(values::Certificate::with_key_changes(
                     &self.network,

@@ -23,6 +23,7 @@ const UNAUTHORIZED: u16 = 401;
 const CLOCK_RETRY_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Signs for one account.
+#[derive(Clone)]
 pub enum Signer {
     Key(SigningKey),
     /// The application's own signer of `wallet`.

@@ -56,7 +56,7 @@ pub enum PruningWait {
 pub(crate) const HISTORY_ADVICE: &str = "records are deleted only after an exporter or indexer in \
     `history_keys` has stored them, or if `archive_limit_bytes` is set";
 const UNFILTERED_CONSUMER: &str =
-    "an exporter, or an indexer without `accounts`, in `history_keys`";
+    "an exporter, or an indexer without `accounts` or `partition`, in `history_keys`";
 
 #[derive(Default)]
 struct Bounds {

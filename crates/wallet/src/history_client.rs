@@ -28,8 +28,8 @@ pub(crate) async fn search_indexers(
     signer: &AccountSigner,
     sequences: &[u64],
 ) -> Result<Vec<Certificate>, RequestError> {
-    let urls = network.get_file().indexers.iter();
-    let mut searches = FuturesUnordered::from_iter(urls.map(|url| {
+    let urls = network.list_indexers(&signer.address);
+    let mut searches = FuturesUnordered::from_iter(urls.iter().map(|url| {
         search_indexer(network, signer, url, sequences).map_err(move |error| {
             let url = redact_url(url);
             RequestError::new("unreachable", format_args!("indexer {url} failed: {error:#}"))

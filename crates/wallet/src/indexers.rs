@@ -9,7 +9,7 @@ use quorumpay_indexer_client::{
     filter::{DateRange, SearchFilter},
     schema::{AccountCounts, FeedEvent, HistoryPage, MAX_PAGE_LENGTH, StreamRequest, TotalsPage},
 };
-use quorumpay_protocol::{Address, Network, access::QueryScope};
+use quorumpay_protocol::{Address, Network, Partition, access::QueryScope};
 use quorumpay_service::read_unix_time;
 use tokio::time::Instant;
 
@@ -22,6 +22,7 @@ struct Indexer {
     client: IndexerClient,
     /// Without secrets.
     url: String,
+    partition: Partition,
     has_token: bool,
 }
 
@@ -49,6 +50,7 @@ impl Indexers {
     ) -> Result<Self> {
         ensure!(!entries.is_empty(), "no indexer is named, and the network file lists none");
         let create_indexer = |(url, token): (String, Option<String>)| {
+            let partition = Partition::from_url(&url);
             let (client, url) =
                 (IndexerClient::for_network(&network, &url, REQUEST_TIMEOUT), redact_url(&url));
             let (mut client, has_token) =
@@ -56,7 +58,7 @@ impl Indexers {
             if let Some(token) = token {
                 client.set_credential(Credential::Token(token));
             }
-            Ok(Indexer { client, url, has_token })
+            Ok(Indexer { client, url, partition, has_token })
         };
         let indexers = entries.into_iter().map(create_indexer).collect::<Result<_>>()?;
         Ok(Self { network, indexers, signer: None, start: Instant::now() })
@@ -112,6 +114,15 @@ impl FeedSource for Indexers {
 impl IndexerSource for Indexers {
     fn get_network(&self) -> &Network {
         &self.network
+    }
+
+    fn list_partitions(&self) -> Vec<Partition> {
+        self.indexers.iter().map(|indexer| indexer.partition).collect()
+    }
+
+    fn select_indexers(&self, indexes: &[usize]) -> Self {
+        let indexers = indexes.iter().map(|index| self.indexers[*index].clone()).collect();
+        Self { indexers, ..self.clone() }
     }
 
     async fn fetch_key_changes(&self) {

@@ -86,7 +86,7 @@ impl Wallet {
     /// [`Progress::missing_transfer_count`].
     pub async fn restore(&self, policy: RestorePolicy) -> Result<Progress, WalletError> {
         self.restore_sequence(policy).await?;
-        match self.import_history(&self.network.get_file().indexers).await {
+        match self.import_history(&self.network.list_indexers(&self.signer.address)).await {
             Ok(()) | Err(WalletError::HistoryUnavailable(_)) => self.get_progress(),
             Err(error) => Err(error),
         }

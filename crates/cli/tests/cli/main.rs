@@ -26,6 +26,7 @@ mod opening_fee;
 mod operations;
 mod outages;
 mod output_files;
+mod partitions;
 mod payroll;
 mod payroll_runs;
 mod providers;

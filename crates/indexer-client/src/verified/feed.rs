@@ -1,20 +1,17 @@
-//! The incoming payments of a set of accounts, from whichever indexer proves them.
+//! The incoming payments of a set of accounts, merged from the partitions that have them.
 
-use std::collections::{HashSet, VecDeque};
+use std::{collections::BTreeMap, mem};
 
-use anyhow::{Context, ensure};
-use quorumpay_protocol::{Address, Network, TransferId};
+use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use itertools::Itertools;
+use quorumpay_protocol::{Address, Partition};
 
-use super::{
-    IndexerSource, VerifiedPayment, certificates::VerifiedCertificate, fetch_missing_keys,
-};
-use crate::{
-    FailoverReader,
-    schema::{Direction, FeedEvent, StreamRequest, StreamStart, decode_file},
-};
+use super::{IndexerSource, VerifiedPayment, range_feed::RangeFeed};
+use crate::{FeedSource, schema::StreamStart};
 
-/// A change of indexer repeats a few seconds of payments. These are 8 s of 30,000 per second, in 27 MB.
-const MAX_RECENT_PAYMENTS: usize = 240_000;
+/// The cursor of several ranges is `0000-3fff_CURSOR.4000-7fff_CURSOR`, which needs no escaping in a URL.
+pub const RANGE_SEPARATOR: &str = ".";
+const CURSOR_SEPARATOR: char = '_';
 
 /// A feed has one at its start, and at least one every 2 s.
 #[derive(Clone, Debug)]
@@ -28,17 +25,25 @@ pub struct VerifiedEvent {
     pub has_missing_credits: bool,
 }
 
-/// Delivers each payment at least once. It drops the repeats of its latest 240,000.
-pub struct VerifiedFeed<S: IndexerSource> {
-    reader: FailoverReader<S>,
-    addresses: HashSet<Address>,
-    /// That of the last verified event.
+/// The last report on a range of hashes that no partition divides.
+struct RangeState {
+    range: Partition,
     cursor: Option<String>,
-    /// An event that awaits its verification.
-    pending: Option<FeedEvent>,
-    recent_ids: HashSet<(TransferId, u16)>,
-    /// The same ids, oldest first.
-    recent_order: VecDeque<(TransferId, u16)>,
+    is_current: bool,
+    has_missing_credits: bool,
+}
+
+/// The index of a range, its feed, and the result of one read.
+type RangeRead<S> = (usize, RangeFeed<S>, Result<VerifiedEvent, <S as FeedSource>::Error>);
+
+/// Delivers each payment at least once. It drops the repeats of its latest 240,000 in each partition.
+pub struct VerifiedFeed<S: IndexerSource> {
+    ranges: Vec<RangeState>,
+    idle_feeds: Vec<(usize, RangeFeed<S>)>,
+    /// They outlast a call, so that the events of one range restart no timeout of another.
+    reads: FuturesUnordered<BoxFuture<'static, RangeRead<S>>>,
+    /// They wait until each range has a cursor.
+    payments: Vec<VerifiedPayment>,
 }
 
 impl<S: IndexerSource> VerifiedFeed<S> {
@@ -49,98 +54,108 @@ impl<S: IndexerSource> VerifiedFeed<S> {
         cursor: Option<String>,
         start: StreamStart,
     ) -> Self {
-        let texts = addresses.iter().map(|address| source.get_network().format_address(address));
-        let request = StreamRequest {
-            addresses: texts.collect(),
-            signed_queries: Vec::new(),
-            cursor: cursor.clone(),
-            start,
-            certificates: true,
-        };
-        Self {
-            reader: FailoverReader::from_source(source, request),
-            addresses: addresses.iter().copied().collect(),
-            cursor,
-            pending: None,
-            recent_ids: HashSet::new(),
-            recent_order: VecDeque::new(),
+        let (partitions, cursors) =
+            (source.list_partitions(), cursor.as_deref().map(split_cursor).unwrap_or_default());
+        let boundaries = partitions.iter().chain(cursors.iter().map(|(range, _)| range));
+        let (mut ranges, mut idle_feeds) = (Vec::new(), Vec::new());
+        for (range, addresses) in group_addresses(addresses, &boundaries.copied().collect_vec()) {
+            let first = addresses.first();
+            // Any cursor precedes the payments after its event, so an added range can take another's.
+            let own = cursors.iter().find(|(old, _)| (old.first..=old.last).contains(&range.first));
+            let cursor = own.or(cursors.first()).map(|(_, cursor)| cursor.to_string());
+            let source = source.select_indexers(&first.map_or_else(
+                || (0..partitions.len()).collect(),
+                |address| Partition::select_indexes(&partitions, address),
+            ));
+            idle_feeds
+                .push((ranges.len(), RangeFeed::new(source, &addresses, cursor.clone(), start)));
+            ranges.push(RangeState {
+                range,
+                cursor,
+                is_current: false,
+                has_missing_credits: false,
+            });
         }
+        Self { ranges, idle_feeds, reads: FuturesUnordered::new(), payments: Vec::new() }
     }
 
     /// Returns the next event. Store its cursor after processing its payments.
     ///
-    /// It fails once each indexer has failed or sent an invalid event. The next call tries them again.
-    /// Cancelling a call loses no event.
+    /// It fails once each indexer of a partition has failed or sent an invalid event. The next call tries
+    /// them again, and continues the other partitions. Cancelling a call loses no event.
     pub async fn read_event(&mut self) -> Result<VerifiedEvent, S::Error> {
-        let mut invalid_count = 0;
+        if self.ranges.len() == 1 {
+            return self.idle_feeds[0].1.read_event().await;
+        }
         loop {
-            let event = match &self.pending {
-                Some(event) => event,
-                None => self.pending.insert(self.reader.read_event().await?),
-            };
-            let source = self.reader.get_source();
-            let result = verify_event(source.get_network(), &self.addresses, event);
-            if result.is_err() && fetch_missing_keys(source).await {
-                continue;
-            }
-            let FeedEvent { cursor, is_current, has_missing_credits, .. } =
-                self.pending.take().expect("the event is pending");
-            match result {
-                Ok(mut payments) => {
-                    payments.retain(|each| self.record_id((each.transfer_id, each.output_index)));
-                    self.cursor = Some(cursor.clone());
-                    return Ok(VerifiedEvent { payments, cursor, is_current, has_missing_credits });
-                }
-                Err(cause) => {
-                    let index = self.reader.reject_indexer(self.cursor.clone());
-                    let source = self.reader.get_source();
-                    invalid_count += 1;
-                    if invalid_count == source.count_indexers() {
-                        return Err(source.report_invalid(index, format_args!("{cause:#}")));
-                    }
-                }
+            self.start_reads();
+            let (index, feed, result) = self.reads.next().await.expect("a read has started");
+            self.idle_feeds.push((index, feed));
+            let state = &mut self.ranges[index];
+            state.is_current = result.as_ref().is_ok_and(|event| event.is_current);
+            let VerifiedEvent { payments, cursor, has_missing_credits, .. } = result?;
+            (state.cursor, state.has_missing_credits) = (Some(cursor), has_missing_credits);
+            self.payments.extend(payments);
+            if let Some(cursor) = self.join_cursors() {
+                return Ok(VerifiedEvent {
+                    payments: mem::take(&mut self.payments),
+                    cursor,
+                    is_current: self.ranges.iter().all(|state| state.is_current),
+                    has_missing_credits: self.ranges.iter().any(|state| state.has_missing_credits),
+                });
             }
         }
     }
 
-    /// Returns whether `id` is new.
-    fn record_id(&mut self, id: (TransferId, u16)) -> bool {
-        if !self.recent_ids.insert(id) {
-            return false;
+    /// While a range lacks a cursor, the others pause, which bounds `payments`.
+    fn start_reads(&mut self) {
+        let is_started = self.ranges.iter().all(|state| state.cursor.is_some());
+        let is_due =
+            |(index, _): &mut (usize, _)| is_started || self.ranges[*index].cursor.is_none();
+        for (index, mut feed) in self.idle_feeds.extract_if(.., is_due) {
+            self.reads.push(Box::pin(async move {
+                let result = feed.read_event().await;
+                (index, feed, result)
+            }));
         }
-        self.recent_order.push_back(id);
-        if self.recent_order.len() > MAX_RECENT_PAYMENTS
-            && let Some(oldest) = self.recent_order.pop_front()
-        {
-            self.recent_ids.remove(&oldest);
-        }
-        true
+    }
+
+    /// Returns `None` while a range lacks a cursor.
+    fn join_cursors(&self) -> Option<String> {
+        let format_part = |RangeState { range, cursor, .. }: &RangeState| {
+            Some(format!("{range}{CURSOR_SEPARATOR}{}", cursor.as_ref()?))
+        };
+        Some(self.ranges.iter().map(format_part).collect::<Option<Vec<_>>>()?.join(RANGE_SEPARATOR))
     }
 }
 
-fn verify_event(
-    network: &Network,
-    addresses: &HashSet<Address>,
-    event: &FeedEvent,
-) -> anyhow::Result<Vec<VerifiedPayment>> {
-    let (payment_count, file_count) = (event.payments.len(), event.certificate_files.len());
-    ensure!(
-        payment_count == file_count,
-        "it sent {file_count} certificates for {payment_count} payments"
-    );
-    let (mut payments, mut previous) = (Vec::with_capacity(payment_count), None);
-    for (claim, text) in event.payments.iter().zip(&event.certificate_files) {
-        let certificate = decode_file(text)
-            .and_then(|file| VerifiedCertificate::verify(network, file, previous.take()))
-            .context("it sent an invalid certificate")?;
-        let payment =
-            previous.insert(certificate).verify_payment(network, Direction::Credit, claim)?;
-        ensure!(
-            addresses.contains(&payment.output.recipient),
-            "it lists a payment to {}",
-            claim.recipient
-        );
-        payments.push(payment);
+/// Returns the cursor of each range. Any other text is one cursor for all accounts, which an indexer checks.
+fn split_cursor(text: &str) -> Vec<(Partition, &str)> {
+    let parts = text.split(RANGE_SEPARATOR).map(|part| {
+        let (range, cursor) = part.split_once(CURSOR_SEPARATOR)?;
+        Some((range.parse().ok()?, cursor))
+    });
+    parts.collect::<Option<_>>().unwrap_or_else(|| vec![(Partition::ALL, text)])
+}
+
+/// Divides `addresses` into at least one range, at both ends of each of `partitions`.
+fn group_addresses(
+    addresses: &[Address],
+    partitions: &[Partition],
+) -> Vec<(Partition, Vec<Address>)> {
+    let starts = partitions.iter().flat_map(|each| [each.first, each.last.wrapping_add(1)]);
+    let starts = starts.chain([0]).sorted().dedup().collect_vec();
+    let mut groups = BTreeMap::<usize, Vec<Address>>::new();
+    for address in addresses {
+        let next_index = starts.partition_point(|start| *start <= Partition::hash_account(address));
+        groups.entry(next_index).or_default().push(*address);
     }
-    Ok(payments)
+    if groups.is_empty() {
+        return vec![(Partition::ALL, Vec::new())];
+    }
+    let build_range = |next_index: usize| Partition {
+        first: starts[next_index - 1],
+        last: starts.get(next_index).map_or(u16::MAX, |next| next - 1),
+    };
+    groups.into_iter().map(|(next_index, group)| (build_range(next_index), group)).collect()
 }

@@ -3,7 +3,7 @@
 use std::{collections::HashSet, time::Duration};
 
 use anyhow::ensure;
-use quorumpay_protocol::{AccountState, Address, TransferId};
+use quorumpay_protocol::{AccountState, Address, Partition, TransferId};
 
 use super::{
     HistoryVerifier, IndexerSource, VerifiedPayment, fetch_missing_keys,
@@ -43,8 +43,9 @@ pub struct VerifiedHistory<S> {
 impl<S: IndexerSource> VerifiedHistory<S> {
     /// `expected` is the state of `address` that a quorum of validators has signed.
     pub fn new(source: S, address: Address, expected: AccountState) -> Self {
+        let indexes = Partition::select_indexes(&source.list_partitions(), &address);
         Self {
-            source,
+            source: source.select_indexers(&indexes),
             address,
             expected,
             accepts_gap: false,

@@ -4,12 +4,13 @@ mod certificates;
 mod feed;
 mod history;
 mod listing;
+mod range_feed;
 mod search;
 
 use std::fmt::Display;
 
 use jiff::Timestamp;
-use quorumpay_protocol::{CertificateFile, Network, Output, Slot, TransferId};
+use quorumpay_protocol::{CertificateFile, Network, Output, Partition, Slot, TransferId};
 
 pub use self::{
     feed::{VerifiedEvent, VerifiedFeed},
@@ -37,8 +38,15 @@ pub struct VerifiedPayment {
 }
 
 /// The remaining I/O of [`VerifiedFeed`] and [`VerifiedHistory`]. `index` selects an indexer.
-pub trait IndexerSource: FeedSource {
+pub trait IndexerSource: FeedSource + 'static {
     fn get_network(&self) -> &Network;
+
+    /// Returns the partition of each indexer.
+    fn list_partitions(&self) -> Vec<Partition>;
+
+    /// Returns a source of only the indexers at `indexes`.
+    #[must_use]
+    fn select_indexers(&self, indexes: &[usize]) -> Self;
 
     /// Adds the validators' key changes to the network's committee, as far as it can get them.
     fn fetch_key_changes(&self) -> impl Future<Output = ()> + Send;

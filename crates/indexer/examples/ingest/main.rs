@@ -18,12 +18,14 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
+use futures::future::try_join_all;
+use itertools::izip;
 use parking_lot::Mutex;
 use quorumpay_client::{get_delegation_path, sign_delegation, write_delegation_file};
 use quorumpay_http::HttpConfig;
 use quorumpay_indexer::Config;
 use quorumpay_indexer_client::{FeedReader, IndexerClient, schema::StreamRequest};
-use quorumpay_protocol::testing::TestNetwork;
+use quorumpay_protocol::{Partition, testing::TestNetwork};
 use quorumpay_service::generate_key_file;
 use tokio::{
     process::{Child, Command},
@@ -60,10 +62,10 @@ struct Options {
     accounts: usize,
     #[arg(long, default_value_t = 40)]
     validators: usize,
-    /// The indexers' cores, as for `taskset`.
-    #[arg(long, default_value = "0-7")]
-    cores: String,
-    /// The addresses of the stream. All but the merchant's receive nothing.
+    /// The indexers' cores, as for `taskset`. With several values, each runs one of as many equal partitions.
+    #[arg(long, default_value = "0-7", num_args = 1..=64)]
+    cores: Vec<String>,
+    /// The addresses of the stream. All are in the merchant's partition, and the others receive nothing.
     #[arg(long, default_value_t = 1)]
     addresses: usize,
     #[arg(long, default_value_t = 50)]
@@ -79,6 +81,21 @@ struct Options {
     indexer_config: Option<PathBuf>,
 }
 
+impl Options {
+    fn list_partitions(&self) -> Vec<Partition> {
+        let get_start = |index| (index << u16::BITS) / self.cores.len();
+        let build_partition = |index| Partition {
+            first: get_start(index) as u16,
+            last: (get_start(index + 1) - 1) as u16,
+        };
+        (0..self.cores.len()).map(build_partition).collect()
+    }
+
+    fn find_merchant_partition(&self) -> usize {
+        Partition::select_indexes(&self.list_partitions(), &derive_address(0))[0]
+    }
+}
+
 struct IndexerProcess {
     config: Config,
     path: PathBuf,
@@ -90,6 +107,7 @@ impl IndexerProcess {
         options: &Options,
         keys: &TestNetwork,
         directory: &Path,
+        partition_index: usize,
         accounts: Option<Vec<String>>,
     ) -> Result<Self> {
         fs::create_dir(directory)?;
@@ -111,12 +129,14 @@ impl IndexerProcess {
         let find_address = || TcpListener::bind("127.0.0.1:0")?.local_addr();
         let mut config = Config::new(network, key, data, HttpConfig::new(find_address()?));
         (config.public, config.retention_s) = (true, options.retention_s.try_into().ok());
+        config.partition = accounts.is_none().then(|| options.list_partitions()[partition_index]);
         config.accounts = accounts;
         config.admin.listen = find_address()?;
         config.http.max_client_rate = 100_000_000.try_into().ok();
         quorumpay_indexer::initialize_store(&config, &keys.network, false)?;
         fs::write(&path, toml::to_string(&config)?)?;
-        let process = Self { child: spawn_indexer(options, &path)?, config, path };
+        let child = spawn_indexer(&options.cores[partition_index], &path)?;
+        let process = Self { child, config, path };
         process.wait_until_ready().await.map(|()| process)
     }
 
@@ -150,10 +170,10 @@ impl IndexerProcess {
     }
 }
 
-fn spawn_indexer(options: &Options, path: &Path) -> Result<Child> {
+fn spawn_indexer(cores: &str, path: &Path) -> Result<Child> {
     let mut command = Command::new("taskset");
     command.env("MIMALLOC_PURGE_DELAY", "60000");
-    command.args(["-c", &options.cores]).arg(std::env::current_exe()?);
+    command.args(["-c", cores]).arg(std::env::current_exe()?);
     Ok(command.arg("--indexer-config").arg(path).kill_on_drop(true).spawn()?)
 }
 
@@ -183,8 +203,10 @@ async fn create_reader(
         let proxy = start_delay_proxy(target, Duration::from_millis(options.round_trip_ms)).await?;
         clients.push(IndexerClient::new(&format!("http://{proxy}"), TIMEOUT)?);
     }
-    let accounts = (1..options.addresses).map(|index| 2 * options.accounts + index).chain([0]);
-    let addresses = accounts.map(|account| keys.network.format_address(&derive_address(account)));
+    let partition = options.list_partitions()[options.find_merchant_partition()];
+    let accounts = [0].into_iter().chain(2 * options.accounts..).map(derive_address);
+    let accounts = accounts.filter(|account| partition.contains_account(account));
+    let addresses = accounts.take(options.addresses).map(|each| keys.network.format_address(&each));
     let mut reader = FeedReader::new(
         clients,
         StreamRequest { addresses: addresses.collect(), ..Default::default() },
@@ -196,15 +218,20 @@ async fn create_reader(
 async fn run_benchmark(options: Options) -> Result<()> {
     let (archive, directory) = (Arc::<Mutex<Archive>>::default(), tempfile::tempdir()?);
     let keys = Arc::new(serve_archive(options.validators, &archive)?);
-    let mut indexer =
-        IndexerProcess::create(&options, &keys, &directory.path().join("measured"), None).await?;
+    let (mut indexers, merchant_index) = (Vec::new(), options.find_merchant_partition());
+    for index in 0..options.cores.len() {
+        let directory = directory.path().join(index.to_string());
+        indexers.push(IndexerProcess::create(&options, &keys, &directory, index, None).await?);
+    }
+    let address = indexers[merchant_index].config.http.listen;
     let merchant = keys.network.format_address(&derive_address(0));
-    let (mut targets, mut tasks) = (vec![indexer.config.http.listen], JoinSet::new());
+    let (mut targets, mut tasks) = (vec![address], JoinSet::new());
     if let Some(delay_s) = options.kill_after_s {
         let mut killed = IndexerProcess::create(
             &options,
             &keys,
             &directory.path().join("killed"),
+            merchant_index,
             Some(vec![merchant.clone()]),
         )
         .await?;
@@ -221,7 +248,6 @@ async fn run_benchmark(options: Options) -> Result<()> {
         archive.clone(),
         statistics.clone(),
     ));
-    let address = indexer.config.http.listen;
     let url =
         format!("http://{address}/v1/accounts/{merchant}/history?limit=1000&certificates=true");
     for _ in 0..options.history_clients {
@@ -239,29 +265,37 @@ async fn run_benchmark(options: Options) -> Result<()> {
         if !is_generated && Instant::now() < report_time {
             continue;
         }
-        let ([indexed_count, cpu_s, memory_bytes], elapsed_s) =
-            (indexer.read_usage().await?, start_time.elapsed().as_secs_f64());
-        let (offered_count, credit_count) = {
+        let (offered_counts, transfer_count, credit_count) = {
             let archive = archive.lock();
-            (archive.transfer_count as f64, archive.credit_times.len())
+            let counts = archive.partition_counts.clone();
+            (counts, archive.transfer_count as f64, archive.credit_times.len())
         };
+        let usages = try_join_all(indexers.iter().map(IndexerProcess::read_usage)).await?;
+        let elapsed_s = start_time.elapsed().as_secs_f64();
         let is_done = is_generated
-            && indexed_count == offered_count
+            && usages.iter().map(|usage| usage[0] as u64).eq(offered_counts.iter().copied())
             && statistics.lock().lags.len() == credit_count;
         if is_done || Instant::now() >= report_time {
             report_time += REPORT_INTERVAL;
-            let [log_bytes, index_bytes] = ["log", "indexes"]
-                .map(|name| count_bytes(&indexer.config.data_directory.join(name)));
-            println!(
-                "{elapsed_s:.1} s: {indexed_count} transfers, {:.0}/s, {} behind; {:.1} µs of CPU each; \
-                 {:.0} MB of memory, {} MB of log, {} MB of indexes",
-                indexed_count / elapsed_s,
-                offered_count - indexed_count,
-                1e6 * cpu_s / indexed_count,
-                memory_bytes / 1e6,
-                log_bytes / 1_000_000,
-                index_bytes / 1_000_000,
-            );
+            for (indexer, [indexed_count, cpu_s, memory_bytes], offered_count) in
+                izip!(&indexers, usages, offered_counts)
+            {
+                // A partition's figures refer to all transfers that it has read.
+                let read_count = (transfer_count * indexed_count / offered_count as f64).round();
+                let [log_bytes, index_bytes] = ["log", "indexes"]
+                    .map(|name| count_bytes(&indexer.config.data_directory.join(name)));
+                println!(
+                    "{elapsed_s:.1} s, {}: {read_count} transfers, {:.0}/s, {} behind; {:.1} µs of CPU \
+                     each; {:.0} MB of memory, {} MB of log, {} MB of indexes",
+                    indexer.config.partition.unwrap_or_default(),
+                    read_count / elapsed_s,
+                    (transfer_count - read_count).max(0.0),
+                    1e6 * cpu_s / read_count,
+                    memory_bytes / 1e6,
+                    log_bytes / 1_000_000,
+                    index_bytes / 1_000_000,
+                );
+            }
         }
         if is_done {
             break;
@@ -282,9 +316,10 @@ async fn run_benchmark(options: Options) -> Result<()> {
         lags.len()
     );
     println!("history pages: {}", page_count.load(Relaxed));
+    let indexer = &mut indexers[merchant_index];
     indexer.child.kill().await?;
     let restart_time = Instant::now();
-    indexer.child = spawn_indexer(&options, &indexer.path)?;
+    indexer.child = spawn_indexer(&options.cores[merchant_index], &indexer.path)?;
     indexer.wait_until_ready().await?;
     println!("ready {:.1?} after SIGKILL", restart_time.elapsed());
     Ok(indexer.child.kill().await?)

@@ -37,6 +37,8 @@ pub struct Archive {
     /// When each payment to the merchant was published. Its amount is its index plus 1.
     pub credit_times: Vec<Instant>,
     pub transfer_count: u64,
+    /// For each partition, the transfers that its accounts have sent or received.
+    pub partition_counts: Vec<u64>,
 }
 
 impl Archive {
@@ -107,6 +109,8 @@ async fn serve_connection(
 pub fn generate_records(options: &Options, keys: &TestNetwork, archive: &Mutex<Archive>) {
     let (mut random, mut sequences) = (rand::rng(), vec![0; options.accounts]);
     let (start_time, mut credit_count) = (Instant::now(), 0);
+    let partitions = options.list_partitions();
+    let mut partition_counts = vec![0; partitions.len()];
     let zipf_scale = (options.accounts as f64).powf(0.1) - 1.0;
     for number in 0..options.rate * options.duration_s / BATCH_LENGTH as u64 {
         let build_transfer = |_| {
@@ -127,7 +131,13 @@ pub fn generate_records(options: &Options, keys: &TestNetwork, archive: &Mutex<A
                 Output { recipient: derive_address(recipient), amount: Amount(amount), memo };
             Transfer::new_randomized(slot, [output], random.random()).expect("the output is valid")
         };
-        let (id, record) = certify_transfers(keys, (0..BATCH_LENGTH).map(build_transfer).collect());
+        let transfers: Vec<_> = (0..BATCH_LENGTH).map(build_transfer).collect();
+        for (count, partition) in partition_counts.iter_mut().zip(&partitions) {
+            let is_own = |address: &Address| partition.contains_account(address);
+            *count +=
+                transfers.iter().filter(|each| each.iter_addresses().any(is_own)).count() as u64;
+        }
+        let (id, record) = certify_transfers(keys, transfers);
         let offset = Duration::from_secs(number * BATCH_LENGTH as u64).div_f64(options.rate as f64);
         thread::sleep(offset.saturating_sub(start_time.elapsed()));
         let archive = &mut *archive.lock();
@@ -139,6 +149,7 @@ pub fn generate_records(options: &Options, keys: &TestNetwork, archive: &Mutex<A
         }
         archive.credit_times.resize(credit_count as usize, Instant::now());
         archive.transfer_count += BATCH_LENGTH as u64;
+        archive.partition_counts.clone_from(&partition_counts);
     }
 }
 

@@ -92,6 +92,9 @@ impl From<QueryError> for Problem {
             | QueryError::FilteredAccount
             | QueryError::ExpiredTransfer
             | QueryError::SlotInGap => Self::new(ProblemCode::NotRetained, error),
+            QueryError::OtherPartition { .. } | QueryError::AbsentFromPartition(_) => {
+                Self::new(ProblemCode::WrongPartition, error)
+            }
             QueryError::Store(error) => error.into(),
         }
     }

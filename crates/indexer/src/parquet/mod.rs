@@ -21,7 +21,7 @@ use quorumpay_storage::{Magic, decode_envelope, encode_envelope};
 use tokio::{sync::watch, time::sleep};
 
 use self::file::ParquetFile;
-use crate::store::{HistoryStore, StoreError};
+use crate::store::{HistoryStore, Payment, StoreError};
 
 /// Query engines ignore a name that starts with an underscore.
 const PROGRESS_NAME: &str = "_progress";
@@ -169,7 +169,10 @@ fn encode_range(
     for number in numbers {
         let entry = log.read_required_entry(number)?;
         end.advance(&entry.record.compute_id());
-        for payment in entry.iter_payments() {
+        // The recipient's partition has the payment too.
+        let is_own =
+            |payment: &Payment| store.get_partition().contains_account(&payment.slot.sender);
+        for payment in entry.iter_payments().filter(is_own) {
             let date = Offset::UTC.to_datetime(payment.vote_time).date();
             files.entry(date).or_insert_with(|| ParquetFile::new(network)).add_payment(payment)?;
             payment_count += 1;

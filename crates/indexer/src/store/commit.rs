@@ -3,11 +3,13 @@
 use std::{collections::HashSet, time::Instant};
 
 use metrics::{counter, histogram};
-use quorumpay_protocol::{HashedRecord, RecordId, Slot, Transfer, recovery::ArchiveCursor};
+use quorumpay_protocol::{
+    HashedRecord, Partition, RecordId, Slot, Transfer, recovery::ArchiveCursor,
+};
 use rayon::prelude::*;
 
 use super::{
-    HistoryStore, RecordNumbers, RecordOrigin, Result, StoreError,
+    Comparison, HistoryStore, RecordNumbers, RecordOrigin, Result, StoreError,
     indexes::{Entry, IndexWriter, Key, Kind},
     log::LogEntry,
 };
@@ -65,10 +67,10 @@ impl HistoryStore {
         let ids = Vec::from_iter(records.iter().map(HashedRecord::compute_id));
         let mut numbers = RecordNumbers::from_iter(ids.iter().map(|id| (*id, None)));
         numbers.extend(self.find_known_records(&ids)?);
-        let select =
-            |(id, record)| Some((id, self.filter.select_transfers(&self.network_id, record)?));
+        let select = |(id, record)| Some((id, self.filter.select_transfers(record)?));
         let selected: Vec<_> = ids.into_par_iter().zip(records).filter_map(select).collect();
-        if origin == RecordOrigin::Export {
+        // No partition has had format version 3, and none counts every recipient's expired credits.
+        if origin == RecordOrigin::Export && self.filter.partition == Partition::ALL {
             self.log.correct_expired_sequences(
                 selected.iter().flat_map(|(_, hashed)| &hashed.record.transfers),
             )?;
@@ -121,7 +123,8 @@ impl HistoryStore {
     }
 
     fn has_slot(&self, slot: &Slot) -> Result<bool> {
-        if let Some(has_slot) = self.log.accounts.has_slot(slot) {
+        let is_gap_exact = self.filter.partition.contains_account(&slot.sender);
+        if let Some(has_slot) = self.log.accounts.has_slot(slot, is_gap_exact) {
             return Ok(has_slot);
         }
         let mut matches = self.indexes.iter_matches(
@@ -129,9 +132,17 @@ impl HistoryStore {
             Kind::Debit,
             slot.sequence.0,
         );
+        if matches.next().transpose()?.is_some() {
+            return Ok(true);
+        }
         // An expired slot enters its sender's gap before it leaves the index.
-        Ok(matches.next().transpose()?.is_some()
-            || self.log.get_gap(&slot.sender).has_expired(slot.sequence))
+        let has_expired = self.log.get_gap(&slot.sender).has_expired(slot.sequence);
+        if has_expired && !is_gap_exact {
+            // Only a later transfer is known to have expired. If this one is new, a gap must count it.
+            self.log
+                .save_comparison(Comparison { is_outdated: true, ..self.log.load_comparison()? })?;
+        }
+        Ok(has_expired)
     }
 
     /// Returns the sorted index entries of the log `entries` that follow `first`.
@@ -141,7 +152,8 @@ impl HistoryStore {
         entries: &[LogEntry],
     ) -> Vec<Entry> {
         let build_entries = |(index, entry)| {
-            self.indexes.build_entries(first.get_record_count() + index as u64, entry)
+            let number = first.get_record_count() + index as u64;
+            self.indexes.build_entries(number, entry, self.filter.partition)
         };
         let mut index_entries =
             entries.par_iter().enumerate().map(build_entries).collect::<Vec<_>>().concat();

@@ -131,7 +131,7 @@ impl HistoryStore {
                 fill.transfers.push(transfer);
             }
         }
-        if self.filter.0.is_some() {
+        if self.is_filtered() {
             // A sender outside the filter has no gap that tells whether the checkpoint has its transfer.
             for Payment { slot, output, vote_time, .. } in
                 entries.iter().flat_map(LogEntry::iter_payments)

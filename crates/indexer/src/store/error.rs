@@ -2,7 +2,7 @@
 
 use std::{fmt::Display, io, path::PathBuf};
 
-use quorumpay_protocol::{NetworkId, codec::DecodeError};
+use quorumpay_protocol::{NetworkId, Partition, codec::DecodeError};
 use quorumpay_storage::StorageError;
 
 use super::position::Position;
@@ -89,6 +89,11 @@ pub enum StoreError {
          empty `data_directory`"
     )]
     WiderFilter,
+    #[error(
+        "the store has the partition {stored}, and `partition` is {configured}; correct that key, or \
+         initialize an empty `data_directory`"
+    )]
+    OtherPartition { stored: Partition, configured: Partition },
     #[error("an earlier commit failed")]
     Poisoned,
     #[error("an earlier write failed: {0}")]
@@ -132,6 +137,16 @@ pub enum QueryError {
     Cursor(#[from] CursorError),
     #[error("the account is not among the `accounts` of this indexer")]
     FilteredAccount,
+    #[error(
+        "an account of the request has the hash {hash:04x}, outside this indexer's partition {own}; for \
+         that hash, its network file lists {holders}"
+    )]
+    OtherPartition { hash: u16, own: Partition, holders: String },
+    #[error(
+        "the transfer is not in this indexer's partition {0}; ask the other partitions, or name its \
+         sender or recipient in `account`"
+    )]
+    AbsentFromPartition(Partition),
     #[error("the slot is final, and this indexer's history lacks its transfer")]
     SlotInGap,
     #[error("the transfer is final, and has passed the indexer's retention")]

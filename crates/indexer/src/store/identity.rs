@@ -1,12 +1,13 @@
 //! What identifies the store to the validators. Only [`OpenMode::Create`] creates a log, so an empty
 //! mount point is no store.
 
-use quorumpay_protocol::{StoreId, StoreVersion, ValidatorIndex};
+use quorumpay_protocol::{Partition, StoreId, StoreVersion, ValidatorIndex};
 use quorumpay_service::read_unix_time;
 
 use super::{Result, StoreError, log::RecordLog};
 
 const ID_KEY: &str = "store_id";
+const PARTITION_KEY: &str = "partition";
 const HAS_PARQUET_KEY: &str = "has_parquet";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -30,6 +31,19 @@ impl RecordLog {
             OpenMode::Create if id.is_some() || has_records => Err(StoreError::Exists),
             _ => Ok(id),
         }
+    }
+
+    /// Gives a new store its partition, or fails if an existing one has another.
+    pub(super) fn bind_partition(&self, configured: Partition, mode: OpenMode) -> Result<()> {
+        match self.load_partition()? {
+            stored if stored == configured => Ok(()),
+            _ if mode == OpenMode::Create => self.save_metadata(PARTITION_KEY, &configured),
+            stored => Err(StoreError::OtherPartition { stored, configured }),
+        }
+    }
+
+    pub(super) fn load_partition(&self) -> Result<Partition> {
+        self.load_metadata(PARTITION_KEY)
     }
 
     /// Replaces `old_id`. `has_parquet` tells whether the configuration has a Parquet location.

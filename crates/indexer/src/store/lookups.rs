@@ -1,7 +1,9 @@
 //! Finding one transfer. That reads a bounded number of bytes, and tells what reading it whole costs.
 
 use parking_lot::RwLockReadGuard;
-use quorumpay_protocol::{Address, Certificate, Slot, TransferId, recovery::ArchiveCursor};
+use quorumpay_protocol::{
+    Address, Certificate, Partition, Slot, TransferId, recovery::ArchiveCursor,
+};
 
 use super::{
     HistoryItem, HistoryStore, Payment, Position, QueryError, Result,
@@ -43,6 +45,7 @@ impl HistoryStore {
         id: &TransferId,
         account: Option<Address>,
     ) -> Result<Option<TransferView>, QueryError> {
+        account.map_or(Ok(()), |account| self.filter.check_partition(&account))?;
         let view =
             self.find_transfer(Key::from_id(&id.0), Kind::TransferId, 0, |view| view.id == *id)?;
         let view = match (view, account) {
@@ -51,15 +54,16 @@ impl HistoryStore {
             }
             (view, _) => view,
         };
-        match view.is_none()
-            && account.is_some_and(|account| !self.filter.contains_account(&account))
-        {
-            true => Err(QueryError::FilteredAccount),
-            false => Ok(view),
+        match (view, account, self.filter.partition) {
+            (Some(view), ..) => Ok(Some(view)),
+            (None, Some(account), _) => self.filter.check_account(&account).map(|()| None),
+            (None, None, Partition::ALL) => Ok(None),
+            (None, None, partition) => Err(QueryError::AbsentFromPartition(partition)),
         }
     }
 
     pub fn find_transfer_by_slot(&self, slot: &Slot) -> Result<Option<TransferView>, QueryError> {
+        self.filter.check_partition(&slot.sender)?;
         let key = self.indexes.hash_account(&slot.sender);
         if let Some(view) = self.find_transfer(key, Kind::Debit, slot.sequence.0, |_| true)? {
             return Ok(Some(view));

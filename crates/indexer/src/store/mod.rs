@@ -36,7 +36,7 @@ mod waiters;
 use std::{collections::HashMap, ops::Range, panic::resume_unwind, sync::Arc};
 
 use parking_lot::Mutex;
-use quorumpay_protocol::{Address, NetworkId, RecordId};
+use quorumpay_protocol::{Address, Partition, RecordId};
 use quorumpay_storage::FileLock;
 use tokio::{
     runtime::Handle,
@@ -78,7 +78,6 @@ const MAX_SKIPPED_ENTRIES: usize = 4096;
 pub type RecordNumbers = HashMap<RecordId, Option<u64>>;
 
 pub struct HistoryStore {
-    network_id: NetworkId,
     filter: AccountFilter,
     log: RecordLog,
     indexes: Arc<Indexes>,
@@ -94,7 +93,7 @@ pub struct HistoryStore {
     scan_permit: Arc<Semaphore>,
     exported_numbers: Mutex<NumberSet>,
     record_ids: RecordIdCache,
-    min_segment_bytes: u64,
+    min_replay_bytes: u64,
     /// Held during a commit. `None` after a failed one, when the log and the indexes may disagree.
     writer: Mutex<Option<IndexWriter>>,
     /// Released last.
@@ -107,7 +106,11 @@ impl HistoryStore {
     }
 
     pub fn is_filtered(&self) -> bool {
-        self.filter.0.is_some()
+        !self.filter.has_all_accounts()
+    }
+
+    pub fn get_partition(&self) -> Partition {
+        self.filter.partition
     }
 
     /// Returns the numbers of the records that are durable and have not expired.
@@ -126,15 +129,12 @@ impl HistoryStore {
     /// Syncs the log's pending changes, and writes a snapshot if one is due, which can take seconds.
     pub fn maintain_log(&self) -> Result<()> {
         self.log.sync_changes()?;
-        self.log.write_due_snapshot(self.min_segment_bytes)
+        self.log.write_due_snapshot(self.min_replay_bytes)
     }
 
     /// Returns what the history of `account` lacks. It fails if the filter excludes the account.
     fn read_gap(&self, account: &Address) -> Result<AccountGap, QueryError> {
-        match self.filter.contains_account(account) {
-            true => Ok(self.log.get_gap(account)),
-            false => Err(QueryError::FilteredAccount),
-        }
+        self.filter.check_account(account).map(|()| self.log.get_gap(account))
     }
 
     /// Runs `operation` on a thread that may block. Dropping the future cancels an operation that has
@@ -218,7 +218,7 @@ pub(crate) mod tests {
     use futures::FutureExt;
     use itertools::Itertools;
     use quorumpay_http::HttpConfig;
-    use quorumpay_protocol::testing::TestNetwork;
+    use quorumpay_protocol::{NetworkId, testing::TestNetwork};
     use tokio::runtime::Builder;
 
     use super::*;
@@ -235,7 +235,7 @@ pub(crate) mod tests {
     }
 
     pub fn open_or_create_store(config: &Config, network_id: NetworkId) -> Result<HistoryStore> {
-        let open = |mode| HistoryStore::open(config, network_id, AccountFilter(None), mode);
+        let open = |mode| HistoryStore::open(config, network_id, AccountFilter::default(), mode);
         match open(OpenMode::Run) {
             Err(StoreError::AbsentLog(_) | StoreError::Unidentified) => open(OpenMode::Create),
             result => result,
@@ -247,7 +247,7 @@ pub(crate) mod tests {
         for filter in [None, Some([TestNetwork::derive_address(10)].into())] {
             let (directory, keys) = (tempfile::tempdir().unwrap(), TestNetwork::new(4, &[1]));
             let mut store = Arc::into_inner(open_store(directory.path())).unwrap();
-            store.filter = AccountFilter(filter);
+            store.filter.accounts = filter;
             let transfers =
                 Vec::from_iter((0..8).map(|sender| keys.sign_transfer(sender, 0, &[(9, 1)])));
             let batch = keys.certify_batch(&transfers).verify(&keys.network).unwrap();
@@ -258,14 +258,35 @@ pub(crate) mod tests {
             };
             let expected = count_bytes();
             for senders in (0..8).map(TestNetwork::derive_address).powerset().skip(1) {
-                let filter = AccountFilter(Some(senders.into_iter().collect()));
-                let subset = filter.select_transfers(keys.network.get_id(), batch.clone()).unwrap();
+                let filter = AccountFilter {
+                    accounts: Some(senders.into_iter().collect()),
+                    ..Default::default()
+                };
+                let subset = filter.select_transfers(batch.clone()).unwrap();
                 let id = subset.compute_id();
                 store.commit_records(vec![subset], RecordOrigin::Source).unwrap();
                 assert_eq!(store.find_known_records(&[id]).unwrap().len(), 1);
             }
             assert_eq!(count_bytes(), expected);
         }
+    }
+
+    #[test]
+    fn partition_keeps_no_list_of_foreign_sequences_and_indexes_no_expired_transfer_again() {
+        let (directory, keys) = (tempfile::tempdir().unwrap(), TestNetwork::new(4, &[1]));
+        let mut store = Arc::into_inner(open_store(directory.path())).unwrap();
+        let hash = Partition::hash_account(&TestNetwork::derive_address(0));
+        store.filter.partition = Partition { first: hash, last: hash };
+        store.log.bind_partition(store.filter.partition, OpenMode::Create).unwrap();
+        let transfers = [(0, 0, 1), (1, 3, 0), (1, 7, 0)].map(|(sender, sequence, recipient)| {
+            keys.sign_transfer(sender, sequence, &[(recipient, 1)])
+        });
+        let record = keys.certify_batch(&transfers).verify(&keys.network).unwrap();
+        store.commit_records(vec![record.clone()], RecordOrigin::Source).unwrap();
+        assert!(store.expire_records(1).unwrap());
+        store.commit_records(vec![record], RecordOrigin::Export).unwrap();
+        assert_eq!(store.get_record_numbers().unwrap(), 1..1);
+        assert!(store.log.get_gap(&TestNetwork::derive_address(1)).unexpired_sequences.is_empty());
     }
 
     #[test]

@@ -26,8 +26,8 @@ use crate::Config;
 
 const FILTER_KEY: &str = "accounts";
 const DIRECTORY_MODE: u32 = 0o700;
-/// With the default `buffered_payments`, a segment has at least 256 MiB.
-const SEGMENT_BYTES_PER_PAYMENT: u64 = 256;
+/// With the default `buffered_payments`, snapshots are at least 256 MiB of commits apart.
+const REPLAY_BYTES_PER_PAYMENT: u64 = 256;
 /// The records that a rebuild of the indexes reads at once: at most 60 MB.
 const REBUILD_STEP: u64 = 32;
 
@@ -66,6 +66,7 @@ impl HistoryStore {
         }
         let log = RecordLog::open(log_disk, &log_path, network_id)?;
         let old_id = log.check_store_id(mode)?;
+        log.bind_partition(filter.partition, mode)?;
         check_old_indexes(&index_path, &log)?;
         [&log_path, &index_path].into_iter().try_for_each(|path| delete_database(path))?;
         let store = Self::from_log(config, filter, log, index_disk, Some(lock))?;
@@ -82,18 +83,17 @@ impl HistoryStore {
         index_disk: Arc<dyn Disk>,
         lock: Option<FileLock>,
     ) -> Result<Self> {
-        if !filter.is_subset(&log.load_metadata(FILTER_KEY)?) {
+        if !filter.is_subset(log.load_metadata(FILTER_KEY)?) {
             return Err(StoreError::WiderFilter);
         }
         let (indexes, indexed_end) = Indexes::open(index_disk, &log)?;
-        log.save_metadata(FILTER_KEY, &filter)?;
+        log.save_metadata(FILTER_KEY, &filter.accounts)?;
         let comparison = log.load_comparison()?;
-        if filter.0.is_some() && comparison.incomplete_account_count > 0 {
+        if !filter.has_all_accounts() && comparison.incomplete_account_count > 0 {
             // A new source may bring missing payments that `find_gap_fill` cannot recognize.
             log.save_comparison(Comparison { is_outdated: true, ..comparison })?;
         }
         let store = Self {
-            network_id: log.network_id,
             filter,
             progress_marks: log.load_progress_marks()?.into(),
             log,
@@ -108,7 +108,7 @@ impl HistoryStore {
             record_ids: RecordIdCache::new(
                 (config.get_cache_bytes() / BYTES_PER_CACHED_ID).max(1 << 16) as usize,
             ),
-            min_segment_bytes: SEGMENT_BYTES_PER_PAYMENT
+            min_replay_bytes: REPLAY_BYTES_PER_PAYMENT
                 .saturating_mul(config.get_buffered_payments() as u64),
             writer: Mutex::default(),
             _lock: lock,
@@ -198,7 +198,7 @@ mod tests {
                 let log = RecordLog::open(log_disk.clone(), path, network_id)?;
                 let store = HistoryStore::from_log(
                     &config,
-                    AccountFilter(None),
+                    AccountFilter::default(),
                     log,
                     index_disk.clone(),
                     None,

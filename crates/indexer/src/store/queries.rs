@@ -114,9 +114,7 @@ impl HistoryStore {
         admit_transfer: Option<impl FnMut(usize) -> bool>,
         max_skipped_count: usize,
     ) -> Result<Option<History>, QueryError> {
-        if !self.filter.contains_account(account) {
-            return Err(QueryError::FilteredAccount);
-        }
+        self.filter.check_account(account)?;
         let mut start = self.log.lock_start();
         let read_chain =
             |start: &ArchiveCursor, cursor: &Cursor<HistoryState>| -> Result<_, QueryError> {

@@ -107,9 +107,7 @@ impl HistoryStore {
         cursor: Option<StreamCursor>,
         default: StreamStart,
     ) -> Result<StreamCursor, QueryError> {
-        if !accounts.0.iter().all(|account| self.filter.contains_account(account)) {
-            return Err(QueryError::FilteredAccount);
-        }
+        accounts.0.iter().try_for_each(|account| self.filter.check_account(account))?;
         let gap_end_ms = self.load_gap_end_ms()?;
         let (start, end) = (self.log.lock_start(), self.get_published_count());
         let number = match (cursor, default) {

@@ -9,6 +9,7 @@ mod exports;
 mod gaps;
 mod identity;
 mod parquet;
+mod partitions;
 mod reference;
 mod restart;
 mod resubmission;

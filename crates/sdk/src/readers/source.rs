@@ -7,7 +7,7 @@ use quorumpay_indexer_client::{
     filter::{DateRange, QueryParameters, SearchFilter},
     schema::{AccountCounts, FeedEvent, HistoryPage, MAX_PAGE_LENGTH, StreamRequest, TotalsPage},
 };
-use quorumpay_protocol::{Address, Network, access::QueryScope};
+use quorumpay_protocol::{Address, Network, Partition, access::QueryScope};
 use quorumpay_wallet_core::{RequestError, sign_account_query};
 use serde::de::DeserializeOwned;
 
@@ -120,6 +120,15 @@ impl FeedSource for HostIndexers {
 impl IndexerSource for HostIndexers {
     fn get_network(&self) -> &Network {
         &self.client.network
+    }
+
+    fn list_partitions(&self) -> Vec<Partition> {
+        self.links.iter().map(|(url, _)| Partition::from_url(url)).collect()
+    }
+
+    fn select_indexers(&self, indexes: &[usize]) -> Self {
+        let urls = indexes.iter().map(|index| self.links[*index].0.clone()).collect();
+        Self::new(self.client.clone(), self.address, urls, self.signer.clone(), self.token.clone())
     }
 
     async fn fetch_key_changes(&self) {

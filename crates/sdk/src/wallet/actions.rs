@@ -151,8 +151,9 @@ async fn search_indexers(
     signer: &Signer,
     sequences: &Range<u64>,
 ) -> Result<Vec<Certificate>, RequestError> {
+    let urls = client.network.list_indexers(&signer.get_address());
     let (mut searches, mut result) = (FuturesUnordered::new(), Ok(Vec::new()));
-    for url in &client.network.get_file().indexers {
+    for url in &urls {
         searches.push(fetch_certificates(client, url, signer, sequences.clone().collect()));
     }
     while let Some(results) = searches.next().await {

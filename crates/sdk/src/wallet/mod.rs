@@ -262,7 +262,7 @@ impl Wallet {
     /// Succeeds even if the indexers lack some of the other copies' transfers.
     async fn restore(&self, policy: RestorePolicy) -> Result<Progress, WalletError> {
         self.handle.restore_sequence(policy).await?;
-        for url in &self.client.network.get_file().indexers {
+        for url in &self.client.network.list_indexers(&self.signer.get_address()) {
             for sequences in self.handle.get_progress()?.into_missing_batches() {
                 let results =
                     actions::fetch_certificates(&self.client, url, &self.signer, sequences).await;

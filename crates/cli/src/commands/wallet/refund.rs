@@ -94,7 +94,7 @@ async fn fetch_certificate(
     let mut message =
         format!("no indexer has a payment to {address} at output {output_index} of transfer {id}");
     let mut kind = ErrorKind::InvalidInput;
-    for url in &network.get_file().indexers {
+    for url in &network.list_indexers(&key.into()) {
         let fetch = async {
             let mut client = IndexerClient::for_network(network, url, REQUEST_TIMEOUT)?;
             client.set_credential(Credential::Query(sign_history_query(

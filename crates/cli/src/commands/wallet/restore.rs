@@ -69,7 +69,7 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     machine.request_restore(RestorePolicy::AllValidators);
     let progress = run_with_earlier_payments(&session, machine, console, async |wallet| {
         let import_history = async || match wallet
-            .import_history(&session.network.get_file().indexers)
+            .import_history(&session.network.list_indexers(&session.directory.get_address()))
             .await
         {
             Err(error @ WalletError::HistoryUnavailable(_)) if arguments.accept_missing_history => {

@@ -12,7 +12,7 @@ use std::{cmp::Reverse, io::ErrorKind, ops::RangeInclusive, sync::Arc};
 use itertools::{Itertools, izip};
 use parking_lot::RwLock;
 use quorumpay_crypto::{HashBatch, sha256};
-use quorumpay_protocol::{Address, Slot, recovery::ArchiveCursor};
+use quorumpay_protocol::{Address, Partition, Slot, recovery::ArchiveCursor};
 use quorumpay_storage::Disk;
 
 use self::run::{RUN_SUFFIX, Run, Span};
@@ -84,8 +84,9 @@ impl Indexes {
         Key::from_digest(&sha256(&[&self.salt, &address.0, memo]))
     }
 
-    /// Returns the unsorted entries of the new transfers of the log entry `number`.
-    pub fn build_entries(&self, number: u64, entry: &LogEntry) -> Vec<Entry> {
+    /// Returns the unsorted entries of the new transfers of the log entry `number`. An account outside
+    /// `partition` gets only the debits by sequence, which detect duplicates.
+    pub fn build_entries(&self, number: u64, entry: &LogEntry, partition: Partition) -> Vec<Entry> {
         let (record, first) = (&entry.record.record, Position::new(number, 0, 0));
         let build_id_entry =
             |id, kind, position| Entry { key: Key::from_id(id), kind, number: 0, position };
@@ -107,18 +108,23 @@ impl Indexes {
             let (Slot { sender, sequence }, time_ms) =
                 (transfer.get_slot(), votes.find_median_time_ms(leaf_index));
             let (debit, credit) = ((Kind::DatedDebit, time_ms), (Kind::DatedCredit, time_ms));
+            let has_sender = partition.contains_account(sender);
             add_key(
                 sender,
                 &[],
                 last,
                 (Kind::Debit, sequence.0),
-                (transfer.count_outputs() > 0).then_some(debit),
+                (has_sender && transfer.count_outputs() > 0).then_some(debit),
             );
             for (output_index, output) in transfer.get_outputs().iter().enumerate() {
                 let (position, memo) = (last.with_output(output_index), output.memo.as_bytes());
-                add_key(&output.recipient, &[], position, (Kind::Credit, 0), Some(credit));
-                if !memo.is_empty() {
-                    add_key(&output.recipient, memo, position, credit, None);
+                if partition.contains_account(&output.recipient) {
+                    add_key(&output.recipient, &[], position, (Kind::Credit, 0), Some(credit));
+                    if !memo.is_empty() {
+                        add_key(&output.recipient, memo, position, credit, None);
+                    }
+                }
+                if has_sender && !memo.is_empty() {
                     add_key(sender, memo, position, debit, None);
                 }
             }

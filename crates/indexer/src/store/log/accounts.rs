@@ -46,8 +46,9 @@ impl AccountTable {
         &self.shards[self.hasher.hash_one(address) as usize % SHARD_COUNT]
     }
 
-    /// Returns whether the log has or has had `slot`, or `None` if only the indexes can tell.
-    pub fn has_slot(&self, slot: &Slot) -> Option<bool> {
+    /// Returns whether the log has or has had `slot`, or `None` if only the indexes can tell. `is_gap_exact`
+    /// is false for a sender in another partition.
+    pub fn has_slot(&self, slot: &Slot, is_gap_exact: bool) -> Option<bool> {
         let shard = self.get_shard(&slot.sender).read();
         let Some(account) = shard.get(&slot.sender) else { return Some(false) };
         let is_indexed = match account.sequence_end.checked_sub(slot.sequence.0) {
@@ -59,7 +60,7 @@ impl AccountTable {
         account
             .gap
             .as_ref()
-            .is_some_and(|gap| gap.has_expired(slot.sequence))
+            .is_some_and(|gap| is_gap_exact && gap.has_expired(slot.sequence))
             .then_some(true)
             .or(is_indexed)
     }
@@ -181,7 +182,11 @@ mod tests {
             let end = inserted.last().unwrap() + 1;
             for sequence in 0..end + 2 {
                 let expected = (sequence + 64 >= end).then(|| inserted.contains(&sequence));
-                assert_eq!(table.has_slot(&build_slot(sequence)), expected, "{sequence} of {end}");
+                assert_eq!(
+                    table.has_slot(&build_slot(sequence), true),
+                    expected,
+                    "{sequence} of {end}"
+                );
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use std::thread;
 
-use quorumpay_protocol::{Address, ChainHash, Slot, codec};
+use quorumpay_protocol::{Address, ChainHash, Partition, Slot, codec};
 use rayon::prelude::*;
 
 use super::{RecordLog, Result, commits::Change};
@@ -57,7 +57,7 @@ impl RecordLog {
     /// snapshot deletes a segment whose records have all expired.
     pub fn expire_records(&self, end: u64) -> Result<bool> {
         let _no_snapshot = self.last_snapshot.lock();
-        let records = self.read_expiry_step(end)?;
+        let (records, partition) = (self.read_expiry_step(end)?, self.load_partition()?);
         if records.is_empty() {
             return Ok(false);
         }
@@ -65,13 +65,13 @@ impl RecordLog {
         let end = self.lock_start().get_record_count() + records.len() as u64;
         self.metadata.lock().pending.push(Change::Expiry(end));
         self.sync_changes()?;
-        self.apply_expiry(records);
+        self.apply_expiry(records, partition);
         Ok(true)
     }
 
     pub(super) fn repeat_expiry(&self, end: u64) -> Result<()> {
         while self.lock_start().get_record_count() < end {
-            self.apply_expiry(self.read_expiry_step(end)?);
+            self.apply_expiry(self.read_expiry_step(end)?, self.load_partition()?);
         }
         Ok(())
     }
@@ -108,17 +108,23 @@ impl RecordLog {
         })
     }
 
-    fn apply_expiry(&self, records: Vec<ExpiredRecord>) {
+    fn apply_expiry(&self, records: Vec<ExpiredRecord>, partition: Partition) {
         let Some(last) = records.last() else { return };
         // One thread has all entries of an account, and keeps their order.
         let extend_gaps = |thread_index| {
             let is_own = |address: &Address| address.0[0] % THREAD_COUNT == thread_index;
             for ExpiredRecord { chain, slots, recipients } in &records {
                 for slot in slots.iter().filter(|slot| is_own(&slot.sender)) {
-                    self.accounts
-                        .update_gap(&slot.sender, |gap| gap.expire_transfer(slot.sequence));
+                    self.accounts.update_gap(&slot.sender, |gap| {
+                        match partition.contains_account(&slot.sender) {
+                            true => gap.expire_transfer(slot.sequence),
+                            // Most of its sequences never arrive, so a list of those would grow for ever.
+                            false => gap.expired_end = gap.expired_end.max(slot.sequence + 1),
+                        }
+                    });
                 }
-                for recipient in recipients.iter().filter(|recipient| is_own(recipient)) {
+                let recipients = recipients.iter().filter(|each| partition.contains_account(each));
+                for recipient in recipients.filter(|recipient| is_own(recipient)) {
                     self.accounts.update_gap(recipient, |gap| {
                         gap.expired_credit_count += 1;
                         gap.expired_chain = *chain;

@@ -50,7 +50,7 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     arguments.csv.as_deref().map(check_output_path).transpose()?;
     let urls = match arguments.indexer {
         Some(url) => vec![url],
-        None => session.network.get_file().indexers.clone(),
+        None => session.network.list_indexers(&session.directory.get_address()),
     };
     if urls.is_empty() {
         let message = "the network file lists no indexer; name one with --indexer";
