@@ -249,13 +249,14 @@ impl<'a> Worker<'a> {
         if entries.is_none() && payments.is_empty() && is_active == self.record.is_active {
             return Ok(());
         }
+        let was_active = self.record.is_active;
         self.record.version += 1;
         (self.record.next_sequence, self.record.is_active) = (progress.next_sequence.0, is_active);
         let account = AccountRecord { state: self.view.encode_state(), ..self.record.clone() };
         let entries = entries.unwrap_or_default();
         self.accounts
             .store
-            .commit_account(AccountCommit { account, entries, payments, votes })
+            .commit_account(AccountCommit { account, was_active, entries, payments, votes })
             .await
     }
 }

@@ -124,6 +124,8 @@ pub(crate) struct Entry {
 pub(crate) struct AccountCommit {
     /// Its version is one above the stored one.
     pub account: AccountRecord,
+    /// The stored [`AccountRecord::is_active`].
+    pub was_active: bool,
     pub entries: Vec<Entry>,
     pub payments: Vec<Arc<PaymentRecord>>,
     /// The encoded lists of votes that the entries and payments refer to, each with its hash.

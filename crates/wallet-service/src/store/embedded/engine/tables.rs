@@ -1,0 +1,130 @@
+//! The rows of all checkpoints, in LSM trees that receive only sorted runs. Each shard has a thread of its own
+//! for its runs and its compactions.
+
+use std::{ops::RangeInclusive, path::Path, sync::Arc, thread};
+
+use anyhow::{Context, Result, ensure};
+use lsm_tree::{
+    AbstractTree, AnyTree, Cache, Config, DescriptorTable, SeqNo, SequenceNumberCounter, Slice,
+    compaction::Leveled,
+};
+use quorumpay_protocol::codec;
+
+use super::batch::Memtable;
+
+/// Part of the format.
+const SHARD_COUNT: usize = 4;
+const CACHE_BYTES: u64 = 128 << 20;
+const TABLE_BYTES: u64 = 32 << 20;
+/// The descriptors that [`quorumpay_service::count_client_descriptors`] leaves for links.
+const MAX_OPEN_FILES: usize = 256;
+/// Its value is the shard's index, and the log's commit count at its last run. It precedes every other key.
+const LAST_RUN_KEY: &[u8] = &[0];
+
+pub(super) struct Tables {
+    shards: Vec<AnyTree>,
+    sequence_numbers: SequenceNumberCounter,
+}
+
+/// The second byte of a row's key is that of a hash.
+fn get_shard_index(key: &[u8]) -> usize {
+    key.get(1).map_or(0, |byte| usize::from(*byte) % SHARD_COUNT)
+}
+
+/// Returns a number that orders most pairs of keys without a read of their bytes.
+fn get_sort_prefix(key: &[u8]) -> u64 {
+    let (mut prefix, length) = ([0; 8], key.len().min(8));
+    prefix[..length].copy_from_slice(&key[..length]);
+    u64::from_be_bytes(prefix)
+}
+
+impl Tables {
+    /// Creates the shards that are missing. [`Self::check_commit_counts`] detects the loss of one.
+    pub fn open(directory: &Path) -> Result<Self> {
+        let cache = Arc::new(Cache::with_capacity_bytes(CACHE_BYTES));
+        let descriptors = Arc::new(DescriptorTable::new(MAX_OPEN_FILES));
+        let sequence_numbers = SequenceNumberCounter::new(1);
+        let open_shard = |index| {
+            let path = directory.join(format!("shard-{index}"));
+            let config = Config::new(&path, sequence_numbers.clone(), Default::default());
+            let config = config.use_cache(cache.clone());
+            let tree = (config.use_descriptor_table(Some(descriptors.clone())).open())
+                .with_context(|| format!("cannot open {}", path.display()))?;
+            sequence_numbers.fetch_max(tree.get_highest_seqno().unwrap_or(0) + 1);
+            Ok(tree)
+        };
+        let shards = (0..SHARD_COUNT).map(open_shard).collect::<Result<_>>()?;
+        Ok(Self { shards, sequence_numbers })
+    }
+
+    /// Fails unless the last run of every shard is within the `replayed` commits of the log.
+    pub fn check_commit_counts(&self, replayed: RangeInclusive<u64>) -> Result<()> {
+        for (index, tree) in self.shards.iter().enumerate() {
+            let bytes = tree.get(LAST_RUN_KEY, SeqNo::MAX)?;
+            let (stored_index, count) =
+                bytes.map_or(Ok((index, 0)), |bytes| codec::decode(&bytes))?;
+            ensure!(stored_index == index, "shard-{index} has the data of shard-{stored_index}");
+            ensure!(
+                replayed.contains(&count),
+                "shard-{index} is at commit {count}, expected {} to {}",
+                replayed.start(),
+                replayed.end()
+            );
+        }
+        Ok(())
+    }
+
+    pub fn read_row(&self, key: &[u8]) -> Result<Option<Slice>> {
+        Ok(self.shards[get_shard_index(key)].get(key, SeqNo::MAX)?)
+    }
+
+    /// Durably adds the rows of `memtable`, which ends at `commit_count`. That is atomic only for each shard.
+    pub fn ingest_memtable(&self, memtable: &Memtable, commit_count: u64) -> Result<()> {
+        let mut runs = vec![Vec::new(); SHARD_COUNT];
+        for (key, value) in &memtable.rows {
+            runs[get_shard_index(key)].push((get_sort_prefix(key), &key[..], value.as_deref()));
+        }
+        self.run_on_shards(runs.into_iter().enumerate(), |tree, (index, mut run)| {
+            run.sort_unstable();
+            let mut ingestion = tree.ingestion()?;
+            ingestion.write(LAST_RUN_KEY, codec::encode(&(index, commit_count)))?;
+            for (_, key, value) in run {
+                match value {
+                    Some(value) => ingestion.write(key, value)?,
+                    None => ingestion.write_tombstone(key)?,
+                }
+            }
+            Ok(ingestion.finish()?)
+        })
+    }
+
+    /// Returns when no shard needs a compaction.
+    pub fn compact_shards(&self) -> Result<()> {
+        self.run_on_shards([(); SHARD_COUNT], |tree, ()| {
+            let strategy = Arc::new(Leveled::default().with_table_target_size(TABLE_BYTES));
+            loop {
+                let version = tree.current_version().id();
+                // Every read is of the newest version, so no older one is kept.
+                tree.compact(strategy.clone(), self.sequence_numbers.get())?;
+                if tree.current_version().id() == version {
+                    return Ok(());
+                }
+            }
+        })
+    }
+
+    fn run_on_shards<Input: Send>(
+        &self,
+        inputs: impl IntoIterator<Item = Input>,
+        task: impl Fn(&AnyTree, Input) -> Result<()> + Sync,
+    ) -> Result<()> {
+        thread::scope(|scope| {
+            let task = &task;
+            let start_thread = |(tree, input)| scope.spawn(move || task(tree, input));
+            let threads = Vec::from_iter(self.shards.iter().zip(inputs).map(start_thread));
+            threads
+                .into_iter()
+                .try_for_each(|each| each.join().expect("a shard's task has panicked"))
+        })
+    }
+}

@@ -1,0 +1,140 @@
+use std::{collections::BTreeMap, fs, process::Command};
+
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use tempfile::TempDir;
+
+use super::*;
+
+const ROW_TAG: u8 = 1;
+const INDEX_TAG: u8 = 2;
+const KEY_COUNT: u8 = 200;
+
+/// The expected rows, by the second byte of their keys. Each of them also has a key in the index.
+type Model = BTreeMap<u8, Vec<u8>>;
+
+/// Commits about 50 KB of random changes, and applies them to `model`.
+fn commit_random_batch(engine: &Engine, model: &mut Model, rng: &mut StdRng) {
+    let mut batch = Batch::default();
+    for _ in 0..70 {
+        let key = rng.random_range(0..KEY_COUNT);
+        if rng.random_bool(0.3) {
+            batch.remove_row(&[&[ROW_TAG, key]]);
+            model.remove(&key);
+        } else {
+            let value = vec![rng.random::<u8>(); rng.random_range(0..2000)];
+            batch.insert_row(&[&[ROW_TAG, key]], &value);
+            model.insert(key, value);
+        }
+        batch.update_index(&[&[INDEX_TAG, key]], model.contains_key(&key));
+    }
+    engine.commit_batch(batch).unwrap();
+}
+
+#[track_caller]
+fn check_contents(engine: &Engine, model: &Model) {
+    for key in 0..KEY_COUNT {
+        let actual: Option<Vec<u8>> = engine.read_row(&[ROW_TAG, key]).unwrap();
+        assert!(actual.as_ref() == model.get(&key), "row {key} differs");
+    }
+    let keys = engine.iter_index(&[INDEX_TAG], &[INDEX_TAG]).map(|key| key[1]);
+    assert_eq!(Vec::from_iter(keys), Vec::from_iter(model.keys().copied()));
+}
+
+/// Opens the store in `directory`, makes enough commits for a checkpoint, and closes it.
+fn run_commits(directory: &Path, model: &mut Model, rng: &mut StdRng) {
+    let engine = Engine::open(directory, true).unwrap();
+    check_contents(&engine, model);
+    for _ in 0..6 {
+        commit_random_batch(&engine, model, rng);
+        check_contents(&engine, model);
+    }
+}
+
+fn replace_directory(source: &Path, target: &Path) {
+    fs::remove_dir_all(target).ok();
+    assert!(Command::new("cp").arg("-a").args([source, target]).status().unwrap().success());
+}
+
+#[track_caller]
+fn expect_refusal(directory: &Path, expected: &str) {
+    let message = format!("{:#}", Engine::open(directory, false).err().unwrap());
+    assert!(message.contains(RECOVERY_ADVICE) && message.contains(expected), "{message}");
+}
+
+#[test]
+fn contents_survive_checkpoints_compactions_and_restarts() {
+    let (directory, mut rng) = (TempDir::new().unwrap(), StdRng::seed_from_u64(1));
+    let mut model = Model::new();
+    (0..7).for_each(|_| run_commits(directory.path(), &mut model, &mut rng));
+    check_contents(&Engine::open(directory.path(), false).unwrap(), &model);
+    let table_count = fs::read_dir(directory.path().join("shard-0/tables")).unwrap().count();
+    assert!((1..=4).contains(&table_count), "shard-0 has {table_count} tables");
+}
+
+#[test]
+fn replay_completes_a_checkpoint_that_has_reached_only_one_shard() {
+    let (directory, mut rng) = (TempDir::new().unwrap(), StdRng::seed_from_u64(2));
+    let [store, crashed] = ["store", "crashed"].map(|name| directory.path().join(name));
+    let mut model = Model::new();
+    run_commits(&store, &mut model, &mut rng);
+    let engine = Engine::open(&store, false).unwrap();
+    engine.writer.lock().checkpoint_bytes = usize::MAX;
+    (0..3).for_each(|_| commit_random_batch(&engine, &mut model, &mut rng));
+    drop(engine);
+    replace_directory(&store, &crashed);
+    // This starts the checkpoint that is due, and the drop waits for it.
+    Engine::open(&store, false).unwrap().check_health().unwrap();
+    replace_directory(&store.join("shard-1"), &crashed.join("shard-1"));
+    (0..2).for_each(|_| run_commits(&crashed, &mut model, &mut rng));
+}
+
+#[test]
+fn outdated_misplaced_or_missing_shard_is_refused() {
+    let (directory, mut rng) = (TempDir::new().unwrap(), StdRng::seed_from_u64(3));
+    let [store, old_shard] = ["store", "old-shard"].map(|name| directory.path().join(name));
+    let mut model = Model::new();
+    run_commits(&store, &mut model, &mut rng);
+    replace_directory(&store.join("shard-2"), &old_shard);
+    run_commits(&store, &mut model, &mut rng);
+    replace_directory(&old_shard, &store.join("shard-2"));
+    expect_refusal(&store, "shard-2 is at commit");
+    replace_directory(&store.join("shard-3"), &store.join("shard-2"));
+    expect_refusal(&store, "shard-2 has the data of shard-3");
+    fs::remove_dir_all(store.join("shard-2")).unwrap();
+    expect_refusal(&store, "shard-2 is at commit 0");
+}
+
+#[test]
+fn damaged_last_commit_is_refused() {
+    let (directory, mut rng) = (TempDir::new().unwrap(), StdRng::seed_from_u64(4));
+    let engine = Engine::open(directory.path(), true).unwrap();
+    commit_random_batch(&engine, &mut Model::new(), &mut rng);
+    let segment_name = engine.writer.lock().log.get_allocator().list_required_files().pop();
+    drop(engine);
+    let path = directory.path().join(segment_name.unwrap());
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[10_000..30_000].fill(0xa5);
+    fs::write(path, bytes).unwrap();
+    expect_refusal(directory.path(), "is corrupt");
+}
+
+#[test]
+fn failed_checkpoint_stops_commits_and_loses_none() {
+    let (directory, mut rng) = (TempDir::new().unwrap(), StdRng::seed_from_u64(5));
+    let (engine, mut model) = (Engine::open(directory.path(), true).unwrap(), Model::new());
+    let [tables, moved] = ["shard-3/tables", "moved"].map(|name| directory.path().join(name));
+    fs::rename(&tables, &moved).unwrap();
+    while engine.contents.memory.read().memtable.byte_count < MIN_CHECKPOINT_BYTES {
+        commit_random_batch(&engine, &mut model, &mut rng);
+    }
+    while engine.check_health().is_ok() {
+        assert!(engine.writer.lock().checkpoint.is_some(), "the checkpoint has succeeded");
+        thread::yield_now();
+    }
+    let message = engine.commit_batch(Batch::default()).unwrap_err().to_string();
+    assert!(message.contains("a checkpoint has failed"), "{message}");
+    check_contents(&engine, &model);
+    drop(engine);
+    fs::rename(moved, tables).unwrap();
+    run_commits(directory.path(), &mut model, &mut rng);
+}

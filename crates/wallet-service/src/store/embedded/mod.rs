@@ -1,0 +1,220 @@
+//! The store of a single instance: the layout of its records in an [`Engine`].
+
+mod engine;
+
+use std::{collections::HashSet, path::Path, sync::Arc};
+
+use anyhow::{Context, Result};
+use async_trait::async_trait;
+use borsh::BorshDeserialize;
+use parking_lot::Mutex;
+use quorumpay_crypto::sha256;
+use quorumpay_protocol::Hash;
+
+use self::engine::{Batch, Engine};
+use super::{
+    AccountCommit, AccountRecord, Database, Identity, Leases, Owner, PARTITION_COUNT,
+    PaymentRecord, compute_partition,
+};
+
+/// One encodes its group while the other syncs.
+const WRITER_COUNT: usize = 2;
+
+// The first byte of each row's key. Those of an account continue as in `build_row_prefix`.
+const IDENTITY_TAG: u8 = 1;
+const ACCOUNT_TAG: u8 = 2;
+const ENTRY_TAG: u8 = 3;
+const PAYMENT_TAG: u8 = 4;
+/// Followed by the id.
+const VOTES_TAG: u8 = 5;
+// The first byte of each key of the index.
+/// Followed by the partition and the name.
+const ACTIVE_TAG: u8 = 6;
+/// Followed by the account's name, a zero byte and the idempotency key.
+const UNFINISHED_TAG: u8 = 7;
+
+pub(crate) struct EmbeddedDatabase(Arc<Records>);
+
+struct Records {
+    engine: Engine,
+    /// Held from the check that a name is unused until its account is durable.
+    creation_lock: Mutex<()>,
+}
+
+/// Returns what follows the tag in the keys of `account`. It starts with a hash, which selects the shard and decides
+/// most comparisons. No name has a zero byte.
+fn build_row_prefix(account: &str) -> Vec<u8> {
+    [&sha256(&[account.as_bytes()])[..4], account.as_bytes(), &[0]].concat()
+}
+
+impl EmbeddedDatabase {
+    pub fn open(directory: &Path, may_create: bool) -> Result<Self> {
+        let engine = Engine::open(directory, may_create)?;
+        Ok(Self(Arc::new(Records { engine, creation_lock: Mutex::default() })))
+    }
+
+    async fn run_blocking<T: Send + 'static>(
+        &self,
+        task: impl FnOnce(&Records) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let records = self.0.clone();
+        tokio::task::spawn_blocking(move || task(&records)).await?
+    }
+
+    async fn read_each<Key: Send + 'static, T: Send + 'static>(
+        &self,
+        keys: Vec<Key>,
+        read: fn(&Records, Key) -> Result<T>,
+    ) -> Result<Vec<T>> {
+        self.run_blocking(move |store| keys.into_iter().map(|key| read(store, key)).collect()).await
+    }
+}
+
+impl Records {
+    fn read_record<T: BorshDeserialize>(
+        &self,
+        tag: u8,
+        account: &str,
+        key: &[u8],
+    ) -> Result<Option<T>> {
+        self.engine.read_row(&[&[tag], &build_row_prefix(account)[..], key].concat())
+    }
+
+    fn read_votes(&self, id: Hash) -> Result<Vec<u8>> {
+        let votes = self.engine.read_row(&[&[VOTES_TAG], &id[..]].concat())?;
+        votes.with_context(|| format!("the votes {} are missing", hex::encode(id)))
+    }
+
+    fn read_entry(&self, (account, key): (String, Vec<u8>)) -> Result<Option<Vec<u8>>> {
+        let entry: Option<(Vec<u8>, Option<Hash>)> = self.read_record(ENTRY_TAG, &account, &key)?;
+        let Some((mut value, votes_id)) = entry else { return Ok(None) };
+        if let Some(id) = votes_id {
+            value.extend_from_slice(&self.read_votes(id)?);
+        }
+        Ok(Some(value))
+    }
+
+    fn read_payment(&self, account: &str, key: &str) -> Result<Option<PaymentRecord>> {
+        self.read_record(PAYMENT_TAG, account, key.as_bytes())
+    }
+}
+
+/// `staged_votes` has the ids of the votes in `batch`.
+fn stage_commit(batch: &mut Batch, staged_votes: &mut HashSet<Hash>, commit: &AccountCommit) {
+    let AccountCommit { account, was_active, entries, payments, votes } = commit;
+    let (name, prefix) = (account.name.as_bytes(), &build_row_prefix(&account.name));
+    batch.insert_row(&[&[ACCOUNT_TAG], prefix], account);
+    if account.is_active != *was_active {
+        let partition = compute_partition(&account.name);
+        batch.update_index(&[&[ACTIVE_TAG, partition], name], account.is_active);
+    }
+    for entry in entries {
+        let key: [&[u8]; _] = [&[ENTRY_TAG], prefix, &entry.key];
+        match &entry.value {
+            Some(value) => batch.insert_row(&key, &(value, entry.votes_id)),
+            None => batch.remove_row(&key),
+        }
+    }
+    for payment in payments {
+        let key = payment.key.as_bytes();
+        batch.insert_row(&[&[PAYMENT_TAG], prefix, key], payment);
+        batch.update_index(&[&[UNFINISHED_TAG], name, &[0], key], payment.status.is_unfinished());
+    }
+    for (id, bytes) in votes.iter().filter(|(id, _)| staged_votes.insert(*id)) {
+        batch.insert_row(&[&[VOTES_TAG], id], bytes);
+    }
+}
+
+#[async_trait]
+impl Database for EmbeddedDatabase {
+    fn get_writer_count(&self) -> usize {
+        WRITER_COUNT
+    }
+
+    async fn read_identity(&self) -> Result<Option<Identity>> {
+        self.run_blocking(|store| store.engine.read_row(&[IDENTITY_TAG])).await
+    }
+
+    async fn initialize_store(&self, identity: Identity) -> Result<()> {
+        let mut batch = Batch::default();
+        batch.insert_row(&[&[IDENTITY_TAG]], &identity);
+        self.run_blocking(|store| store.engine.commit_batch(batch)).await
+    }
+
+    async fn read_accounts(&self, names: Vec<String>) -> Result<Vec<Option<AccountRecord>>> {
+        self.read_each(names, |store, name| store.read_record(ACCOUNT_TAG, &name, &[])).await
+    }
+
+    async fn read_entries(&self, keys: Vec<(String, Vec<u8>)>) -> Result<Vec<Option<Vec<u8>>>> {
+        self.read_each(keys, Records::read_entry).await
+    }
+
+    async fn read_payments(
+        &self,
+        keys: Vec<(String, String)>,
+    ) -> Result<Vec<Option<PaymentRecord>>> {
+        self.read_each(keys, |store, (account, key)| store.read_payment(&account, &key)).await
+    }
+
+    async fn read_votes(&self, id: Hash) -> Result<Vec<u8>> {
+        self.run_blocking(move |store| store.read_votes(id)).await
+    }
+
+    async fn create_accounts(&self, accounts: Vec<AccountRecord>) -> Result<()> {
+        self.run_blocking(|store| {
+            let (_creation, mut batch) = (store.creation_lock.lock(), Batch::default());
+            for account in accounts {
+                if store.read_record::<AccountRecord>(ACCOUNT_TAG, &account.name, &[])?.is_none() {
+                    batch.insert_row(&[&[ACCOUNT_TAG], &build_row_prefix(&account.name)], &account);
+                }
+            }
+            store.engine.commit_batch(batch)
+        })
+        .await
+    }
+
+    /// No version can differ: one worker at a time commits to an account, and no commit follows a failed one.
+    async fn commit_accounts(&self, commits: Vec<AccountCommit>) -> Result<Vec<bool>> {
+        self.run_blocking(move |store| {
+            let (mut batch, mut staged_votes) = (Batch::default(), HashSet::new());
+            commits.iter().for_each(|commit| stage_commit(&mut batch, &mut staged_votes, commit));
+            store.engine.commit_batch(batch)?;
+            Ok(vec![true; commits.len()])
+        })
+        .await
+    }
+
+    async fn list_active_accounts(&self, partition: u8) -> Result<Vec<String>> {
+        self.run_blocking(move |store| {
+            let prefix = &[ACTIVE_TAG, partition];
+            let keys = store.engine.iter_index(prefix, prefix);
+            keys.map(|key| Ok(str::from_utf8(&key[prefix.len()..])?.into())).collect()
+        })
+        .await
+    }
+
+    async fn list_unfinished(
+        &self,
+        (account, key): (String, String),
+        limit: usize,
+    ) -> Result<Vec<PaymentRecord>> {
+        self.run_blocking(move |store| {
+            let after = [&[UNFINISHED_TAG], account.as_bytes(), &[0], key.as_bytes()].concat();
+            let payments = store.engine.iter_index(&[UNFINISHED_TAG], &after).map(|joined| {
+                let (account, key) =
+                    str::from_utf8(&joined[1..])?.split_once('\0').unwrap_or_default();
+                store.read_payment(account, key)?.context("an unfinished payment is missing")
+            });
+            // A payment can finish between the reads of its key and of its record.
+            let is_finished = |payment: &PaymentRecord| !payment.status.is_unfinished();
+            payments.filter(|result| !result.as_ref().is_ok_and(is_finished)).take(limit).collect()
+        })
+        .await
+    }
+
+    /// The directory's lock excludes other instances. This fails after a failed write.
+    async fn renew_leases(&self) -> Result<Leases> {
+        self.run_blocking(|store| store.engine.check_health()).await?;
+        Ok(Leases { owners: vec![Owner::Local; PARTITION_COUNT], has_acquired: false })
+    }
+}
