@@ -8,6 +8,7 @@ import argparse
 import json
 import os
 import re
+import resource
 import subprocess
 import tempfile
 import time
@@ -106,6 +107,9 @@ def monitor_run(process: psutil.Popen, directory: Path, options: argparse.Namesp
 
 def main() -> None:
     options = parse_options()
+    # perf opens one descriptor for each thread.
+    _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
     workload = SCENARIO_SCRIPT["SCENARIOS"][options.scenario]()
     SCENARIO_SCRIPT["resize_committee"](workload, options.validators)
     workload["duration_s"] = options.duration
