@@ -7,8 +7,8 @@ use std::{
 
 use anyhow::{Context, Result};
 use quorumpay_protocol::{
-    Network, Signature, SigningKey,
-    message::{RefusalReason, Response},
+    Network, Signature, SigningKey, Vote, VoteBody,
+    message::{RefusalReason, Response, VoteReply},
 };
 use quorumpay_testkit::byzantine::{
     AttestationMutation, IdListMutation, LockListMutation, Mutation, REFUSAL_REASONS, ReadMutation,
@@ -108,10 +108,17 @@ impl Strategy {
                 self.apply_mutation(&ReadMutation::Randomize, signing, response);
                 return self.falsify_history(signing, response);
             }
-            (_, SigningContext::Batch { id, leaf_count, .. }) => {
+            (_, SigningContext::Batch { leaf_count, .. }) => {
                 // It also votes on a batch that the real validator has rejected.
                 if !matches!(response, Response::Vote(_)) {
-                    *response = self.mutator.forge_vote(id);
+                    // The mutation signs it.
+                    let vote = Vote {
+                        signer: self.mutator.index,
+                        body: VoteBody::default(),
+                        signature: [0; 64],
+                    };
+                    let (reasons, announcements) = Default::default();
+                    *response = Response::Vote(VoteReply { vote, reasons, announcements });
                 }
                 self.apply_mutation(
                     &self.draw_vote_mutation(behavior, *leaf_count),
