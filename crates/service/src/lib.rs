@@ -18,7 +18,8 @@ pub use key_file::{
 pub use logging::{LogConfig, LogError, LogFormat, init_logging};
 pub use process::{
     ReloadSignal, abort_on_panic, count_client_descriptors, lower_thread_priority,
-    raise_open_file_limit, read_thread_cpu_time, set_time_slice, start_runtime, wait_for_shutdown,
+    raise_open_file_limit, read_process_cpu_time, read_thread_cpu_time, set_time_slice,
+    start_runtime, wait_for_shutdown,
 };
 pub use quorumpay_input::{
     ConfigError, TomlError, escape_controls, load_config, load_toml, parse_toml, read_file,

@@ -93,6 +93,13 @@ pub fn read_thread_cpu_time() -> Duration {
     rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
+/// Returns the CPU time of all threads of this process. It costs a system call.
+pub fn read_process_cpu_time() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime)
+        .try_into()
+        .unwrap_or_default()
+}
+
 /// Sets the time slice of the calling thread. Its share of a busy core stays the same, but when it wakes, it
 /// preempts a thread with a longer slice. This needs Linux 6.12. A failure costs only latency, and is ignored.
 #[allow(unsafe_code)]

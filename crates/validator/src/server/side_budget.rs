@@ -7,7 +7,7 @@
 use std::{
     hash::{BuildHasher, RandomState},
     mem,
-    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
     time::Duration,
 };
 
@@ -32,6 +32,10 @@ const REQUEST_TIME: Duration = Duration::from_micros(10);
 const HISTORY_DURATION: Duration = Duration::from_secs(1);
 /// A backlog is chronic from the first of these shares of the time, until it falls below the second.
 const CHRONIC_SHARES: (f64, f64) = (0.3, 0.05);
+/// The interval over which the process's CPU usage is measured. It spans several pauses of a busy host.
+const USAGE_INTERVAL: Duration = Duration::from_millis(500);
+/// With this weight, the public still gets about 200 votes per second.
+const MAX_WEIGHT_PERCENT: u32 = 1600;
 /// Clients are hashed to this many queues.
 const CLIENT_QUEUE_COUNT: usize = 256;
 
@@ -127,6 +131,29 @@ impl BacklogHistory {
     }
 }
 
+/// A tenth of a core can be all that a validator on a busy host gets, so the public's rates follow its CPU usage.
+/// While votes queue, that is the available CPU time (journal/bugs/byzantine-backlog.md).
+#[derive(Default)]
+pub struct UsageMeter {
+    sample_time: Duration,
+    cpu_time: Duration,
+}
+
+impl UsageMeter {
+    /// Returns the cores that the process has used since the previous result, once in [`USAGE_INTERVAL`].
+    pub fn poll_core_count(
+        &mut self,
+        now: Duration,
+        read_cpu_time: impl FnOnce() -> Duration,
+    ) -> Option<f64> {
+        let elapsed = now.saturating_sub(self.sample_time);
+        (elapsed >= USAGE_INTERVAL).then(|| {
+            let previous = mem::replace(self, Self { sample_time: now, cpu_time: read_cpu_time() });
+            self.cpu_time.saturating_sub(previous.cpu_time).div_duration_f64(elapsed)
+        })
+    }
+}
+
 struct ClassBudget {
     is_limited: AtomicBool,
     floor: Allowance,
@@ -139,6 +166,8 @@ struct ClassBudget {
 pub struct SideBudget {
     start_time: Instant,
     shared: Allowance,
+    /// The factor on the public's CPU time.
+    weight_percent: AtomicU32,
     classes: [ClassBudget; SideClass::COUNT],
     hasher: RandomState,
 }
@@ -152,17 +181,27 @@ impl Default for SideBudget {
             class_queue: Mutex::new(()),
         });
         let (start_time, hasher) = (Instant::now(), RandomState::new());
-        Self { start_time, shared: Allowance::new(SHARED_RATE), classes, hasher }
+        let shared = Allowance::new(SHARED_RATE);
+        Self { start_time, shared, weight_percent: 100.into(), classes, hasher }
     }
 }
 
 impl SideBudget {
     /// The relay of a validator that is catching up supplies payments, and must outpace the gateways.
-    pub fn set_load(&self, Load { has_vote_backlog, is_catching_up }: Load) {
+    /// `limits_public` limits that class even without a backlog.
+    pub fn set_load(&self, Load { has_vote_backlog, is_catching_up }: Load, limits_public: bool) {
         for (index, class) in self.classes.iter().enumerate() {
+            let is_limited =
+                has_vote_backlog || (limits_public && index == SideClass::Public as usize);
             let is_exempt = is_catching_up && index == SideClass::Relay as usize;
-            class.is_limited.store(has_vote_backlog && !is_exempt, Relaxed);
+            class.is_limited.store(is_limited && !is_exempt, Relaxed);
         }
+    }
+
+    /// Below one core, the public's rates become shares of `core_count`.
+    pub fn set_core_count(&self, core_count: f64) {
+        let weight_percent = (100.0 / core_count) as u32;
+        self.weight_percent.store(weight_percent.clamp(100, MAX_WEIGHT_PERCENT), Relaxed);
     }
 
     pub fn is_limited(&self, class: SideClass) -> bool {
@@ -173,6 +212,10 @@ impl SideBudget {
     pub fn charge_time(&self, class: SideClass, cpu_time: Duration) {
         if self.is_limited(class) {
             let now = self.start_time.elapsed();
+            let cpu_time = match class {
+                SideClass::Public => cpu_time * self.weight_percent.load(Relaxed) / 100,
+                _ => cpu_time,
+            };
             self.shared.charge_time(now, cpu_time);
             self.classes[class as usize].floor.charge_time(now, cpu_time);
         }
@@ -219,8 +262,16 @@ mod tests {
 
     /// Lets each of `classes`, in that order, take all that it can for 10 s. Returns their shares of a core.
     async fn measure_shares<const N: usize>(load: Load, classes: [SideClass; N]) -> [f64; N] {
-        let (budget, mut shares) = (SideBudget::default(), [0.0; N]);
-        budget.set_load(load);
+        let budget = SideBudget::default();
+        budget.set_load(load, false);
+        measure_budget(&budget, classes).await
+    }
+
+    async fn measure_budget<const N: usize>(
+        budget: &SideBudget,
+        classes: [SideClass; N],
+    ) -> [f64; N] {
+        let mut shares = [0.0; N];
         for _ in 0..10_000 {
             advance(Duration::from_millis(1)).await;
             for (class, share) in classes.into_iter().zip(&mut shares) {
@@ -251,6 +302,27 @@ mod tests {
         assert!(relay > 0.99 && public < 0.11, "{relay}, {public}");
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn public_gets_a_tenth_of_the_usage_below_one_core() {
+        for (core_count, expected) in [(0.0, 0.00625), (0.25, 0.025), (1.0, 0.1), (4.0, 0.1)] {
+            let budget = SideBudget::default();
+            budget.set_load(Load { has_vote_backlog: false, ..BACKLOG }, true);
+            budget.set_core_count(core_count);
+            let [public, relay] = measure_budget(&budget, [Public, Relay]).await;
+            assert!((expected..1.1 * expected).contains(&public), "{public} of {core_count} cores");
+            assert!(relay > 0.99, "{relay}");
+        }
+    }
+
+    #[test]
+    fn usage_is_that_of_the_latest_interval() {
+        let mut meter = UsageMeter::default();
+        let samples = [(500, 1000), (700, 1050), (1500, 1250)].map(|(now_ms, cpu_ms)| {
+            meter.poll_core_count(Duration::from_millis(now_ms), || Duration::from_millis(cpu_ms))
+        });
+        assert_eq!(samples, [Some(2.0), None, Some(0.25)]);
+    }
+
     #[test]
     fn limit_outlasts_only_frequent_backlogs() {
         let (mut history, mut now) = (BacklogHistory::default(), Duration::ZERO);
@@ -270,7 +342,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn client_waits_for_one_request_of_a_flooder_with_many_connections() {
         let budget = Arc::new(SideBudget::default());
-        budget.set_load(BACKLOG);
+        budget.set_load(BACKLOG, false);
         let get_index = |client| budget.hasher.hash_one(client) as usize % CLIENT_QUEUE_COUNT;
         let flooder = ClientId::Gateway(0);
         let mut clients = (1..).map(ClientId::Gateway);

@@ -7,20 +7,23 @@ use std::{
 };
 
 use flume::Sender;
-use quorumpay_service::{Clock, read_unix_time};
+use quorumpay_service::{Clock, read_process_cpu_time, read_unix_time};
 use tokio::{task::yield_now, time::sleep_until};
 
 use super::{
     input::{Input, Inputs, ReceiptTimer},
     monitoring::StatusReporter,
     router::Router,
-    side_budget::{BacklogHistory, SideClass},
+    side_budget::{BacklogHistory, SideClass, UsageMeter},
     socket_load::SocketLoad,
 };
 use crate::{Commit, Effect, Event, Job, TrafficClass, Validator};
 
 /// Jobs, replies and the commit are released after this time, even if more steps are ready.
 const MAX_TURN_DURATION: Duration = Duration::from_micros(300);
+/// A single thread sees only part of a backlog, because the rest waits unread in its sockets. So each backlog
+/// limits the public for this long (journal/bugs/byzantine-backlog.md).
+const PUBLIC_LIMIT_DURATION: Duration = Duration::from_secs(2);
 /// How long admitted requests may take to finish at shutdown.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -44,7 +47,8 @@ impl StateTask {
     /// Runs until [`Input::Stop`], and then until the admitted requests are answered.
     pub async fn run(mut self) {
         let (mut first_input, mut own_jobs) = (None, VecDeque::new());
-        let mut backlog_history = BacklogHistory::default();
+        let (mut backlog_history, mut usage) = (BacklogHistory::default(), UsageMeter::default());
+        let mut public_limit_end = Duration::ZERO;
         loop {
             self.run_turn(first_input.take());
             let mut jobs = self.release_effects();
@@ -59,7 +63,14 @@ impl StateTask {
             let mut load = self.validator.get_load(now);
             let has_backlog = load.has_vote_backlog || self.socket_load.has_backlog(Instant::now());
             load.has_vote_backlog = backlog_history.record_backlog(now, has_backlog);
-            self.router.connections.side_budget.set_load(load);
+            let budget = &self.router.connections.side_budget;
+            if has_backlog && self.is_single_threaded {
+                public_limit_end = now + PUBLIC_LIMIT_DURATION;
+            }
+            budget.set_load(load, now < public_limit_end);
+            if let Some(core_count) = usage.poll_core_count(now, read_process_cpu_time) {
+                budget.set_core_count(core_count);
+            }
             self.status_reporter.report_if_due(now, &self.validator);
             if self.stop_deadline.is_some_and(|time| self.validator.is_idle() || now >= time) {
                 return;

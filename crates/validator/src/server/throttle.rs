@@ -18,6 +18,9 @@ const MAX_WAIT: Duration = Duration::from_millis(200);
 const MIN_SERVED_COUNT: u32 = 4;
 /// Bounds the time of one shedding. The rest of a larger backlog stays in the socket.
 const MAX_SHED_BYTES: usize = 512 << 10;
+/// Each shed frame delays its connection's next shedding by this much. The refusals of a flood would otherwise
+/// take the whole budget, and invite retries. TCP's flow control holds the rest back at no cost.
+const SHED_PAUSE_PER_FRAME: Duration = Duration::from_millis(4);
 /// The decryption and the rejection of a frame take about 2 µs, or as long as this many further bytes.
 const FRAME_OVERHEAD_BYTES: usize = 512;
 const SHED_TIME_PER_BYTE: Duration = Duration::from_nanos(4);
@@ -31,11 +34,19 @@ pub struct Throttle {
     served_count: u32,
     /// Not zero while it sheds.
     remaining_shed_bytes: usize,
+    next_shed_time: Instant,
 }
 
 impl Throttle {
     pub fn new(budget: Arc<SideBudget>) -> Self {
-        Self { budget, wait_time: Duration::ZERO, served_count: 0, remaining_shed_bytes: 0 }
+        let (wait_time, served_count, remaining_shed_bytes) = Default::default();
+        Self {
+            budget,
+            wait_time,
+            served_count,
+            remaining_shed_bytes,
+            next_shed_time: Instant::now(),
+        }
     }
 
     /// Returns whether the previous frame was subject to the limit. Otherwise `was_queued` has no effect.
@@ -57,7 +68,11 @@ impl Throttle {
             (self.wait_time, self.served_count, self.remaining_shed_bytes) = Default::default();
         }
         let Some(class) = class else { return true };
-        if self.wait_time >= MAX_WAIT && self.served_count >= MIN_SERVED_COUNT {
+        let start_time = Instant::now();
+        if self.wait_time >= MAX_WAIT
+            && self.served_count >= MIN_SERVED_COUNT
+            && start_time >= self.next_shed_time
+        {
             (self.wait_time, self.served_count) = Default::default();
             self.remaining_shed_bytes = MAX_SHED_BYTES;
         }
@@ -65,9 +80,9 @@ impl Throttle {
             let byte_count = FRAME_OVERHEAD_BYTES + frame_bytes;
             self.remaining_shed_bytes = self.remaining_shed_bytes.saturating_sub(byte_count);
             self.budget.charge_time(class, SHED_TIME_PER_BYTE * byte_count as u32);
+            self.next_shed_time = self.next_shed_time.max(start_time) + SHED_PAUSE_PER_FRAME;
             return false;
         }
-        let start_time = Instant::now();
         self.budget.wait_for_turn(class, source.client).await;
         self.wait_time += start_time.elapsed();
         self.served_count += 1;
@@ -95,7 +110,7 @@ mod tests {
 
     fn create_throttle() -> Throttle {
         let budget = SideBudget::default();
-        budget.set_load(Load { has_vote_backlog: true, is_catching_up: false });
+        budget.set_load(Load { has_vote_backlog: true, is_catching_up: false }, false);
         Throttle::new(budget.into())
     }
 
@@ -120,7 +135,8 @@ mod tests {
                 served_indexes.push(index);
             }
         }
-        assert_eq!(served_indexes, [0, 1, 2, 3, 516, 517, 518, 519]);
+        // 512 shed frames pause the shedding for 2,048 ms, and each served request waits for 250.
+        assert_eq!(served_indexes, Vec::from_iter((0..4).chain(516..525)));
     }
 
     #[tokio::test(start_paused = true)]
