@@ -1,26 +1,27 @@
 //! The operations that an ingress has forwarded, and their fallback.
 
-use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
-use lru::LruCache;
 use metrics::{Counter, counter};
 use parking_lot::Mutex;
 use quorumpay_client::{
-    CertifiedTransfer, ClientConfig, Completion, ExpiryOutcome, Operation, Outcome, PendingReason,
-    Pipeline, Refusal, Reply, Route, stream::TaggedOperation,
+    ClientConfig, Completion, ExpiryOutcome, Operation, Outcome, PendingReason, Pipeline, Refusal,
+    Reply, Route, stream::TaggedOperation,
 };
 use quorumpay_protocol::{
     Address, GatewayEntry, Network, Sequence, SigningKey, codec,
     preflight::{Predicate, Preflight},
 };
-use quorumpay_sansio::Budget;
 use tokio::{
     sync::mpsc::UnboundedReceiver,
     time::{Interval, MissedTickBehavior, interval},
 };
 
-use super::client_tags::{CLIENT_MASK, encode_client};
+use super::{
+    certificates::RecentCertificates,
+    client_tags::{CLIENT_MASK, encode_client},
+};
 use crate::{
     GatewayMachine,
     session::{Origin, ReplyAddress, Session, Sink},
@@ -35,12 +36,6 @@ const FALLBACK_INTERVAL: Duration = Duration::from_millis(100);
 /// the excess, so that a flood does not queue ahead of other clients on the connections to the batchers.
 const MAX_SOURCE_BYTES: usize = 1 << 20;
 const MAX_OPEN_BYTES: usize = 16 << 20;
-/// The senders whose last certificate is kept: half a second of 4,000 payments/s.
-const MAX_CACHED_CERTIFICATES: NonZeroUsize = NonZeroUsize::new(2048).unwrap();
-/// A certificate keeps its whole record in memory, so one with more outputs in that record is not kept.
-const MAX_CACHED_OUTPUTS: usize = 256;
-/// Certificates per second that accompany fallbacks. In a stall of the validators they would only add work.
-const REDELIVERY_BUDGET: Budget = Budget::new(16, 16);
 
 struct ForwardedOperation {
     address: ReplyAddress,
@@ -76,8 +71,7 @@ pub struct Forwarder {
     proof_time: Duration,
     /// Whether no batcher has returned a proof for a whole timeout. Only probes are then forwarded.
     is_suspended: bool,
-    last_certificates: LruCache<Address, CertifiedTransfer>,
-    redelivery_budget: Budget,
+    certificates: RecentCertificates,
     forwarded_operations: Counter,
     timeouts: Counter,
     unproven_replies: Counter,
@@ -121,8 +115,7 @@ impl Forwarder {
             source_bytes: HashMap::default(),
             proof_time: Duration::ZERO,
             is_suspended: false,
-            last_certificates: LruCache::new(MAX_CACHED_CERTIFICATES),
-            redelivery_budget: REDELIVERY_BUDGET,
+            certificates: RecentCertificates::default(),
             forwarded_operations: counter!("quorumpay_gateway_forwarded_operations_total"),
             timeouts: count_fallbacks("timeout"),
             unproven_replies: count_fallbacks("unproven"),
@@ -283,7 +276,7 @@ impl Forwarder {
         let mut has_second_reply = false;
         if let Reply::Outcome(Outcome::Final(certified)) = &reply {
             has_second_reply = open.operation.is_spendable_requested();
-            self.cache_certificate(certified);
+            self.certificates.insert_certificate(certified);
         }
         let (address, client) = (open.address.clone(), open.address.session.client);
         machine.complete_forwarded(now, client, address, open.arrival_time, open.cost, reply);
@@ -292,14 +285,6 @@ impl Forwarder {
             self.open.insert(counter, open);
         } else {
             self.release_bytes(&open);
-        }
-    }
-
-    fn cache_certificate(&mut self, certified: &CertifiedTransfer) {
-        let transfers = certified.get_record().record.transfers.iter().take(MAX_CACHED_OUTPUTS + 1);
-        if transfers.map(|each| each.count_outputs().max(1)).sum::<usize>() <= MAX_CACHED_OUTPUTS {
-            let sender = certified.get_transfer().get_slot().sender;
-            self.last_certificates.put(sender, certified.clone());
         }
     }
 
@@ -328,7 +313,6 @@ impl Forwarder {
         }
     }
 
-    /// A batcher may return a certificate and then fail to deliver it, which blocks the sender's next transfer.
     fn redeliver_predecessor(
         &mut self,
         now: Duration,
@@ -336,16 +320,13 @@ impl Forwarder {
         machine: &mut GatewayMachine<ReplyAddress>,
     ) {
         let Operation::Submit { transfer, .. } = &open.operation else { return };
-        let slot = transfer.transfer.get_slot();
         if open.may_lack_predecessor
-            && self.redelivery_budget.is_available(now)
-            && let Some(certified) = self.last_certificates.pop(&slot.sender)
-            && certified.get_transfer().get_slot().sequence < slot.sequence
+            && let Some(certificate) =
+                self.certificates.take_predecessor(now, transfer.transfer.get_slot())
         {
-            self.redelivery_budget.withdraw_cost(now, 1);
             let (client, sink) = (open.address.session.client, Sink::Call(Mutex::new(None)));
             let session = Session::new(sink, client, Origin::Client, self.network.clone());
-            let operation = Operation::SubmitCertificate(certified.to_certificate().into());
+            let operation = Operation::SubmitCertificate(certificate.into());
             machine.submit_operations(now, client, [(ReplyAddress::new(session, 0), operation)]);
         }
     }

@@ -5,6 +5,7 @@
 //! proof. After any other reply, or none in time, the operation **falls back** to the gateway's own machine.
 
 mod batchers;
+mod certificates;
 mod client_tags;
 mod forwarder;
 
