@@ -108,6 +108,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Batched proposals](batched-proposals.md)
 - [Preflights](preflights.md)
 - [The cost of wallets' traffic](wallet-traffic-cost.md)
+- [Prefixes in preflights](preflight-prefixes.md)
 - [A wallet waits for a credit before it refuses a payment](wait-for-a-credit.md)
 - [Reporting a locked account](reporting-a-locked-account.md)
 - [Stores and slow links in the Python and TypeScript wallets](sdk-wallets.md)

@@ -57,4 +57,4 @@ With all these changes, one run of `cluster-wallets` on separate machines settle
 ## What remains
 
 Both profiles are now flat: copying and allocation take 11% of the generator and 15% of a gateway. A payment with its 1.3 reads sends each validator about 230 bytes of preflights, of which
-120 are addresses. Prefixes, as in votes, would save about 100. A delivery that one needed validator refuses still uploads its certificate, within a gateway's 1,000 per second.
+120 are addresses. [Prefixes](preflight-prefixes.md) have since removed a part of those. A delivery that one needed validator refuses still uploads its certificate, within a gateway's 1,000 per second.
