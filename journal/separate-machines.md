@@ -198,3 +198,20 @@ meet their limits with the new threads? What does a continent's distance add? Do
 slots, which waits for a slow liar in each of up to eight scans. The outage's figures therefore come from the shards' progress lines and the validators' metrics, and its audit is `quorumpay audit` after a restart.
 
 **The disk.** The runs of the previous section kept their data on a loop device that can drop unsynced writes, and so did their floor. These use it only for the power loss.
+
+## A million transfers per second
+
+`cluster-million` at `120ac4b`, once: 27 validators, 20 gateways and 10 load generators, all of 8 cores, with a floor of 78 ms. The rate held for 88 s, with a backlog of up to a second once. Then one
+host withheld 4.6 of its validator's 8 cores for over 12 s, and the rate fell to about 300,000/s. The remaining capacity of about 1,100,000/s did not clear that backlog.
+
+| threads of the median validator | cores at 1,000,000/s |
+| --- | --: |
+| Workers: signatures, prefixes and hashes | 1.64 |
+| State | 0.47 |
+| Sockets | 0.38 |
+| Commits and snapshots | 0.34 |
+
+**Partitions inside a validator are not built.** The state thread was 81% busy at that rate in release 0.2, and is now 47% busy, so it limits a validator at about 2,000,000/s.
+
+**The next tenfold step,** by calculation: at 10,000,000/s a validator needs 17 cores of workers, five state threads, four socket threads and 1.8 GB/s of input. Gateways send 30 to 50 GB/s in all, because
+each transfer goes to every validator. So partitions come first, and then the network.
