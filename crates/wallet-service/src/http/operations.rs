@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, fmt::Display, sync::Arc, time::Duration};
 
 use futures::future::{join, join_all};
+use jiff::Timestamp;
 use quorumpay_protocol::{Memo, Network, Output};
 use quorumpay_wallet::{self as wallet, IdempotencyKey};
 use serde::{Deserialize, Serialize};
@@ -148,6 +149,7 @@ impl Api {
         wait_end: Instant,
         may_forward: bool,
     ) -> Vec<OperationResult> {
+        let start_time = Timestamp::now();
         let (mut results, mut answers) = (Vec::with_capacity(operations.len()), Vec::new());
         let mut indexes_by_owner = BTreeMap::<Arc<str>, Vec<usize>>::new();
         for (index, operation) in operations.iter().enumerate() {
@@ -180,6 +182,13 @@ impl Api {
                 });
                 results.push((index, wait_for_outcome(answer, wait_end).await));
             }
+            let accepted_times = start_time..=Timestamp::now();
+            let repeats = results.iter_mut().map(|(_, result)| result).filter(|result| {
+                matches!(result, Ok(Reply::Payment(payment))
+                    if payment.status == PaymentStatus::Pending
+                        && !accepted_times.contains(&payment.accepted_at))
+            });
+            join_all(repeats.map(|result| self.refresh_status(result))).await;
         };
         let forward_group = async |(url, indexes): (Arc<str>, Vec<usize>)| {
             let operations = indexes.iter().map(|index| operations[*index].clone()).collect();
@@ -196,6 +205,19 @@ impl Api {
         results.extend(forwarded.into_iter().flatten());
         results.sort_unstable_by_key(|(index, _)| *index);
         results.into_iter().map(|(_, result)| result).collect()
+    }
+
+    /// Replaces the pending payment in `result` if the store has another status. A worker answers a repeat
+    /// without a commit, so it does not notice that another instance has taken the account and finished it.
+    async fn refresh_status(&self, result: &mut OperationResult) {
+        let Ok(Reply::Payment(payment)) = result else { return };
+        match self.accounts.store.read_payment(&payment.account, &payment.key).await {
+            Ok(Some(record)) if record.status != PaymentStatus::Pending => {
+                **payment = Payment::from(&record)
+            }
+            Ok(_) => {}
+            Err(error) => *result = Err(error),
+        }
     }
 
     /// Fails as soon as the instance at `url` owns nothing, as a paused one does after its lease timeout.

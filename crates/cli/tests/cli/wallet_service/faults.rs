@@ -107,15 +107,35 @@ async fn database_is_killed_and_paused_under_load() {
     assert_eq!(postgres.run_query(query), format!("final|{payment_count}"));
 }
 
-#[tokio::test]
-async fn commit_needs_the_lease_and_the_version_that_was_read() {
-    let postgres = PostgresServer::start().await;
-    // The instance renews its leases only once, and so does not notice their loss.
+/// The instance renews its leases only once, and so does not notice their loss.
+async fn start_without_renewals(postgres: &PostgresServer) -> TestService {
     let config = quorumpay_wallet_service::PostgresConfig {
         lease_timeout_ms: 3_600_000.try_into().ok(),
         ..postgres.build_config()
     };
-    let service = TestService::start(1, Some(config)).await;
+    TestService::start(1, Some(config)).await
+}
+
+#[tokio::test]
+async fn previous_owner_returns_the_outcome_that_another_instance_has_stored() {
+    let postgres = PostgresServer::start().await;
+    let service = start_without_renewals(&postgres).await;
+    let payment = service.build_payment("user-0", "first", "1");
+    let submit_payment = async || service.post_json("/v1/payments?wait_ms=0", &payment).await.1;
+    // The outage keeps the payment in memory.
+    service.set_outage(true);
+    assert_eq!(submit_payment().await["status"], "pending");
+    postgres.run_query(
+        "UPDATE quorumpay.accounts SET version = version + 1; \
+         UPDATE quorumpay.payments SET status = 'cancelled', finished_at = now()",
+    );
+    assert_eq!(submit_payment().await["status"], "cancelled");
+}
+
+#[tokio::test]
+async fn commit_needs_the_lease_and_the_version_that_was_read() {
+    let postgres = PostgresServer::start().await;
+    let service = start_without_renewals(&postgres).await;
     let accept_payment = async |key| {
         service
             .post_json("/v1/payments?wait_ms=0", &service.build_payment("user-0", key, "1"))
