@@ -92,6 +92,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A gateway's cost and a payment's latency](gateway-cost.md)
 - [The gateway's engine waits for no job](gateway-engine.md)
 - [Gateway entries in the network file](gateway-entries.md)
+- [Batchers](batchers.md)
 - [The gateway's capacity and overload control](gateway-overload.md)
 - [The HTTP API and the SDKs](http-api.md)
 - [URLs: plain HTTP, passwords and API keys](urls-and-plaintext.md)
