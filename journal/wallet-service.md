@@ -85,7 +85,51 @@ With the first three, alternating runs on 8 shared cores with a million accounts
 **Wrong guesses.** Keys, signatures, verification and JSON were expected to matter, and take about a tenth together. Traffic between cores was expected to explain the allocator's share, but one core
 has the same cost. No local change reaches 320 µs. With PostgreSQL the service itself takes 320 to 360 µs, so the embedded store costs about 200.
 
-**Not tried.** One log record for each step, with an account's rows written once, when it becomes idle, so that most insertions append. One commit for the acceptance and the signature, if the caller waits.
-
 **Instances.** With one core each, one made 2,828 and 2,785 payments/s, and four 7,204 and 8,307: 2.5 and 3.0 times as many. Three quarters of their payments are forwarded, and each costs 11 to 24% more.
 The four were busy 76 to 80% of the time, so the six cores of PostgreSQL, the network and the load probably limited them. Compilers also used two of those. That build also had the earlier delivery and the stack of freed blocks.
+
+## A log and checkpoints instead of fjall's write path
+
+**Problem.** With its callees, the embedded store took about 40% of the profile: 26% in commits and 7.5% in lookups, beside flushes and compactions. A payment writes its account's row
+four times within 1.5 s, and sets and clears two index keys. Each was an insertion into a skip list, and each commit first read the row to check its version.
+
+**Roofline.** One key derivation and two signatures take 27 µs here, the shared check of a certificate and the hashes about 10, and about 3 KB of log with its share of the syncs about 10.
+With the requests and HTTP, the earlier estimate of 100 µs stands.
+
+**Decision.** A group commit is one frame of the validators' `Log`. A hash table then points into that frame, so a change allocates nothing. After 64 MB, a thread sorts the table's last values
+into four LSM trees, and writes the two indexes, which are small and always in memory, as the log's snapshot.
+
+| question | choice | alternatives |
+| --- | --- | --- |
+| When rows are written | At a checkpoint | When an account becomes idle: a busy account would keep the whole log. |
+| The trees | `lsm-tree`, which is fjall's lower half | fjall's ingestion starts one compaction for each run, and has no backpressure. Here the checkpoint compacts until nothing is due, and commits wait at 192 MB. |
+| The log | `Log`, with its second sync for the watermark | fjall's journal dropped a damaged end silently. Groups are five times larger than those of eight shards, so there are still fewer syncs. |
+| The check of the version | None | One worker commits to an account, and no commit follows a failed one. PostgreSQL keeps it. |
+| The first checkpoint after a start | At 64 KB, doubling to 64 MB | With a fixed size, no test that kills the service would reach a checkpoint. |
+
+**Results.** Alternating runs of 8 s with 4 validators, a million accounts and 16,000 open payments. The service has 8 of 10 cores, and the network and the load may use all 10.
+Compilers loaded the machine's other cores. The new service was linked alone, with the release profile.
+
+| store | payments/s | CPU µs | peak MB | bytes on disk |
+| --- | --- | --- | --- | --- |
+| fjall, 8 shards | 12,349 and 13,660 | 412 and 435 | 1,247 and 1,276 | 7,530 and 6,401 |
+| **Log and checkpoints** | **16,722, 18,434 and 16,761** | **321, 293 and 315** | 1,367, 1,389 and 1,284 | 7,966, 7,310 and 7,784 |
+
+The cost is at the budget of 320 µs, with no margin. The network takes another 110 µs on the same cores, so these runs cannot show 25,000 payments/s. After four kills under load, with
+100,000 accounts, the service listened again in 0.3 to 0.5 s, every payment became final, and the balances matched.
+
+Further options, with 300,000 accounts, against the new store:
+
+| change | result alone | kept |
+| --- | --- | --- |
+| A block cache of 128 MB instead of 256, measured together with the next row | 1,214 and 1,259 MB instead of 1,384 and 1,413 | yes |
+| The account's task encodes its commit, while that is in its core's cache | 337 and 342 µs against 328 and 370 | no: within the noise |
+| Huge pages for the heap | 330 against 361 µs in one run, and 1,605 MB instead of 1,062 | no: it would exceed 2 GB at a higher rate |
+| A per-thread stack of freed blocks | 348 against 361 µs, and 301 with huge pages too | no: unsafe code in every server's allocator |
+
+**Wrong guess.** The writer's reads and frees of other cores' memory were expected to cost 5%. The profile that remains is flat: allocation 19%, copies 7%, the kernel 10%, signing 8%, and checkpoints 2 to 7%.
+
+**PostgreSQL** is unchanged. On 3 cores of its own, an instance made 10,209 payments/s at 259 µs, while 2.7 of its 4 writers were busy on average. So they limit one instance to about 15,000.
+A run on 4 cores made 3,435, for an unknown reason; compilers shared the disk. With one core each, four instances made 7,530 and one 2,666, which is 2.8 times, with 6 cores for everything else.
+
+**Not tried.** More writers for PostgreSQL. One commit for the acceptance and the signature, if the caller waits. Confirming deliveries without the account's wallet, which would free its 20 KB a second earlier.
