@@ -2,7 +2,7 @@
 
 ## Problem
 
-One indexer has to store every transfer. The target was four partitions that ingest 2.5 times as much as one, on the same cores each. They reach 1.8 to 2.0 times.
+One indexer has to store every transfer. The target was four partitions that ingest 2.5 times as much as one, on the same cores each. They reach 1.8 to 2.1 times.
 
 ## Listing them
 
@@ -46,6 +46,7 @@ The `ingest` example, with one reserved core of an AMD EPYC virtual machine for 
 | First, one shorter run | 185,000/s, 5.0 µs | 328,000/s, 3.0 µs | 1.8 |
 | Without the lists of foreign sequences | 193,000/s, 5.1 µs | 380,000/s, 2.6 µs | 2.0 |
 | The same again | 216,000/s, 4.6 µs | 386,000/s, 2.6 µs | 1.8 |
+| The same again | 164,000/s, 5.8 µs | 345,000/s, 2.8 µs | 2.1 |
 
 Both versions keep the verified tree instead of hashing a selection again, and build no credit or date entries for foreign accounts. Those were not measured separately.
 

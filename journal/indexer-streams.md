@@ -19,7 +19,8 @@ Indexers store the same transfers in different orders.
 Each side takes the safer of its clock and its newest record's date. The marks are thinned logarithmically, so they take a few kilobytes.
 
 The paged feed still refuses a foreign cursor. Its readers rely on getting each payment once, and would credit the repeats. The Rust client repeats such
-a request instead, which behind a balancer reaches the right indexer.
+a request instead, which behind a balancer reaches the right indexer. Behind round-robin nginx and two real indexers, a plain HTTP reader that restarts after each refusal got 100 of 3,001
+payments in 100 requests. With `hash $uri consistent` it got all, without a refusal.
 
 With 4 real validators, a reader of 30,000 credits/s moved to a second indexer after a SIGKILL. It ended at the validators' count of 603,000, with 116,000 repeats.
 The first attempt had no repeats and showed nothing: both indexers had stored the same order, so the cursor was exact.
