@@ -115,7 +115,8 @@ Compilers loaded the machine's other cores. The new service was linked alone, wi
 | fjall, 8 shards | 12,349 and 13,660 | 412 and 435 | 1,247 and 1,276 | 7,530 and 6,401 |
 | **Log and checkpoints** | **16,722, 18,434 and 16,761** | **321, 293 and 315** | 1,367, 1,389 and 1,284 | 7,966, 7,310 and 7,784 |
 
-The cost is at the budget of 320 µs, with no margin. The network takes another 110 µs on the same cores, so these runs cannot show 25,000 payments/s. After four kills under load, with
+The cost is at the budget of 320 µs, with no margin, and compactions raise it: one run of 70 s made 16,513 payments/s at 335 µs, with 1,652 MB and 11,599 bytes on disk.
+The network takes another 110 µs on the same cores, so these runs cannot show 25,000 payments/s. After four kills under load, with
 100,000 accounts, the service listened again in 0.3 to 0.5 s, every payment became final, and the balances matched.
 
 Further options, with 300,000 accounts, against the new store:
