@@ -78,7 +78,7 @@ async function searchPayments(page: Page, kind: string, inputs: Record<string, s
 
 test("support page", { skip }, async (context) => {
   const url = await startPrivateIndexer(context);
-  const { key: payerKey, openWallet } = await createFixture(context);
+  const { key: payerKey, openWallet, proxy } = await createFixture(context);
   const [payer, shopKey] = [await openWallet(), qp.SigningKey.generate()];
   const [shop, shopQuery] = [
     network.formatAddress(shopKey.publicKey),
@@ -190,6 +190,21 @@ test("support page", { skip }, async (context) => {
     ]);
     await searchPayments(page, "sequence", { sequence: "99" });
     assert.match(await readOutput(page, "search"), /^Not found/);
+  });
+
+  await context.test("shows a cancelled sequence as never paid", async () => {
+    proxy.droppedPath = "/transfers";
+    const submissionCount = proxy.submissions.length;
+    const payment = { key: "cancelled", recipient: shop, amount: 1n };
+    const result = assert.rejects(payer.pay(payment), { code: "cancelled" });
+    await waitUntil(() => proxy.submissions.length > submissionCount);
+    await payer.cancelPayments([payment.key]);
+    await result;
+    const sequence = String(order.transfer.sequence + BigInt(memos.length));
+    await waitUntil(async () => {
+      assert.deepEqual(await searchPayments(page, "sequence", { sequence }), []);
+      return (await readOutput(page, "search")).startsWith("Cancelled. Nothing is ever paid");
+    });
   });
 
   await context.test("verifies an uploaded file without a credential", async () => {
