@@ -70,6 +70,12 @@ impl<I> Batcher<I> {
         }
     }
 
+    /// Makes the next batch wait for about `interval` after `now`, if it would leave earlier.
+    pub fn postpone_next_batch(&mut self, now: Duration, interval: Duration) {
+        let time = compute_batch_time(now, self.delay, interval);
+        self.next_batch_time = self.next_batch_time.max(time);
+    }
+
     /// Returns all waiting items, as batches, if it is time. `open_batches` has the start times of the
     /// batches that lack a quorum, ascending.
     pub fn poll_batches<T>(

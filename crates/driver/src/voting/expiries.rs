@@ -33,6 +33,11 @@ use crate::{
 /// How long a request that a quorum has answered, and not accepted, waits for the other validators. After a
 /// revocation is refused the owner confirms the payment, so slow honest validators need this chance.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
+/// Each request of a batch postpones the next batch by this long, so batches grow above 200 requests per second.
+/// A batch of revocations costs every validator q signature checks for each later batch that has one of its proofs.
+const INTERVAL_PER_REQUEST: Duration = Duration::from_millis(5);
+/// A small part of a gateway's timeout of 2 s.
+const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The leaf of a request. No two kinds share one, because a confirmation's is the id of a payment.
 type LeafId = TransferId;
@@ -164,6 +169,8 @@ impl<T: Clone> Expiries<T> {
         if context.is_quorum_connected() {
             let start_times = std::iter::empty();
             for items in self.batcher.poll_batches(context, start_times) {
+                let interval = (INTERVAL_PER_REQUEST * items.len() as u32).min(MAX_BATCH_INTERVAL);
+                self.batcher.postpone_next_batch(context.get_time(), interval);
                 for batch in ExpiryBatch::split(items.into_iter().map(|(_, request)| request)) {
                     self.start_batch(context, batch);
                 }

@@ -103,6 +103,25 @@ fn many_slots_are_cancelled_in_a_few_batches_despite_byzantine_validators() {
 }
 
 #[test]
+fn batches_grow_only_at_a_high_rate() {
+    for (interval_ms, batch_counts, max_latency_ms) in [(20, 500..=500, 20), (1, 5..=8, 120)] {
+        let (mut simulation, mut tags) = (Simulation::new(7), Vec::new());
+        for sender in 0..500 {
+            tags.push(simulation.submit_revocation(sender));
+            simulation.run_for(interval_ms);
+        }
+        simulation.run_until_idle();
+        for tag in tags {
+            simulation.get_revocation_proof(tag);
+            assert!(simulation.get_latency(tag) <= Duration::from_millis(max_latency_ms));
+        }
+        let batch_count =
+            simulation.count_requests(|each| matches!(each, Request::ExpiryVote(_))) / 7;
+        assert!(batch_counts.contains(&batch_count), "{interval_ms} ms: {batch_count} batches");
+    }
+}
+
+#[test]
 fn revocation_waits_for_slow_validators_and_is_refused_only_after_a_quorum_has_answered() {
     let config = DriverConfig { timeout: Duration::from_secs(2), ..DriverConfig::default() };
     let refused = Some(Reply::Expiry(ExpiryOutcome::Refused));
