@@ -67,6 +67,31 @@ The times of the last result, with two gateways on 10 cores, in each run:
 
 The signed payments of the last two rows take the same steps, so their difference is noise.
 
+### Larger batches
+
+With 40 validators the 10 cores are saturated. The largest avoidable item of the profile was the validators' verification of quorums of votes, 9% of all samples. A gateway admits 2,000 expiries per second and
+sent a batch every 5 ms, so each batch had few requests. The two proposals shuffle the wallets, and so a batch of cancellations cites many batches of revocations, each with its own 27 signatures.
+Small batches also multiply syncs and messages.
+
+Each request of a batch now postpones the next by 5 ms, up to 100 ms, so a lone expiry is as fast as before. One release build took the limit from the environment, and the runs alternated. These are all of them:
+
+| longest interval | signed: last result | CPU time of all processes | unsigned: last result |
+| --- | --- | --- | --- |
+| 5 ms, as before | 10.0, 9.7, 9.1 s | 104, 103, 95 s | 9.8, 10.8 s |
+| **100 ms** | 7.1, 7.2, 7.2 s | 77, 78, 75 s | 7.1, 7.7 s |
+| 100 ms, also for proposals | 7.5, 7.3 s | 81, 79 s | |
+| 250 ms | 7.9 s | 82 s | |
+| 250 ms, also for proposals | 6.5 s | 73 s | |
+| 5 ms, in a noisy period | 14.2 s | 135 s | 10.0, 15.2, 17.4 s |
+| 100 ms, in the same period | Cut off by the series' time limit | | 11.2, 12.1, 16.8 s |
+
+The machine's other 22 cores had a load average above 100 throughout. We did not trace the noisy period, in which the same work took up to a third more CPU time. Proposals keep their interval, because payments wait for them.
+
+**Wrong guess:** that the wallets' own signature checks dominate. All wallets together take 15% of the CPU time.
+
+Not done: every validator still receives, hashes and logs a copy of the votes with each proposal of a cancellation. Sharing them changes a message and the log's format. A reopened wallet that owns no slot still
+sends its three queries: they show every validator's lock and proposal, which a preflight does not, so removing them changes the check for a newer copy.
+
 ## Failures
 
 - Seed 206: a ballot for a decision did not set its start time. The backoff after a conflict scales with the ballot's duration, so it reached 2 minutes.
