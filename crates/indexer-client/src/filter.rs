@@ -1,11 +1,13 @@
 //! What a search or the daily totals select of an account's payments.
 
-use jiff::{Timestamp, civil::Date, tz::Offset};
+use jiff::{Timestamp, civil::Date};
 use quorumpay_http::schema::FieldError;
 use quorumpay_protocol::Memo;
 
 const MAX_OFFSET_MINUTES: i32 = 14 * 60;
 const DAY_MS: i64 = 86_400_000;
+const DAY_TEXT_LENGTH: usize = "2027-01-31".len();
+const EPOCH_DAY: Date = Date::constant(1970, 1, 1);
 
 /// The parameters of a request, by name.
 pub type QueryParameters = Vec<(&'static str, String)>;
@@ -30,14 +32,15 @@ impl DateRange {
             let cause = format!("{utc_offset_minutes} is outside ±{MAX_OFFSET_MINUTES}");
             return Err(FieldError::new("utc_offset_minutes", cause));
         }
-        let offset =
-            Offset::from_seconds(60 * utc_offset_minutes).expect("an offset may have 25 hours");
+        let utc_offset_ms = i64::from(utc_offset_minutes) * 60_000;
         let parse_bound = |name, text: &str, time_of_day_ms: i64| {
             // A date's parser would accept a time too, and ignore it.
-            let time_ms = match text.contains(':') {
+            let time_ms = match text.len() > DAY_TEXT_LENGTH {
                 true => text.parse::<Timestamp>().map(|time| time.as_millisecond()),
-                false => (text.parse::<Date>().and_then(|date| offset.to_timestamp(date.into())))
-                    .map(|time| time.as_millisecond() + time_of_day_ms),
+                // No `Timestamp` represents 9999-12-31, which users enter for an open end.
+                false => text.parse::<Date>().map(|date| {
+                    date.duration_since(EPOCH_DAY).as_secs() * 1000 - utc_offset_ms + time_of_day_ms
+                }),
             };
             time_ms.map(|time_ms| time_ms.max(0).cast_unsigned()).map_err(|error| {
                 FieldError::new(
@@ -55,7 +58,6 @@ impl DateRange {
         let mut parameters = vec![("utc_offset_minutes", utc_offset_minutes.to_string())];
         parameters
             .extend(from.map(|text| ("from", text)).into_iter().chain(to.map(|text| ("to", text))));
-        let utc_offset_ms = i64::from(offset.seconds()) * 1000;
         Ok(Self { first_time_ms, last_time_ms, utc_offset_ms, parameters })
     }
 
@@ -103,4 +105,29 @@ pub fn parse_reference(name: &'static str, bytes: &[u8]) -> Result<Memo, FieldEr
         return Err(FieldError::new(name, "is empty; omit it to match every memo"));
     }
     Memo::new(bytes).map_err(|error| FieldError::new(name, error))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse_bounds(text: &str, utc_offset_minutes: i32) -> Option<(u64, u64)> {
+        let dates = DateRange::parse(Some(text.into()), Some(text.into()), utc_offset_minutes);
+        dates.ok().map(|dates| (dates.first_time_ms, dates.last_time_ms))
+    }
+
+    #[test]
+    fn time_without_colon_is_not_truncated_to_its_day() {
+        for text in ["1970-01-02T23", "1970-01-02 2300", "19700102T23"] {
+            assert_eq!(parse_bounds(text, 0), None, "{text} has no time zone");
+        }
+        assert_eq!(parse_bounds("1970-01-02T0300+0100", 0), Some((93_600_000, 93_600_000)));
+    }
+
+    #[test]
+    fn every_day_is_a_bound_in_its_time_zone() {
+        assert_eq!(parse_bounds("1970-01-02", 60), Some((82_800_000, 169_199_999)));
+        let expected = (253_402_218_000_000, 253_402_304_399_999);
+        assert_eq!(parse_bounds("9999-12-31", -60), Some(expected));
+    }
 }
