@@ -74,10 +74,12 @@ function renderMemo(hex) {
       createElement("code", "", hex),
     );
   }
-  const escaped = text.replace(
-    /[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu,
-    (character) => `\\u{${(character.codePointAt(0) ?? 0).toString(16)}}`,
-  );
+  const escaped = text
+    .replaceAll("\\", "\\\\")
+    .replace(
+      /[\p{Cc}\p{Cf}\p{Zl}\p{Zp}\p{Default_Ignorable_Code_Point}]/gu,
+      (character) => `\\u{${(character.codePointAt(0) ?? 0).toString(16)}}`,
+    );
   return createElement("bdi", "memo", escaped);
 }
 

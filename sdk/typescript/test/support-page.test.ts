@@ -92,7 +92,7 @@ test("support page", { skip }, async (context) => {
   }));
   const [payroll] = await Promise.all(await payer.enqueue(payrollRows));
   assert(payroll);
-  const memos = ["order 7 & é", MARKUP, "a\u202eb\n", Uint8Array.of(0xff, 0)];
+  const memos = ["order 7 & é", MARKUP, "a\u202eb\n\u3164\\", Uint8Array.of(0xff, 0)];
   const receipts = [];
   for (const [index, memo] of memos.entries()) {
     const payment = { key: `order-${index}`, recipient: shop, amount: BigInt(index + 2), memo };
@@ -136,7 +136,7 @@ test("support page", { skip }, async (context) => {
   await context.test("shows memos as text", async () => {
     assert.deepEqual(await listPayments(page), [
       "Received 0.000005 Bytes ff00",
-      "Received 0.000004 a\\u{202e}b\\u{a}",
+      "Received 0.000004 a\\u{202e}b\\u{a}\\u{3164}\\\\",
       `Received 0.000003 ${MARKUP}`,
       "Received 0.000002 order 7 & é",
       "Received 0.000001 row-0",
