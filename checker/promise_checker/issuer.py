@@ -1,6 +1,5 @@
 """An issuer that freezes an account through its command, and the owner that keeps spending."""
 
-import asyncio
 import json
 from time import monotonic
 
@@ -49,4 +48,4 @@ class FrozenOwner:
         if await wait_until(self.freeze_account):
             while not senders.stop.is_set():
                 await senders.send_everywhere(signed)
-                await asyncio.sleep(RETRY_INTERVAL_S)
+                await senders.wait_interval(RETRY_INTERVAL_S)

@@ -57,8 +57,6 @@ class Scenario:
         self.treasury = PayrollWallet(client, "payroll", self.record.treasury, treasury_directory)
         self.wallets: list[Wallet] = [self.treasury]
         self.addresses: list[bytes] = []
-        # The cost of a direct request grows with the committee.
-        self.interval_scale = max(1, len(self.record.network.validators) // 10)
         self.service = ServiceClient(self.senders)
         self.followers: list[StreamReader | WebhookReceiver] = []
         self.resources = contextlib.AsyncExitStack()
@@ -108,8 +106,8 @@ class Scenario:
         senders, create_keys = self.senders, self.senders.create_keys
         honest_keys = [create_keys(size) for size in HONEST_CLIENT_SIZES]
         senders.payees += [get_address(key) for keys in honest_keys for key in keys]
-        conflict_interval_s = CONFLICT_INTERVAL_S * self.interval_scale
-        abandonment_interval_s = ABANDONMENT_INTERVAL_S * self.interval_scale
+        conflict_interval_s = CONFLICT_INTERVAL_S * self.senders.interval_scale
+        abandonment_interval_s = ABANDONMENT_INTERVAL_S * self.senders.interval_scale
         conflict_keys = create_keys(int(self.duration_s / conflict_interval_s))
         abandoning_keys = create_keys(int(self.duration_s / abandonment_interval_s))
         return [
@@ -242,7 +240,7 @@ class Scenario:
         for validator in sorted(
             set(self.record.network.validators) - self.record.byzantine_validators
         ):
-            polling = self.addresses, self.interval_scale, self.stop
+            polling = self.addresses, self.senders.interval_scale, self.stop
             clients.append(poll_validator(self.client, validator, *polling))
             if self.record.has_pruning:
                 clients.append(self.injector.pruning.poll_checkpoints(validator))

@@ -57,6 +57,13 @@ class Senders:
         self.next_sequences: dict[bytes, int] = defaultdict(int)
         self.final_transfers: list[SignedTransfer] = []
         self.conflicts: list[Conflict] = []
+        validator_count = len(self.record.network.validators)
+        self.interval_scale = 1 if validator_count <= 13 else validator_count // 2
+        """Lengthens the intervals of clients that call every validator, which would otherwise
+        saturate this process, so that its own HTTP requests time out."""
+
+    async def wait_interval(self, interval_s: float) -> None:
+        await asyncio.sleep(interval_s * self.interval_scale)
 
     def create_keys(self, count: int, *, is_funded: bool = True) -> list[SigningKey]:
         keys = [SigningKey(self.random.randbytes(32)) for _ in range(count)]
@@ -146,7 +153,7 @@ class Senders:
             if not await self.settle_transfers([signed]):
                 return
             payer, payee = payee, payer
-            await asyncio.sleep(COLLISION_INTERVAL_S)
+            await self.wait_interval(COLLISION_INTERVAL_S)
 
     async def deliver_payment(self, genuine: Certificate) -> None:
         """Hands one output to a gateway or to each validator, first with an inflated amount."""
@@ -172,7 +179,7 @@ class Senders:
                 await self.deliver_payment(certificate)
             if not await self.settle_transfers([signed]):
                 return
-            await asyncio.sleep(0.2)
+            await self.wait_interval(0.2)
 
     async def abandon_transfers(self, keys: Sequence[SigningKey], interval_s: float) -> None:
         for key in keys:
@@ -239,7 +246,7 @@ class Senders:
             settled.append(self.sign_next(key, [self.draw_output()], Intent.FUNDED))
             if not await self.settle_transfers(settled[-1:]):
                 return
-            await asyncio.sleep(0.2)
+            await self.wait_interval(0.2)
             # The latest slot still has its certificate at the validators, and earlier ones do not.
             genuine = self.random.choice(settled[-self.random.choice([1, 2, len(settled)]) :])
             transfer = self.draw_transfer(genuine.transfer.slot, [self.draw_output()])
@@ -255,7 +262,7 @@ class Senders:
             amounts = self.random.choice([[total], [total // 2, total - total // 2]])
             outputs = [Output(self.record.merchant, amount) for amount in amounts]
             await self.send_everywhere(self.sign_next(key, outputs, Intent.OVERDRAFT))
-            await asyncio.sleep(0.4)
+            await self.wait_interval(0.4)
 
     async def send_forgeries(self, victim: SigningKey) -> None:
         """Spends from `victim` with another key, another network's signature, or a changed bit."""
@@ -269,12 +276,12 @@ class Senders:
                 signature[:40] + bytes([signature[40] ^ 1]) + signature[41:],
             ]
             await self.send_everywhere(SignedTransfer(transfer, self.random.choice(signatures)))
-            await asyncio.sleep(0.4)
+            await self.wait_interval(0.4)
 
     async def send_replays(self) -> None:
         """Resends final transfers and certificates, and hands over forged certificates."""
         while not self.stop.is_set():
-            await asyncio.sleep(0.2)
+            await self.wait_interval(0.2)
             if self.final_transfers:
                 recent_count = self.random.choice([5, len(self.final_transfers)])
                 await self.send_everywhere(self.random.choice(self.final_transfers[-recent_count:]))
