@@ -463,3 +463,76 @@ The relay's `pruning.rs` also detects the controls' three mutations of installat
 
 Not covered: power losses, full disks, clock skew, the default checkpoint interval, S3, Parquet, an indexer's retention and gaps,
 row proofs, repairs that need a peer, and the wallet's cancellation, devices, signer and `Indeterminate` result.
+
+## Tenth check: release 0.5.0
+
+A model that wrote none of the product extended the checker from the docs, and read product source for the reviews and the finding.
+**No payment was lost or repeated. The wallet service gave one outdated answer.**
+
+### Promises since 0.4.0
+
+The tables above still apply, and their checks ran again.
+
+| new promise | check | result |
+| --- | --- | --- |
+| A wallet that proves its funds, slot and recipients with preflights pays once, and refuses only an overdraft. | The three checks of wallets, now also for the service | Held |
+| A displayed balance lies between honest values, and includes the account's final payments. | `service_balances_are_bounded` | Held |
+| A slot's owner signs one transfer per slot, across kills and reopenings. | `wallets_pay_exactly_once`, `one_certificate_per_slot` | Held. Two live stores of one key have only their authors' tests. |
+| A slot is never both paid and cancelled, and only its owner cancels it. | `one_certificate_per_slot`, `expiries_end_as_decided` | Held |
+| A payment that is `cancelled`, `expired` or `failed` is never made, and each payment ends. | `wallets_pay_exactly_once`, `wallet_outcomes_are_right` | Held |
+| A frozen account makes at most one more transfer. | `freezes_hold` | Held. Seizures and account recoveries have only their authors' tests. |
+| A seat's new key recovers, and other programs follow with their old network file. | `incarnation_follows_disk_loss`, `one_vote_per_slot`, `processes_recover` | Held |
+| The service forgets no payment that it has returned, and an outcome never changes. | `service_statuses_are_permanent` | **Finding 30** |
+| Its replies show the requested payment, its certified output and a valid certificate. | `service_replies_are_true`, `wallet_receipts_match` | Held |
+| A stream misses nothing, and any indexer accepts its cursor. | `streams_miss_nothing` | Held |
+| The indexer that has issued a cursor continues exactly. | `streams_continue_exactly` | Held |
+| Each payment gets a signed webhook with one id and its certificate, until one succeeds. | `webhooks_deliver_at_least_once` | Held |
+| A validator withholds an account only from a recovery until it applies that slot. | `withholding_follows_recovery` | Held |
+| A request is paid once, and refunds never exceed their payment. | A one-off script with a killed validator: a request paid three times; four refunds of 3 out of 10, each first run under four timed kills | Held: one payment, three refunds, two refusals |
+| A network of 0.4.0 upgrades while it pays, and old wallets keep paying. | `checker/upgrade` | Held |
+| Stored data of every release opens whole. | The fixtures in [testing](../docs/development/testing.md#upgrade-check) | Held. No test had opened a real export, or an SDK store of 0.3.0 or 0.4.0. |
+| The examples of 0.4.0's pages run, apart from the listed breaks. | A one-off script ran the `sh` blocks of eight pages | Held. Payroll and genesis need their control totals, and `status` and `balance --json` have more fields, as the changelog says. With the old command line, all eight run unchanged on new servers. |
+
+Each new check fails on 2 to 6 falsified records in `test_checks.py`.
+
+### Runs
+
+The runs had TLS and `fdatasync` on tmpfs, 22 cores with a load average of 80 to 250, and several hundred accounts. Unless a row says otherwise, they used a release build
+from just before `681fa1fa`. Every run is listed.
+
+| run | validators | final HTTP transfers | result |
+| --- | --- | --- | --- |
+| `checker/upgrade` | 4 | 5,991 | `exports_verify` failed, because the checker named a network file that only a key change creates. All others passed. |
+| The same, corrected, with a disk loss before and after | 4 | 6,735 | 50 of 50 checks. During the 18 restarts, the longest interval without a final transfer was 1.26 s. |
+| `--partitions`, seed 2, without the SDKs | 4 | 5,964 | No violation |
+| Seed 1 | 4 | 5,321 | 50 of 50 |
+| `--pruning --partitions --postgres-url`, seed 1 | 4 | 11,097 | Finding 30, in 2 of 9,938 replies |
+| The same, on a development build with the fix | 4 | 12,756 | 50 of 50, with 10,958 replies |
+| `--pruning`, seed 1, on a development build with the service's new embedded store | 4 | 11,175 | 50 of 50 |
+| `--partitions`, seed 3, without the SDKs | 40, 13 faulty | 1,873 | **Failed:** 29 transfers and 14 of the service's payments had no outcome within 60 s, and 3 of those were never made. See finding 31. |
+| The same seed with the SDKs, `--duration 60` and fewer direct calls | 40, 13 faulty | 8,190 | 50 of 50, in 17 rounds and 12.5 minutes. The service had 1,073 final and 232 cancelled or expired payments. |
+
+30. **An instance of the wallet service that resumed after a pause reported `pending` for finished payments.** It had been paused for 12 s. The other
+    instance took its accounts, and reported two payments as `failed`. The first then answered their repeats from memory, before its next lease renewal.
+    Only a commit checked the account's version, and a repeat commits nothing. No money moved wrongly. A repeat that is still pending in memory now reads its status from the store.
+31. The first run with 40 validators starved the checker. Its clients recorded `no_response` for most requests from the first seconds on, before any fault, and gave up
+    in the first three rounds. Each direct call is a TLS handshake in the checker's one Python process. Above 13 validators, the clients that call every validator now wait
+    longer between their calls, and a round replaces 4 keys instead of 13. The timeouts, the honest HTTP clients and the other faults are unchanged. This is a change to a failed
+    test's workload by its own author, and no second model has reviewed it.
+
+Three designs of the checker changed:
+
+- The search for a compatible quorum enumerated subsets, which limited it to 13 validators. It now drops invalid signatures first, and branches on the vote with the most conflicts.
+- A pause is no partition, because a paused validator's timers and relay do nothing. Routing rules in a network namespace need neither a proxy nor a firewall.
+- The upgrade reuses the clients and checks, so it also shows that locks, feed cursors and idempotency keys survive.
+
+### Review of loosened checks
+
+| change | verdict |
+| --- | --- |
+| `b17f0442`: a frozen account may be withheld | **Tightened.** The exception held for every validator at all times, as did that for equivocators. A validator must now have lost a disk or changed its key, and must not have shown the slot as applied since. |
+| `3d24365f`: guarantee 5 displays the median of each field | **Accepted.** A report needs a quorum of signed states, so each median lies between two honest values. The driver's shorter read requires f + 1 values on each side of each field. A payment's funds are proven by another predicate. The brief promises a single state only for one validator's read, which `reads_reflect_certificates` checks exactly. The checker now also bounds the service's balances from both sides. |
+| `07622914`: a revoked slot whose only record is lost may stay open | **Accepted.** It exempts only liveness, and only if every validator that applied the slot has lost its disk and fewer than q honest ones lack the revocation. The slot can still not be cancelled, the accounts must still be equal, and the holder of the certificate or the owner's wallet closes it. The table of unmet requirements named only equivocation, and now names a revocation too. |
+| `617679e9`: the record of a lost log follows a damaged watermark | **Accepted.** No damage restores an older watermark file, so only a corrupt copy moves it. The returning log is then held to all that it had stored, instead of to another log's state. |
+
+Not covered: power loss, full disks, clock skew, dishonest gateways, faults of PostgreSQL itself, the service's backups, verified readers, and streams of over 100 addresses.
