@@ -199,3 +199,14 @@ fn benchmark_payments_end_as_paid_or_expired_after_an_outage() {
     assert!(get_count("expired") > 0, "{source}");
     assert_eq!(get_count("completed") + get_count("expired"), get_count("offered"), "{source}");
 }
+
+#[test]
+fn benchmark_audit_passes_if_revoked_payments_outlast_the_drain() {
+    let traffic = "{ name = 'sdk', kind = 'payment', client = 'sdk', rate = 50, expires_in_s = 0.5, \
+                   reopen_ratio = 0 }";
+    // The delay makes signed payments expire, and the pause keeps their slots open.
+    let faults = "{ kind = 'delay', at_s = 0, duration_s = 1.5, delay_ms = 200, indexes = [0, 1, 2, 3] }, \
+                  { kind = 'pause', at_s = 1.9, indexes = [0, 1] }";
+    let report = run_workload(4, 2, &[traffic], faults);
+    assert!(report["sources"]["sdk"]["unfinished"].as_u64() > Some(0), "{report}");
+}

@@ -6,7 +6,8 @@
 //! | [`sdk`] | an `"sdk"` payment |
 //!
 //! Every task ends with the drain. A transfer that has left the generator by then goes to the worker, which
-//! makes it final. So the ledger is exact.
+//! makes it final. So the ledger is exact. A payment with an expiry time may be revoked, so its wallet continues
+//! until it has a result.
 
 mod emulation;
 mod sdk;
@@ -34,6 +35,7 @@ use super::{
     job::{Job, Payment, PreflightPurpose, Task},
     recorder::ArrivalResult,
     schedule::{Arrival, Random},
+    worker::SETTLEMENT_TIMEOUT,
 };
 use crate::{
     report::{Measurements, RequestCounts, RequestKind},
@@ -205,10 +207,14 @@ impl Wallets {
         step: PaymentStep,
     ) {
         let deadline = self.deadline;
+        let expires_in = session.get_plan().workload.traffic[session.arrival.source].expires_in;
+        let result_deadline = expires_in.map_or(deadline, |_| deadline + SETTLEMENT_TIMEOUT);
         self.tasks.spawn(async move {
+            let Some(_permit) = run_until(deadline, session.acquire_permit()).await else {
+                return Some((build_job(&session, Task::Payment(payment)), WalletResult::Expired));
+            };
             let signed = &mut payment.signed;
             let pay = async {
-                let _permit = session.acquire_permit().await;
                 session.enable_fallback_routes();
                 let PaymentStep::Recover(failed) = step else {
                     let is_reopened = draw_reopening(session.get_plan(), &session.arrival);
@@ -218,7 +224,7 @@ impl Wallets {
                 emulation::recover_payment(&mut session, slot, failed).boxed().await;
                 WalletResult::Prepared
             };
-            let result = match run_until(deadline, pay).await {
+            let result = match run_until(result_deadline, pay).await {
                 Some(result) => result,
                 None if session.has_sent_transfer => WalletResult::Prepared,
                 None => WalletResult::Expired,

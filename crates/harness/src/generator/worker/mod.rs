@@ -36,7 +36,7 @@ use super::{
 use crate::{disposable_key::Seed, report::Measurements, workload::TrafficKind};
 
 /// After the drain, the run fails if no open transfer becomes final for this long.
-const SETTLEMENT_TIMEOUT: Duration = Duration::from_secs(30);
+pub const SETTLEMENT_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long an abandoning sender waits for a quorum before it asks again.
 const VOTE_TIMEOUT: Duration = Duration::from_millis(250);
 /// Then it uses a driver, which also handles a slot that a relay has completed meanwhile.

@@ -105,11 +105,11 @@ impl Worker<'_> {
                     let (total, is_cancelled) =
                         (payment.signed.transfer.get_total(), cancellation.is_some());
                     self.plan.sender_states.refund_debit(arrival.sender, total, is_cancelled);
-                    self.recorder.record_result(
-                        &arrival,
-                        ArrivalResult::Expired { is_cancelled: is_signed },
-                        now,
-                    );
+                    let result = match now > self.plan.get_drain_end() {
+                        true => job.expiry_result,
+                        false => ArrivalResult::Expired { is_cancelled: is_signed },
+                    };
+                    self.recorder.record_result(&arrival, result, now);
                     self.release_sender(arrival.sender, now);
                     self.wallets.start_delivery(delivery);
                 }
