@@ -1,6 +1,6 @@
 # The `byzantine` workload left honest payments unfinished
 
-**Still open.** See [the result](#result).
+**Smaller, and still open.** See [the trace](#trace-the-equivocators-not-the-liars).
 
 **Found by** a model that ran the fault workloads on an idle machine of 32 cores. `5e36783` reached 19,500 to 23,500 transfers/s of the offered 30,000, and left
 119,098 and 77,090 honest arrivals unfinished. Release 0.3.0 reached 28,500/s, and left one read. At half the rate nothing was unfinished.
@@ -46,3 +46,42 @@ There is no expected failure in CI, because the result depends on the CPU's spee
 - Liars did not get the connections of the honest load restricted.
 - Runs in turn on a shared machine differed by more than the releases do. Three full-rate runs beside other load reached 4,800 to 14,600 transfers/s.
 - Checking every account once at the start would make later checks free, but would take 40 million decompressions at each start.
+
+## Trace: the equivocators, not the liars
+
+We had blamed the liars, who start at 5 s. The equivocation flood starts at 10 s. The [machine profile](../../experiments/machine-profile/README.md) ran `e4ef5a9e` on 32 cores without IFMA, once each.
+The host withheld several cores in the second run.
+
+| | transfers/s | unfinished | cores: 27 validators | 13 liars and proxies | generator | relays | gateways |
+| --- | --: | --: | --: | --: | --: | --: | --: |
+| Liars, no equivocation, 14 s | 29,879 | 0 | 12.0 | 6.9 | 1.4 | 1.3 | 2.0 |
+| Both, 19 s; cores during the flood | 16,819 | 165,849 | 8.8 | 10.3 | 3.3 | 1.9 | 1.0 |
+
+5,000 equivocations/s ask for 265,000 signed votes per second, all on this machine. `perf` on 10 cores, with 13 and 19 validators, showed the rest. On the large machine it had too few file descriptors.
+
+| cause | change |
+| --- | --- |
+| The side budget was a tenth of a core, where a validator gets a third of one, or a sixteenth in `starved-quorum` | Below one core, the public gets a tenth of the process's usage |
+| Refusals took that budget, and the attacker resent each: a validator refused three times the attack's rate | A connection is shed at most 250 frames/s. The rest waits in TCP |
+| A single thread seldom had a backlog for 30% of the time, so the limit was mostly off | There each backlog limits the public for 2 s |
+| One forged vote made the attacker verify its whole round individually | Recent forgers are verified apart (generator only) |
+| The proxy signed twice for each request that its validator had refused | Once (proxy only) |
+
+The first two, with the proxy's change, raised `starved-quorum` during its attack from about 10,400 to 14,300 payments/s: 10 cores with IFMA, 40% of the payments, one run each. They did nothing for `byzantine` with
+19 validators on those cores: 12,185 transfers/s against 12,076 and 12,651. The other changes were not measured alone.
+
+`61a1923a` against release 0.4.0 on 32 cores without IFMA, with up to 2.6% steal. Every audit passed.
+
+| | release 0.4.0 | `61a1923a` | ratio of the medians | limit |
+| --- | --: | --: | --: | --: |
+| `byzantine`, transfers/s | not run | 21,392, 24,327, 27,664 | | |
+| `byzantine`, honest arrivals unfinished | not run | **114,936, 1,096, 456** | | 0 |
+| `starved-quorum`, goodput in seconds 21 to 35 | 2,600, 2,200, 2,900 | 6,200, 7,300, 6,600 | 2.5 | 2 |
+| `peak-one-machine` for 6 s, two runs | 47,986, 52,454 | 65,322, 79,593 | **1.44** | 1.7 |
+
+The two builds of `starved-quorum` ran at the same time on 16 cores each, and its figures are means of whole thousands. A validator then has fewer threads than on 32 cores, and each thread
+gets its own share of the throttled core. So these figures are not comparable with those of a whole machine. The unfinished arrivals of `byzantine` were not split by source; the last two counts may be
+direct clients, which share an address with the flood.
+
+At the peak, validators use 20 of the 32 cores, about two thirds of that for signatures. The generator uses 4, and 12 to 16% is idle, against 4 to 6% with release 0.4.0. That idle time is about the missing gain, and is not traced.
+Spares and hedges ask a validator for 0.80 votes per transfer, where a quorum needs 0.675.
