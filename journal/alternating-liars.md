@@ -44,3 +44,13 @@ With f validators down that is never so.
 **Wrong guess:** that an unanswered certificate shows a backlog. A validator that had been silent then got no probe until those requests expired. Only measured latencies count.
 
 The rules were chosen on these seeds, and no others of their kind were run.
+
+## Seeds 11, 128 and 179
+
+**Seed 11 was another fault.** Of four validators, a liar with lost requests and the slow one were the upper half, so the upper median was the slow one's own delay, and it did not count as lagging.
+It then spent 30% of its time on batches of one to six reads. With the lower median that seed rises from 88.6 to 97.9%. Of seeds 0 to 199, 197 pass: 12 (88.7%), 128 (87.5%) and 179 (89.6%) fail.
+
+In 128 and 179 the slow validator still holds about one obsolete batch of each gateway when the liar stops helping. Halving queued batches while there are few spares gave 95.0 and 92.4%, and 90.9% for seed 12;
+none of the 49 seeds that ran failed. Thirds gave 94.1 and 88.3%. It was not kept: it doubles the fixed cost of batches at every overloaded validator, which was not measured on real processes.
+
+The lower median also ended the known issue of mixed traffic under overload: its test now passes with every behavior.

@@ -134,13 +134,12 @@ fn known_issue_goodput_is_low_just_after_a_stall() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: goodput")]
-fn known_issue_mixed_traffic_cuts_the_goodput_under_overload() {
+fn goodput_holds_under_overload_with_mixed_traffic() {
     for behavior in Behavior::FAULTS.into_iter().rev() {
         let run =
             run_scenario(&Scenario { has_mixed_traffic: true, ..Scenario::new(&[behavior], 2.0) });
         assert!(run.vote_amplification <= 1.2, "{behavior:?}: {run}");
-        assert!(run.goodput_ratio >= 0.9, "known issue: {run}");
+        assert!(run.goodput_ratio >= 0.9, "{behavior:?}: {run}");
     }
 }
 

@@ -381,7 +381,7 @@ impl Peers {
     }
 
     /// Returns the validators whose votes queue much longer than those of most others. Work that others can do
-    /// spares them, because their votes may set the rate and the tail. They are under half of the connected ones.
+    /// spares them, because their votes may set the rate and the tail. They are at most half of the connected ones.
     pub fn find_lagging(&self, now: Duration) -> ValidatorSet {
         let get_delay = |index| {
             let round_trip = self.get_peer(index).status.get_round_trip().unwrap_or_default();
@@ -389,7 +389,9 @@ impl Peers {
         };
         let mut delays = Vec::from_iter(self.connected.iter().map(get_delay));
         delays.sort_unstable();
-        let max_delay = 2 * delays.get(delays.len() / 2).copied().unwrap_or_default() + LAG_MARGIN;
+        // The lower median: of four validators, a silent one must not make the slow one the reference.
+        let median = delays.get(delays.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+        let max_delay = 2 * median + LAG_MARGIN;
         self.connected.iter().filter(|index| get_delay(*index) > max_delay).collect()
     }
 

@@ -55,6 +55,18 @@ fn read_with_equal_replies_spares_the_lagging_validator() {
 }
 
 #[test]
+fn silent_validator_of_four_does_not_hide_the_lagging_one() {
+    let config = DriverConfig { monitors_activity: true, ..DriverConfig::default() };
+    let mut simulation = Simulation::with_config(4, config);
+    simulation.set_behavior(0..1, Behavior::Silent);
+    simulation.set_queueing_delay(3..4, 60);
+    simulation.run_load(200);
+    assert_eq!(read_balance(&mut simulation, 0).1, Amount(INITIAL_BALANCE));
+    let mut reads = simulation.requests.iter().filter(|(_, request)| is_read(request));
+    assert!(!reads.any(|(validators, _)| validators.contains(ValidatorIndex(3))));
+}
+
+#[test]
 fn read_with_differing_replies_asks_the_lagging_validator() {
     let mut simulation = start_simulation(2);
     simulation.apply_transfer(4..7, &simulation.sign_transfer(0, 0, &[(1, 10)]));
