@@ -11,6 +11,8 @@ mod console;
 mod error;
 mod output_file;
 mod prompt;
+#[cfg(all(test, feature = "testnet"))]
+mod reference;
 mod text;
 
 use std::{process::ExitCode, thread, time::Duration};
