@@ -3,6 +3,7 @@
 use std::{
     io::{BufRead, BufReader, Write},
     net::TcpListener,
+    sync::OnceLock,
 };
 
 use base64::{Engine, prelude::BASE64_STANDARD};
@@ -197,6 +198,35 @@ async fn indexer_that_alters_omits_or_repeats_an_entry_is_reported() {
         page["entries"][2]["certificate_file"] = BASE64_STANDARD.encode(file.encode()).into();
     }));
     expect_failure("payee", proxy_url, "no quorum accepts");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn search_and_totals_reject_endless_empty_or_repeated_pages() {
+    let (test, shell) = start_cluster(None).await;
+    test.settle_transfer(test.keys.sign_transfer(0, 0, &[(1, 1)])).await;
+    test.assert_converges(1).await;
+    let url = &test.get_network().get_file().indexers[0];
+    let search = "search --from 2020-01-01";
+    for (command, is_empty) in [(search, false), (search, true), ("totals", true)] {
+        let first_page = OnceLock::new();
+        let proxy_url = start_lying_indexer(url.clone(), move |path, body| {
+            if path.contains("/counts") {
+                return;
+            }
+            let page = first_page.get_or_init(|| {
+                let mut page: Value = serde_json::from_slice(body).unwrap();
+                if is_empty {
+                    page[if command == search { "entries" } else { "days" }] = json!([]);
+                }
+                page["cursor"] = "00".into();
+                page
+            });
+            *body = page.to_string().into();
+        });
+        let command = format!("wallet {command} --wallet payee --indexer {proxy_url}");
+        let message = shell.expect_error(7, &command);
+        assert!(message.contains("pages without an end"), "{message}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -3,7 +3,7 @@
 use std::{collections::HashSet, time::Duration};
 
 use anyhow::ensure;
-use quorumpay_protocol::{AccountState, Address, Partition, TransferId};
+use quorumpay_protocol::{AccountState, Address, Partition, TransferId, limits::MAX_OUTPUTS};
 
 use super::{
     HistoryVerifier, IndexerSource, VerifiedPayment, fetch_missing_keys,
@@ -11,17 +11,22 @@ use super::{
 };
 use crate::{
     filter::{DateRange, SearchFilter},
-    schema::{DayTotals, Direction, Gap, HistoryPage},
+    schema::{DayTotals, Direction, Gap, HistoryPage, MAX_PAGE_LENGTH},
 };
 
 /// Five times the target for an indexer's lag at the peak rate.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 /// The interval at which an indexer polls its sources.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A page with a cursor and no result has summed or skipped at least this many payments.
+const MIN_PAYMENTS_PER_EMPTY_PAGE: u64 = MAX_PAGE_LENGTH as u64;
+/// Covers the payments that are newer than the validators' counts.
+const SPARE_PAGE_COUNT: u64 = 32;
 
 /// The position in one indexer's pages.
 struct Listing {
     cursor: Option<String>,
+    page_count: u64,
     verifier: HistoryVerifier,
 }
 
@@ -92,7 +97,10 @@ impl<S: IndexerSource> VerifiedHistory<S> {
         let address = source.get_network().format_address(&self.address);
         self.wait_for_counts(&address).await?;
         let (mut days, mut cursor) = (Vec::<DayTotals>::new(), None);
+        let mut page_count = 0;
         loop {
+            page_count += 1;
+            self.check_page_count(page_count, 0)?;
             let page = source.read_totals(index, &address, dates, cursor.as_deref()).await?;
             check_gap(page.gap, self.accepts_gap)
                 .map_err(|cause| source.report_invalid(index, cause))?;
@@ -144,9 +152,11 @@ impl<S: IndexerSource> VerifiedHistory<S> {
                 self.wait_for_counts(&address).await?;
                 let mut verifier = HistoryVerifier::default();
                 verifier.expected_count = self.expected.next_sequence.0;
-                Listing { cursor: None, verifier }
+                Listing { cursor: None, page_count: 0, verifier }
             }
         };
+        listing.page_count += 1;
+        self.check_page_count(listing.page_count, self.returned.len() as u64)?;
         let cursor = listing.cursor.as_deref();
         let page = match &self.filter {
             Some(filter) => self.source.search_payments(index, &address, filter, cursor).await?,
@@ -161,6 +171,21 @@ impl<S: IndexerSource> VerifiedHistory<S> {
             Err(_) if fetch_missing_keys(&self.source).await => Ok(Vec::new()),
             Err(cause) => Err(self.source.report_invalid(index, format_args!("{cause:#}"))),
         }
+    }
+
+    /// Fails if `page_count` exceeds the pages that the account's payments can fill, of which `result_count`
+    /// were returned. A lying indexer could otherwise send empty or repeated pages without end.
+    fn check_page_count(&self, page_count: u64, result_count: u64) -> Result<(), S::Error> {
+        let AccountState { next_sequence, credit_count, .. } = self.expected;
+        let max_payment_count =
+            next_sequence.0.saturating_mul(MAX_OUTPUTS as u64).saturating_add(credit_count);
+        let limit =
+            SPARE_PAGE_COUNT + result_count + max_payment_count / MIN_PAYMENTS_PER_EMPTY_PAGE;
+        if page_count <= limit {
+            return Ok(());
+        }
+        let cause = format!("it sent {limit} pages without an end, too many for the account");
+        Err(self.source.report_invalid(self.indexer_index, cause))
     }
 
     fn verify_page(
