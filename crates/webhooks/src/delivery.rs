@@ -9,7 +9,7 @@ use quorumpay_protocol::Network;
 use quorumpay_wallet::{Indexers, VerifiedEvent, VerifiedFeed};
 use tokio::{
     task::{JoinSet, block_in_place},
-    time::{Instant, MissedTickBehavior, interval, sleep, sleep_until},
+    time::{Instant, MissedTickBehavior, interval, sleep_until},
 };
 
 use crate::{
@@ -22,8 +22,6 @@ use crate::{
 const MAX_PENDING_MESSAGES: usize = 250_000;
 const FIRST_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(600);
-/// The pause after every indexer has failed.
-const FEED_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The longest time until a delivery is recorded. A crash repeats the deliveries of this time.
 const COMMIT_INTERVAL: Duration = Duration::from_secs(1);
 /// The events of one commit, if they have arrived.
@@ -178,7 +176,6 @@ fn follow_feed(feed: VerifiedFeed<Indexers>, name: &str) -> impl Stream<Item = V
                 Err(error) => tracing::warn!(endpoint = name, "cannot read the feed: {error:#}"),
             }
             health.set(0.0);
-            sleep(FEED_RETRY_DELAY).await;
         };
         let has_gap = event.has_missing_credits;
         if has_gap && !had_gap {

@@ -1,6 +1,11 @@
 //! Wallets and a verified feed in a network whose indexers are partitions.
 
-use std::{collections::BTreeSet, net::TcpListener, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    net::TcpListener,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use quorumpay_indexer_client::schema::StreamStart;
 use quorumpay_protocol::{Address, Network, Partition, testing::TestNetwork};
@@ -83,8 +88,12 @@ async fn clients_route_by_account_and_a_feed_merges_the_partitions() {
     let _first = start_partition(HALVES[0]);
     pay_account(treasury, 0, "a");
     pay_account(treasury, 1, "b");
-    let mut feed = open_feed(&network, None);
-    assert!(feed.read_event().await.is_err(), "a cursor needs every partition");
+    let (mut feed, start_time) = (open_feed(&network, None), Instant::now());
+    for _ in 0..2 {
+        assert!(feed.read_event().await.is_err(), "a cursor needs every partition");
+    }
+    // Callers rely on this delay, because one of their own would stop the other partitions.
+    assert!(start_time.elapsed() >= Duration::from_secs(1), "the feed delays a retry");
     let second = start_partition(HALVES[1]);
     let (_, first_cursor) = read_memos(&mut feed, &["a", "b"]).await;
 

@@ -82,7 +82,8 @@ impl<S: IndexerSource> VerifiedFeed<S> {
     /// Returns the next event. Store its cursor after processing its payments.
     ///
     /// It fails once each indexer of a partition has failed or sent an invalid event. The next call tries
-    /// them again, and continues the other partitions. Cancelling a call loses no event.
+    /// them again 1 s after the failure, and continues the other partitions meanwhile, so call it without a
+    /// delay. Cancelling a call loses no event.
     pub async fn read_event(&mut self) -> Result<VerifiedEvent, S::Error> {
         if self.ranges.len() == 1 {
             return self.idle_feeds[0].1.read_event().await;

@@ -1,6 +1,9 @@
 //! The incoming payments of accounts that have the same indexers, from whichever indexer proves them.
 
-use std::collections::{HashSet, VecDeque};
+use std::{
+    collections::{HashSet, VecDeque},
+    time::Duration,
+};
 
 use anyhow::{Context, ensure};
 use quorumpay_protocol::{Address, Network, TransferId};
@@ -16,6 +19,8 @@ use crate::{
 
 /// A change of indexer repeats a few seconds of payments. These are 8 s of 30,000 per second, in 27 MB.
 const MAX_RECENT_PAYMENTS: usize = 240_000;
+/// Follows a failed read. A delay in the caller would stop the other ranges too.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Delivers each payment at least once. It drops the repeats of its latest 240,000.
 pub struct RangeFeed<S: IndexerSource> {
@@ -25,6 +30,8 @@ pub struct RangeFeed<S: IndexerSource> {
     cursor: Option<String>,
     /// An event that awaits its verification.
     pending: Option<FeedEvent>,
+    /// The earliest start of the next read, if the last one has failed.
+    retry_time: Option<Duration>,
     recent_ids: HashSet<(TransferId, u16)>,
     /// The same ids, oldest first.
     recent_order: VecDeque<(TransferId, u16)>,
@@ -51,6 +58,7 @@ impl<S: IndexerSource> RangeFeed<S> {
             addresses: addresses.iter().copied().collect(),
             cursor,
             pending: None,
+            retry_time: None,
             recent_ids: HashSet::new(),
             recent_order: VecDeque::new(),
         }
@@ -58,6 +66,16 @@ impl<S: IndexerSource> RangeFeed<S> {
 
     /// Does what [`VerifiedFeed::read_event`](super::VerifiedFeed::read_event) does, for this range.
     pub async fn read_event(&mut self) -> Result<VerifiedEvent, S::Error> {
+        if let Some(time) = self.retry_time {
+            self.reader.get_source().sleep_until(time).await;
+        }
+        let result = self.read_from_any_indexer().await;
+        self.retry_time =
+            result.is_err().then(|| self.reader.get_source().get_time() + RETRY_DELAY);
+        result
+    }
+
+    async fn read_from_any_indexer(&mut self) -> Result<VerifiedEvent, S::Error> {
         let mut invalid_count = 0;
         loop {
             let event = match &self.pending {
