@@ -53,3 +53,8 @@ Both versions keep the verified tree instead of hashing a selection again, and b
 A partition does three kinds of work: all downloads and verifications; 44% of the log, the senders and the ids, since 1 − (3/4)² of the transfers touch it; and 25% of the rest. The
 second kind alone bounds the ratio at 2.3, and the first lowers it. A selection also needs Merkle hashes for the omitted leaves, so a stored transfer takes about 130 bytes of log instead of 87.
 More would take validators that filter records, which moves work to the machines that limit payments, or more partitions, which were not measured.
+
+## A partition that is down
+
+Webhooks slept for 1 s after each error of the feed. A refused connection fails at once, so the other partitions were read for one event per second: with two partitions, 40 accounts and one partition
+killed, about 3 payments/s arrived, and a new one had not after 30 s. The delay is now inside the failed range's read, and callers have none.
