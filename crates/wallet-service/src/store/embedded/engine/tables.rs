@@ -1,7 +1,7 @@
 //! The rows of all checkpoints, in LSM trees that receive only sorted runs. Each shard has a thread of its own
 //! for its runs and its compactions.
 
-use std::{ops::RangeInclusive, path::Path, sync::Arc, thread};
+use std::{fs, ops::RangeInclusive, path::Path, sync::Arc, thread};
 
 use anyhow::{Context, Result, ensure};
 use lsm_tree::{
@@ -9,8 +9,9 @@ use lsm_tree::{
     compaction::Leveled,
 };
 use quorumpay_protocol::codec;
+use xxhash_rust::xxh3::xxh3_128;
 
-use super::batch::Memtable;
+use super::{RECOVERY_ADVICE, batch::Memtable};
 
 /// Part of the format.
 const SHARD_COUNT: usize = 4;
@@ -38,6 +39,23 @@ fn get_sort_prefix(key: &[u8]) -> u64 {
     u64::from_be_bytes(prefix)
 }
 
+/// `lsm-tree` stores the checksum of a shard's manifest, but never verifies it. A damaged sequence number
+/// in it would make a compaction keep a row's old value.
+fn verify_manifest(shard_directory: &Path) -> Result<()> {
+    let pointer_path = shard_directory.join("current");
+    // Without that file, `lsm-tree` creates an empty shard, and its next opening deletes the tables.
+    let has_tables =
+        fs::read_dir(shard_directory.join("tables")).is_ok_and(|mut files| files.next().is_some());
+    if !has_tables && !pointer_path.try_exists()? {
+        return Ok(());
+    }
+    let (version, checksum, _checksum_type): (u64, u128, u8) =
+        codec::decode(&fs::read(pointer_path).context("cannot read `current`")?)?;
+    let actual = xxh3_128(&fs::read(shard_directory.join(format!("v{version}")))?);
+    ensure!(actual == checksum, "v{version} has the checksum {actual:x}, expected {checksum:x}");
+    Ok(())
+}
+
 impl Tables {
     /// Creates the shards that are missing. [`Self::check_commit_counts`] detects the loss of one.
     pub fn open(directory: &Path) -> Result<Self> {
@@ -46,6 +64,9 @@ impl Tables {
         let sequence_numbers = SequenceNumberCounter::new(1);
         let open_shard = |index| {
             let path = directory.join(format!("shard-{index}"));
+            verify_manifest(&path)
+                .with_context(|| format!("cannot verify the manifest of shard-{index}"))
+                .context(RECOVERY_ADVICE)?;
             let config = Config::new(&path, sequence_numbers.clone(), Default::default());
             let config = config.use_cache(cache.clone());
             let tree = (config.use_descriptor_table(Some(descriptors.clone())).open())

@@ -105,6 +105,30 @@ fn outdated_misplaced_or_missing_shard_is_refused() {
 }
 
 #[test]
+fn damaged_or_missing_manifest_is_refused_and_removes_no_table() {
+    let (directory, mut rng) = (TempDir::new().unwrap(), StdRng::seed_from_u64(6));
+    let mut model = Model::new();
+    (0..2).for_each(|_| run_commits(directory.path(), &mut model, &mut rng));
+    let pointer_path = directory.path().join("shard-0/current");
+    let version = u64::deserialize(&mut &fs::read(&pointer_path).unwrap()[..]).unwrap();
+    let manifest_path = directory.path().join(format!("shard-0/v{version}"));
+    let manifest_length = fs::read(&manifest_path).unwrap().len();
+    for (path, length) in [(manifest_path, manifest_length), (pointer_path, size_of::<u64>())] {
+        let intact = fs::read(&path).unwrap();
+        for offset in 0..length {
+            let mut damaged = intact.clone();
+            damaged[offset] ^= 1;
+            fs::write(&path, damaged).unwrap();
+            expect_refusal(directory.path(), "the manifest of shard-0");
+        }
+        fs::remove_file(&path).unwrap();
+        expect_refusal(directory.path(), "the manifest of shard-0");
+        fs::write(&path, intact).unwrap();
+    }
+    run_commits(directory.path(), &mut model, &mut rng);
+}
+
+#[test]
 fn damaged_last_commit_is_refused() {
     let (directory, mut rng) = (TempDir::new().unwrap(), StdRng::seed_from_u64(4));
     let engine = Engine::open(directory.path(), true).unwrap();
