@@ -134,3 +134,20 @@ Further options, with 300,000 accounts, against the new store:
 A run on 4 cores made 3,435, for an unknown reason; compilers shared the disk. With one core each, four instances made 7,530 and one 2,666, which is 2.8 times, with 6 cores for everything else.
 
 **Not tried.** More writers for PostgreSQL. One commit for the acceptance and the signature, if the caller waits. Confirming deliveries without the account's wallet, which would free its 20 KB a second earlier.
+
+## Fault tests of the log and the checkpoints
+
+A client recorded every answer of a service on a devnet, while it paid, repeated keys, cancelled and paged the unfinished payments. It then repeated every request, and compared each account's balance with its final payments.
+
+| fault | size | result |
+| --- | --- | --- |
+| A kill at a random sync, deletion or half-done write of the log, the watermark, a snapshot or a shard, also during the start | 545 starts, 41,760 payments | no difference, and no refused start |
+| `EIO` at the same calls | 41 starts | no difference |
+| A full disk, before or after the start | 14 rounds | no difference |
+| Syncs of the shards delayed by 0.3 s | 2,790 payments | no difference |
+| A snapshot's sync delayed by 45 s, then kills with full segments | 285,000 payments | `unavailable` during the stall, and no difference |
+| One flipped bit in a shard's manifest | 2 runs | **final payments became `pending`** |
+| A shard without its `current` file | 1 run | refused, but **the second start deleted the shard's tables** |
+
+`lsm-tree` 3.1.14 writes the manifest's checksum to `current`, and never reads it. The manifest has the sequence number of each ingested table, so after a flip the next compaction kept
+old values. The start now verifies that checksum before the library opens the shard. A power loss was not simulated.
