@@ -87,7 +87,7 @@ fn read_accounts(cluster: &mut Cluster) -> Vec<(u64, u64, u64)> {
 
 #[test]
 fn directories_of_every_release_open_with_their_whole_state() {
-    ["0.1.0", "0.2.0", "0.3.0", "0.4.0"].into_iter().for_each(assert_whole_state);
+    ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"].into_iter().for_each(assert_whole_state);
 }
 
 #[test]
