@@ -536,3 +536,6 @@ Three designs of the checker changed:
 | `617679e9`: the record of a lost log follows a damaged watermark | **Accepted.** No damage restores an older watermark file, so only a corrupt copy moves it. The returning log is then held to all that it had stored, instead of to another log's state. |
 
 Not covered: power loss, full disks, clock skew, dishonest gateways, faults of PostgreSQL itself, the service's backups, verified readers, and streams of over 100 addresses.
+
+**A false alarm in CI.** `only_authorized_transfers_settle` and `service_balances_are_bounded` failed once. The wallet service had put two payments into one transfer, and paid the opening fee for the merchant, whose account
+did not exist yet. The checker permitted a fee only beside a single payment, and left it out of the service's balances. It now permits one fee for each distinct recipient that the funding has not opened.

@@ -6,6 +6,8 @@ from typing import NamedTuple
 
 from .checkpoint import CheckpointCertificate, Rows
 from .protocol import (
+    OPENING_FEE,
+    OPENING_FEE_MEMO,
     Account,
     Certificate,
     Proof,
@@ -73,6 +75,17 @@ class Evidence:
         for slot, transfer in self.final_transfers.items():
             for index, output in enumerate(transfer.outputs):
                 yield Payment(slot, self.get_id(transfer), index, output)
+
+    def get_permitted_fee(self, transfer: Transfer) -> int:
+        """Returns the last output's amount if it is a fee for unfunded recipients, or else 0."""
+        if not transfer.outputs:
+            return 0
+        *payments, (recipient, amount, memo) = transfer.outputs
+        funded = {out.recipient for call in self.record.wallet_calls[:1] for out in call.outputs}
+        unfunded_count = len({payment.recipient for payment in payments} - funded)
+        amounts = range(OPENING_FEE, OPENING_FEE * unfunded_count + 1, OPENING_FEE)
+        is_fee = (recipient, memo) == (self.record.treasury, OPENING_FEE_MEMO)
+        return amount if is_fee and amount in amounts else 0
 
     def list_honest_reads(self) -> list[SignedRead]:
         reads = self.record.direct_reads + self.record.gateway_reads

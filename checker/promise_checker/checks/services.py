@@ -57,8 +57,13 @@ def check_service_balances_are_bounded(evidence: Evidence) -> Iterator[str]:
         paid = {reply.key: reply.output for reply in replies[sender] if reply.position}
         final = [reply for reply in replies[sender] if reply.position and reply.end < start]
         requested_keys = {reply.key for reply in replies[sender] if reply.start < end}
+        fees = sum(
+            evidence.get_permitted_fee(transfer)
+            for slot, transfer in evidence.final_transfers.items()
+            if slot.sender == sender and slot.sequence < next_sequence
+        )
         minimum, maximum = (
-            funds[sender] - sum(output.amount for key in keys if (output := paid.get(key)))
+            funds[sender] - fees - sum(output.amount for key in keys if (output := paid.get(key)))
             for keys in (requested_keys, {reply.key for reply in final})
         )
         min_sequence = max((reply.position[0] + 1 for reply in final if reply.position), default=0)

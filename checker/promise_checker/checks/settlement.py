@@ -6,9 +6,6 @@ from collections.abc import Iterator
 from ..encoding import Domain
 from ..evidence import Evidence
 from ..protocol import (
-    OPENING_FEE,
-    OPENING_FEE_MEMO,
-    Output,
     Proof,
     Slot,
     Transfer,
@@ -102,13 +99,8 @@ def check_only_authorized_transfers_settle(evidence: Evidence) -> Iterator[str]:
     """A certified transfer is one that its owner signed, or holds payments asked of its wallet."""
     calls = [call for call in evidence.record.wallet_calls if call.expected_outcome == "final"]
     requested = {(call.sender, output) for call in calls for output in call.outputs}
-    # Only the treasury's wallet pays several recipients at once, and it owes no fee.
-    fee = Output(evidence.record.treasury, OPENING_FEE, OPENING_FEE_MEMO)
-    funded = {output.recipient for call in calls[:1] for output in call.outputs}
     for slot, transfer in evidence.final_transfers.items():
-        payments = transfer.outputs
-        if payments[1:] == (fee,) and payments[0].recipient not in funded:
-            payments = payments[:1]
+        payments = transfer.outputs[: -1 if evidence.get_permitted_fee(transfer) else None]
         if signing := evidence.record.signings.get(transfer):
             if signing.intent == Intent.FORGERY:
                 yield f"a forgery is final in {slot}"
