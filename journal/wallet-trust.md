@@ -49,7 +49,7 @@ breaks a repeated `history --csv`. So protected files are recognized by their fi
 
 ## Figures before these changes
 
-`crates/wallet/examples/measure.sh`, six runs at commit `b6c8a68`: 40 validators with their relays and two gateways on one
+`scripts/measure-wallets`, six runs at commit `b6c8a68`: 40 validators with their relays and two gateways on one
 32-core AMD EPYC machine, one funded account, no other traffic, with real signatures, TLS and fdatasync.
 
 | measurement | median | range |
