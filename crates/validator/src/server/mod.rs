@@ -17,6 +17,7 @@ mod disk_health;
 mod input;
 mod job_queue;
 mod listed_gateways;
+mod load_meters;
 mod monitoring;
 mod router;
 mod scrubbing;

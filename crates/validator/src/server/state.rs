@@ -12,9 +12,10 @@ use tokio::{task::yield_now, time::sleep_until};
 
 use super::{
     input::{Input, Inputs, ReceiptTimer},
+    load_meters::{BacklogHistory, UsageMeter},
     monitoring::StatusReporter,
     router::Router,
-    side_budget::{BacklogHistory, SideClass, UsageMeter},
+    side_budget::SideClass,
     socket_load::SocketLoad,
 };
 use crate::{Commit, Effect, Event, Job, TrafficClass, Validator};

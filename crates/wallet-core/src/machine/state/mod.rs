@@ -1,4 +1,4 @@
-//! The wallet's durable state, and its layout in a [`Store`].
+//! The wallet's durable state in a [`Store`].
 //!
 //! Changes are staged in memory until [`State::commit`], so one commit covers a certificate, the
 //! payments that arrived meanwhile and the next signed transfer. Opening reads only the unfinished
@@ -6,7 +6,9 @@
 
 mod expiries;
 mod failures;
+mod foreign_transfers;
 mod key_tags;
+mod layout;
 mod migrations;
 mod provisional;
 mod queue;
@@ -22,21 +24,19 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use expiries::{EXPIRED_NUMBER, StoredRevocation};
 use failures::Failures;
+use layout::{StagedValues, StoreKey};
 pub use migrations::{StoreContents, StoreUpgrade, import_store};
 use queue::PaymentQueue;
 pub(super) use queue::QueueEnds;
 use quorumpay_protocol::{
-    Address, Amount, Certificate, CertificateFile, Memo, NetworkId, Output, Sequence,
-    SignedTransfer, Transfer, TransferId, codec, proposal::get_device_number,
+    Address, Amount, Certificate, CertificateFile, NetworkId, Sequence, SignedTransfer, Transfer,
+    TransferId, codec, proposal::get_device_number,
 };
 
 use super::{
     devices::Device, key_tag::KeyTag, ownership::CLAIM_THRESHOLD, payment_state::PaymentEvent,
 };
-use crate::{
-    Conflict, Fence, IdempotencyKey, Payment, PaymentStatus, Receipt, Store, WalletError,
-    WriteBatch,
-};
+use crate::{Conflict, Fence, IdempotencyKey, Payment, PaymentStatus, Receipt, Store, WalletError};
 
 /// Each version adds keys that an earlier release must not ignore.
 const FORMAT_VERSION: u32 = 3;
@@ -45,77 +45,6 @@ const EXPIRY_VERSION: u32 = 4;
 
 /// Thousands of payments can share one certificate.
 type CertificateCache = BTreeMap<Sequence, (TransferId, Arc<Certificate>)>;
-
-/// The keys of the store. Numbers are big-endian, so that consecutive entries share pages.
-#[derive(BorshSerialize)]
-enum StoreKey<'a> {
-    /// [`FORMAT_VERSION`].
-    Version,
-    /// The [`Header`].
-    Header,
-    /// The signed transfer for the next sequence, if there is one.
-    Pending,
-    /// The received certificates of whole transfers that await acknowledgment.
-    Received,
-    /// The number of the payment with this key. Payments are numbered in the order of arrival.
-    Number(&'a IdempotencyKey),
-    /// The [`Payment`] with this number and its [`StoredStatus`].
-    Payment([u8; 8]),
-    /// The transfer id and the certificate of this sequence.
-    Certificate([u8; 8]),
-    /// The sequence of a transfer in which another copy of the wallet has paid this output.
-    ForeignOutput(&'a Output),
-    /// The ranges of sequences that another copy has used for unknown outputs.
-    MissingSequences,
-    /// The received certificates of single outputs that await acknowledgment.
-    ReceivedPayments,
-    /// The [`Unresolved`] transfer of this missing sequence.
-    Unresolved([u8; 8]),
-    /// The [`Device`].
-    Device,
-    /// The number of commits.
-    FencingToken,
-    /// Present if this recipient provably has an account.
-    ExistingAccount(&'a Address),
-    /// The [`Restrictions`].
-    Restrictions,
-    /// The generated keys of the payments whose result the application has not reported.
-    Unreported,
-    /// The transfer that this device has proposed for the next sequence, if there is one.
-    Proposal,
-    /// For each other device, the lowest sequence of a request for a pause that is not served yet.
-    MinPauseSequences,
-    /// The range that has the numbers of all failures.
-    FailureNumbers,
-    /// The [`FailedPayment`](crate::FailedPayment) with this number.
-    Failure([u8; 8]),
-    /// Increases with each recorded transfer of another copy, whose idempotency keys are unknown.
-    ForeignRevision,
-    /// The nonzero [`Self::ForeignRevision`] at which the payment with this key was cancelled.
-    Cancellation(&'a IdempotencyKey),
-    /// Whether the wallet has chosen the number of the [`Device`]. Release 0.4.0 has only the user's.
-    IsNumberAutomatic,
-    /// The prefix lengths of all entries of [`Self::KeyTag`].
-    TagPrefixLengths,
-    /// Present if a transfer of another device has this tag.
-    KeyTag(KeyTag),
-    /// Present if such a transfer has this output.
-    TaggedOutput(KeyTag, &'a Output),
-    /// The keys of the queued payments that need confirmation. Absent unless there has been one.
-    UnconfirmedKeys,
-    /// The last [`Conflict`] that has locked the account.
-    AccountLock,
-    /// The output of the expired payment with this key, and the sequence of its proof if it has one.
-    Expired(&'a IdempotencyKey),
-    /// The [`StoredRevocation`], if there is one.
-    Revocation,
-    /// How many of the account's last transfers this store has built, up to [`CLAIM_THRESHOLD`].
-    OwnTransferCount,
-    /// The refunds that this store has accepted with this memo, which names a received payment.
-    Refunds(&'a Memo),
-    /// Present if another copy or device has made a refund with this memo.
-    ForeignRefund(&'a Memo),
-}
 
 /// The stored form of what keeps a wallet from signing although it has not proved to be outdated.
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -208,40 +137,6 @@ pub fn initialize_store(
         values.write(StoreKey::OwnTransferCount, &CLAIM_THRESHOLD);
     }
     Ok(store.commit_batch(&values.0)?)
-}
-
-#[derive(Default)]
-struct StagedValues(WriteBatch);
-
-impl StagedValues {
-    fn read<T: BorshDeserialize>(
-        &self,
-        store: &impl Store,
-        key: StoreKey,
-    ) -> Result<Option<T>, WalletError> {
-        let key = codec::encode(&key);
-        let bytes = self.0.get(&key).cloned().map_or_else(|| store.read_value(&key), Ok)?;
-        let value = bytes.map(|bytes| codec::decode(&bytes)).transpose();
-        value.map_err(|error| WalletError::Corrupt(error.to_string()))
-    }
-
-    fn read_required<T: BorshDeserialize>(
-        &self,
-        store: &impl Store,
-        key: StoreKey,
-    ) -> Result<T, WalletError> {
-        let name = hex::encode(codec::encode(&key));
-        let value = self.read(store, key)?;
-        value.ok_or_else(|| WalletError::Corrupt(format!("the store lacks the entry {name}")))
-    }
-
-    fn write(&mut self, key: StoreKey, value: &impl BorshSerialize) {
-        self.0.insert(codec::encode(&key), Some(codec::encode(value)));
-    }
-
-    fn remove(&mut self, key: StoreKey) {
-        self.0.insert(codec::encode(&key), None);
-    }
 }
 
 pub(crate) struct State<S> {
@@ -603,77 +498,12 @@ impl<S: Store> State<S> {
         Ok(true)
     }
 
-    pub fn record_foreign_outputs(&mut self, transfer: &Transfer) {
-        for output in transfer.get_outputs() {
-            self.staged.write(StoreKey::ForeignOutput(output), &transfer.get_slot().sequence);
-        }
-        self.record_foreign_refunds(transfer);
-        self.increment_foreign_revision();
-    }
-
-    /// Their transfers still count for [`Self::may_be_foreign_key`].
-    pub fn forget_missing_sequences(&mut self) {
-        if self.count_missing_transfers() > 0 {
-            self.increment_foreign_revision();
-        }
-        self.update_missing_sequences(Vec::clear);
-    }
-
-    fn increment_foreign_revision(&mut self) {
-        self.foreign_revision = self.foreign_revision.saturating_add(1);
-        self.staged.write(StoreKey::ForeignRevision, &self.foreign_revision);
-    }
-
-    /// Exempts `key` from [`Self::may_be_foreign_key`] until the next transfer of another copy.
-    fn record_cancellation(&mut self, key: &IdempotencyKey) {
-        if self.foreign_revision > 0 {
-            self.staged.write(StoreKey::Cancellation(key), &self.foreign_revision);
-        }
-    }
-
-    /// Returns whether a missing or recorded transfer of another copy or device may have paid the unused `key`.
-    pub fn may_be_foreign_key(&self, key: &IdempotencyKey) -> Result<bool, WalletError> {
-        if self.count_missing_transfers() > 0 || self.is_tagged_key(key)? {
-            return Ok(true);
-        }
-        let read_revision = || self.staged.read(&self.store, StoreKey::Cancellation(key));
-        Ok(self.foreign_revision > 0 && read_revision()? != Some(self.foreign_revision))
-    }
-
-    pub fn is_foreign_output(&self, output: &Output) -> Result<bool, WalletError> {
-        Ok(self.staged.read::<Sequence>(&self.store, StoreKey::ForeignOutput(output))?.is_some())
-    }
-
     pub fn record_existing_account(&mut self, address: &Address) {
         self.staged.write(StoreKey::ExistingAccount(address), &true);
     }
 
     pub fn is_existing_account(&self, address: &Address) -> Result<bool, WalletError> {
         Ok(self.staged.read(&self.store, StoreKey::ExistingAccount(address))?.unwrap_or(false))
-    }
-
-    pub fn get_missing_sequences(&self) -> &[Range<u64>] {
-        &self.missing_sequences
-    }
-
-    pub fn count_missing_transfers(&self) -> u64 {
-        self.missing_sequences.iter().map(|range| range.end - range.start).sum()
-    }
-
-    pub fn update_missing_sequences(&mut self, update: impl FnOnce(&mut Vec<Range<u64>>)) {
-        update(&mut self.missing_sequences);
-        self.staged.write(StoreKey::MissingSequences, &self.missing_sequences);
-    }
-
-    /// Returns whether `sequence` was missing.
-    pub fn remove_missing_sequence(&mut self, Sequence(sequence): Sequence) -> bool {
-        let index = self.missing_sequences.iter().position(|range| range.contains(&sequence));
-        let Some(index) = index else { return false };
-        self.update_missing_sequences(|missing| {
-            let parts = [missing[index].start..sequence, sequence + 1..missing[index].end];
-            missing.splice(index..=index, parts.into_iter().filter(|part| !part.is_empty()));
-        });
-        true
     }
 
     /// Returns the conflict that has locked the next slot.

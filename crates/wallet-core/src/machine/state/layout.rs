@@ -1,0 +1,112 @@
+//! The keys of a [`Store`], and the values that await a commit.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use quorumpay_protocol::{Address, Memo, Output, codec};
+
+use super::KeyTag;
+use crate::{IdempotencyKey, Store, WalletError, WriteBatch};
+
+/// The keys of the store. Numbers are big-endian, so that consecutive entries share pages.
+#[derive(BorshSerialize)]
+pub(super) enum StoreKey<'a> {
+    /// [`FORMAT_VERSION`](super::FORMAT_VERSION).
+    Version,
+    /// The [`Header`](super::Header).
+    Header,
+    /// The signed transfer for the next sequence, if there is one.
+    Pending,
+    /// The received certificates of whole transfers that await acknowledgment.
+    Received,
+    /// The number of the payment with this key. Payments are numbered in the order of arrival.
+    Number(&'a IdempotencyKey),
+    /// The [`Payment`](crate::Payment) with this number and its [`StoredStatus`](super::StoredStatus).
+    Payment([u8; 8]),
+    /// The transfer id and the certificate of this sequence.
+    Certificate([u8; 8]),
+    /// The sequence of a transfer in which another copy of the wallet has paid this output.
+    ForeignOutput(&'a Output),
+    /// The ranges of sequences that another copy has used for unknown outputs.
+    MissingSequences,
+    /// The received certificates of single outputs that await acknowledgment.
+    ReceivedPayments,
+    /// The [`Unresolved`](super::Unresolved) transfer of this missing sequence.
+    Unresolved([u8; 8]),
+    /// The [`Device`](super::Device).
+    Device,
+    /// The number of commits.
+    FencingToken,
+    /// Present if this recipient provably has an account.
+    ExistingAccount(&'a Address),
+    /// The [`Restrictions`](super::Restrictions).
+    Restrictions,
+    /// The generated keys of the payments whose result the application has not reported.
+    Unreported,
+    /// The transfer that this device has proposed for the next sequence, if there is one.
+    Proposal,
+    /// For each other device, the lowest sequence of a request for a pause that is not served yet.
+    MinPauseSequences,
+    /// The range that has the numbers of all failures.
+    FailureNumbers,
+    /// The [`FailedPayment`](crate::FailedPayment) with this number.
+    Failure([u8; 8]),
+    /// Increases with each recorded transfer of another copy, whose idempotency keys are unknown.
+    ForeignRevision,
+    /// The nonzero [`Self::ForeignRevision`] at which the payment with this key was cancelled.
+    Cancellation(&'a IdempotencyKey),
+    /// Whether the wallet has chosen the number of the [`Device`](super::Device). Release 0.4.0 has only the user's.
+    IsNumberAutomatic,
+    /// The prefix lengths of all entries of [`Self::KeyTag`].
+    TagPrefixLengths,
+    /// Present if a transfer of another device has this tag.
+    KeyTag(KeyTag),
+    /// Present if such a transfer has this output.
+    TaggedOutput(KeyTag, &'a Output),
+    /// The keys of the queued payments that need confirmation. Absent unless there has been one.
+    UnconfirmedKeys,
+    /// The last [`Conflict`](crate::Conflict) that has locked the account.
+    AccountLock,
+    /// The output of the expired payment with this key, and the sequence of its proof if it has one.
+    Expired(&'a IdempotencyKey),
+    /// The [`StoredRevocation`](super::StoredRevocation), if there is one.
+    Revocation,
+    /// How many of the account's last transfers this store has built, up to [`CLAIM_THRESHOLD`](super::CLAIM_THRESHOLD).
+    OwnTransferCount,
+    /// The refunds that this store has accepted with this memo, which names a received payment.
+    Refunds(&'a Memo),
+    /// Present if another copy or device has made a refund with this memo.
+    ForeignRefund(&'a Memo),
+}
+
+#[derive(Default)]
+pub(super) struct StagedValues(pub WriteBatch);
+
+impl StagedValues {
+    pub fn read<T: BorshDeserialize>(
+        &self,
+        store: &impl Store,
+        key: StoreKey,
+    ) -> Result<Option<T>, WalletError> {
+        let key = codec::encode(&key);
+        let bytes = self.0.get(&key).cloned().map_or_else(|| store.read_value(&key), Ok)?;
+        let value = bytes.map(|bytes| codec::decode(&bytes)).transpose();
+        value.map_err(|error| WalletError::Corrupt(error.to_string()))
+    }
+
+    pub fn read_required<T: BorshDeserialize>(
+        &self,
+        store: &impl Store,
+        key: StoreKey,
+    ) -> Result<T, WalletError> {
+        let name = hex::encode(codec::encode(&key));
+        let value = self.read(store, key)?;
+        value.ok_or_else(|| WalletError::Corrupt(format!("the store lacks the entry {name}")))
+    }
+
+    pub fn write(&mut self, key: StoreKey, value: &impl BorshSerialize) {
+        self.0.insert(codec::encode(&key), Some(codec::encode(value)));
+    }
+
+    pub fn remove(&mut self, key: StoreKey) {
+        self.0.insert(codec::encode(&key), None);
+    }
+}
