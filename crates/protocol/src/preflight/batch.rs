@@ -207,27 +207,3 @@ impl PreflightReply {
         Some(&self.hints[position.ok()?].1)
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::limits::MAX_SIGNED_READ_ADDRESSES;
-
-    #[test]
-    fn decoder_bounds_the_predicates_of_each_preflight_and_of_the_batch() {
-        let limit = MAX_SIGNED_READ_ADDRESSES;
-        for (recipient_counts, is_valid) in [
-            (vec![], false),
-            (vec![1, 0], false),
-            (vec![limit + 1], false),
-            (vec![limit; 4], true),
-            (vec![limit, limit, limit, limit, 1], false),
-        ] {
-            let build_preflight =
-                |count: &usize| Preflight::for_recipients([0; 16], vec![Address([1; 32]); *count]);
-            let batch = PreflightBatch(recipient_counts.iter().map(build_preflight).collect());
-            let decoded = codec::decode(&codec::encode(&batch)).ok();
-            assert_eq!(decoded, is_valid.then_some(batch), "{recipient_counts:?}");
-        }
-    }
-}

@@ -192,7 +192,7 @@ mod tests {
     }
 
     #[test]
-    fn decoder_bounds_the_predicates_of_each_preflight_and_of_the_batch() {
+    fn both_decoders_bound_the_predicates_of_each_preflight_and_of_the_batch() {
         let limit = MAX_SIGNED_READ_ADDRESSES;
         for (recipient_counts, is_valid) in [
             (vec![], false),
@@ -203,9 +203,11 @@ mod tests {
         ] {
             let build_preflight =
                 |count: &usize| Preflight::for_recipients([0; 16], vec![Address([1; 32]); *count]);
-            let bytes = encode_batch(recipient_counts.iter().map(build_preflight).collect());
-            let result = codec::decode::<PrefixedPreflights>(&bytes);
-            assert_eq!(result.is_ok(), is_valid, "{recipient_counts:?}");
+            let batch = PreflightBatch(recipient_counts.iter().map(build_preflight).collect());
+            let prefixed = codec::decode::<PrefixedPreflights>(&encode_batch(batch.0.clone()));
+            assert_eq!(prefixed.is_ok(), is_valid, "{recipient_counts:?}");
+            let decoded = codec::decode(&codec::encode(&batch)).ok();
+            assert_eq!(decoded, is_valid.then_some(batch), "{recipient_counts:?}");
         }
     }
 }

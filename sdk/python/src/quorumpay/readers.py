@@ -1,7 +1,7 @@
 """The feed, history, search and totals of indexers. A certificate proves each payment."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
@@ -75,10 +75,13 @@ class Reader(Generic[T]):
         self,
         client: Client,
         account: Signer | str | Sequence[str],
-        options: dict[str, object],
+        indexer_urls: Sequence[str] | None,
+        token: str | None,
+        kind: Mapping[str, object],
         convert_value: Callable[[Any], Iterable[T]],
     ) -> None:
-        self._client, self._options, self._convert_value = client, options, convert_value
+        self._client, self._convert_value = client, convert_value
+        self._options = {"indexer_urls": indexer_urls, "token": token, "kind": kind}
         self._account = [account] if isinstance(account, str) else account
 
     def __iter__(self) -> Iterator[T]:
@@ -131,12 +134,11 @@ def follow_feed(
     """
 
     def convert_event(value: Any) -> list[FeedEvent]:
-        payments = tuple(map(FinalPayment._from_value, value["payments"]))
+        payments = tuple(_convert_payments(value["payments"]))
         return [FeedEvent(**value | {"payments": payments})]
 
     kind = {"feed": {"cursor": cursor, "start": start}}
-    options: dict[str, object] = {"indexer_urls": indexer_urls, "token": token, "kind": kind}
-    return Reader(client, account, options, convert_event)
+    return Reader(client, account, indexer_urls, token, kind, convert_event)
 
 
 def read_history(
@@ -152,8 +154,7 @@ def read_history(
     `accept_missing_history` accepts an indexer's claim that some have expired or are missing.
     """
     kind = {"history": {"accept_missing_history": accept_missing_history}}
-    options: dict[str, object] = {"indexer_urls": indexer_urls, "token": token, "kind": kind}
-    return Reader(client, account, options, lambda page: map(FinalPayment._from_value, page))
+    return Reader(client, account, indexer_urls, token, kind, _convert_payments)
 
 
 def search_payments(
@@ -178,12 +179,8 @@ def search_payments(
         "dates": _encode_dates(from_, to, utc_offset_minutes),
         "accept_missing_history": accept_missing_history,
     }
-    options: dict[str, object] = {
-        "indexer_urls": indexer_urls,
-        "token": token,
-        "kind": {"search": search},
-    }
-    return Reader(client, account, options, lambda page: map(FinalPayment._from_value, page))
+    kind = {"search": search}
+    return Reader(client, account, indexer_urls, token, kind, _convert_payments)
 
 
 def read_daily_totals(
@@ -203,8 +200,15 @@ def read_daily_totals(
     """
     dates = _encode_dates(from_, to, utc_offset_minutes)
     kind = {"totals": {"dates": dates, "accept_missing_history": accept_missing_history}}
-    options: dict[str, object] = {"indexer_urls": indexer_urls, "token": token, "kind": kind}
-    return Reader(client, account, options, lambda days: map(DailyTotals._from_value, days))
+    return Reader(client, account, indexer_urls, token, kind, _convert_totals)
+
+
+def _convert_payments(values: Any) -> Iterable[FinalPayment]:
+    return map(FinalPayment._from_value, values)
+
+
+def _convert_totals(values: Any) -> Iterable[DailyTotals]:
+    return map(DailyTotals._from_value, values)
 
 
 def _encode_dates(
