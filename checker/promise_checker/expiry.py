@@ -146,4 +146,4 @@ class ExpiringOwner:
             signed = senders.sign_next(self.key, [senders.draw_output()], Intent.FUNDED)
             if not await senders.settle_transfers([signed]):
                 return
-            await senders.wait_interval(0.1)
+            await senders.sleep_scaled_interval(0.1)

@@ -48,4 +48,4 @@ class FrozenOwner:
         if await wait_until(self.freeze_account):
             while not senders.stop.is_set():
                 await senders.send_everywhere(signed)
-                await senders.wait_interval(RETRY_INTERVAL_S)
+                await senders.sleep_scaled_interval(RETRY_INTERVAL_S)

@@ -15,7 +15,7 @@ CLONE_NEWNET = 0x4000_0000
 BLACKHOLE_PRIORITY, LOCAL_PRIORITY = 1, 2
 
 
-def run_ip(arguments: str) -> None:
+def run_ip_command(arguments: str) -> None:
     subprocess.run(["ip", *arguments.split()], check=True)
 
 
@@ -26,9 +26,9 @@ def enter_network_namespace() -> None:
         raise SystemExit(
             f"--partitions cannot create a network namespace, which needs root: {cause}"
         )
-    run_ip("link set lo up")
-    run_ip(f"rule add priority {LOCAL_PRIORITY} lookup local")
-    run_ip("rule delete priority 0")
+    run_ip_command("link set lo up")
+    run_ip_command(f"rule add priority {LOCAL_PRIORITY} lookup local")
+    run_ip_command("rule delete priority 0")
 
 
 def assign_destinations(cluster: Cluster) -> None:
@@ -56,4 +56,4 @@ def set_isolation(cluster: Cluster, name: str, *, is_isolated: bool) -> None:
         selectors.append(f"to 127.1.0.{name.partition('-')[2]}")
     action = "add" if is_isolated else "delete"
     for selector in selectors:
-        run_ip(f"rule {action} priority {BLACKHOLE_PRIORITY} {selector} blackhole")
+        run_ip_command(f"rule {action} priority {BLACKHOLE_PRIORITY} {selector} blackhole")

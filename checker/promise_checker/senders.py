@@ -62,7 +62,7 @@ class Senders:
         """Lengthens the intervals of clients that call every validator, which would otherwise
         saturate this process, so that its own HTTP requests time out."""
 
-    async def wait_interval(self, interval_s: float) -> None:
+    async def sleep_scaled_interval(self, interval_s: float) -> None:
         await asyncio.sleep(interval_s * self.interval_scale)
 
     def create_keys(self, count: int, *, is_funded: bool = True) -> list[SigningKey]:
@@ -153,7 +153,7 @@ class Senders:
             if not await self.settle_transfers([signed]):
                 return
             payer, payee = payee, payer
-            await self.wait_interval(COLLISION_INTERVAL_S)
+            await self.sleep_scaled_interval(COLLISION_INTERVAL_S)
 
     async def deliver_payment(self, genuine: Certificate) -> None:
         """Hands one output to a gateway or to each validator, first with an inflated amount."""
@@ -179,7 +179,7 @@ class Senders:
                 await self.deliver_payment(certificate)
             if not await self.settle_transfers([signed]):
                 return
-            await self.wait_interval(0.2)
+            await self.sleep_scaled_interval(0.2)
 
     async def abandon_transfers(self, keys: Sequence[SigningKey], interval_s: float) -> None:
         for key in keys:
@@ -246,7 +246,7 @@ class Senders:
             settled.append(self.sign_next(key, [self.draw_output()], Intent.FUNDED))
             if not await self.settle_transfers(settled[-1:]):
                 return
-            await self.wait_interval(0.2)
+            await self.sleep_scaled_interval(0.2)
             # The latest slot still has its certificate at the validators, and earlier ones do not.
             genuine = self.random.choice(settled[-self.random.choice([1, 2, len(settled)]) :])
             transfer = self.draw_transfer(genuine.transfer.slot, [self.draw_output()])
@@ -262,7 +262,7 @@ class Senders:
             amounts = self.random.choice([[total], [total // 2, total - total // 2]])
             outputs = [Output(self.record.merchant, amount) for amount in amounts]
             await self.send_everywhere(self.sign_next(key, outputs, Intent.OVERDRAFT))
-            await self.wait_interval(0.4)
+            await self.sleep_scaled_interval(0.4)
 
     async def send_forgeries(self, victim: SigningKey) -> None:
         """Spends from `victim` with another key, another network's signature, or a changed bit."""
@@ -276,12 +276,12 @@ class Senders:
                 signature[:40] + bytes([signature[40] ^ 1]) + signature[41:],
             ]
             await self.send_everywhere(SignedTransfer(transfer, self.random.choice(signatures)))
-            await self.wait_interval(0.4)
+            await self.sleep_scaled_interval(0.4)
 
     async def send_replays(self) -> None:
         """Resends final transfers and certificates, and hands over forged certificates."""
         while not self.stop.is_set():
-            await self.wait_interval(0.2)
+            await self.sleep_scaled_interval(0.2)
             if self.final_transfers:
                 recent_count = self.random.choice([5, len(self.final_transfers)])
                 await self.send_everywhere(self.random.choice(self.final_transfers[-recent_count:]))

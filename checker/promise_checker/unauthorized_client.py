@@ -137,4 +137,4 @@ class UnauthorizedClient:
                     self.submit_forgeries(urls[gateway], signed),
                 )
             earlier = signed
-            await self.senders.wait_interval(REQUEST_INTERVAL_S)
+            await self.senders.sleep_scaled_interval(REQUEST_INTERVAL_S)

@@ -80,7 +80,7 @@ impl Indexers {
         Ok(client)
     }
 
-    fn name_indexer<T>(&self, index: usize, result: Result<T, ClientError>) -> Result<T> {
+    fn add_indexer_context<T>(&self, index: usize, result: Result<T, ClientError>) -> Result<T> {
         result.with_context(|| format!("indexer {} failed", self.indexers[index].url))
     }
 }
@@ -95,11 +95,11 @@ impl FeedSource for Indexers {
 
     async fn open_stream(&self, index: usize, request: &StreamRequest) -> Result<Self::Stream> {
         let stream = self.authorize_client(index).await?.open_stream(request).await;
-        Ok((index, self.name_indexer(index, stream)?))
+        Ok((index, self.add_indexer_context(index, stream)?))
     }
 
     async fn read_event(&self, (index, stream): &mut Self::Stream) -> Result<Option<FeedEvent>> {
-        self.name_indexer(*index, stream.read_event().await.map(Some))
+        self.add_indexer_context(*index, stream.read_event().await.map(Some))
     }
 
     fn get_time(&self) -> Duration {
@@ -130,7 +130,10 @@ impl IndexerSource for Indexers {
     }
 
     async fn read_counts(&self, index: usize, address: &str) -> Result<AccountCounts> {
-        self.name_indexer(index, self.authorize_client(index).await?.read_counts(address).await)
+        self.add_indexer_context(
+            index,
+            self.authorize_client(index).await?.read_counts(address).await,
+        )
     }
 
     async fn read_history(
@@ -140,7 +143,7 @@ impl IndexerSource for Indexers {
         cursor: Option<&str>,
     ) -> Result<HistoryPage> {
         let client = self.authorize_client(index).await?;
-        self.name_indexer(
+        self.add_indexer_context(
             index,
             client.read_certified_history(address, cursor, MAX_PAGE_LENGTH).await,
         )
@@ -154,7 +157,7 @@ impl IndexerSource for Indexers {
         cursor: Option<&str>,
     ) -> Result<HistoryPage> {
         let client = self.authorize_client(index).await?;
-        self.name_indexer(index, client.search_payments(address, filter, cursor).await)
+        self.add_indexer_context(index, client.search_payments(address, filter, cursor).await)
     }
 
     async fn read_totals(
@@ -165,7 +168,7 @@ impl IndexerSource for Indexers {
         cursor: Option<&str>,
     ) -> Result<TotalsPage> {
         let client = self.authorize_client(index).await?;
-        self.name_indexer(index, client.read_totals(address, dates, cursor).await)
+        self.add_indexer_context(index, client.read_totals(address, dates, cursor).await)
     }
 
     fn report_invalid(&self, index: usize, cause: impl Display) -> anyhow::Error {

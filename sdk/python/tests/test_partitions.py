@@ -11,7 +11,7 @@ import quorumpay as qp
 HALVES = ["0000-7fff", "8000-ffff"]
 
 
-def find_half(public_key: bytes) -> int:
+def find_partition_index(public_key: bytes) -> int:
     return public_key[0] // 128
 
 
@@ -22,7 +22,9 @@ def test_feed_merges_two_partitions_and_resumes_from_its_cursor(
     urls = [f"{url}#partition={half}" for half in HALVES]
     keys = (qp.SigningKey.generate().public_key for _ in count())
     addresses = [
-        devnet.network.format_address(next(key for key in keys if find_half(key) == half))
+        devnet.network.format_address(
+            next(key for key in keys if find_partition_index(key) == half)
+        )
         for half in range(2)
     ]
     events = iter(qp.follow_feed(devnet.client, addresses, indexer_urls=urls))
@@ -39,7 +41,7 @@ def test_feed_merges_two_partitions_and_resumes_from_its_cursor(
 
 def test_history_asks_only_the_partition_of_its_account(devnet, key, proxy) -> None:
     [url] = devnet.network.indexer_urls
-    own = find_half(key.public_key)
+    own = find_partition_index(key.public_key)
     urls = [f"{proxy.url}#partition={HALVES[1 - own]}", f"{url}#partition={HALVES[own]}"]
     client = qp.Client(devnet.build_network(indexers=urls))
     assert [each.amount for each in qp.read_history(client, key)] == [BALANCE]

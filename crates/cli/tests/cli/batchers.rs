@@ -86,7 +86,7 @@ impl IngressCluster {
     }
 
     /// Has `sender` pay 1 with `sequence`, and checks its state in both kinds of read.
-    async fn pay_and_read(&self, sender: usize, sequence: u64) {
+    async fn pay_and_check_state(&self, sender: usize, sequence: u64) {
         self.assert_spendable(self.test.keys.sign_transfer(sender, sequence, &[(SENDER_COUNT, 1)]))
             .await;
         let (address, min_sequence) = (TestNetwork::derive_address(sender), Sequence(sequence + 1));
@@ -100,7 +100,7 @@ impl IngressCluster {
     }
 
     async fn pay_from_all_senders(&self, sequence: u64) {
-        join_all((0..SENDER_COUNT).map(|sender| self.pay_and_read(sender, sequence))).await;
+        join_all((0..SENDER_COUNT).map(|sender| self.pay_and_check_state(sender, sequence))).await;
     }
 
     /// Restarts the ingress, which forgets earlier failures, with a mock at the endpoint of the stopped
@@ -159,7 +159,7 @@ async fn ingress_serves_its_clients_while_batchers_pause_die_and_return() {
     let mut sequence = 2;
     wait_until(async || {
         sequence += 1;
-        cluster.pay_and_read(0, sequence).await;
+        cluster.pay_and_check_state(0, sequence).await;
         let admitted_count = cluster.get_gateway(1).fetch_metric(ADMITTED_METRIC).await.ok()?;
         (admitted_count > 0.0).then_some(())
     })
@@ -172,20 +172,20 @@ async fn ingress_returns_no_unproven_reply_of_a_batcher() {
     cluster.get_gateway(0).kill().await.unwrap();
     let false_state =
         AccountState { balance: Amount(9999), next_sequence: Sequence(99), ..Default::default() };
-    let lies = [
+    let false_replies = [
         (Some(Outcome::Refused(Refusal::InsufficientFunds)), Some(Reply::Account(false_state))),
         (Some(Outcome::Pending(PendingReason::OutcomeUnknown)), None),
         (Some(Outcome::Overloaded), Some(Reply::Failed(Failure::Overloaded))),
         (Some(Outcome::Invalid), Some(Reply::Failed(Failure::Unsupported))),
         (None, None),
     ];
-    for (sender, (outcome, other_reply)) in lies.into_iter().enumerate() {
+    for (sender, (outcome, other_reply)) in false_replies.into_iter().enumerate() {
         let answer = move |_, operation: &Operation| match operation {
             Operation::Submit { .. } => Vec::from_iter(outcome.clone().map(Reply::Outcome)),
             _ => Vec::from_iter(other_reply.clone()),
         };
         let _mock = cluster.start_mock_batcher(answer).await;
-        cluster.pay_and_read(sender, 0).await;
+        cluster.pay_and_check_state(sender, 0).await;
         assert!(cluster.fetch_metric(1, FALLBACKS_METRIC).await > 0.0);
     }
 

@@ -8,7 +8,7 @@ use quorumpay_client::CertifiedTransfer;
 use quorumpay_protocol::{Address, Certificate, Slot};
 use quorumpay_sansio::Budget;
 
-/// Half a second of 4,000 payments/s.
+/// The senders of half a second at 4,000 payments/s.
 const MAX_SENDERS: NonZeroUsize = NonZeroUsize::new(2048).unwrap();
 /// A certificate keeps its whole record in memory, so one with more outputs in that record is not kept.
 const MAX_RECORD_OUTPUTS: usize = 256;

@@ -40,9 +40,9 @@ type RangeRead<S> = (usize, RangeFeed<S>, Result<VerifiedEvent, <S as FeedSource
 pub struct VerifiedFeed<S: IndexerSource> {
     ranges: Vec<RangeState>,
     idle_feeds: Vec<(usize, RangeFeed<S>)>,
-    /// They outlast a call, so that the events of one range restart no timeout of another.
+    /// The reads persist between calls, so that the events of one range restart no timeout of another.
     reads: FuturesUnordered<BoxFuture<'static, RangeRead<S>>>,
-    /// They wait until each range has a cursor.
+    /// The payments that are buffered until each range has a cursor.
     payments: Vec<VerifiedPayment>,
 }
 
@@ -61,8 +61,9 @@ impl<S: IndexerSource> VerifiedFeed<S> {
         for (range, addresses) in group_addresses(addresses, &boundaries.copied().collect_vec()) {
             let first = addresses.first();
             // Any cursor precedes the payments after its event, so an added range can take another's.
-            let own = cursors.iter().find(|(old, _)| (old.first..=old.last).contains(&range.first));
-            let cursor = own.or(cursors.first()).map(|(_, cursor)| cursor.to_string());
+            let own_cursor =
+                cursors.iter().find(|(old, _)| (old.first..=old.last).contains(&range.first));
+            let cursor = own_cursor.or(cursors.first()).map(|(_, cursor)| cursor.to_string());
             let source = source.select_indexers(&first.map_or_else(
                 || (0..partitions.len()).collect(),
                 |address| Partition::select_indexes(&partitions, address),

@@ -21,7 +21,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A page with a cursor and no result has summed or skipped at least this many payments.
 const MIN_PAYMENTS_PER_EMPTY_PAGE: u64 = MAX_PAGE_LENGTH as u64;
 /// Covers the payments that are newer than the validators' counts.
-const SPARE_PAGE_COUNT: u64 = 32;
+const EXTRA_PAGE_COUNT: u64 = 32;
 
 /// The position in one indexer's pages.
 struct Listing {
@@ -180,7 +180,7 @@ impl<S: IndexerSource> VerifiedHistory<S> {
         let max_payment_count =
             next_sequence.0.saturating_mul(MAX_OUTPUTS as u64).saturating_add(credit_count);
         let limit =
-            SPARE_PAGE_COUNT + result_count + max_payment_count / MIN_PAYMENTS_PER_EMPTY_PAGE;
+            EXTRA_PAGE_COUNT + result_count + max_payment_count / MIN_PAYMENTS_PER_EMPTY_PAGE;
         if page_count <= limit {
             return Ok(());
         }

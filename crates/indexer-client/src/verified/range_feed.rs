@@ -19,14 +19,14 @@ use crate::{
 
 /// A change of indexer repeats a few seconds of payments. These are 8 s of 30,000 per second, in 27 MB.
 const MAX_RECENT_PAYMENTS: usize = 240_000;
-/// Follows a failed read. A delay in the caller would stop the other ranges too.
+/// The delay after a failed read. A delay in the caller would stop the other ranges too.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Delivers each payment at least once. It drops the repeats of its latest 240,000.
 pub struct RangeFeed<S: IndexerSource> {
     reader: FailoverReader<S>,
     addresses: HashSet<Address>,
-    /// That of the last verified event.
+    /// The cursor of the last verified event.
     cursor: Option<String>,
     /// An event that awaits its verification.
     pending: Option<FeedEvent>,

@@ -1,4 +1,4 @@
-//! Checks the pages of a search and of daily totals. No count shows that they omit nothing.
+//! Checks the pages of a search and of daily totals. An omitted payment cannot be detected.
 
 use anyhow::{Context, Result, bail, ensure};
 use quorumpay_protocol::{Address, Network};

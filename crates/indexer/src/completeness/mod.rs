@@ -225,18 +225,18 @@ impl Completeness {
             (is_outdated && are_sources_current).then_some(self.omissions.compared_rank);
         let due_rank = self.find_proven_rank().or(outdated_rank);
         let is_claim_due = are_sources_current && now >= self.claim_pause_end;
-        let find_doubtful_rank = || {
+        let find_unproven_rank = || {
             let rank = self.find_claimed_rank().or_else(|| self.review_omissions(now));
             rank.filter(|_| is_claim_due)
         };
-        let Some(rank) = due_rank.or_else(find_doubtful_rank) else {
+        let Some(rank) = due_rank.or_else(find_unproven_rank) else {
             self.phase = Phase::Idle;
             return Action::Expire;
         };
         (self.phase, self.claim_start_time) =
             (Phase::Downloading, due_rank.is_none().then_some(now));
-        let fresh_rank = self.stale_ranks.last().map(|stale| CheckpointRank(stale.0 + 1));
-        Action::Download(rank.max(fresh_rank.unwrap_or_default()))
+        let min_rank = self.stale_ranks.last().map(|stale| CheckpointRank(stale.0 + 1));
+        Action::Download(rank.max(min_rank.unwrap_or_default()))
     }
 
     fn end_comparison(&mut self, now: Duration, next: Phase) {
@@ -246,7 +246,7 @@ impl Completeness {
         }
     }
 
-    /// Forgets omissions that other sources have made up for, so that they do not add up over years. If a
+    /// Forgets omissions that other sources have supplied, so that they do not accumulate. If a
     /// quorum of lists needs a source with an omission, it returns the lowest claim.
     fn review_omissions(&mut self, now: Duration) -> Option<CheckpointRank> {
         if self.review.as_ref().is_some_and(|(time, _)| now < *time + REVIEW_INTERVAL) {

@@ -11,9 +11,9 @@ use super::{Action, CURRENT_DURATION, Completeness, DownloadedCheckpoint, Omissi
 
 const SEED_COUNT: u64 = 400;
 const STEP: Duration = Duration::from_millis(500);
-const FAULTY_STEPS: usize = 600;
+const FAULTY_STEP_COUNT: usize = 600;
 /// Exceeds the pause after the longest comparison for a claim.
-const QUIET_STEPS: usize = 500;
+const FAULT_FREE_STEP_COUNT: usize = 500;
 
 /// Bit `i` stands for transfer `i`. A checkpoint's rank is its number of transfers.
 type Transfers = u128;
@@ -175,7 +175,7 @@ impl<'a> Simulation<'a> {
         self.attempts.clear();
     }
 
-    /// Starts, continues or ends an attempt. A faulty source lists nothing, and claims what it likes.
+    /// Starts, continues or ends an attempt. A faulty source lists nothing, and makes arbitrary claims.
     fn follow_source(&mut self, source: usize) {
         let (now, index) = (self.get_time(), ValidatorIndex(source as _));
         let Validator { is_faulty, is_unreachable, applied, unlisted, checkpoint, .. } =
@@ -218,7 +218,7 @@ impl<'a> Simulation<'a> {
             Some(Action::Download(min_rank)) => {
                 let (rank, is_stale) = (compute_rank(self.checkpoint), self.draw_fault(0.1));
                 // Without new transfers, no newer checkpoint would follow a stale one.
-                let is_stale = is_stale && self.history.len() < FAULTY_STEPS / 2;
+                let is_stale = is_stale && self.history.len() < FAULTY_STEP_COUNT / 2;
                 let is_found = rank >= min_rank && !self.draw_fault(0.2);
                 self.downloaded = self.checkpoint;
                 let checkpoint = is_found.then_some(DownloadedCheckpoint { rank, is_stale });
@@ -280,7 +280,7 @@ impl<'a> Simulation<'a> {
         assert_eq!(self.machine.check_readiness(now), Ok(()));
         assert!(self.machine.is_current(now), "the indexer is not current");
         assert_eq!(self.find_unaccounted(self.history.last().unwrap().0), 0);
-        assert_eq!(self.complete_step > Some(FAULTY_STEPS), honest_count >= quorum);
+        assert_eq!(self.complete_step > Some(FAULTY_STEP_COUNT), honest_count >= quorum);
     }
 }
 
@@ -291,8 +291,8 @@ fn claims_of_completeness_are_true_and_resume_after_the_faults() {
     for seed in 0..SEED_COUNT {
         println!("seed {seed}");
         let mut simulation = Simulation::new(networks[seed as usize % 2].get_committee(), seed);
-        for step in 0..FAULTY_STEPS + QUIET_STEPS {
-            simulation.has_faults = step < FAULTY_STEPS;
+        for step in 0..FAULTY_STEP_COUNT + FAULT_FREE_STEP_COUNT {
+            simulation.has_faults = step < FAULTY_STEP_COUNT;
             simulation.run_step();
         }
         simulation.check_convergence();
@@ -301,7 +301,7 @@ fn claims_of_completeness_are_true_and_resume_after_the_faults() {
     assert!(comparison_count > SEED_COUNT as usize, "only {comparison_count} comparisons ran");
 }
 
-/// The seeds rarely keep a validator away for as long as this takes.
+/// The seeds rarely keep a validator unreachable for as long as this takes.
 #[test]
 fn claim_stays_and_starts_a_comparison_while_the_other_sources_are_no_quorum() {
     let network = TestNetwork::new(4, &[1]).network;

@@ -23,7 +23,7 @@ const ROUTES: [&str; 6] = [
 ];
 
 /// Returns the index in [`HALVES`] of `account`.
-fn find_half(account: usize) -> usize {
+fn find_partition_index(account: usize) -> usize {
     Partition::select_indexes(&HALVES, &TestNetwork::derive_address(account))[0]
 }
 
@@ -50,7 +50,7 @@ async fn partitions_answer_as_a_whole_indexer_or_name_the_right_one() {
         .map(|index| format!("https://shop:secret@{index}.example#partition={}", HALVES[index]))
         .collect();
     fixture.keys.network = Network::new(file).unwrap().into();
-    assert_eq!((0..ACCOUNT_COUNT).map(find_half).unique().count(), 2);
+    assert_eq!((0..ACCOUNT_COUNT).map(find_partition_index).unique().count(), 2);
     let mut amounts = 1..;
     let transfers =
         Vec::from_iter((0..3).cartesian_product(0..ACCOUNT_COUNT).map(|(sequence, sender)| {
@@ -83,7 +83,7 @@ async fn partitions_answer_as_a_whole_indexer_or_name_the_right_one() {
         fixture.publish_entries(0, []).await;
         for ((account, route), expected) in requests.clone().zip(&expected) {
             let actual @ (status, body) = &read_route(&fixture, account, route).await;
-            if find_half(account) == half {
+            if find_partition_index(account) == half {
                 assert_eq!(actual, expected, "{route} of account {account}");
                 continue;
             }
@@ -99,7 +99,8 @@ async fn partitions_answer_as_a_whole_indexer_or_name_the_right_one() {
         let unknown = reqwest::get(fixture.get_url(&format!("/v1/transfers/{:064}", 0))).await;
         assert_eq!(unknown.unwrap().status(), 421);
         // Each sender has six outputs.
-        let row_count = 6 * (0..ACCOUNT_COUNT).filter(|each| find_half(*each) == half).count();
+        let row_count =
+            6 * (0..ACCOUNT_COUNT).filter(|each| find_partition_index(*each) == half).count();
         wait_for_value(row_count, async || read_rows(&fixture.get_path("parquet")).len()).await;
         parquet_amounts.extend(read_rows(&fixture.get_path("parquet")).iter().map(get_amount));
     }

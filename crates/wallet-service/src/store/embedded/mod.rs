@@ -61,7 +61,7 @@ impl EmbeddedDatabase {
         tokio::task::spawn_blocking(move || task(&records)).await?
     }
 
-    async fn read_each<Key: Send + 'static, T: Send + 'static>(
+    async fn read_by_keys<Key: Send + 'static, T: Send + 'static>(
         &self,
         keys: Vec<Key>,
         read: fn(&Records, Key) -> Result<T>,
@@ -142,18 +142,18 @@ impl Database for EmbeddedDatabase {
     }
 
     async fn read_accounts(&self, names: Vec<String>) -> Result<Vec<Option<AccountRecord>>> {
-        self.read_each(names, |store, name| store.read_record(ACCOUNT_TAG, &name, &[])).await
+        self.read_by_keys(names, |store, name| store.read_record(ACCOUNT_TAG, &name, &[])).await
     }
 
     async fn read_entries(&self, keys: Vec<(String, Vec<u8>)>) -> Result<Vec<Option<Vec<u8>>>> {
-        self.read_each(keys, Records::read_entry).await
+        self.read_by_keys(keys, Records::read_entry).await
     }
 
     async fn read_payments(
         &self,
         keys: Vec<(String, String)>,
     ) -> Result<Vec<Option<PaymentRecord>>> {
-        self.read_each(keys, |store, (account, key)| store.read_payment(&account, &key)).await
+        self.read_by_keys(keys, |store, (account, key)| store.read_payment(&account, &key)).await
     }
 
     async fn read_votes(&self, id: Hash) -> Result<Vec<u8>> {

@@ -41,7 +41,7 @@ impl PostgresDatabase {
     }
 
     /// Runs a `statement` whose first column is the position of a found key, counted from 1.
-    async fn read_each<T: Send>(
+    async fn read_by_keys<T: Send>(
         &self,
         statement: &str,
         key_columns: &[Column<'_>],
@@ -90,7 +90,7 @@ impl Database for PostgresDatabase {
         let statement = "SELECT position, found.* \
              FROM unnest($1::text[]) WITH ORDINALITY AS requested (name, position), \
              LATERAL (SELECT * FROM quorumpay.accounts WHERE name = requested.name LIMIT 1) AS found";
-        self.read_each(statement, &[Box::new(&names)], names.len(), parse_account).await
+        self.read_by_keys(statement, &[Box::new(&names)], names.len(), parse_account).await
     }
 
     async fn read_entries(&self, keys: Vec<(String, Vec<u8>)>) -> Result<Vec<Option<Vec<u8>>>> {
@@ -103,7 +103,7 @@ impl Database for PostgresDatabase {
              ) AS found";
         let (accounts, keys): (Vec<_>, Vec<_>) = keys.into_iter().unzip();
         let columns: [Column; _] = [Box::new(accounts), Box::new(&keys)];
-        self.read_each(statement, &columns, keys.len(), |row| Ok(row.try_get(1)?)).await
+        self.read_by_keys(statement, &columns, keys.len(), |row| Ok(row.try_get(1)?)).await
     }
 
     async fn read_payments(
@@ -118,7 +118,7 @@ impl Database for PostgresDatabase {
              ) AS found";
         let (accounts, keys): (Vec<_>, Vec<_>) = keys.into_iter().unzip();
         let columns: [Column; _] = [Box::new(accounts), Box::new(&keys)];
-        self.read_each(statement, &columns, keys.len(), parse_payment).await
+        self.read_by_keys(statement, &columns, keys.len(), parse_payment).await
     }
 
     async fn read_votes(&self, id: Hash) -> Result<Vec<u8>> {
