@@ -85,3 +85,22 @@ direct clients, which share an address with the flood.
 
 At the peak, validators use 20 of the 32 cores, about two thirds of that for signatures. The generator uses 4, and 12 to 16% is idle, against 4 to 6% with release 0.4.0. That idle time is about the missing gain, and is not traced.
 Spares and hedges ask a validator for 0.80 votes per transfer, where a quorum needs 0.675.
+
+## Cost for honest direct clients
+
+A model that had not written `61a1923a` compared release builds from before and after it. Each network had 4 validators with `worker_threads = 0`, 300,000 accounts and its data in tmpfs.
+Both ran at the same time on 10 cores, for 10 s. A pause is SIGSTOP for all validators, 50 ms in each second. There was no flood, every payment completed, and a validator used 0.26 to 0.46 cores.
+
+| payments/s: gateways, direct | pauses | direct p99 before, ms | after, ms |
+| --- | --- | --: | --: |
+| 200, 1,000 | yes | 61 | 63 |
+| 15,000, 1,000 | no | 122 | **2,053** |
+| 15,000, 1,000 | yes | 310, 184, 70 | **4,522, 2,697, 1,861** |
+| 15,000, 3,000 | yes | 105 | **4,424** |
+| 15,000, 1,000, with `worker_threads = 2` | yes | 77 | 68 |
+
+The limit outlasts a short backlog by 2 s, and the usage is then no measure of the available CPU time. The gateways' p99 did not improve, except in the first run with 15,000 payments/s and pauses (119 to 93 ms).
+Scaling the rates only during a chronic backlog might remove the cost. That was not tried.
+
+With all four validators on one core, 60,000 payments/s and 2,000 equivocations/s, every command still succeeded. In two runs after the change, a direct payment took 7 and 11 s (before: 20 and 7 s),
+and a direct payroll of 4,000 rows 12 and 21 s (14 and 29 s). From another address than the flood's, they took 6 and 11 s, and 8 and 14 s.
