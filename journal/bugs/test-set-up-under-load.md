@@ -24,3 +24,6 @@ In one, 75 of 1,856 payments became final after the drain of 5 s, with a maximum
 the test requires as coverage. In one, an attacked slot was certified once, which is safe; probably a relay had completed a transfer whose conflict was late. These tests are unchanged too.
 A second run at a load average of 190 failed two workload tests. Each such test runs a whole network under load, so `.config/nextest.toml` now counts it as four threads, which runs fewer other
 tests beside it. That does not protect it from other programs' load.
+
+**A pause that had not begun.** `embedded_store_serves_every_route` once saw `final` where it expects `expired`, at a load average of 130. It pauses two of four validators and then pays with a deadline, so that the preflight
+cannot finish. SIGSTOP stops a process only when one of its threads gets a core, so the probable cause is a validator that still answered. Two honest locks then rightly make the payment final. The test now waits for the stop.

@@ -9,7 +9,10 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::{
+    io::retry_on_intr,
+    process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid},
+};
 use tokio::time::sleep;
 
 use super::{
@@ -145,6 +148,16 @@ impl Process {
     pub fn set_paused(&self, is_paused: bool) -> Result<()> {
         self.state.lock().is_paused = is_paused;
         self.send_signal(if is_paused { Signal::STOP } else { Signal::CONT })
+    }
+
+    /// Pauses the process, and blocks until all its threads have stopped. On a busy machine, some outlast the signal.
+    pub fn pause_and_wait(&self) -> Result<()> {
+        self.set_paused(true)?;
+        let Some(pid) = self.state.lock().child.as_ref().map(Pid::from_child) else {
+            return Ok(());
+        };
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        Ok(retry_on_intr(|| waitid(WaitId::Pid(pid), options)).map(drop)?)
     }
 
     pub(super) fn set_behavior(&self, behavior: Option<Behavior>) -> Result<()> {

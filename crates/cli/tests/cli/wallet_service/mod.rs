@@ -111,11 +111,8 @@ impl TestService {
     /// Pauses or resumes half of the validators.
     fn set_outage(&self, has_outage: bool) {
         for index in 0..2 {
-            self.network
-                .cluster
-                .get_process(ProcessId::validator(index))
-                .set_paused(has_outage)
-                .unwrap();
+            let process = self.network.cluster.get_process(ProcessId::validator(index));
+            if has_outage { process.pause_and_wait() } else { process.set_paused(false) }.unwrap();
         }
     }
 }
