@@ -16,6 +16,7 @@ mod connection;
 mod flow;
 mod gateway_set;
 mod operation;
+mod redelivery;
 mod replies;
 mod timers;
 
@@ -30,9 +31,10 @@ use rand_chacha::ChaCha8Rng;
 
 use self::{
     connection::Connection,
-    flow::CLASS_COUNT,
-    gateway_set::{Gateway, GatewaySet, Link},
+    flow::{CLASS_COUNT, TRANSFER_CLASS},
+    gateway_set::{Gateway, GatewaySet, Health, Link},
     operation::{OpenOperation, State},
+    redelivery::Redelivery,
     timers::TimerQueue,
 };
 use crate::{
@@ -83,6 +85,7 @@ pub struct GatewayRouter {
     next_tag: u64,
     /// The address of the latest operation about an account of the caller.
     last_address: Option<Address>,
+    redelivery: Redelivery,
     timers: TimerQueue,
     next_timeout: Option<Duration>,
     rng: ChaCha8Rng,
@@ -100,6 +103,7 @@ impl GatewayRouter {
         Self {
             config: config.clone(),
             set: GatewaySet::new(&network, config.home_gateway),
+            redelivery: Redelivery::new(network.get_file().gateways.len()),
             failed_gateways: BTreeSet::new(),
             reset_gateways: BTreeSet::new(),
             verifier: Verifier::new(network.clone()),
@@ -116,29 +120,39 @@ impl GatewayRouter {
 
     pub fn submit_operations(&mut self, now: Duration, operations: Vec<TaggedOperation>) {
         for (caller_tag, operation) in operations {
-            let mask = self.config.sent_tag_mask;
-            let tag = caller_tag & mask | self.next_tag & !mask;
-            let mut open =
-                OpenOperation::new(tag, caller_tag, operation, now + self.config.timeout);
-            if self.set.gateways.is_empty()
-                || (has_direct_fallback(&open.operation) && self.have_all_failed())
-            {
-                let reply = open.take_timeout_reply();
-                self.completions.push(Completion { tag: caller_tag, reply });
-                continue;
-            }
-            // A recipient's gateway would cost a wallet another connection, and take all of a merchant's payers.
-            match &open.operation {
-                Operation::Preflight(signed) if signed.preflight.account.is_none() => {
-                    open.address = self.last_address.unwrap_or(open.address)
-                }
-                _ => self.last_address = Some(open.address),
-            }
-            open.route_first_attempt(now, &mut self.set);
-            open.arm_timer(&mut self.timers);
-            self.operations.insert(open.tag, Box::new(open));
-            self.next_tag += 1;
+            self.start_operation(now, caller_tag, operation, false);
         }
+    }
+
+    fn start_operation(
+        &mut self,
+        now: Duration,
+        caller_tag: u64,
+        operation: Operation,
+        is_internal: bool,
+    ) {
+        let mask = self.config.sent_tag_mask;
+        let tag = caller_tag & mask | self.next_tag & !mask;
+        let mut open = OpenOperation::new(tag, caller_tag, operation, now + self.config.timeout);
+        open.is_internal = is_internal;
+        if self.set.gateways.is_empty()
+            || (has_direct_fallback(&open.operation) && self.have_all_failed())
+        {
+            let reply = open.take_timeout_reply();
+            return self.completions.push(Completion { tag: caller_tag, reply });
+        }
+        // A recipient's gateway would cost a wallet another connection, and take all of a merchant's payers.
+        match &open.operation {
+            Operation::Preflight(signed) if signed.preflight.account.is_none() => {
+                open.address = self.last_address.unwrap_or(open.address)
+            }
+            _ => self.last_address = Some(open.address),
+        }
+        self.redelivery.schedule_check(now, tag, &open.operation);
+        open.route_first_attempt(now, &mut self.set);
+        open.arm_timer(&mut self.timers);
+        self.operations.insert(open.tag, Box::new(open));
+        self.next_tag += 1;
     }
 
     /// Drops the operations whose caller's tag `is_aborted` accepts. Returns the gateways that have yet to
@@ -165,6 +179,7 @@ impl GatewayRouter {
             }
             RouterEvent::Disconnected(index) => {
                 self.replace_link(index, Link::Reconnecting);
+                self.redelivery.record_failure(now, index);
                 let is_failure = !self.reset_gateways.remove(&index);
                 if is_failure && self.failed_gateways.insert(index) && self.have_all_failed() {
                     self.end_operations_with_fallback();
@@ -183,6 +198,7 @@ impl GatewayRouter {
         let mut timer = Timer::new(now);
         self.handle_timers(now);
         loop {
+            self.upload_predecessors(&mut timer);
             self.resend_backlogs(&mut timer);
             self.set.poll_health(&mut timer);
             if !std::mem::take(&mut self.set.has_health_changed) {
@@ -240,12 +256,32 @@ impl GatewayRouter {
 
     /// Visits all operations, oldest first.
     fn handle_health_change(&mut self, now: Duration) {
+        for (index, gateway) in self.set.gateways.iter().enumerate() {
+            if gateway.get_health(TRANSFER_CLASS) != Health::Usable {
+                self.redelivery.record_failure(now, index);
+            }
+        }
         let mut operations =
             Vec::from_iter(self.operations.iter_mut().map(|(tag, open)| (*tag, open)));
         operations.sort_unstable_by_key(|(tag, _)| *tag);
-        for (_, open) in operations {
+        for (tag, open) in operations {
+            self.redelivery.schedule_check(now, tag, &open.operation);
             if open.handle_health_change(now, &mut self.set) {
                 open.arm_timer(&mut self.timers);
+            }
+        }
+    }
+
+    fn upload_predecessors(&mut self, timer: &mut Timer) {
+        while let Some(tag) = self.redelivery.poll_check(timer) {
+            if let Some(open) = self.operations.get(&tag).filter(|open| !open.is_final)
+                && let Operation::Submit { transfer, .. } = &open.operation
+                && let Some(certificate) =
+                    self.redelivery.take_predecessor(timer.now, transfer.transfer.get_slot())
+            {
+                // With the submission's tag, an abort drops both.
+                let upload = Operation::SubmitCertificate(certificate.into());
+                self.start_operation(timer.now, open.caller_tag, upload, true);
             }
         }
     }
@@ -293,7 +329,9 @@ impl GatewayRouter {
     fn complete_operation(&mut self, tag: u64, reply: Reply) {
         if let Some(mut open) = self.operations.remove(&tag) {
             open.detach_from_flow(&mut self.set);
-            self.completions.push(Completion { tag: open.caller_tag, reply });
+            if !open.is_internal {
+                self.completions.push(Completion { tag: open.caller_tag, reply });
+            }
         }
     }
 }

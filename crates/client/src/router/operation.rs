@@ -73,6 +73,8 @@ pub struct OpenOperation {
     pub state: State,
     /// Whether the caller has the certificate, and waits only until the transfer is spendable.
     pub is_final: bool,
+    /// Whether the router has started it, so that the caller gets no reply.
+    pub is_internal: bool,
     pub last_reply: Option<Box<Reply>>,
     deadline: Duration,
     /// The due time of its only valid entry in the [`TimerQueue`].
@@ -104,6 +106,7 @@ impl OpenOperation {
             gateway: 0,
             state: State::Detached,
             is_final: false,
+            is_internal: false,
             last_reply: None,
             deadline,
             timer_time: Duration::ZERO,

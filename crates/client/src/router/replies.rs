@@ -96,6 +96,7 @@ impl GatewayRouter {
             self.set.record_false_reply(now, gateway);
             return tags.into_iter().for_each(|tag| self.fail_attempt(now, gateway, tag));
         };
+        self.redelivery.insert_record(now, gateway, record.clone());
         for (certified, tag) in CertifiedTransfer::iter_record(&record).zip(tags) {
             let Some(open) = self.operations.get_mut(&tag) else { continue };
             if std::mem::replace(&mut open.is_final, true) {
@@ -153,7 +154,9 @@ impl GatewayRouter {
                 return self.complete_operation(tag, reply);
             }
             ReplyKind::Shed => {
-                if let Some(observer) = &self.config.overload_observer {
+                if let Some(observer) = &self.config.overload_observer
+                    && !open.is_internal
+                {
                     observer.send(open.caller_tag).ok();
                 }
                 open.handle_shed(now, &mut self.set, &mut self.rng);

@@ -6,6 +6,7 @@ mod model;
 mod overload;
 mod proposals;
 mod ranking;
+mod redelivery;
 mod slot_proofs;
 mod slow_gateway;
 mod slow_link;

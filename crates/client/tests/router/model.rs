@@ -110,6 +110,8 @@ pub struct Model {
     pub submit_times: Vec<u64>,
     /// By tag, for the operations that got their result.
     pub result_times: Vec<Option<u64>>,
+    /// The slot of each certificate that a gateway has received.
+    pub uploaded_slots: Vec<Slot>,
     pub router: GatewayRouter,
     events: BTreeMap<u64, Vec<RouterEvent>>,
     validator_queue: VecDeque<(u64, usize, u64)>,
@@ -156,6 +158,7 @@ impl Model {
             slot_report: SlotReport::default(),
             submit_times: Vec::new(),
             result_times: Vec::new(),
+            uploaded_slots: Vec::new(),
             events: BTreeMap::new(),
             validator_queue: VecDeque::new(),
             upload_end: 0,
@@ -271,6 +274,7 @@ impl Model {
         for completion in output.completions {
             if let Reply::Outcome(Outcome::Refused(_) | Outcome::Final(_))
             | Reply::Account(_)
+            | Reply::Acknowledged
             | Reply::Slot(_)
             | Reply::SignedAccounts(_) = completion.reply
             {
@@ -350,6 +354,10 @@ impl Model {
                 (Reply::Failed(Failure::InvalidProof(AccessError::InvalidSignature)), false)
             }
             Operation::QuerySlot { .. } => (Reply::Slot(self.slot_report.clone()), false),
+            Operation::SubmitCertificate(certificate) => {
+                self.uploaded_slots.push(*certificate.transfer.get_slot());
+                (Reply::Acknowledged, false)
+            }
             Operation::Propose { .. } => (Reply::Failed(Failure::SequenceNotReached), false),
             Operation::Read { .. } if gateway.fault == Some(Fault::LacksReads) => {
                 gateway.unsupported_count += 1;

@@ -1,0 +1,72 @@
+//! The upload of a certificate that a failed gateway may not have delivered.
+
+use quorumpay_client::{Operation, RouterEvent};
+use quorumpay_protocol::testing::TestNetwork;
+
+use crate::model::{Fault, Model};
+
+fn submit_payment(model: &mut Model, sequence: u64) -> usize {
+    let transfer = TestNetwork::new(4, &[1]).sign_transfer(0, sequence, &[(1, 1)]);
+    model.submit_operation(Operation::Submit { transfer, notify_spendable: false })
+}
+
+/// Returns a model whose gateway 0 has just returned the certificate of sequence 0.
+fn certify_predecessor() -> Model {
+    let mut model = Model::with_config(|config| config.home_gateway = Some(0));
+    model.is_certifying = true;
+    submit_payment(&mut model, 0);
+    model.run_until_idle();
+    model
+}
+
+fn kill_home_gateway(model: &mut Model) {
+    model.gateways[0].fault = Some(Fault::Paused);
+    model.queue_event(model.now, RouterEvent::Disconnected(0));
+}
+
+/// Stalls the validators for `millis`, and returns the uploaded sequences once all operations have ended.
+fn list_uploads_after_stall(model: &mut Model, millis: u64) -> Vec<u64> {
+    let capacity = std::mem::take(&mut model.capacity);
+    model.run_load(0, millis);
+    model.capacity = capacity;
+    model.run_until_idle();
+    assert!(model.result_times.iter().all(Option::is_some));
+    model.uploaded_slots.iter().map(|slot| slot.sequence.0).collect()
+}
+
+#[test]
+fn late_transfer_gets_its_predecessor_uploaded_once_after_a_disconnection() {
+    for submission_delay_millis in [0, 2000] {
+        let mut model = certify_predecessor();
+        kill_home_gateway(&mut model);
+        model.run_load(0, submission_delay_millis);
+        submit_payment(&mut model, 1);
+        assert_eq!(list_uploads_after_stall(&mut model, 150), [0]);
+        submit_payment(&mut model, 2);
+        assert_eq!(list_uploads_after_stall(&mut model, 1000), [0]);
+    }
+}
+
+#[test]
+fn late_transfer_gets_its_predecessor_uploaded_after_a_silence() {
+    let mut model = certify_predecessor();
+    model.gateways[0].fault = Some(Fault::Paused);
+    submit_payment(&mut model, 1);
+    assert_eq!(list_uploads_after_stall(&mut model, 800), [0]);
+}
+
+#[test]
+fn stall_of_the_validators_alone_causes_no_upload() {
+    let mut model = certify_predecessor();
+    submit_payment(&mut model, 1);
+    assert!(list_uploads_after_stall(&mut model, 3500).is_empty());
+}
+
+#[test]
+fn disconnection_alone_causes_no_upload() {
+    let mut model = certify_predecessor();
+    kill_home_gateway(&mut model);
+    submit_payment(&mut model, 1);
+    model.run_load(0, 500);
+    assert!(list_uploads_after_stall(&mut model, 0).is_empty());
+}
