@@ -64,5 +64,5 @@ With a batcher of release 0.4.0, all payments and reads completed, with a p99 of
 ## Next
 
 - Measure with 40 validators on separate machines, and under overload, where every ingress falls back and the cost returns to that of 48 batchers.
-- The client's router could keep the recent certificates in place of the ingress, which would protect a batcher's own clients too.
+- The client's router has since been changed to [keep recent certificates](undelivered-certificates.md), which protects a batcher's own clients too. The runs above were not repeated.
 - A batcher that refuses falsely stays in use, and costs each ingress ten batches per second.
