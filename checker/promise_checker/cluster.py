@@ -62,13 +62,13 @@ TCP_LISTEN_STATE = "0A"
 LOOPBACK_ADDRESS = re.compile(r"127\.0\.0\.1:\d+")
 
 
-async def wait_until(condition: Callable[[], Awaitable[object]], interval_s: float = 0.05) -> bool:
+async def wait_until(condition: Callable[[], Awaitable[object]]) -> bool:
     """Returns False if `condition` is still false after `TIMEOUT_S`."""
     deadline = monotonic() + TIMEOUT_S
     while not await condition():
         if monotonic() > deadline:
             return False
-        await asyncio.sleep(interval_s)
+        await asyncio.sleep(0.05)
     return True
 
 

@@ -48,8 +48,6 @@ MIN_ABSENCE_S = 5
 PARITY_BLOCK_SIZE = 4096
 # They follow the shuffled rounds. The second exceeds f faults.
 KEY_ROUND_KINDS = ("rotate_key", "lie_and_replace_holder")
-# In one round. Each takes a command for each of q approvals.
-MAX_KEY_CHANGES = 4
 # A run ends with one round of each, in which f + 1 validators start with that setting misspelled.
 MISCONFIGURATIONS = ("wrong_archive_directory", "wrong_data_directory")
 SERVICE_FAULTS = (
@@ -125,8 +123,6 @@ class FaultInjector:
         )
         honest = [index for index in network.validators if index not in byzantine_validators]
         targets = self.random.sample(honest, network.max_faulty)
-        if kind in KEY_ROUND_KINDS:
-            targets = targets[:MAX_KEY_CHANGES]
         if kind == "outage":
             fault = self.random.choice(["kill", "pause"])
             return [(fault, name) for name in self.cluster.names]
@@ -302,8 +298,7 @@ class FaultInjector:
         """Offers `transfers` to each validator from the moment that it restarts until it votes."""
 
         async def wait_for_vote(validator: int, signed: SignedTransfer) -> bool:
-            interval_s = 0.05 * self.senders.interval_scale
-            return await wait_until(lambda: self.client.request_vote(validator, signed), interval_s)
+            return await wait_until(lambda: self.client.request_vote(validator, signed))
 
         validators = self.record.network.validators
         waits = [wait_for_vote(index, signed) for index in validators for signed in transfers]
