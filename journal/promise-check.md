@@ -517,8 +517,8 @@ from just before `681fa1fa`. Every run is listed.
     Only a commit checked the account's version, and a repeat commits nothing. No money moved wrongly. A repeat that is still pending in memory now reads its status from the store.
 31. The first run with 40 validators starved the checker. Its clients recorded `no_response` for most requests from the first seconds on, before any fault, and gave up
     in the first three rounds. Each direct call is a TLS handshake in the checker's one Python process. Above 13 validators, the clients that call every validator now wait
-    longer between their calls, and a round replaces 4 keys instead of 13. The timeouts, the honest HTTP clients and the other faults are unchanged. This is a change to a failed
-    test's workload by its own author, and no second model has reviewed it.
+    longer between their calls, and a round replaced 4 keys instead of 13. The timeouts, the honest HTTP clients and the other faults are unchanged. This is a change to a failed
+    test's workload by its own author. [A second model's review](#review-of-finding-31) reverted two parts of it.
 
 Three designs of the checker changed:
 
@@ -539,3 +539,43 @@ Not covered: power loss, full disks, clock skew, dishonest gateways, faults of P
 
 **A false alarm in CI.** `only_authorized_transfers_settle` and `service_balances_are_bounded` failed once. The wallet service had put two payments into one transfer, and paid the opening fee for the merchant, whose account
 did not exist yet. The checker permitted a fee only beside a single payment, and left it out of the service's balances. It now permits one fee for each distinct recipient that the funding has not opened.
+
+### Review of finding 31
+
+A model that wrote neither the product nor `5467ed0c` reviewed that commit. **The checker was overloaded, and the network was not. The changed test was less strict in three ways, of which two are reverted.**
+
+The failed run's record had been deleted, so the earlier checker ran again with seed 3, 40 validators and `--partitions`, without the SDKs, at a load average of 70 to 110.
+It ran for 30 s without faults, and then for 170 s, into the sixth round. A second process paid through the same gateways with the same client code and timeout.
+
+| process | before any fault | whole run |
+| --- | --- | --- |
+| Checker: delay of its event loop | Median 0.6 s | Medians of 0.3 to 1.5 s in each 10 s, and at most 12 s, against an HTTP timeout of 3 s |
+| Second process: time to finality | Medians of 14 and 17 ms | 1,665 payments, median 16 ms, at most 0.32 s |
+
+This shows the cause, but not the failure itself: no request timed out before the first fault, and the run was stopped before its checks. So the 29 transfers are explained by inference.
+
+| part of the change | verdict |
+| --- | --- |
+| A round replaces 4 keys instead of f | **Reverted.** The clients had given up long before the key rounds, and only f replacements beside f liars test the bound. Both key rounds with 13 seats passed all 50 checks, in about 4 minutes. |
+| Conflicts are offered to a restarting validator every second instead of every 50 ms | **Reverted.** That probe exists to catch a vote just after a start. `kill`, `wipe`, `lie_and_kill`, `lie_and_lose_disk` and `lie_and_replace_holder` with 13 targets passed all 50 checks at 50 ms. |
+| Other direct clients wait 20 times as long with 40 validators, and conflicts, abandonments and polls 5 times as long as before | **Accepted, as a smaller sample.** No check or timeout changed, each round still locks its own conflicts, and a count of zero still fails a run. Up to 13 validators, the only change is a pause of 0.1 s in the expiring owners. |
+
+Those two runs had neither partitions nor the SDKs. All 17 rounds with 40 validators were not repeated after the reversal.
+
+### The upgrade under load
+
+The same model followed [the upgrade steps](../docs/operations/maintenance.md#upgrade-from-040) 2 to 5 with SIGTERM, one process at a time. The network of 0.4.0 had 230,000 accounts, relays, two gateways,
+two exporters and an indexer, with `checkpoint_interval_s = 30` and `archive_limit_bytes` of 60 MB. That release's `bench --network` offered 7,500 payments, 2,000 reads and 100 equivocations per second,
+and with 7 validators also 100 direct payments. Data was on tmpfs, and other work shared the 22 cores, at a load average of 20 to 150.
+
+| validators | steps under load | transfers | payment p99, ms | slowest payment, s | fewest payments in a second |
+| --: | --- | --: | --: | --: | --: |
+| 4 | All but the indexer's, which lacked a delegation and never ran | 995,823 | 58 | 0.27 | 7,045 |
+| 7 | All but the second restart of the last validators, which outlasted the load | 895,296 | 319 | 0.69 | 6,501 |
+| 7 | All | 1,236,550 | 163 | 0.79 | 5,739 |
+
+Each audit passed with nothing unfinished, as did `bench check` on each history and `exporter verify` on both exports. No lock accepted a conflict.
+**The slowest payment, 0.79 s, bounds the longest gap.** It includes the generator's own delays. A fourth run had an invalid workload file, and so no load.
+
+In the last run, the indexer was unavailable for 12 s, of which 7 s converted about 500,000 transfers. Afterwards its counts equalled the validators' for 100 of 100 sampled accounts.
+No step was wrong. The page lacked that outage and its disk space, and the wait between two validators. The systemd units of step 1 and the wallets of step 6 were not part of these runs.
