@@ -45,8 +45,30 @@ Four validators with their relays and two gateways on 10 idle cores of one machi
 | recovery changes alone | 300,000 | 2.4, 2.4 | 142 |
 | both changes | 1,000,000 | 7.6, 8.0 | 227 |
 
-A slot now takes 227 bytes. Three million slots were not run: in proportion they would take 21 to 23 s, against a target of 20. The recovering validator's
-state machine is the limit. Its largest costs are account lookups, which it repeats for each page's selection and adoption, and copies of transfers.
+A slot now takes 227 bytes. The recovering validator's state machine is the limit. Its largest costs are account lookups, which it repeats for each page's selection
+and adoption, and copies of transfers.
+
+### Three million slots
+
+In proportion, three million slots would have taken 21 to 23 s. They were then run on a later build, with the same processes, 3.2 million accounts, the 5 worker threads
+that `bench prepare` chose, and data on tmpfs. `bench` created the slots at 4,000 to 8,000 per second. All processes then restarted on 10 cores of their own, and one
+validator was wiped three times. The time runs from its start until it is active.
+
+| measure | limit | result | busy share of the machine's other 22 cores |
+| --- | --: | --: | --: |
+| Lock archive of each validator, with 3,003,214 proofs | 712 MB | 700 to 701 MB | |
+| First recovery | 20 s | **20.3 s** | 42% |
+| Second recovery | 20 s | 17.0 s | 22% |
+| Third recovery | 20 s | 14.9 s | under 1% |
+
+The bytes meet the limit, and the recovery does in two runs of three. The other cores ran a network of 7 validators at 7,500 payments/s, and at times other tests.
+The first recovery also began just after the reporters' restart, so the runs do not separate these two causes. The state machine's thread used 13 to 16 s of CPU time,
+and the validator received 1.2 GB and peaked at 931 MB of memory.
+
+Two things make this easier than the soak test of 0.4.0:
+
+- No payments ran during a recovery, where that test had 10,000 per second.
+- The overloaded validators shed some requests while the slots were created, so not every validator locked every slot. Each recovery ended with 3.01 million locks and 2.79 million proofs.
 
 ## The attack's effect on payments
 
