@@ -66,3 +66,7 @@ With a batcher of release 0.4.0, all payments and reads completed, with a p99 of
 - Measure with 40 validators on separate machines, and under overload, where every ingress falls back and the cost returns to that of 48 batchers.
 - The client's router has since been changed to [keep recent certificates](undelivered-certificates.md), which protects a batcher's own clients too. The runs above were not repeated.
 - A batcher that refuses falsely stays in use, and costs each ingress ten batches per second.
+
+## On separate machines
+
+**Question.** With 40 validators and 48 gateways on one machine, the p99 is far above that with 6. Is that the forwarding, or the shared cores?
