@@ -77,15 +77,22 @@ class Evidence:
                 yield Payment(slot, self.get_id(transfer), index, output)
 
     def get_permitted_fee(self, transfer: Transfer) -> int:
-        """Returns the last output's amount if it is a fee for unfunded recipients, or else 0."""
+        """Returns the last output's amount if it is a fee for new recipients, or else 0.
+
+        A recipient is new unless the funding or an earlier transfer of the sender has paid it.
+        """
         if not transfer.outputs:
             return 0
         *payments, (recipient, amount, memo) = transfer.outputs
-        funded = {out.recipient for call in self.record.wallet_calls[:1] for out in call.outputs}
-        unfunded_count = len({payment.recipient for payment in payments} - funded)
-        amounts = range(OPENING_FEE, OPENING_FEE * unfunded_count + 1, OPENING_FEE)
-        is_fee = (recipient, memo) == (self.record.treasury, OPENING_FEE_MEMO)
-        return amount if is_fee and amount in amounts else 0
+        if (recipient, memo) != (self.record.treasury, OPENING_FEE_MEMO):
+            return 0
+        earlier_outputs = [out for call in self.record.wallet_calls[:1] for out in call.outputs]
+        for sequence in range(transfer.slot.sequence):
+            if earlier := self.final_transfers.get(Slot(transfer.slot.sender, sequence)):
+                earlier_outputs += earlier.outputs
+        opened = {self.record.treasury, *(output.recipient for output in earlier_outputs)}
+        new_count = len({payment.recipient for payment in payments} - opened)
+        return amount if amount in range(0, OPENING_FEE * new_count + 1, OPENING_FEE) else 0
 
     def list_honest_reads(self) -> list[SignedRead]:
         reads = self.record.direct_reads + self.record.gateway_reads

@@ -67,6 +67,7 @@ OVERDRAFT = Transfer(Slot(ALICE, 1), (Output(MERCHANT, 71),))
 SECOND_FUNDING = FUNDING._replace(slot=Slot(TREASURY, 1))
 FEE = Output(TREASURY, OPENING_FEE, OPENING_FEE_MEMO)
 NEEDLESS_FEE = SECOND_FUNDING._replace(outputs=(*FUNDING.outputs, FEE))
+NEW_PAYEE = b"p" * 32
 CANCELLATION = Transfer(PURCHASE.slot, ())
 REFUSAL_OF_INDEX_0, REFUSAL_OF_INDEX_1 = b"\1\0\1", b"\1\1\1"
 
@@ -152,6 +153,28 @@ SERVICES: Changes = {
 def add_service_reply(**fields: Any) -> Changes:
     later = FINAL._replace(start=5, end=6, position=None)._replace(**fields)
     return SERVICES | {"service_replies": [PENDING, FINAL, later]}
+
+
+def pay_with_fee(recipients: list[bytes], fee: Output, sequence: int = 0) -> Changes:
+    """The service pays 1 to each of `recipients` in one transfer, which replaces the purchase.
+
+    With a `sequence` of 1, it follows the purchase instead.
+    """
+    payments = tuple(Output(recipient, 1) for recipient in recipients)
+    transfer = Transfer(Slot(ALICE, sequence), (*payments, fee))
+    changes = add_certificate(transfer) | {
+        "wallet_calls": [CALL, SERVICE_CALL._replace(outputs=payments)]
+    }
+    return changes if sequence else changes | {"submissions": []}
+
+
+def show_balance_after_fee(fee_amount: int, balance: int) -> Changes:
+    changes = pay_with_fee([MERCHANT], FEE._replace(amount=fee_amount))
+    reply = FINAL._replace(output=Output(MERCHANT, 1))
+    return changes | {
+        "service_replies": [reply],
+        "service_balances": [BALANCE._replace(balance=balance)],
+    }
 
 
 def withhold_account(time: float) -> Changes:
@@ -246,6 +269,13 @@ FALSIFICATIONS: dict[str, list[Changes]] = {
         change_intent(Intent.FORGERY),
         add_certificate(OVERDRAFT),
         add_certificate(NEEDLESS_FEE),
+        pay_with_fee([], FEE),
+        pay_with_fee([ALICE, TREASURY], FEE),
+        pay_with_fee([MERCHANT], FEE, sequence=1),
+        pay_with_fee([MERCHANT, MERCHANT, ALICE], FEE._replace(amount=2 * OPENING_FEE)),
+        pay_with_fee([MERCHANT, NEW_PAYEE], FEE._replace(amount=OPENING_FEE + 1)),
+        pay_with_fee([MERCHANT], FEE._replace(recipient=NEW_PAYEE)),
+        pay_with_fee([MERCHANT], FEE._replace(memo=b"")),
     ],
     "forged_certificates_are_refused": [
         {"handovers": [Handover(certify_transfer(PURCHASE, [0, 1]), 204)]},
@@ -389,6 +419,31 @@ def test_service_must_not_make_a_payment_that_it_has_ended(outcome: str) -> None
     call = SERVICE_CALL._replace(expected_outcome=outcome, outcome=outcome, receipts=())
     record = dataclasses.replace(CORRECT, wallet_calls=[CALL, call])
     assert find_violations(record)["wallets_pay_exactly_once"]
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        pay_with_fee([MERCHANT, ALICE], FEE),
+        pay_with_fee([MERCHANT, NEW_PAYEE], FEE._replace(amount=2 * OPENING_FEE)),
+        pay_with_fee([MERCHANT, NEW_PAYEE], FEE, sequence=1),
+    ],
+)
+def test_transfer_may_pay_a_fee_for_each_new_recipient(changes: Changes) -> None:
+    record = dataclasses.replace(CORRECT, **changes)
+    assert find_violations(record)["only_authorized_transfers_settle"] == []
+
+
+@pytest.mark.parametrize(
+    ("fee_count", "deducted_count", "is_violation"),
+    [(1, 1, False), (1, 0, True), (1, 2, True), (2, 2, True)],
+)
+def test_service_balance_deducts_exactly_the_permitted_fee(
+    fee_count: int, deducted_count: int, is_violation: bool
+) -> None:
+    changes = show_balance_after_fee(fee_count * OPENING_FEE, 99 - deducted_count * OPENING_FEE)
+    violations = find_violations(dataclasses.replace(CORRECT, **changes))
+    assert bool(violations["service_balances_are_bounded"]) == is_violation
 
 
 def test_validator_may_withhold_a_slot_that_its_lost_disk_had_applied() -> None:
