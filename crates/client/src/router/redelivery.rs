@@ -15,6 +15,8 @@ use crate::{CertifiedTransfer, Operation};
 const DELIVERY_WINDOW: Duration = Duration::from_millis(100);
 /// Most of those records are delivered, and the next transfer is then final within this time.
 const UPLOAD_DELAY: Duration = Duration::from_millis(100);
+/// Under overload every transfer is late. The checks then queue, and most transfers are final before theirs.
+const UPLOAD_INTERVAL: Duration = Duration::from_millis(10);
 /// Relays have completed the slot by this time.
 const CERTIFICATE_LIFETIME: Duration = Duration::from_secs(15);
 /// On a slow link, a needless upload of a longer transfer would delay the next one by more than a relay.
@@ -27,6 +29,7 @@ pub struct Redelivery {
     certificates: HashMap<Address, (Duration, CertifiedTransfer)>,
     /// The tags of those senders' submissions, ascending by the time at which they are late.
     checks: VecDeque<(Duration, u64)>,
+    next_upload_time: Duration,
 }
 
 impl Redelivery {
@@ -35,6 +38,7 @@ impl Redelivery {
             recent_records: vec![VecDeque::new(); gateway_count],
             certificates: HashMap::default(),
             checks: VecDeque::new(),
+            next_upload_time: Duration::ZERO,
         }
     }
 
@@ -71,14 +75,17 @@ impl Redelivery {
 
     /// Returns a tag whose check is due.
     pub fn poll_check(&mut self, timer: &mut Timer) -> Option<u64> {
-        self.checks.pop_front_if(|(time, _)| timer.poll_deadline(*time)).map(|(_, tag)| tag)
+        let is_due =
+            |(time, _): &mut (Duration, u64)| timer.poll_deadline(self.next_upload_time.max(*time));
+        self.checks.pop_front_if(is_due).map(|(_, tag)| tag)
     }
 
-    /// Removes and returns the sender's certificate of a slot before `slot`.
+    /// Removes and returns the sender's certificate of a slot before `slot`, which postpones the next check.
     pub fn take_predecessor(&mut self, now: Duration, slot: &Slot) -> Option<Certificate> {
         if !self.has_predecessor(now, slot) {
             return None;
         }
+        self.next_upload_time = now + UPLOAD_INTERVAL;
         self.certificates.remove(&slot.sender).map(|(_, certified)| certified.to_certificate())
     }
 

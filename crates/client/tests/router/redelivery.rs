@@ -70,3 +70,24 @@ fn disconnection_alone_causes_no_upload() {
     model.run_load(0, 500);
     assert!(list_uploads_after_stall(&mut model, 0).is_empty());
 }
+
+#[test]
+fn uploads_for_many_late_transfers_are_rate_limited() {
+    const SENDER_COUNT: usize = 50;
+    let test = TestNetwork::new(4, &[1]);
+    let submit_payments = |model: &mut Model, sequence| {
+        for sender in 0..SENDER_COUNT {
+            let transfer = test.sign_transfer(sender, sequence, &[(SENDER_COUNT, 1)]);
+            model.submit_operation(Operation::Submit { transfer, notify_spendable: false });
+        }
+    };
+    for (stall_millis, expected_counts) in [(200, 10..=11), (700, SENDER_COUNT..=SENDER_COUNT)] {
+        let mut model = certify_predecessor();
+        submit_payments(&mut model, 1);
+        model.run_until_idle();
+        kill_home_gateway(&mut model);
+        submit_payments(&mut model, 2);
+        let upload_count = list_uploads_after_stall(&mut model, stall_millis).len();
+        assert!(expected_counts.contains(&upload_count), "{upload_count} in {stall_millis} ms");
+    }
+}
