@@ -28,7 +28,7 @@ Only the last was built.
 | The client uploads all recent certificates of a failed gateway | 3,300 uploads for 100 ms of one gateway's share of the peak, nearly all needless, while a sixth of the capacity is missing. |
 | Both conditions | Chosen. The router keeps each gateway's last 100 ms of records. After that gateway's failure, it uploads a certificate once, if the sender's next transfer is open for 100 ms. |
 
-Neither delay alone nor a disconnection alone causes an upload. Without a failure, the router keeps one reference for each `Final` message. That cost was not measured.
+Neither delay alone nor a disconnection alone causes an upload. Without a failure, the router keeps one reference for each `Final` message. [That costs](#cpu-time-without-faults) at most a few percent.
 
 ## Results
 
@@ -45,9 +45,49 @@ in memory, so no sync was real. Few senders make it likely that an affected one 
 
 The first attempt, with three kills and 20,000 senders, showed no delay with any client.
 
+## The rate limit
+
+The first version had no limit. Near saturation every transfer is late, so each failure caused needless uploads, which made more transfers late. That explanation is from the code:
+uploads were not counted. A router now starts one upload per 10 ms. The checks queue, oldest first, and one whose transfer is final by then costs nothing.
+
+7 validators, 6 gateways, 200,000 uniform senders, 150,000 payments/s for 10 s, and a gateway killed or paused each second for 0.8 s. All processes shared 10 cores of a busy machine, with data in
+memory. The values are thousands of transfers per second, and the runs of one row were consecutive. Every audit passed.
+
+| fault | no uploads | no limit | with the limit |
+| --- | --- | --- | --- |
+| kill, first run | 49 | | |
+| kill | 150, 150 | 111, 127 | |
+| pause | 149, 150 | 91, 111 | |
+| pause, with varying interference | 28 | | 148, 95 |
+| kill, likewise | 134 | | 28, 138 |
+| kill | 142 | 80 | 86 |
+| pause | 132 | 70 | 109 |
+
+The loss without a limit is clear. The limit reduces it: in the last two rows, a validator took 5.1 and 5.6 µs per transfer instead of 7.5 and 9.6. **These runs do not show that it removes the loss.**
+Other load on the machine changed the results fivefold, and the build with the limit was compiled separately.
+
+With the limit, the slowest `raw` payment at 4,000/s took 184 and 421 ms, and 3,023 ms in a run whose median was 344 ms for lack of CPU time.
+
+With 9 gateways, and two batchers and an ingress that fail every 3 s, the slowest `raw` payment took 5.2 to 5.8 s without uploads, 0.6 to 3.7 s without the limit, and 0.6 and 0.9 s with it.
+
+## CPU time without faults
+
+4 validators, 9 gateways, a million accounts and 60,000 payments/s for 8 s, on the same 10 cores. Three alternating runs each, before the rate limit, in µs per payment of that process.
+Batchers and validators do not use the router, and show the noise.
+
+| process | without the records | with them |
+| --- | --- | --- |
+| generator | 16.6, 18.0, 19.1 | 17.6, 17.1, 19.3 |
+| ingress, mean of three | 49.2, 54.3, 58.4 | 52.4, 51.0, 54.1 |
+| batcher, mean of six | 45.7, 50.6, 53.4 | 48.0, 46.9, 50.5 |
+| validator | 7.9, 9.5, 9.5 | 8.4, 7.9, 9.6 |
+
+Relative to a batcher, an ingress took 1.07 to 1.09 in both builds.
+
 ## What remains
 
 - **Reopened wallets in the benchmark.** Their first request is a preflight, which is refused, so they submit nothing. Their new store lacks the last certificate, and they wait for
   the previous wallet's delivery. A real store has that certificate, and delivers it after the first failure. This is from the code, and was not measured.
 - Python and TypeScript do not use the router. Neither does a sender that changes its client between two transfers.
 - A recipient that spends the undelivered credit still needs the certificate, or a relay.
+- The router keeps one certificate for each sender. If two of its gateways fail together, an older one can replace the newer. This is from the code.
