@@ -62,8 +62,11 @@ memory. The values are thousands of transfers per second, and the runs of one ro
 | kill, likewise | 134 | | 28, 138 |
 | kill | 142 | 80 | 86 |
 | pause | 132 | 70 | 109 |
+| kill | 142 | | 143, 150 |
+| pause | 145 | | 150 |
 
-The loss without a limit is clear. The limit reduces it: in the last two rows, a validator took 5.1 and 5.6 µs per transfer instead of 7.5 and 9.6. **These runs do not show that it removes the loss.**
+The loss without a limit is clear. With the limit, the last two rows show none, and the two before them show one: a validator took 5.1 and 5.6 µs per transfer there, and 7.5 and 9.6 without the limit.
+**So these runs do not prove that it removes the loss.**
 Other load on the machine changed the results fivefold, and the build with the limit was compiled separately.
 
 With the limit, the slowest `raw` payment at 4,000/s took 184 and 421 ms, and 3,023 ms in a run whose median was 344 ms for lack of CPU time.
