@@ -21,6 +21,8 @@ from .record import WalletCall
 from .senders import Senders
 
 DRIVER_DIRECTORY = Path(__file__).parent.parent / "drivers"
+# A certificate file includes key changes, each with a quorum of approvals.
+MAX_REPLY_BYTES = 1 << 20
 SDK_COMMANDS = {
     "python": [sys.executable, str(DRIVER_DIRECTORY / "python_wallet.py")],
     "typescript": ["node", str(DRIVER_DIRECTORY / "typescript-wallet.mjs")],
@@ -218,7 +220,11 @@ class SdkWallet(Wallet):
             self.running_command = self.command
             arguments = str(self.client.cluster.network_file), str(self.directory), self.origin
             self.process = await asyncio.create_subprocess_exec(
-                *self.command, *arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+                *self.command,
+                *arguments,
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                limit=MAX_REPLY_BYTES,
             )
             self.origin = "imported"
         ((recipient, amount, memo),) = outputs
