@@ -540,6 +540,11 @@ Not covered: power loss, full disks, clock skew, dishonest gateways, faults of P
 **A false alarm in CI.** `only_authorized_transfers_settle` and `service_balances_are_bounded` failed once. The wallet service had put two payments into one transfer, and paid the opening fee for the merchant, whose account
 did not exist yet. The checker permitted a fee only beside a single payment, and left it out of the service's balances. It now permits one fee for each distinct recipient that the funding has not opened.
 
+A model that wrote neither reviewed that change, `fcf1567e`. **The test was at fault, and its replacement was too loose.** The record had been deleted, but the log shows sequence 0 and balances exactly
+one fee too low, as the docs specify. The new rule counted the merchant as unopened for the whole run, so a service that paid a fee in every transfer would have passed. A recipient that the same sender
+has paid before, and the treasury, now permit no fee. Ten new falsified records cover the fee's amount, recipient and memo, and the balance; `fcf1567e` missed two of them.
+A needless fee for an account that another sender has opened still passes, because a wallet may not have seen that credit.
+
 ### Review of finding 31
 
 A model that wrote neither the product nor `5467ed0c` reviewed that commit. **The checker was overloaded, and the network was not. The changed test was less strict in three ways, of which two are reverted.**
@@ -579,3 +584,23 @@ Each audit passed with nothing unfinished, as did `bench check` on each history 
 
 In the last run, the indexer was unavailable for 12 s, of which 7 s converted about 500,000 transfers. Afterwards its counts equalled the validators' for 100 of 100 sampled accounts.
 No step was wrong. The page lacked that outage and its disk space, and the wait between two validators. The systemd units of step 1 and the wallets of step 6 were not part of these runs.
+
+### Repeat on the release build
+
+A model that wrote none of the code repeated the checks on a release build of `50802413`, with that commit's checker and the stricter fee rule. The runs had TLS and `fdatasync` on tmpfs,
+several hundred accounts, and 22 shared cores at a load average of 40 to 90. Each ran once. **No check found a violation.**
+
+| run | validators | rounds | final HTTP transfers | result |
+| --- | --- | --: | --: | --- |
+| `--partitions --duration 60`, seed 3, with 4 key changes in a round | 40, 13 faulty | 17 | 11,072 | 50 of 50 |
+| `--pruning --partitions --postgres-url`, seed 1 | 4 | 23 | 15,732 | 50 of 50, with 10,664 replies of the service |
+| Seed 1 | 4 | | 7,399 | 50 of 50 |
+| `checker/upgrade` from 0.4.0 | 4 | 20 | 11,283 | 50 of 50. The longest interval without a final transfer during the restarts was 0.30 s. |
+| Seed 3 with 13 key changes, and about the direct calls from before finding 31 | 40, 13 faulty | 14 | | **The checker crashed** in `rotate_key`, before any check. It had used a whole core, which agrees with finding 31. |
+| Seed 3 with the corrected checker of the review above: `kill` and both key rounds with 13 seats, with the SDKs | 40, 13 faulty | 3 | 4,892 | 50 of 50 |
+
+The crash was the checker's: a certificate file includes key changes, and an SDK driver's reply exceeded the 64 KiB that `asyncio` permits for a line. No earlier run had both 13 key changes and the SDKs.
+The limit is now 1 MiB.
+
+The examples of 0.4.0's pages and the script of requests and refunds gave the same results as above.
+From a clean clone, `cargo install --git`, `demo`, the README's payment and the commands of both SDKs' READMEs ran as written. A repeated order returned the same transfer in each SDK.

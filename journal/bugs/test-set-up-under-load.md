@@ -27,3 +27,7 @@ tests beside it. That does not protect it from other programs' load.
 
 **A pause that had not begun.** `embedded_store_serves_every_route` once saw `final` where it expects `expired`, at a load average of 130. It pauses two of four validators and then pays with a deadline, so that the preflight
 cannot finish. SIGSTOP stops a process only when one of its threads gets a core, so the probable cause is a validator that still answered. Two honest locks then rightly make the payment final. The test now waits for the stop.
+
+A model that did not write that change, `adf39ec1`, reviewed and **accepted** it: no assertion, deadline or timeout changed. The other explanation, a signature after the deadline, would be the system's fault. But the service sets the
+Unix time before each poll, and the poll expires payments before it starts an action. A small program with a starved main thread showed the mechanism: its other thread answered after SIGSTOP in 19 of 20 trials,
+for up to 84 ms, and in none of 20 after `waitid`. The test's failure itself was not reproduced.
