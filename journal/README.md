@@ -160,3 +160,4 @@ Each file records one design decision: the problem, the options with their numbe
 - [Why a validator is one process on one machine](one-machine-per-validator.md)
 - [The speed of wallet commands, history and restarts](interface-timings.md)
 - [The figures of release 0.2](figures-0.2.md)
+- [The figures of releases 0.3 and 0.4](figures-0.4.md)

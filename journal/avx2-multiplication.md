@@ -41,7 +41,7 @@ point addition has 5,000 instructions.
 ## On real processes
 
 With this kernel and [grouped certificates](state-thread.md#less-work-on-the-two-threads), on an idle machine without IFMA, `retail` with 40 validators had a p99 of 72, 77 and 66 ms. The earlier commit
-had 295, 536 and 1,025, on another day. A validator's cost at the peak fell from 9.9-10.4 to 6.5-7.0 µs. [Performance](../docs/performance.md#this-release-against-release-04) has the runs.
+had 295, 536 and 1,025, on another day. A validator's cost at the peak fell from 9.9-10.4 to 6.5-7.0 µs. [The figures](figures-0.4.md#this-release-against-release-04) has the runs.
 
 **Wrong guess.** The new threads, the 4 ms between jobs and the pipelined commits were the suspects for that tail. None of them changed, so the machine was probably just saturated: it is now 19% idle,
 and a validator's cost in `retail` hardly fell, because the gateways spend the gain on shorter batch intervals.

@@ -34,7 +34,7 @@ At `--rate-scale 0.002`, 2,616 `"wallet"` payments sent 3,887 state queries and 
 
 ## First figures
 
-[Performance](../docs/performance.md#real-wallets-on-one-machine) has the runs: about 750 payments/s through two gateways, against all 67,300 with raw clients. More offered load lowers
+[The figures](figures-0.4.md#real-wallets-on-one-machine) has the runs: about 750 payments/s through two gateways, against all 67,300 with raw clients. More offered load lowers
 that: 731, 738 and 741 payments/s at scale 0.03, and 610, 609 and 610 at 0.045, where the reads take more of the same budget.
 
 The estimate had been 1,000 to 4,000 for two gateways, but it was for wallets without the agreement. The machine was half idle, so CPU time is not the limit. The probable

@@ -142,7 +142,7 @@ In six of the nine `starved-quorum` runs the backlog outlasted the drain.
 
 ## Runs after checkpoints and the new validator threads
 
-Unselected machines, one run each. docs/performance.md has the runs that followed these.
+Unselected machines, one run each. [The figures](figures-0.4.md) have the runs that followed these.
 
 | workload | build | result |
 | --- | --- | --- |

@@ -177,7 +177,7 @@ The question and the first runs are in [witnesses.md](witnesses.md). Each row is
 | `7aa8550` | [Slow start](slow-start.md), and a tenth of a core for [side traffic](side-traffic-budget.md) | 39 to 104 | All; `finality` p99 263 ms, `retail` 430 | All; p99 461 ms |
 | The same | `coordinate_hints = false` | | All; 310 and 512 ms | All; 415 ms |
 
-The default for hints stays: one run each shows no difference. The full-length runs in [docs/performance.md](../docs/performance.md) followed on the last hosts, and were worse with wallets than the short one.
+The default for hints stays: one run each shows no difference. The [full-length runs](figures-0.4.md#the-peak-on-separate-machines) followed on the last hosts, and were worse with wallets than the short one.
 
 **A step from idle.** Before the slow start, a gateway's window took 8 s to open. That left a backlog of about 700,000 payments, which a capacity of 225,000/s cleared only at the end of the run. Its p99 of 10 s
 looked like a collapse.
