@@ -70,3 +70,6 @@ With a batcher of release 0.4.0, all payments and reads completed, with a p99 of
 ## On separate machines
 
 **Question.** With 40 validators and 48 gateways on one machine, the p99 is far above that with 6. Is that the forwarding, or the shared cores?
+
+**Both.** Eight gateways on each of six 8-core hosts, with one batcher on each, [ran against six gateways](../docs/performance.md#growth). A validator's CPU time stayed level. The median p50 rose from 49 to 97 ms, and the p99 from 236 to 287,
+where one machine had shown five times the p99. The hosts withheld up to 4.2 of a gateway host's cores, and a forwarded payment crosses two such hosts instead of one. Dedicated gateway hosts were not tried.

@@ -197,6 +197,8 @@ meet their limits with the new threads? What does a continent's distance add? Do
 **The same mistake three times.** Two flash sales and the outage ended without a report, because the hosts were stopped 45, 150 and 70 s after the load. The generator was still resolving the attacked
 slots, which waits for a slow liar in each of up to eight scans. The outage's figures therefore come from the shards' progress lines and the validators' metrics, and its audit is `quorumpay audit` after a restart.
 
+A third flash sale, at `0bbab1d` with 8 load generators, was given the 320 s that it needed. Its first two attempts had a p99 of 120 and 96 ms in the median second, and of about 1 s in the worst.
+
 **The disk.** The runs of the previous section kept their data on a loop device that can drop unsynced writes, and so did their floor. These use it only for the power loss.
 
 ## A million transfers per second

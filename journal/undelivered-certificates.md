@@ -94,3 +94,15 @@ Relative to a batcher, an ingress took 1.07 to 1.09 in both builds.
 - Python and TypeScript do not use the router. Neither does a sender that changes its client between two transfers.
 - A recipient that spends the undelivered credit still needs the certificate, or a relay.
 - The router keeps one certificate for each sender. If two of its gateways fail together, an older one can replace the newer. This is from the code.
+
+## On an idle machine
+
+The overloaded workloads above ran again, with the limit on uploads, three times alternately: 7 validators, 6 gateways, 150,000 payments/s and one fault per second, on 10 cores. Every audit passed, and each run carried about 149,500/s.
+These cores were then not saturated, so this does not show the behavior at saturation.
+
+| fault | build | p99, ms | p99.99, ms | unfinished |
+| --- | --- | --- | --- | --- |
+| kill | before | 47, 43, 39 | 5,542, 5,403, 5,530 | 4, 0, 1 |
+| | after | 48, 45, 44 | 2,017, 1,187, 2,765 | 0, 0, 0 |
+| pause | before | 442, 418, 421 | 617, 607, 578 | 0, 0, 0 |
+| | after | 441, 459, 437 | 772, 664, 632 | 0, 0, 0 |
