@@ -43,6 +43,19 @@ other cores. Each value is one run of 5 to 8 s of a variant of `workloads/many-g
 - **An ingress is dear at a low rate.** Here each operation travels in a frame of its own, and each ingress verifies the votes of nearly every batch. 48 gateways took 4 to 5 of the 10 cores,
   and the runs with a p99 of 104 and 305 ms had the least idle time. A wallet's payment crosses the extra hop twice. How much of its 17 ms is contention for cores is not known.
 
+## 40 validators on one machine
+
+`24fda55` on 32 otherwise idle cores without IFMA, with real syncs, a million accounts and 20,000 payments/s. The variants alternated, for 8 s each. Every audit passed, and the machine was 20 to 24% idle in all runs.
+
+| traffic | gateways | validator, µs per transfer | p50, ms | p99, ms | all gateways, µs |
+| --- | --- | --- | --- | --- | --- |
+| `payroll` with one output | 6 | 25.7, 25.9, 25.0 | 30, 28, 24 | 65, 64, 78 | 129 to 131 |
+| | 48 | 18.6, 18.4, 18.8 | 150, 142, 127 | **288, 261, 239** | 433 to 440 |
+| `payment` | 6 | 26.0, 26.0, 25.9 | 29, 29, 27 | 60, 67, 58 | 130 to 132 |
+| | 48 | 18.0, 18.3, 17.9 | 159, 158, 152 | **292, 283, 284** | 445 to 455 |
+
+The 48 gateways take 9 cores instead of 2.6, and the validators 15 instead of 21. The probable cause of both the latency and the validators' lower cost is that the processes compete for cores, so that batches grow. That was not traced.
+
 ## Faults
 
 6,000 payments/s, 48 gateways, one run each, with a fault of 3 s. Clients used all gateways, batchers included.

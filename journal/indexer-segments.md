@@ -54,6 +54,11 @@ The run of 130 s ended at 165, with 136 written. Each transfer had its vote time
 the commits between two snapshots, so up to two of them waited for their deletion. Segments are now sealed at a 64th of the log. With both, the same run had 150, 145 and 156 bytes at 110, 120 and 130 s, on tmpfs. The second change was not
 measured alone.
 
+## Ten minutes on a quiet machine
+
+One run of `ingest` at `fe4bfc1` with its defaults, on ext4 and 8 cores without IFMA, indexed all 240 million transfers at the offered 400,000 per second. It was at most 43,000 behind in samples 10 s apart, and used 3.2 cores.
+From 130 s on, the files had 143 to 170 bytes for each of the 48 million retained transfers, with a mean of 154 and 159 at the end. Eight of 48 samples exceeded 160, which the short run had not shown.
+
 ## Not done
 
 - Daily totals read every payment. Stored sums would add an entry for each account and file.

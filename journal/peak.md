@@ -31,6 +31,15 @@ benchmarks. The steps below are single runs, and most were not measured alone.
 
 Without IFMA, `baseline` certified 11,000 to 14,000 transfers/s at 41 to 49 µs, and `200ce64` all 50,000 at 11.3 to 11.9 µs.
 
+`24fda55` alternated with `baseline` on 32 cores without IFMA, with 40 validators for 6 s. Latencies and unfinished arrivals are of the source `retail`. Every run with a report passed its audit.
+
+| workload | commit | transfers/s | p99, ms | validator µs | unfinished |
+| --- | --- | --- | --- | --- | --- |
+| `retail`, 2 million accounts | `baseline` | 12,698, 15,142, 15,096 | 10,732, 10,592, 10,584 | 44.9, 39.4, 38.0 | 32,453, 25,412, 25,377 |
+| | `24fda55` | 50,302, 50,166, 50,068 | 89, 70, 73 | 10.3, 10.8, 10.6 | 0 |
+| `peak-one-machine`, 4 million | `baseline` | No report within a timeout of 100 s, three times | | | |
+| | `24fda55` | 75,640, 78,720, 81,212 | 10,805, 10,707, 10,691 | 6.9, 6.7, 6.5 | 740,590, 710,437, 718,798 |
+
 ## The account table under a hypervisor
 
 On 4-core machines the state thread took 2.1 µs per transfer and read, against an estimate of 0.3. The profile put it on

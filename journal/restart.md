@@ -86,7 +86,15 @@ log, on tmpfs and the same cores:
 | Longer runs, mapping and sums, in that earlier run | 13.8, 13.6 |
 | Also the two threads | 11.6, 10.2, 10.7 |
 
-The queues between the threads take up to 340 MB during the start. The snapshot's rows and the log's replay remain on one thread.
+With 250 million accounts, 190 million payments in the snapshot and 25 million in the log, the builds alternated on one state. It was on tmpfs, and each had 8 cores of a quiet machine without IFMA.
+A state of 500 million would take about half an hour to create, and was not measured.
+
+| build | seconds | peak GB |
+| --- | --- | --- |
+| Before, `2b846af` | 31.7, 31.2, 31.0 | 20.5 |
+| After, `fe4bfc1` | 22.8, 23.7, 24.8 | 20.9 to 21.0 |
+
+The queues between the threads take 340 to 460 MB during the start. The snapshot's rows and the log's replay remain on one thread.
 
 **Not built: incremental checkpoints.** A checkpoint's root covers the rows in address order, in chunks of equal length, so one new account changes every later chunk. A cost that follows the changed accounts
 needs a tree whose shape follows the addresses, which changes what validators sign, their files and every proof.

@@ -135,6 +135,15 @@ A run on 4 cores made 3,435, for an unknown reason; compilers shared the disk. W
 
 **Not tried.** More writers for PostgreSQL. One commit for the acceptance and the signature, if the caller waits. Confirming deliveries without the account's wallet, which would free its 20 KB a second earlier.
 
+## On a quiet machine
+
+`scripts/measure-wallet-service` at `24fda55`, on 32 cores without IFMA, with 4 validators. The last runs with PostgreSQL are of `fe4bfc1`, on a second machine with one other busy core.
+The [reference](../docs/reference/wallet-service.md#measuring) has every run. The embedded store made 27,064 to 28,457 payments/s at 253 to 262 µs, and PostgreSQL 16,824 to 17,599, so both meet their targets on 8 cores of their own.
+
+**Wrong guess.** Four writers were expected to limit an instance on PostgreSQL to about 15,000.
+
+Four instances made 3.06, 2.51 and 2.72 times the rate of one. A payment then costs 311 to 334 µs instead of 220 to 243, which accounts for the shortfall. The cause of that cost is not traced.
+
 ## Fault tests of the log and the checkpoints
 
 A client recorded every answer of a service on a devnet, while it paid, repeated keys, cancelled and paged the unfinished payments. It then repeated every request, and compared each account's balance with its final payments.
