@@ -83,6 +83,8 @@ The two builds of `starved-quorum` ran at the same time on 16 cores each, and it
 gets its own share of the throttled core. So these figures are not comparable with those of a whole machine. The unfinished arrivals of `byzantine` were not split by source; the last two counts may be
 direct clients, which share an address with the flood.
 
+With all 32 cores for each build, `ee8127c` reaches only [1.54 times](../../docs/performance.md#release-04) release 0.4.0 in `starved-quorum`, so that target is still missed.
+
 At the peak, validators use 20 of the 32 cores, about two thirds of that for signatures. The generator uses 4, and 12 to 16% is idle, against 4 to 6% with release 0.4.0. That idle time is about the missing gain, and is not traced.
 Spares and hedges ask a validator for 0.80 votes per transfer, where a quorum needs 0.675.
 
