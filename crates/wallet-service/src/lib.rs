@@ -7,7 +7,8 @@
 //! ```
 //!
 //! A worker answers a call or performs an action only after the commit of its step. That commit succeeds only
-//! if the instance holds the partition's lease, and the account has the version that the worker has read.
+//! if the instance holds the partition's lease, and the account has the version that the worker has read. A step
+//! without changes checks that version before it answers.
 
 mod account;
 mod config;

@@ -154,7 +154,10 @@ impl<'a> Worker<'a> {
         results.extend(effects.results);
         self.record_results(&results).await?;
         let progress = self.machine.get_progress();
-        self.commit_changes(&progress).await?;
+        let has_committed = self.commit_changes(&progress).await?;
+        if !has_committed && (!answers.is_empty() || restore_outcome.is_some()) {
+            self.accounts.store.check_version(&self.record).await?;
+        }
         self.view.limit_cache(progress.unfinished_count);
         for (responder, key) in answers {
             responder
@@ -240,14 +243,15 @@ impl<'a> Worker<'a> {
         Ok(())
     }
 
-    async fn commit_changes(&mut self, progress: &Progress) -> Result<(), ServiceError> {
+    /// Returns whether there were any.
+    async fn commit_changes(&mut self, progress: &Progress) -> Result<bool, ServiceError> {
         let has_work = progress.unfinished_count + progress.undelivered_count > 0;
         let can_continue = self.has_open_action || self.machine.get_next_timeout().is_some();
         let is_active = (has_work || self.restore.is_some()) && can_continue;
         let votes = take(&mut self.payments.votes);
         let (entries, payments) = (self.view.take_changes(&votes), self.payments.take_changes());
         if entries.is_none() && payments.is_empty() && is_active == self.record.is_active {
-            return Ok(());
+            return Ok(false);
         }
         let was_active = self.record.is_active;
         self.record.version += 1;
@@ -257,6 +261,7 @@ impl<'a> Worker<'a> {
         self.accounts
             .store
             .commit_account(AccountCommit { account, was_active, entries, payments, votes })
-            .await
+            .await?;
+        Ok(true)
     }
 }

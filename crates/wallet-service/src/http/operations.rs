@@ -3,7 +3,6 @@
 use std::{collections::BTreeMap, fmt::Display, sync::Arc, time::Duration};
 
 use futures::future::{join, join_all};
-use jiff::Timestamp;
 use quorumpay_protocol::{Memo, Network, Output};
 use quorumpay_wallet::{self as wallet, IdempotencyKey};
 use serde::{Deserialize, Serialize};
@@ -135,7 +134,7 @@ impl Api {
             let repeated = Vec::from_iter(indexes.iter().map(|index| operations[*index].clone()));
             let new_results = self.route_operations(&repeated, start + wait, true).await;
             for (index, result) in indexes.into_iter().zip(new_results) {
-                if result.is_ok() || results[index].is_err() {
+                if supersedes_result(&operations[index], &result, &results[index]) {
                     results[index] = result;
                 }
             }
@@ -149,7 +148,6 @@ impl Api {
         wait_end: Instant,
         may_forward: bool,
     ) -> Vec<OperationResult> {
-        let start_time = Timestamp::now();
         let (mut results, mut answers) = (Vec::with_capacity(operations.len()), Vec::new());
         let mut indexes_by_owner = BTreeMap::<Arc<str>, Vec<usize>>::new();
         for (index, operation) in operations.iter().enumerate() {
@@ -165,10 +163,7 @@ impl Api {
                 (Ok(_), Owner::Remote(url)) if may_forward => {
                     indexes_by_owner.entry(url).or_default().push(index)
                 }
-                (Ok(_), _) => {
-                    let error = ServiceError::new_unavailable("the account has no owner yet");
-                    results.push((index, Err(error)))
-                }
+                (Ok(_), _) => results.push((index, Err(build_missing_owner_error()))),
             }
         }
         let answer_end = wait_end.max(Instant::now() + ANSWER_TIMEOUT);
@@ -182,13 +177,6 @@ impl Api {
                 });
                 results.push((index, wait_for_outcome(answer, wait_end).await));
             }
-            let accepted_times = start_time..=Timestamp::now();
-            let repeats = results.iter_mut().map(|(_, result)| result).filter(|result| {
-                matches!(result, Ok(Reply::Payment(payment))
-                    if payment.status == PaymentStatus::Pending
-                        && !accepted_times.contains(&payment.accepted_at))
-            });
-            join_all(repeats.map(|result| self.refresh_status(result))).await;
         };
         let forward_group = async |(url, indexes): (Arc<str>, Vec<usize>)| {
             let operations = indexes.iter().map(|index| operations[*index].clone()).collect();
@@ -205,19 +193,6 @@ impl Api {
         results.extend(forwarded.into_iter().flatten());
         results.sort_unstable_by_key(|(index, _)| *index);
         results.into_iter().map(|(_, result)| result).collect()
-    }
-
-    /// Replaces the pending payment in `result` if the store has another status. A worker answers a repeat
-    /// without a commit, so it does not notice that another instance has taken the account and finished it.
-    async fn refresh_status(&self, result: &mut OperationResult) {
-        let Ok(Reply::Payment(payment)) = result else { return };
-        match self.accounts.store.read_payment(&payment.account, &payment.key).await {
-            Ok(Some(record)) if record.status != PaymentStatus::Pending => {
-                **payment = Payment::from(&record)
-            }
-            Ok(_) => {}
-            Err(error) => *result = Err(error),
-        }
     }
 
     /// Fails as soon as the instance at `url` owns nothing, as a paused one does after its lease timeout.
@@ -252,6 +227,27 @@ impl Api {
     }
 }
 
+/// Unlike any other `unavailable`, it proves that the attempt has no effect.
+fn build_missing_owner_error() -> ServiceError {
+    ServiceError::new_unavailable("the account has no owner yet")
+}
+
+/// Returns whether `new`, the result of a repeat, is also true of the attempt that has returned `old`. That attempt may
+/// store its payment at any later time, so only an error that excludes this can follow it.
+fn supersedes_result(operation: &Operation, new: &OperationResult, old: &OperationResult) -> bool {
+    match (new, old) {
+        (Ok(_), _) => true,
+        (Err(_), Ok(_)) => false,
+        (Err(_), Err(old)) if *old == build_missing_owner_error() => true,
+        (Err(new), Err(_)) => match new.code {
+            ErrorCode::KeyConflict | ErrorCode::UnknownAccount | ErrorCode::StorageFailure => true,
+            ErrorCode::Unavailable => *new != build_missing_owner_error(),
+            ErrorCode::Overloaded => false,
+            _ => !matches!(operation, Operation::Pay(_)),
+        },
+    }
+}
+
 fn is_unavailable(result: &OperationResult) -> bool {
     result.as_ref().is_err_and(|error| error.code == ErrorCode::Unavailable)
 }
@@ -270,4 +266,34 @@ async fn wait_for_outcome(
         Answer::Payment(record, _) => record,
     };
     Ok(Reply::Payment(Payment::from(&*record).into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use quorumpay_http::schema::Amount;
+
+    use super::*;
+
+    #[test]
+    fn refusal_of_a_repeat_does_not_hide_an_attempt_that_may_be_stored() {
+        let operation = Operation::Pay(PaymentRequest {
+            account: "alice".into(),
+            key: "order".into(),
+            recipient: String::new(),
+            amount: Amount(quorumpay_protocol::Amount(1)),
+            memo: None,
+            memo_hex: None,
+            expires_at: None,
+            confirm_repeat: false,
+        });
+        let lost_reply = Err(ServiceError::new_unavailable("the connection is closed"));
+        let missing_owner = Err(build_missing_owner_error());
+        let refuse = |code| Err(ServiceError::new(code, ""));
+        for code in [ErrorCode::Overloaded, ErrorCode::NeedsRestore, ErrorCode::PossibleRepeat] {
+            assert!(!supersedes_result(&operation, &refuse(code), &lost_reply), "{code:?}");
+            assert!(supersedes_result(&operation, &refuse(code), &missing_owner), "{code:?}");
+        }
+        assert!(!supersedes_result(&operation, &missing_owner, &lost_reply));
+        assert!(supersedes_result(&operation, &refuse(ErrorCode::KeyConflict), &lost_reply));
+    }
 }

@@ -117,6 +117,13 @@ impl BatchedStore {
         record.ok_or_else(|| ServiceError::new_unknown_account(name))
     }
 
+    /// Fails if another worker has committed to the account since `record`. Otherwise every earlier read of its
+    /// entries and payments belongs to that version.
+    pub async fn check_version(&self, record: &AccountRecord) -> Result<(), ServiceError> {
+        let is_current = self.read_account(&record.name).await?.version == record.version;
+        is_current.then_some(()).ok_or_else(build_fencing_error)
+    }
+
     pub fn read_entry(
         &self,
         account: &str,
@@ -138,9 +145,13 @@ impl BatchedStore {
         let row_count = 1 + commit.entries.len() + commit.payments.len();
         match self.commits.submit_request(partition, commit, row_count).await? {
             true => Ok(()),
-            false => Err(ServiceError::new_unavailable("another instance has taken the account")),
+            false => Err(build_fencing_error()),
         }
     }
+}
+
+fn build_fencing_error() -> ServiceError {
+    ServiceError::new_unavailable("another instance has taken the account")
 }
 
 async fn commit_group(

@@ -1,14 +1,16 @@
 //! Kills and pauses under load. Every accepted payment must become final without a repeat of its request,
 //! every balance must match, and every account must still pay.
 
-use std::{fs, process::Command, time::Duration};
+use std::{fs, process::Command, sync::Arc, time::Duration};
 
 use quorumpay_harness::wallet_service::{LoadOptions, ServiceLoad};
+use quorumpay_service::{Readiness, load_key_file};
+use quorumpay_wallet_service::{SeedKeys, WalletService};
 use rustix::process::Signal;
 use serde_json::json;
 use tokio::time::sleep;
 
-use super::{TestService, postgres::PostgresServer};
+use super::{TestService, fetch_json, postgres::PostgresServer};
 use crate::{network::wait_until, shell::Shell};
 
 const ACCOUNT_COUNT: usize = 200;
@@ -130,6 +132,50 @@ async fn previous_owner_returns_the_outcome_that_another_instance_has_stored() {
          UPDATE quorumpay.payments SET status = 'cancelled', finished_at = now()",
     );
     assert_eq!(submit_payment().await["status"], "cancelled");
+}
+
+#[tokio::test]
+async fn previous_owner_stores_the_cancellation_of_a_payment_that_it_has_not_queued() {
+    let postgres = PostgresServer::start().await;
+    let service = start_without_renewals(&postgres).await;
+    service.set_outage(true);
+    let payment = service.build_payment("user-0", "first", "1");
+    assert_eq!(service.post_json("/v1/payments?wait_ms=0", &payment).await.0, 202);
+    // Another instance takes the leases, and accepts a payment.
+    let owner = postgres.run_query("SELECT DISTINCT owner FROM quorumpay.leases");
+    postgres.run_query("DELETE FROM quorumpay.instances");
+    let mut config = service.network.instances[0].get_config().clone();
+    config.http.listen.set_port(0);
+    let keys = SeedKeys(load_key_file(&config.seed_file).unwrap());
+    let other = WalletService::start(&config, Arc::new(keys), Readiness::new()).await.unwrap();
+    let request =
+        service.client.post(format!("http://{}/v1/payments?wait_ms=0", other.get_address()));
+    let payment = service.build_payment("user-0", "second", "1");
+    assert_eq!(fetch_json(request.bearer_auth(&service.token).json(&payment)).await.0, 202);
+    other.stop().await;
+    postgres.run_query(&format!("UPDATE quorumpay.leases SET owner = {owner}"));
+
+    let path = "/v1/accounts/user-0/payments/second/cancel?wait_ms=0";
+    assert_eq!(service.post_json(path, &json!({})).await.0, 202);
+    service.set_outage(false);
+    assert_eq!(service.wait_for_outcome("user-0", "second").await["status"], "cancelled");
+}
+
+#[tokio::test]
+async fn reload_leaves_commits_synchronous() {
+    let postgres = PostgresServer::start().await;
+    postgres.set_parameter("synchronous_commit", "on").await;
+    let service = TestService::start(1, Some(postgres.build_config())).await;
+    postgres.run_query(
+        "CREATE TABLE commit_modes (mode text); \
+         CREATE FUNCTION record_mode() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN \
+             INSERT INTO commit_modes VALUES (current_setting('synchronous_commit')); RETURN NULL; END $$; \
+         CREATE TRIGGER record_mode AFTER INSERT ON quorumpay.payments EXECUTE FUNCTION record_mode()",
+    );
+    postgres.set_parameter("synchronous_commit", "off").await;
+    let payment = service.make_payment(&service.build_payment("user-0", "order", "1")).await;
+    assert_eq!(payment["status"], "final");
+    assert_eq!(postgres.run_query("SELECT DISTINCT mode FROM commit_modes"), "on");
 }
 
 #[tokio::test]

@@ -72,6 +72,9 @@ impl PostgresServer {
         let mut server = Self { child: None, executables, port, directory, _ports: ports };
         let arguments = "-D data -U wallets --pwfile password -E UTF8 --locale C --no-sync";
         run_command(server.build_command("initdb").args(arguments.split(' ')));
+        // The service must make its commits durable although the server's default does not.
+        let settings_path = server.directory.path().join("data/postgresql.auto.conf");
+        fs::write(settings_path, "synchronous_commit = off\n").unwrap();
         server.start_process().await;
         server
     }
@@ -90,8 +93,7 @@ impl PostgresServer {
     /// Starts the server, which must be down, and waits until it has recovered.
     pub async fn start_process(&mut self) {
         let (mut command, directory) = (self.build_command("postgres"), self.directory.path());
-        // The service must make its commits durable although the server's default does not.
-        let arguments = "-D data -h 127.0.0.1 -l --unix_socket_directories= --synchronous_commit=off \
+        let arguments = "-D data -h 127.0.0.1 -l --unix_socket_directories= \
              --dynamic_shared_memory_type=mmap --ssl_cert_file=../server.crt --ssl_key_file=../server.key";
         command.args(arguments.split_whitespace()).args(["-p", &self.port.to_string()]);
         command.arg(format!("--hba_file={}", directory.join("hba.conf").display()));
@@ -122,6 +124,13 @@ impl PostgresServer {
         let mut command = Command::new(self.executables.join("psql"));
         command.env("PGPASSWORD", PASSWORD).args(["-XAt", "-c", statement]);
         run_command(command.arg(self.build_config().url))
+    }
+
+    /// Changes a parameter of the server by a reload.
+    pub async fn set_parameter(&self, name: &str, value: &str) {
+        self.run_query(&format!("ALTER SYSTEM SET {name} = '{value}'"));
+        self.run_query("SELECT pg_reload_conf()");
+        wait_until(async || (self.run_query(&format!("SHOW {name}")) == value).then_some(())).await;
     }
 
     /// Sends `signal` to the server and to its children, each of which has a process group of its own.

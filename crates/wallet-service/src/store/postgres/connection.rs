@@ -26,10 +26,11 @@ const MAX_CONNECTIONS: usize = 16;
 const STATEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_PASSWORD_BYTES: usize = 4096;
 /// Every read is an index lookup, also in a table that was empty when its statement was planned. A commit
-/// is confirmed only once it is durable, whatever the server's default.
+/// is confirmed only once it is durable, whatever the server's default is or becomes at a reload.
 const SESSION_SETTINGS: &str = "SET enable_seqscan = off; SET enable_bitmapscan = off; SET jit = off; \
     SET plan_cache_mode = force_generic_plan; SET default_transaction_isolation = 'read committed'; \
-    SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off'";
+    SELECT set_config('synchronous_commit', \
+        CASE current_setting('synchronous_commit') WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, false)";
 
 pub(super) struct Connections(Pool);
 
