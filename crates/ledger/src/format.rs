@@ -47,6 +47,8 @@ pub enum LogEntry<'a> {
     SlotEntries(Box<TransferEntries>),
     /// New requests for the next slot of each account.
     Expiries(Vec<(AccountIndex, SlotExpiry)>),
+    /// [`Self::NetworkEntry`] as release 0.5.0 wrote it. Its votes count this entry in their log position.
+    CountedNetworkEntry(NetworkEntry),
     /// It takes the next position of the table.
     NetworkEntry(NetworkEntry),
 }

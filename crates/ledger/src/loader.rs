@@ -346,7 +346,7 @@ impl LedgerLoader {
                     local.locks.insert_expiry(accounts, account, expiry, LogPosition::ZERO);
                 }
             }
-            LogEntry::NetworkEntry(entry) => {
+            LogEntry::CountedNetworkEntry(entry) | LogEntry::NetworkEntry(entry) => {
                 let table = &mut self.ledger.local.network_entries;
                 table.insert_entry(self.ledger.network.get_id(), table.get_end(), entry);
             }

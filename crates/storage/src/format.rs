@@ -30,7 +30,7 @@ pub type Magic = [u8; 4];
 /// Their version thus stands for all of a validator's files, and rises with any change to those.
 fn get_format_version(magic: Magic) -> u32 {
     match magic {
-        LOG_HEADER_MAGIC | WATERMARK_MAGIC | MANIFEST_MAGIC => 3,
+        LOG_HEADER_MAGIC | WATERMARK_MAGIC | MANIFEST_MAGIC => 4,
         _ => 1,
     }
 }

@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
-    Network, ValidatorIndex,
+    KeyId, Network, ValidatorIndex,
     codec::get_encoded_length,
     message::{Envelope, Request, Response, Status},
     recovery::{RecoveryInput, RecoveryTask},
@@ -11,8 +11,8 @@ use quorumpay_protocol::{
 };
 use quorumpay_storage::{MemoryDisk, MemoryMachine};
 use quorumpay_validator::{
-    Disks, Event, IncomingRequest, LedgerStore, LossPolicy, RequestSource, Role, RoutedResponse,
-    Settings, ValidatorComponents,
+    Disks, Event, IncomingRequest, LedgerStore, LossPolicy, OpenError, RequestSource, Role,
+    RoutedResponse, Settings, ValidatorComponents,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -77,8 +77,19 @@ impl Node {
             open_requests: VecDeque::new(),
             replies: Vec::new(),
         };
-        LedgerStore::create(&node.get_disks(), index as u64).expect("the disks are empty");
+        LedgerStore::create(&node.get_disks(), node.get_key_id(), index as u64)
+            .expect("the disks are empty");
         node
+    }
+
+    pub fn get_key_id(&self) -> KeyId {
+        let key = self.network.get_committee().find_key(&self.settings.key.get_public_key());
+        key.expect("the network has the node's key")
+    }
+
+    /// Does what `validator check` does with the disks.
+    pub fn verify_files(&self) -> Result<(), OpenError> {
+        self.get_disks().verify_files(self.network.get_id(), self.get_key_id().seat)
     }
 
     pub fn get_disks(&self) -> Disks {

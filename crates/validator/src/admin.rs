@@ -10,6 +10,7 @@ use crate::{
     Config, Directory, Disks, LedgerStore, OpenError,
     directories::{Directories, DirectoryLocks},
     machine::{DUPLICATE_MESSAGE, DuplicateMarker},
+    store::find_key_id,
 };
 
 /// What the directories of a valid configuration hold.
@@ -34,14 +35,15 @@ pub fn check_directories(config: &Config) -> Result<StoredState> {
     {
         return Ok(StoredState::Absent);
     }
-    match disks.verify_files(config.load_identity()?.0.get_id()) {
+    let (network, key) = config.load_identity()?;
+    match disks.verify_files(network.get_id(), find_key_id(&network, &key)?.seat) {
         Ok(()) => Ok(StoredState::Present),
         Err(OpenError::Storage(error)) if error.is_data_loss() => bail!(
             "{}: {error}; the validator can start, and tries to repair that entry while it runs",
             directories.describe_directory(Directory::Archive)
         ),
         Err(OpenError::Incomplete { directory, reason }) => bail!(
-            "{}: {reason}; correct the path or mount the volume, or else the validator needs a recovery",
+            "{}: {reason}; correct the key, the path or the mount, or else the validator needs a recovery",
             directories.describe_directory(directory)
         ),
         Err(error) => Err(error.into()),
@@ -69,11 +71,12 @@ pub fn check_config(config: &Config) -> Result<()> {
 /// to its steady size, or to `max_log_bytes` if that is less.
 pub fn initialize(config: &Config, max_log_bytes: u64) -> Result<()> {
     let (network, key) = config.load_identity()?;
+    let owner = find_key_id(&network, &key)?;
     let interval = config.build_settings(&network, key).snapshot_interval_bytes;
     // The log also grows while the snapshot that releases it is written.
     let log_bytes = interval.saturating_add(interval / 3).min(max_log_bytes);
     let (disks, _locks) = create_locked_disks(config)?;
-    LedgerStore::create_preallocated(&disks, rand::random(), log_bytes).context(
+    LedgerStore::create_preallocated(&disks, owner, rand::random(), log_bytes).context(
         "cannot initialize the validator; one that has run before needs only `validator run`, \
          even with an empty data directory",
     )

@@ -3,7 +3,7 @@
 use std::{io, sync::Arc};
 
 use quorumpay_ledger::Ledger;
-use quorumpay_protocol::TransferId;
+use quorumpay_protocol::{TransferId, ValidatorIndex};
 use quorumpay_storage::{
     Archive, Disk, RestoreState, RetainedFiles, StorageError, open_reverted_view,
 };
@@ -48,12 +48,16 @@ pub(crate) fn open_reverted_overlay(disks: &Disks) -> io::Result<Disks> {
 
 /// Resolves the marker of such a restore that only the archive directory has. If the restore has used another
 /// data directory, its renames are reverted only to avoid a recovery: its undo would remove the reverted files.
-pub(crate) fn resolve_archive_markers(disks: &Disks, loss_policy: LossPolicy) -> io::Result<()> {
+pub(crate) fn resolve_archive_markers(
+    disks: &Disks,
+    seat: ValidatorIndex,
+    loss_policy: LossPolicy,
+) -> io::Result<()> {
     let state = get_restore_state(disks);
     let reverts_foreign_restore = match state.find_foreign_prefix()? {
         Some(prefix) if loss_policy == LossPolicy::Recover => {
             let archive = open_reverted_view(&disks.archive, &prefix)?;
-            Disks { archive, ..disks.clone() }.create_overlay().can_resume()
+            Disks { archive, ..disks.clone() }.create_overlay().can_resume(seat)
         }
         _ => false,
     };

@@ -15,7 +15,7 @@ use std::{
 use parking_lot::Mutex;
 use quorumpay_checkpoint::CheckpointStore;
 use quorumpay_ledger::{Changes, Ledger, LedgerLoader, get_loader_count};
-use quorumpay_protocol::{Incarnation, Network, ValidatorIndex};
+use quorumpay_protocol::{Incarnation, KeyId, Network, SigningKey, ValidatorIndex};
 use quorumpay_storage::{
     Archive, Integrity, Log, LogConfig, SnapshotReader, StorageError, WatermarkQueue,
     get_frame_size,
@@ -30,7 +30,7 @@ use crate::{
     machine::{Archives, DuplicateMarker, EvidenceStore, StoredComponents},
     maintenance::ignore_full_disk,
     migrations,
-    start::{RecordCountMarker, Selection, count_archived_records},
+    start::{RecordCountMarker, Selection, count_archived_records, decode_owner, encode_owner},
 };
 
 /// With less free space, `archive.truncated` could take a block that the replay needs.
@@ -89,15 +89,16 @@ impl StoreStatus {
 type Loaded = (Ledger, LedgerStore, u64);
 
 impl LedgerStore {
-    /// Creates the empty log of a new validator. `nonce` is random.
-    pub fn create(disks: &Disks, nonce: u64) -> Result<(), StorageError> {
-        Self::create_preallocated(disks, nonce, 0)
+    /// Creates the empty log of a new validator with the key `owner`. `nonce` is random.
+    pub fn create(disks: &Disks, owner: KeyId, nonce: u64) -> Result<(), StorageError> {
+        Self::create_preallocated(disks, owner, nonce, 0)
     }
 
     /// Also writes `log_bytes` of segments. Segments are reused after each snapshot; until the first
     /// one, a log without them writes every byte twice.
     pub(crate) fn create_preallocated(
         disks: &Disks,
+        owner: KeyId,
         nonce: u64,
         log_bytes: u64,
     ) -> Result<(), StorageError> {
@@ -109,7 +110,9 @@ impl LedgerStore {
         }
         let prepared_segment_count = log_bytes / LogConfig::default().segment_size;
         let config = LogConfig { prepared_segment_count, ..LogConfig::default() };
-        let allocator = Log::create(&disks.get_log_disks(), config, nonce)?.get_allocator();
+        let owner = Some(encode_owner(owner));
+        let allocator =
+            Log::create_with_owner(&disks.get_log_disks(), config, nonce, owner)?.get_allocator();
         // The log gets no more than half of a small disk.
         while disks.data.get_free_bytes()? > log_bytes && allocator.prepare()? {}
         Ok(())
@@ -125,23 +128,22 @@ impl LedgerStore {
         loss_policy: LossPolicy,
         seed: [u8; 32],
     ) -> Result<ValidatorComponents, OpenError> {
-        let index = network.get_committee().find_key(&settings.key.get_public_key());
-        let index = index.ok_or(OpenError::UnknownKey)?.seat;
+        let index = find_key_id(&network, &settings.key)?.seat;
         let mut rng = ChaCha20Rng::from_seed(seed);
         let load_genesis = || -> Result<Ledger, OpenError> {
             Ok(Ledger::from_genesis(network.clone(), open_genesis().map_err(OpenError::Genesis)?)?)
         };
-        migrations::resolve_archive_markers(disks, loss_policy)?;
+        migrations::resolve_archive_markers(disks, index, loss_policy)?;
         let (genesis, facts) = thread::scope(|scope| {
             if get_loader_count(network.get_file().genesis.account_count as usize) == 1 {
-                return (load_genesis(), disks.inspect_files());
+                return (load_genesis(), disks.inspect_files(index));
             }
             // The disk is idle while a large genesis loads, and the inspection fills the page cache.
-            let inspection = scope.spawn(|| disks.inspect_files());
+            let inspection = scope.spawn(|| disks.inspect_files(index));
             (load_genesis(), inspection.join().expect("no file contents panic the inspection"))
         });
         let genesis = genesis?;
-        let (mut files, log_check) = disks.prepare_files(facts, loss_policy)?;
+        let (mut files, log_check) = disks.prepare_files(index, facts, loss_policy)?;
         let loaded = log_check
             .and_then(|()| Self::load(genesis, index, &mut files, &settings, rng.random()));
         let (mut ledger, mut store, log_bytes) = match loaded {
@@ -175,12 +177,14 @@ impl LedgerStore {
         );
         // A recovery in the watermark's own log follows a signature that both have missed.
         let is_outdated = log.is_complete() && ledger.get_incarnations().is_recovering();
+        let is_foreign = log.get_owner().is_some_and(|owner| decode_owner(owner).seat != index);
+        let recorded_incarnation = log.get_incarnation().filter(|_| !is_outdated && !is_foreign);
         let stored = StoredComponents {
             archives,
             evidence: EvidenceStore::open(disks.data.clone())?,
             marker: DuplicateMarker::open(disks.watermark.clone())?.into(),
             log_bytes,
-            recorded_incarnation: log.get_incarnation().filter(|_| !is_outdated).map(Incarnation),
+            recorded_incarnation: recorded_incarnation.map(Incarnation),
         };
         let validator = Validator::new(ledger, index, settings, stored, rng);
         Ok(ValidatorComponents { validator, store, maintenance, scrubber })
@@ -310,6 +314,11 @@ impl LedgerStore {
         let (watermark, archives) = (log.get_watermark_queue(), [records, locks].into());
         Self { files: files.clone(), log: log.into(), watermark, archives, retention, status }
     }
+}
+
+/// Also finds a replaced key.
+pub(crate) fn find_key_id(network: &Network, key: &SigningKey) -> Result<KeyId, OpenError> {
+    network.get_committee().find_key(&key.get_public_key()).ok_or(OpenError::UnknownKey)
 }
 
 /// Returns false if entries stay buffered because the disk is full. The next call tries again.

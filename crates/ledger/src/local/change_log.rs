@@ -76,7 +76,10 @@ pub struct ChangeLog {
 }
 
 impl ChangeLog {
-    /// Returns the number of lock, expiry and network-wide entries in the log, which each vote signs.
+    /// Returns the number of lock and expiry entries in the log, which each vote signs.
+    ///
+    /// Only a vote or a recovery advances it. Any entry that others can cause before the start-up check
+    /// would let a rolled-back log overtake the votes that it has lost.
     pub fn get_position(&self) -> LogPosition {
         self.ends.log_position
     }
@@ -130,7 +133,8 @@ impl ChangeLog {
 
     /// Moves the log position past `entry`, which was appended or replayed.
     pub(crate) fn advance_position(&mut self, entry: &LogEntry) {
-        if let LogEntry::Lock(_) | LogEntry::Expiries(_) | LogEntry::NetworkEntry(_) = entry {
+        if let LogEntry::Lock(_) | LogEntry::Expiries(_) | LogEntry::CountedNetworkEntry(_) = entry
+        {
             self.ends.log_position += 1;
         }
     }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use quorumpay_protocol::{KeyId, KeyVersion, ValidatorIndex};
 use quorumpay_storage::{
     CommitPosition, Disk, DiskImage, Generations, Log, MemoryDisk, MemoryMachine,
 };
@@ -74,7 +75,7 @@ pub struct SimulatedDisks {
 
 impl SimulatedDisks {
     /// Creates the disks of an initialized validator.
-    pub fn create(random: &mut Random) -> Self {
+    pub fn create(random: &mut Random, seat: ValidatorIndex) -> Self {
         let machine = MemoryMachine::new(random.random());
         let [data, archive, watermark, empty] = [(); 4].map(|()| machine.create_disk());
         let mut disks = Self {
@@ -87,7 +88,9 @@ impl SimulatedDisks {
             images: Vec::new(),
             has_corrupt_archive: false,
         };
-        LedgerStore::create(&disks.get_disks(), random.random()).expect("new disks have no fault");
+        let owner = KeyId { seat, version: KeyVersion::GENESIS };
+        LedgerStore::create(&disks.get_disks(), owner, random.random())
+            .expect("new disks have no fault");
         disks.save_images();
         disks
     }
@@ -236,7 +239,7 @@ mod tests {
 
     #[test]
     fn watermark_is_readable_while_the_power_is_off() {
-        let disks = SimulatedDisks::create(&mut Random::seed_from_u64(0));
+        let disks = SimulatedDisks::create(&mut Random::seed_from_u64(0), ValidatorIndex(0));
         disks.machine.lose_power_after(0);
         assert!(disks.data.sync_directory().is_err());
         assert!(Log::read_watermark(&disks.watermark).is_err());

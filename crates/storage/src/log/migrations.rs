@@ -3,7 +3,7 @@
 
 use super::{
     Log, LogDisks, WATERMARK_NAME, read_log_id, update_header,
-    watermark::{Watermark, decode_copy, encode_copy},
+    watermark::{EncodedIncarnation, Watermark, decode_copy, encode_copy},
 };
 use crate::disk::{read_file, replace_file};
 use crate::error::ignore_data_loss;
@@ -26,11 +26,15 @@ impl Log {
     }
 }
 
-/// Releases before 0.3.0 wrote no incarnation. If 0 is too low, the owner's next recovery sees a
-/// higher announcement of its own, and proceeds as it does without a watermark.
-pub(super) fn decode_copy_without_incarnation(block: &[u8]) -> Result<(u64, Watermark)> {
-    let (generation, position) = decode_envelope(WATERMARK_MAGIC, WATERMARK_NAME, block)?;
-    Ok((generation, Watermark { position, incarnation: Some(0) }))
+/// Releases before 0.6.0 wrote no owner, and those before 0.3.0 no incarnation. If 0 is too low, the
+/// owner's next recovery sees a higher announcement of its own, and proceeds as it does without a watermark.
+pub(super) fn decode_earlier_copy(block: &[u8]) -> Result<(u64, Watermark)> {
+    let (generation, position, incarnation) =
+        decode_envelope(WATERMARK_MAGIC, WATERMARK_NAME, block).or_else(|_| {
+            decode_envelope(WATERMARK_MAGIC, WATERMARK_NAME, block)
+                .map(|(generation, position)| (generation, position, EncodedIncarnation::Short(0)))
+        })?;
+    Ok((generation, Watermark { position, incarnation: incarnation.into(), owner: None }))
 }
 
 /// Durably rewrites each intact copy in the present format, unless it has that. A full disk leaves that

@@ -65,6 +65,7 @@ pub struct Log {
     nonce: u64,
     buffer: AlignedBuffer,
     incarnation: Option<u64>,
+    owner: Option<u64>,
     is_complete: bool,
     /// Whether the next commit only advances the watermark along this log.
     is_watermark_settled: bool,
@@ -75,6 +76,16 @@ impl Log {
     /// [`StorageError::AlreadyExists`] if a file of either exists, except the header that a failed call
     /// leaves.
     pub fn create(disks: &LogDisks, config: LogConfig, nonce: u64) -> Result<Self> {
+        Self::create_with_owner(disks, config, nonce, None)
+    }
+
+    /// [`Self::create`], whose first watermark already names `owner`. See [`Self::set_owner`].
+    pub fn create_with_owner(
+        disks: &LogDisks,
+        config: LogConfig,
+        nonce: u64,
+        owner: Option<u64>,
+    ) -> Result<Self> {
         let is_log_file = |name: &String| {
             !name.starts_with(HEADER_NAME)
                 && FILE_PREFIXES.iter().any(|&start| name.starts_with(start))
@@ -86,7 +97,7 @@ impl Log {
             return Err(StorageError::AlreadyExists(name));
         }
         let mut log = Self::reset(disks, config, nonce)?;
-        (log.is_complete, log.incarnation) = (true, Some(0));
+        (log.is_complete, log.incarnation, log.owner) = (true, Some(0), owner);
         log.commit(&[], Uncommitted::new(()))?;
         Ok(log)
     }
@@ -101,6 +112,11 @@ impl Log {
         open_required(disk, WATERMARK_NAME, OpenMode::Read)?;
         let position = read_watermark(disk)?.map(|stored| stored.value.position);
         position.ok_or_else(|| StorageError::new_corrupt(WATERMARK_NAME, 0))
+    }
+
+    /// Returns the owner in the watermark on `disk`, if that is readable and has one. It modifies nothing.
+    pub fn read_owner(disk: &dyn Disk) -> Result<Option<u64>> {
+        Ok(read_watermark(disk)?.and_then(|stored| stored.value.owner))
     }
 
     /// Makes the watermark on `disk` durable, even after a failed `fdatasync`, by replacing it with a copy.
@@ -148,6 +164,7 @@ impl Log {
             nonce,
             buffer: AlignedBuffer::default(),
             incarnation: watermark.and_then(|stored| stored.value.incarnation),
+            owner: watermark.and_then(|stored| stored.value.owner),
             is_complete,
             is_watermark_settled: false,
         })
@@ -178,6 +195,19 @@ impl Log {
         self.incarnation = incarnation;
     }
 
+    /// Returns the last value of [`Self::set_owner`]. It is `None` if the watermark is lost, or from an
+    /// earlier release, or if no owner was set.
+    pub fn get_owner(&self) -> Option<u64> {
+        self.owner
+    }
+
+    /// Sets the number by which the watermark identifies the writer of its log, from the next commit on.
+    pub fn set_owner(&mut self, owner: u64) {
+        assert!(self.is_complete, "the watermark names another log");
+        self.is_watermark_settled &= Some(owner) == self.owner;
+        self.owner = Some(owner);
+    }
+
     /// Makes `payload` durable, updates the watermark, and then releases `outputs`. An empty
     /// `payload` writes no frame: the outputs depend only on earlier commits.
     ///
@@ -203,8 +233,7 @@ impl Log {
             let watermark = self.get_watermark_queue();
             (self.position, self.frame_start) =
                 (watermark.run_write(|| self.write_frame(payload))?, None);
-            watermark
-                .push_value(Watermark { position: self.position, incarnation: self.incarnation });
+            watermark.push_value(self.build_watermark(self.position));
         }
         Ok(self.position)
     }
@@ -229,12 +258,19 @@ impl Log {
     }
 
     fn update_watermark(&mut self, position: CommitPosition) -> Result<()> {
-        let value = Watermark { position, incarnation: self.incarnation };
+        let value = self.build_watermark(position);
         let mut writer = self.watermark.lock_writer();
-        if writer.get_value() != Some(value) {
-            writer.write_value(value)?;
+        match writer.get_value() {
+            Some(stored) if stored == value => Ok(()),
+            Some(stored) if (Watermark { owner: value.owner, ..stored }) == value => {
+                writer.replace_value(value, position)
+            }
+            _ => writer.write_value(value),
         }
-        Ok(())
+    }
+
+    fn build_watermark(&self, position: CommitPosition) -> Watermark {
+        Watermark { position, incarnation: self.incarnation, owner: self.owner }
     }
 
     /// Writes and syncs the next frame, and returns the position after it.

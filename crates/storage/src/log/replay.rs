@@ -1,6 +1,6 @@
 //! Replay of the log, and the verdict on whether it holds every commit that released an output.
 
-use super::watermark::{StoredWatermark, Watermark, read_watermark};
+use super::watermark::{StoredWatermark, read_watermark};
 use super::{
     CommitPosition, FrameReader, Log, LogConfig, LogDisks, RESTORED_MARKER_NAME, get_segment_name,
     open_start,
@@ -194,7 +194,7 @@ impl Replay {
             return Ok((log, Integrity::Lost(reason)));
         }
         // Written even if equal, because the copy that was read may exist only in the page cache.
-        let value = Watermark { position: end, incarnation: log.incarnation };
+        let value = log.build_watermark(end);
         log.watermark.lock_writer().replace_value(value, self.previous_position)?;
         Ok((log, Integrity::Intact))
     }

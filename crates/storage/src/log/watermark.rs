@@ -8,7 +8,7 @@ use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{CommitPosition, migrations::decode_copy_without_incarnation};
+use super::{CommitPosition, migrations::decode_earlier_copy};
 use crate::disk::{AlignedBuffer, read_file, replace_file};
 use crate::format::{WATERMARK_MAGIC, decode_envelope, decode_header, encode_envelope};
 use crate::{BLOCK_SIZE, Disk, File, OpenMode, Result, StorageError};
@@ -23,11 +23,13 @@ pub(super) struct Watermark {
     /// See [`Log::set_incarnation`](super::Log::set_incarnation).
     #[borsh(serialize_with = "write_incarnation", deserialize_with = "read_incarnation")]
     pub(super) incarnation: Option<u64>,
+    /// See [`Log::set_owner`](super::Log::set_owner).
+    pub(super) owner: Option<u64>,
 }
 
 /// An incarnation that fits in 32 bits keeps the encoding of an `Option<u32>`.
 #[derive(BorshSerialize, BorshDeserialize)]
-enum EncodedIncarnation {
+pub(super) enum EncodedIncarnation {
     Absent,
     Short(u32),
     Long(u64),
@@ -41,11 +43,17 @@ fn write_incarnation(incarnation: &Option<u64>, writer: &mut impl io::Write) -> 
 }
 
 fn read_incarnation(reader: &mut impl io::Read) -> io::Result<Option<u64>> {
-    Ok(match EncodedIncarnation::deserialize_reader(reader)? {
-        EncodedIncarnation::Absent => None,
-        EncodedIncarnation::Short(value) => Some(value.into()),
-        EncodedIncarnation::Long(value) => Some(value),
-    })
+    EncodedIncarnation::deserialize_reader(reader).map(Into::into)
+}
+
+impl From<EncodedIncarnation> for Option<u64> {
+    fn from(encoded: EncodedIncarnation) -> Self {
+        match encoded {
+            EncodedIncarnation::Absent => None,
+            EncodedIncarnation::Short(value) => Some(value.into()),
+            EncodedIncarnation::Long(value) => Some(value),
+        }
+    }
 }
 
 /// The newest intact copy in the file.
@@ -81,7 +89,7 @@ pub(super) fn read_watermark(disk: &dyn Disk) -> Result<Option<StoredWatermark>>
 pub(super) fn decode_copy(block: &[u8]) -> Result<(u64, Watermark)> {
     decode_header(block, |block| {
         decode_envelope(WATERMARK_MAGIC, WATERMARK_NAME, block)
-            .or_else(|_| decode_copy_without_incarnation(block))
+            .or_else(|_| decode_earlier_copy(block))
     })
 }
 

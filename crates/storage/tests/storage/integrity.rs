@@ -262,13 +262,13 @@ fn newer_format_version_is_not_a_loss() {
     let fixture = Fixture::new(1);
     fixture.create_log(1);
     let mut header = read_file(&fixture.data, "log.header").unwrap().unwrap();
-    header[4] = 4;
+    header[4] = 5;
     let (body, checksum) = header.split_last_chunk_mut().unwrap();
     *checksum = twox_hash::XxHash3_64::oneshot(body).to_le_bytes();
     replace_file(&fixture.data, "log.header", &header).unwrap();
     let error = expect_error(fixture.open_log());
     assert!(!error.is_data_loss());
-    assert_eq!(error.to_string(), "file log.header has format version 4, expected 3");
+    assert_eq!(error.to_string(), "file log.header has format version 5, expected 4");
 }
 
 #[test]

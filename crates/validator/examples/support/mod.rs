@@ -45,7 +45,7 @@ impl Host {
         let disks =
             Disks { archive: data.clone(), data, watermark: Arc::new(OsDisk::open(directory)?) };
         if is_new {
-            LedgerStore::create(&disks, 0)?;
+            LedgerStore::create(&disks, node.get_key_id(), 0)?;
         }
         let (network, settings) = (test.network.clone(), node.settings.clone());
         node.start();

@@ -2,7 +2,7 @@
 
 use quorumpay_ledger::{Changes, CheckpointTable};
 use quorumpay_protocol::{
-    Incarnation,
+    Incarnation, KeyId,
     message::{Envelope, Response},
 };
 use quorumpay_storage::Uncommitted;
@@ -88,8 +88,8 @@ pub struct Commit {
 #[derive(Clone, Copy)]
 pub(crate) struct WatermarkUpdate {
     pub recorded_incarnation: Option<Incarnation>,
-    /// Whether this process may have voted, after which no earlier log may return.
-    pub has_been_active: bool,
+    /// The key of this process once it may have voted, after which no earlier log may return.
+    pub active_key: Option<KeyId>,
 }
 
 impl Commit {

@@ -22,6 +22,7 @@ use crate::{
     Config, Directory, Disks, LedgerStore, LossPolicy, OpenError, PublicKey, Settings, Standby,
     ValidatorComponents, check_config,
     directories::{Directories, DirectoryLocks},
+    store::find_key_id,
 };
 
 /// The time between two attempts to start on a full disk.
@@ -119,7 +120,7 @@ impl StartUp {
     /// Serves a [`Standby`] until it has a quorum, or for ever if `needs_operator`.
     async fn run_standby(self: Arc<Self>, cause: String, needs_operator: bool) -> Result<()> {
         let (committee, key) = (self.network.get_committee(), &self.settings.key);
-        let subject = committee.find_key(&key.get_public_key()).ok_or(OpenError::UnknownKey)?.seat;
+        let subject = find_key_id(&self.network, key)?.seat;
         let quorum = committee.get_quorum();
         let alternative = match needs_operator {
             true => "If the archives are lost, create the directory and restart".into(),
@@ -129,7 +130,7 @@ impl StartUp {
             ),
         };
         let advice = format!(
-            "{cause}. If the path is wrong or a volume is not mounted, correct that and restart. \
+            "{cause}. If the key or the path is wrong, or a volume is not mounted, correct that and restart. \
              {alternative}"
         );
         tracing::error!("{advice}");

@@ -22,6 +22,7 @@
 //! | a | The log's header and snapshot are readable. | data |
 //! | b | The watermark is readable. | watermark |
 //! | c | The log is not restored, and passes through the watermark's position: [`quorumpay_storage::Replay`]. It has the snapshot of each checkpoint that it has installed. | data |
+//! | c′ | The watermark names no other seat than the key's as the log's [owner](super::owner). | watermark |
 //! | d | The log has [`ArchiveFacts::min_record_count`] records, because a record is archived only after its commit. | archive |
 //! | e | Both archives exist, unless the log is empty, and have the entries that its snapshot counts. | archive |
 //!
@@ -61,7 +62,7 @@ pub(crate) struct Facts {
 
 /// The candidates, from oldest to newest. Neither list is empty.
 pub(crate) struct FileFacts {
-    /// With an error if the log fails one of the conditions a to c.
+    /// With an error if the log fails one of the conditions a to c′.
     pub logs: Vec<(Generation, Result<LogFacts, OpenError>)>,
     pub archives: Vec<ArchiveFacts>,
 }
@@ -108,7 +109,7 @@ pub(crate) enum Decision {
     /// Writes nothing, and collects attestations.
     Standby(Defect),
     /// Continues the intact prefix of the newest log, beside pending archives. It starts from the genesis if that
-    /// log fails condition a, d or e. A log that contains the watermark's position is never modified for that.
+    /// log fails condition a, c′, d or e. A log that contains the watermark's position is never modified for that.
     Recover(Defect),
 }
 

@@ -1,6 +1,7 @@
 //! Reads the [`Facts`] of a start. It modifies nothing, and the validator may be running.
 
 use quorumpay_ledger::{ChangeLog, Changes, LedgerLoader};
+use quorumpay_protocol::ValidatorIndex;
 use quorumpay_storage::{Inspection, Integrity, Log};
 
 use super::decision::{Facts, FileFacts, LogFacts};
@@ -14,19 +15,19 @@ pub(super) struct MatchingLog {
 }
 
 impl Disks {
-    pub(crate) fn inspect_files(&self) -> Facts {
+    pub(crate) fn inspect_files(&self, seat: ValidatorIndex) -> Facts {
         let (has_pending_restore, files) = match migrations::has_pending_restore(self) {
-            Ok(is_pending) => (is_pending, self.inspect_generations()),
+            Ok(is_pending) => (is_pending, self.inspect_generations(seat)),
             Err(error) => (false, Err(error.into())),
         };
         Facts { files, has_pending_restore, is_repair_tried: false }
     }
 
-    fn inspect_generations(&self) -> Result<FileFacts, OpenError> {
+    fn inspect_generations(&self, seat: ValidatorIndex) -> Result<FileFacts, OpenError> {
         // They are read before the log, which a running validator extends first.
         let archives = self.list_archives()?;
         let inspect_log = |data| {
-            let log = Self { data, ..self.clone() }.inspect_log()?;
+            let log = Self { data, ..self.clone() }.inspect_log(seat)?;
             let checks = archives.iter().map(|(_, archive)| {
                 Self { archive: archive.clone(), ..self.clone() }.check_archives_of(&log)
             });
@@ -37,8 +38,8 @@ impl Disks {
         Ok(FileFacts { logs, archives: archives.into_iter().map(|(facts, _)| facts).collect() })
     }
 
-    /// Conditions a to c.
-    pub(super) fn inspect_log(&self) -> Result<MatchingLog, OpenError> {
+    /// Conditions a to c′.
+    pub(super) fn inspect_log(&self, seat: ValidatorIndex) -> Result<MatchingLog, OpenError> {
         let (Inspection { integrity, first_chunk }, (logged_table, logged_count)) =
             Log::inspect_payloads(
                 &self.get_log_disks(),
@@ -53,6 +54,7 @@ impl Disks {
             let reason = reason.to_string();
             return Err(OpenError::Incomplete { directory: Directory::Data, reason });
         }
+        self.check_owner(seat)?;
         if let Some(table) = logged_table {
             LedgerLoader::check_installation(first_chunk.as_deref(), &table)?;
         }

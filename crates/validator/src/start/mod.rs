@@ -4,17 +4,19 @@
 mod decision;
 mod generations;
 mod inspection;
+mod owner;
 mod record_count_marker;
 
 use std::io;
 
-use quorumpay_protocol::NetworkId;
+use quorumpay_protocol::{NetworkId, ValidatorIndex};
 use quorumpay_storage::SnapshotReader;
 
 pub use self::decision::LossPolicy;
 use self::decision::{Decision, Facts, FileSet, check_record_count, decide_start};
 pub(crate) use self::{
     generations::{Selection, count_archived_records},
+    owner::{decode_owner, encode_owner},
     record_count_marker::RecordCountMarker,
 };
 use crate::{Directory, Disks, OpenError, migrations};
@@ -42,10 +44,11 @@ impl Disks {
     /// selected log is unusable, and a recovery starts from the genesis.
     pub(crate) fn prepare_files(
         &self,
+        seat: ValidatorIndex,
         facts: Facts,
         loss_policy: LossPolicy,
     ) -> Result<(Selection, Result<(), OpenError>), OpenError> {
-        let start = self.clone().find_start(facts, loss_policy, Target::Disks)?.1;
+        let start = self.clone().find_start(seat, facts, loss_policy, Target::Disks)?.1;
         // A killed process may have changed a generation without a sync.
         [&self.data, &self.archive].into_iter().try_for_each(|disk| disk.sync_directory())?;
         let directory = match start {
@@ -59,21 +62,27 @@ impl Disks {
             return Ok((files, Ok(())));
         }
         let min_count = files.prepare_recovery()?;
-        if directory != Directory::Archive {
+        if directory == Directory::Data {
             return Ok((files, Ok(())));
         }
-        // The replay compares the log only with the watermark, which a rollback may include.
-        let log = files.get_disks().inspect_log();
+        // Another seat's log can return with its own key.
+        files.keeps_log = true;
+        // The replay compares the log only with the watermark's position, which a rollback may include.
+        let log = files.get_disks().inspect_log(seat);
         Ok((files, log.and_then(|log| Ok(check_record_count(log.record_count, min_count)?))))
     }
 
-    pub(crate) fn can_resume(&self) -> bool {
-        matches!(decide_start(&self.inspect_files(), LossPolicy::Refuse), Decision::Resume(_))
+    pub(crate) fn can_resume(&self, seat: ValidatorIndex) -> bool {
+        matches!(decide_start(&self.inspect_files(seat), LossPolicy::Refuse), Decision::Resume(_))
     }
 
-    /// Fails wherever a start in the network `network_id` would, and for any damaged archive entry. It
+    /// Fails wherever a start of `seat` in the network `network_id` would, and for any damaged archive entry. It
     /// modifies nothing, and the validator may be running.
-    pub fn verify_files(&self, network_id: &NetworkId) -> Result<(), OpenError> {
+    pub fn verify_files(
+        &self,
+        network_id: &NetworkId,
+        seat: ValidatorIndex,
+    ) -> Result<(), OpenError> {
         let read_position = || {
             let data = self.select_newest().ok()?.get_disks().data;
             Some(SnapshotReader::open_newest(&data).ok()??.get_position())
@@ -81,8 +90,8 @@ impl Disks {
         let mut repetitions = 0..MAX_CHECK_REPETITIONS;
         let (disks, start) = loop {
             let (position, overlay) = (read_position(), self.create_overlay());
-            let facts = overlay.inspect_files();
-            match overlay.find_start(facts, LossPolicy::Refuse, Target::Memory) {
+            let facts = overlay.inspect_files(seat);
+            match overlay.find_start(seat, facts, LossPolicy::Refuse, Target::Memory) {
                 // Pruning may have passed the end of the snapshot that was read.
                 Err(_) if read_position() != position && repetitions.next().is_some() => {}
                 result => break result?,
@@ -98,6 +107,7 @@ impl Disks {
     /// Reverts and repairs until the decision is final. Returns it, with the directories that it refers to.
     fn find_start(
         mut self,
+        seat: ValidatorIndex,
         mut facts: Facts,
         loss_policy: LossPolicy,
         target: Target,
@@ -113,13 +123,13 @@ impl Disks {
                         Target::Disks => migrations::revert_restore(&self)?,
                         Target::Memory => self = migrations::open_reverted_overlay(&self)?,
                     }
-                    facts = Facts { has_pending_restore: false, ..self.inspect_files() };
+                    facts = Facts { has_pending_restore: false, ..self.inspect_files(seat) };
                 }
                 Decision::TryRepair(defect) => {
                     facts.is_repair_tried = true;
-                    if let Some(repaired) = self.repair_files(&defect.reason, target)? {
+                    if let Some(repaired) = self.repair_files(seat, &defect.reason, target)? {
                         self = repaired;
-                        facts.files = self.inspect_files().files;
+                        facts.files = self.inspect_files(seat).files;
                     }
                 }
             }
@@ -131,9 +141,14 @@ impl Disks {
     }
 
     /// Returns the repaired directories. It modifies nothing unless that makes a file set intact.
-    fn repair_files(&self, reason: &str, target: Target) -> io::Result<Option<Self>> {
+    fn repair_files(
+        &self,
+        seat: ValidatorIndex,
+        reason: &str,
+        target: Target,
+    ) -> io::Result<Option<Self>> {
         let trial = self.create_overlay();
-        if !trial.repair_newest_files() || !trial.can_resume() {
+        if !trial.repair_newest_files() || !trial.can_resume(seat) {
             return Ok(None);
         }
         if let Target::Memory = target {

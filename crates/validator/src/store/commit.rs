@@ -7,7 +7,7 @@ use quorumpay_protocol::Incarnation;
 use quorumpay_storage::{CommitPosition, StorageError, Uncommitted};
 
 use super::{LedgerStore, append_entries};
-use crate::{Action, Commit, SnapshotRequest, machine::WatermarkUpdate};
+use crate::{Action, Commit, SnapshotRequest, machine::WatermarkUpdate, start::encode_owner};
 
 /// A commit whose frame is durable, and whose actions still wait for the watermark.
 pub struct LoggedCommit {
@@ -39,11 +39,14 @@ impl LedgerStore {
         wait_for_space: impl FnMut(&StorageError) -> bool,
     ) -> Result<LoggedCommit, StorageError> {
         let (mut log, payload) = (self.log.lock(), &commit.changes.log);
-        let WatermarkUpdate { recorded_incarnation, has_been_active } = commit.watermark;
-        let completes_recovery = has_been_active && !log.is_complete();
+        let WatermarkUpdate { recorded_incarnation, active_key } = commit.watermark;
+        let completes_recovery = active_key.is_some() && !log.is_complete();
         if completes_recovery {
             self.files.prepare_completion()?;
             log.mark_complete()?;
+        }
+        if let Some(key) = active_key {
+            log.set_owner(encode_owner(key));
         }
         log.set_incarnation(recorded_incarnation.map(|Incarnation(number)| number));
         Ok(LoggedCommit {

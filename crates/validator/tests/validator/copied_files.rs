@@ -911,7 +911,7 @@ fn intact_log_returns_after_the_undo_of_two_restores_into_a_wrong_archive_direct
     restore_into_wrong_directory(&create_backup(&cluster));
     start_recovery(&cluster);
     node.data.load_image(&data);
-    node.get_disks().verify_files(cluster.test.network.get_id()).unwrap();
+    node.verify_files().unwrap();
     restore_into_wrong_directory(&longer_backup);
     node.data.load_image(&data);
 
@@ -997,7 +997,7 @@ fn check_passes_without_any_modification_while_a_start_would_discard_a_killed_re
             directory_index,
             |cluster| {
                 let expected = cluster.save_images(0);
-                cluster.nodes[0].get_disks().verify_files(cluster.test.network.get_id()).unwrap();
+                cluster.nodes[0].verify_files().unwrap();
                 assert!(cluster.save_images(0) == expected);
                 assert_eq!(
                     open_store(cluster).unwrap().validator.get_status().phase,

@@ -276,7 +276,7 @@ fn new_log_is_not_created_beside_existing_archives() {
     let cluster = start_with_records();
     let node = &cluster.nodes[0];
     [&node.data, &node.watermark].into_iter().for_each(MemoryDisk::wipe);
-    let error = LedgerStore::create(&node.get_disks(), 1).unwrap_err();
+    let error = LedgerStore::create(&node.get_disks(), node.get_key_id(), 1).unwrap_err();
     assert_eq!(error.to_string(), "file archive.locks.index already exists");
 }
 

@@ -115,7 +115,7 @@ fn recovered_validator_withholds_the_locks_of_an_earlier_releases_snapshot() {
 /// Every release reads both files before it writes, and refuses a higher version than its own.
 #[test]
 fn first_start_raises_the_versions_that_earlier_releases_refuse() {
-    for release in ["0.1.0", "0.2.0", "0.3.0", "0.4.0"] {
+    for release in ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"] {
         for lost_disk in [None, Some(0), Some(1), Some(2)] {
             let mut cluster = load_fixture(release);
             lost_disk.inspect(|&index| list_disks(&cluster, release)[index].0.wipe());
@@ -159,7 +159,7 @@ fn assert_versions_are_raised(cluster: &Cluster, case_name: &str) {
     let headers = Vec::from_iter(headers.map(|(_, header)| &header[..]));
     assert!(!headers.is_empty(), "{case_name}");
     for envelope in copies.chain(headers) {
-        assert_eq!(envelope[4..8], 3u32.to_le_bytes(), "{case_name}");
+        assert_eq!(envelope[4..8], 4u32.to_le_bytes(), "{case_name}");
     }
 }
 

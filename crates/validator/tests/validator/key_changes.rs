@@ -103,3 +103,26 @@ fn old_holder_stops_voting_for_good_and_serves_the_change() {
         assert_eq!(response, Response::KeyChanges(expected));
     }
 }
+
+#[test]
+fn key_changes_before_the_start_up_check_do_not_hide_a_rollback() {
+    for is_in_network_file in [false, true] {
+        let mut cluster = start_cluster();
+        let (images, transfer) = (cluster.save_images(1), cluster.sign_transfer(0, 1));
+        cluster.collect_votes(&[1, 2], &transfer);
+        cluster.apply_certificate(2, &transfer);
+        let change = submit_change(&mut cluster).0;
+        cluster.load_images(1, &images);
+        if is_in_network_file {
+            restart_with_file(&mut cluster, 1, &[&change]);
+        } else {
+            restart_with_file(&mut cluster, 1, &[]);
+            cluster.send_request(1, Request::SubmitKeyChanges(vec![change.into()]));
+        }
+        // The entry is durable before this restart.
+        cluster.get_task(1);
+        cluster.restart_node(1);
+        cluster.deliver_attestations(1, &[2]);
+        assert_eq!(cluster.get_phase(1), Phase::Recovering);
+    }
+}

@@ -18,6 +18,7 @@ mod known_issues;
 mod lock_archive;
 mod lookups;
 mod orders;
+mod owner;
 mod partial_votes;
 mod payments;
 mod prefixed_votes;

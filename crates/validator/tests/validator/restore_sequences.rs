@@ -122,7 +122,9 @@ impl Search {
     }
 
     pub fn passes_check(&self) -> bool {
-        self.get_disks(RIGHT_PATHS).verify_files(self.cluster.test.network.get_id()).is_ok()
+        self.get_disks(RIGHT_PATHS)
+            .verify_files(self.cluster.test.network.get_id(), self.cluster.nodes[0].index)
+            .is_ok()
     }
 
     /// If the check passes, docs/operations/runbook.md asks for no undo. The operator then starts the validator, unless

@@ -507,8 +507,7 @@ fn known_issue_interrupted_start_on_a_copy_with_an_older_snapshot_excludes_the_o
         cluster.load_images(0, &[copy.clone(), images[1].clone(), images[2].clone()]);
         try_start(&cluster, operation_count);
         cluster.nodes[0].machine.cancel_power_loss();
-        let verify_files =
-            || cluster.nodes[0].get_disks().verify_files(cluster.test.network.get_id());
+        let verify_files = || cluster.nodes[0].verify_files();
         verify_files().expect("the copy stays intact");
         cluster.nodes[0].data.load_image(&images[0]);
         verify_files().is_ok()
@@ -548,7 +547,7 @@ fn interrupted_start_on_a_copy_never_changes_lock_entries_that_the_original_acce
         let node = &cluster.nodes[0];
         node.machine.cancel_power_loss();
         node.data.load_image(&images[0]);
-        if node.get_disks().verify_files(cluster.test.network.get_id()).is_ok() {
+        if node.verify_files().is_ok() {
             accepted_count += 1;
             assert!(
                 select_locks(node.archive.save_image()) == select_locks(images[1].clone()),

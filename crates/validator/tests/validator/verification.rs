@@ -14,7 +14,7 @@ use quorumpay_validator::Disks;
 use crate::{standby::start_with_every_file, support::Cluster};
 
 fn verify_files(cluster: &Cluster) -> Result<(), String> {
-    let result = cluster.nodes[0].get_disks().verify_files(cluster.test.network.get_id());
+    let result = cluster.nodes[0].verify_files();
     result.map_err(|error| error.to_string())
 }
 
@@ -31,7 +31,10 @@ fn files_of_another_network_fail_with_or_without_a_snapshot() {
     let other = TestNetwork::new(4, &[7]);
     for cluster in [Cluster::start(4, 1), start_with_every_file()] {
         assert_eq!(verify_files(&cluster), Ok(()));
-        let error = cluster.nodes[0].get_disks().verify_files(other.network.get_id()).unwrap_err();
+        let error = cluster.nodes[0]
+            .get_disks()
+            .verify_files(other.network.get_id(), cluster.nodes[0].index)
+            .unwrap_err();
         assert!(error.to_string().starts_with("stored data belongs to the network"), "{error}");
     }
 }
@@ -110,5 +113,7 @@ fn pruning_beyond_the_snapshot_that_was_read_passes() {
     cluster.load_images(0, &earlier);
 
     let archive = Arc::new(ChangingDisk { disk: node.archive.clone(), images });
-    Disks { archive, ..disks }.verify_files(cluster.test.network.get_id()).unwrap();
+    Disks { archive, ..disks }
+        .verify_files(cluster.test.network.get_id(), cluster.nodes[0].index)
+        .unwrap();
 }

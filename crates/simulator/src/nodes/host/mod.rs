@@ -109,7 +109,7 @@ impl Host {
             index,
             network_file: environment.scenario.network.get_file().clone(),
             network: environment.scenario.network.clone(),
-            disks: SimulatedDisks::create(random),
+            disks: SimulatedDisks::create(random, to_validator_index(index)),
             process: None,
             standby: None,
             start_count: 0,
@@ -236,9 +236,9 @@ impl Host {
             !self.disks.is_mounted() || self.is_impaired() || self.misplaced.is_some();
         let contents = may_lack_files.then(|| self.disks.read_contents());
         let watermark = self.disks.read_watermark();
-        let network_id = *network.get_id();
-        let has_intact_copy =
-            self.misplaced.is_some() && self.disks.get_disks().verify_files(&network_id).is_ok();
+        let (network_id, seat) = (*network.get_id(), to_validator_index(self.index));
+        let has_intact_copy = self.misplaced.is_some()
+            && self.disks.get_disks().verify_files(&network_id, seat).is_ok();
         let parts = match LedgerStore::open(
             network,
             || Ok(genesis),
@@ -256,7 +256,7 @@ impl Host {
                 self.misplaced.take_if(|misplaced| {
                     let originals = self.disks.copy_original_disks(misplaced);
                     has_intact_copy
-                        && originals.verify_files(&network_id).is_err_and(|error| {
+                        && originals.verify_files(&network_id, seat).is_err_and(|error| {
                             format!("{error:#}").contains("entries, expected at least")
                         })
                 });
@@ -265,7 +265,7 @@ impl Host {
         };
         trace!(scheduler, "validator {} starts: {:?}", self.index, parts.validator.get_status());
         scheduler.coverage.add(Counter::SnapshotsLoaded, self.disks.has_snapshot().into());
-        let (status, seat) = (parts.validator.get_status(), to_validator_index(self.index));
+        let status = parts.validator.get_status();
         let has_watermark = |lost: &LostLog| Some(lost.watermark) == watermark;
         let returned_log = if status.phase == Phase::Checking {
             self.misplaced = None;

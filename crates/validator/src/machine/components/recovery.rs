@@ -149,7 +149,7 @@ impl Recovery {
     pub fn get_watermark_update(&self) -> WatermarkUpdate {
         WatermarkUpdate {
             recorded_incarnation: self.range.recorded,
-            has_been_active: self.has_been_active,
+            active_key: self.has_been_active.then_some(self.own_key),
         }
     }
 

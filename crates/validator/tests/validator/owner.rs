@@ -1,0 +1,67 @@
+//! A key on the log and the watermark of another seat.
+
+use quorumpay_protocol::{Incarnation, recovery::Phase, testing::TestNetwork};
+
+use crate::{format::load_fixture, support::Cluster};
+
+const MISMATCH: &str = "the watermark and its log belong to seat 0, and the key to seat 1";
+
+#[test]
+fn key_recovers_its_own_votes_on_the_files_of_another_seat() {
+    let mut cluster = Cluster::start(4, 2);
+    let [first, second] = cluster.sign_equivocation();
+    cluster.collect_votes(&[1, 2], &first);
+    cluster.collect_votes(&[0], &cluster.sign_transfer(1, 1));
+    cluster.load_images(1, &cluster.save_images(0));
+    assert_eq!(cluster.nodes[1].verify_files().unwrap_err().to_string(), MISMATCH);
+    cluster.restart_node(1);
+    assert_eq!(cluster.get_phase(1), Phase::Recovering);
+    // The range of incarnations in the watermark is that of seat 0.
+    assert_eq!(cluster.recover_node(1, &[0, 2]), Incarnation(1000));
+    assert_eq!(cluster.request_vote(1, &second), None);
+
+    cluster.restart_node(1);
+    cluster.pass_start_up_check(1);
+    cluster.load_images(0, &cluster.save_images(1));
+    assert!(cluster.nodes[0].verify_files().is_err());
+}
+
+#[test]
+fn log_returns_to_its_own_key_during_the_recovery_of_another() {
+    let mut cluster = Cluster::start(4, 1);
+    let [first, second] = cluster.sign_equivocation();
+    cluster.collect_votes(&[0], &first);
+    cluster.load_images(1, &cluster.save_images(0));
+    for _ in 0..2 {
+        cluster.restart_node(1);
+        cluster.deliver_attestations(1, &[0, 2]);
+        cluster.forge_confirmations(1);
+    }
+    cluster.load_images(0, &cluster.save_images(1));
+    cluster.restart_node(0);
+    cluster.deliver_attestations(0, &[2]);
+    assert_eq!(cluster.get_phase(0), Phase::Active);
+    assert_eq!(cluster.get_status(0).incarnation, Incarnation(0));
+    assert_eq!(cluster.request_vote(0, &second), None);
+}
+
+#[test]
+fn log_that_has_never_run_has_an_owner() {
+    let cluster = quorumpay_testkit::Cluster::create(TestNetwork::new(4, &[1]));
+    let (source, destination) = (&cluster.nodes[0], &cluster.nodes[1]);
+    destination.data.load_image(&source.data.save_image());
+    destination.watermark.load_image(&source.watermark.save_image());
+    assert_eq!(destination.verify_files().unwrap_err().to_string(), MISMATCH);
+}
+
+#[test]
+fn log_of_an_earlier_release_gets_its_owner_from_the_first_start_up_check() {
+    for release in ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"] {
+        let mut cluster = load_fixture(release);
+        cluster.restart_node(0);
+        cluster.pass_start_up_check(0);
+        cluster.nodes[0].machine.power_cycle();
+        cluster.load_images(1, &cluster.save_images(0));
+        assert_eq!(cluster.nodes[1].verify_files().unwrap_err().to_string(), MISMATCH, "{release}");
+    }
+}
