@@ -26,8 +26,8 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    ClientConfig, ExpiryOutcome, Failure, Operation, Outcome, PendingReason, Pipeline, Reply,
-    SlotReport,
+    ClientConfig, ExpiryOutcome, Failure, Operation, Outcome, PendingReason, Pipeline, Refusal,
+    Reply, SlotReport,
 };
 
 /// The pause between reads while validators have yet to apply the previous transfer.
@@ -249,6 +249,7 @@ impl Client {
         }
         match reply {
             Reply::Acceptors(report) => Ok(report),
+            Reply::Outcome(Outcome::Refused(Refusal::Frozen)) => Err(Failure::Frozen),
             reply => Err(get_failure(&reply)),
         }
     }

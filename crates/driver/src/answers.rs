@@ -12,7 +12,7 @@ use quorumpay_protocol::{
 };
 
 use crate::{
-    CertifiedTransfer, ExpiryOutcome, Failure, Reply, SlotReport, ValidatorSet,
+    CertifiedTransfer, ExpiryOutcome, Failure, Outcome, Refusal, Reply, SlotReport, ValidatorSet,
     slot_proofs::SlotProofs, verifier::remove_forged_statements,
 };
 
@@ -28,8 +28,15 @@ pub enum Answers {
     },
     /// The certificate of a slot for which a cancellation or a confirmation came too late.
     Certificate { slot: Slot, found: Option<CertifiedTransfer> },
-    /// The validators in `refused` have stored nothing, mostly because the slot is used.
-    Proposal { proposal: Proposal, awaits_all: bool, report: AcceptorReport, refused: ValidatorSet },
+    /// The validators in `refused` have stored nothing, mostly because the slot is used. Those in `frozen` name an order
+    /// of the issuer.
+    Proposal {
+        proposal: Proposal,
+        awaits_all: bool,
+        report: AcceptorReport,
+        refused: ValidatorSet,
+        frozen: ValidatorSet,
+    },
 }
 
 /// Statements of distinct validators. The first quorum is verified in one batch.
@@ -79,6 +86,7 @@ impl Answers {
             awaits_all,
             report: AcceptorReport::default(),
             refused: ValidatorSet::default(),
+            frozen: ValidatorSet::default(),
         }
     }
 
@@ -122,10 +130,13 @@ impl Answers {
                     .take()
                     .or_else(|| CertifiedTransfer::verify(network, &*certificate?).ok());
             }
-            (Self::Proposal { awaits_all, refused, .. }, Response::Acceptor(answer))
+            (Self::Proposal { awaits_all, refused, frozen, .. }, Response::Acceptor(answer))
                 if answer.states.is_empty() =>
             {
                 refused.insert(validator);
+                if answer.transfer.is_some() {
+                    frozen.insert(validator);
+                }
                 // A validator that is about to catch up is asked again.
                 return !*awaits_all;
             }
@@ -196,7 +207,13 @@ impl Answers {
 
     pub fn into_reply(self, network: &Network) -> Reply {
         if self.is_refused(network) {
-            return Reply::Failed(Failure::SequenceNotReached);
+            let max_faulty = network.get_committee().get_max_faulty();
+            return match self {
+                Self::Proposal { frozen, .. } if frozen.len() > max_faulty => {
+                    Reply::Outcome(Outcome::Refused(Refusal::Frozen))
+                }
+                _ => Reply::Failed(Failure::SequenceNotReached),
+            };
         }
         let reply = match self {
             Self::SignedRead { replies, .. } => {

@@ -189,6 +189,9 @@ pub enum Failure {
     InvalidProof(AccessError),
     #[error("the gateways or the validators do not support the operation; upgrade them")]
     Unsupported,
+    /// The result of a proposal. Its reply is [`Refusal::Frozen`], as for a transfer.
+    #[error("{}", Refusal::Frozen)]
+    Frozen,
 }
 
 /// One slot at all validators that answered. The counts are not sent: [`Self::new`] derives them.

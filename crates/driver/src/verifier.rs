@@ -101,6 +101,7 @@ impl Verifier {
             (Operation::Propose { signed, .. }, Reply::Acceptors(report)) => {
                 report.verify(network, &signed.proposal, quorum)
             }
+            (Operation::Propose { .. }, Reply::Outcome(Outcome::Refused(Refusal::Frozen))) => true,
             (Operation::QuerySlot { slot, nonce, .. }, Reply::Slot(_) | Reply::RevokedSlot(_)) => {
                 let report = self.verify_slot_report(*slot, *nonce, reply.into_slot_report()?)?;
                 return Some(Reply::from_slot_report(report));

@@ -145,6 +145,7 @@ impl From<Failure> for Problem {
                 ProblemCode::NoQuorum
             }
             Failure::SequenceNotReached => ProblemCode::SequenceNotReached,
+            Failure::Frozen => ProblemCode::Frozen,
             Failure::InvalidCertificate => ProblemCode::InvalidCertificate,
             Failure::InvalidProof(_) => ProblemCode::Unauthorized,
         };

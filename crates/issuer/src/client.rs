@@ -1,6 +1,6 @@
 //! Reads the network's entries, hands new ones to the validators, and collects their acknowledgments.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use quorumpay_client::DelegateCredential;
@@ -135,6 +135,7 @@ impl IssuerClient {
     ) -> Result<(Vec<AcknowledgmentQuorum>, [u8; 16], Vec<Acknowledgments>), Error> {
         let (mut quorums, mut rounds) =
             (vec![None; addresses.len()], self.connections.start_rounds());
+        let mut first_sequences = HashMap::new();
         loop {
             let open = Vec::from_iter((0..addresses.len()).filter(|each| quorums[*each].is_none()));
             let nonce = rand::random();
@@ -146,7 +147,11 @@ impl IssuerClient {
             let is_final = |quorum: Option<AcknowledgmentQuorum>| {
                 quorum.is_some_and(|quorum| {
                     quorum.get_order().is_none_or(|order| order.permits_vote(None))
-                        || quorum.members.iter().all(|each| each.1.pending == PendingDebit::None)
+                        || (!quorum.spans_sequences()
+                            && quorum
+                                .members
+                                .iter()
+                                .all(|each| each.1.pending == PendingDebit::None))
                 })
             };
             let exchange =
@@ -157,7 +162,12 @@ impl IssuerClient {
                 })
                 .await?;
             for (index, quorum) in open.into_iter().zip(self.select_quorums(&requests, &results)) {
-                quorums[index] = quorum;
+                // A quorum at one sequence proves more. It follows unless the account keeps closing slots.
+                quorums[index] = quorum.filter(|quorum| {
+                    let sequence = quorum.compute_sequence(self.get_network().get_committee());
+                    !quorum.spans_sequences()
+                        || sequence > *first_sequences.entry(index).or_insert(sequence) + 1
+                });
             }
             if quorums.iter().all(Option::is_some) {
                 return Ok((quorums.into_iter().flatten().collect(), nonce, results));

@@ -57,23 +57,17 @@ impl Ledger {
         }
     }
 
+    /// No order of the issuer matters here. A revocation and a cancellation move no money, and the rule of
+    /// transfers decides whether an order permits a confirmation.
     fn check_expiry(&self, request: &ExpiryRequest) -> Option<RefusalReason> {
         let (table, locks) = (self.accounts.get_table(), &self.local.locks);
         let sender = table.find(&request.get_slot().sender);
-        // The rule of transfers decides whether the order permits a confirmation.
-        let is_frozen = !matches!(request, ExpiryRequest::Confirmation(_))
-            && self
-                .local
-                .network_entries
-                .get_orders()
-                .refuses_vote(&request.get_slot().sender, None);
         find_expiry_refusal(
             request,
             &sender.map(|sender| table[sender].get_state()).unwrap_or_default(),
             sender.is_some_and(|sender| locks.is_locked(&self.accounts, sender)),
             sender.and_then(|each| locks.expiries.get_slot(each)).unwrap_or(&SlotExpiry::default()),
         )
-        .or(is_frozen.then_some(RefusalReason::Frozen))
     }
 
     /// Runs the rule and the admission of transfers over the confirmations without a refusal, and adds theirs.

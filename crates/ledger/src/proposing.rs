@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
-    Address, Amount, Transfer,
+    AccountState, Address, Amount, Transfer,
     proposal::{PauseRequest, Proposal, ProposalHeader, get_device_number},
 };
 
@@ -12,21 +12,36 @@ use crate::{
 };
 
 impl Ledger {
+    /// Returns whether an order of the issuer forbids the payment that `proposal` proposes. Any device would
+    /// complete a stored one after the unfreeze.
+    pub fn is_frozen_proposal(&self, proposal: &Proposal, header: &ProposalHeader) -> bool {
+        let orders = self.local.network_entries.get_orders();
+        proposal.transfer.as_ref().is_some_and(|transfer| !transfer.is_cancellation())
+            && orders.refuses_vote(&proposal.slot.sender, header.transfer_id.as_ref())
+    }
+
     /// Grants `proposal`, whose `header` the caller has verified, unless a higher ballot is promised.
     /// Returns the slot's entry, or `None` if the slot is not the sender's next, the balance does not
-    /// cover the proposal, a vote would refuse it for the opening fee, or the table is full.
+    /// cover the proposal, a vote would refuse it for an order or the opening fee, or the table is full.
     pub fn record_proposal(
         &mut self,
-        Proposal { slot, transfer, terms, openings, .. }: Proposal,
+        proposal: Proposal,
         header: ProposalHeader,
         now: Duration,
     ) -> Option<Arc<AcceptorEntry>> {
+        if self.is_frozen_proposal(&proposal, &header) {
+            return None;
+        }
+        let Proposal { slot, transfer, terms, openings, .. } = proposal;
         let table = self.accounts.get_table();
         let account = table.find_many(&[slot.sender])[0]?;
         let state = table[account].get_state();
-        let required =
-            transfer.as_ref().map_or(Amount::ZERO, |transfer| transfer.get_total()).max(Amount(1));
-        if state.next_sequence < slot.sequence || state.balance < required {
+        let required = transfer.as_ref().map_or(Amount::ZERO, |transfer| transfer.get_total());
+        // An empty account can close a slot, but an address that has never had a credit stores nothing.
+        if state == AccountState::default()
+            || state.next_sequence < slot.sequence
+            || state.balance < required
+        {
             return None;
         }
         if terms.pause_ms > 0 {

@@ -3,7 +3,8 @@
 //! The Byzantine validator joins every quorum, so two compatible statements of honest validators complete one. It adds any
 //! funded transfers to a recovery, and acknowledges any order with a high balance and no lock. A recovery needs
 //! all other validators, so none overlap, and a view is the number of disk losses that a validator knows.
-//! A transfer counts as certified as soon as its votes exist, whether or not anyone reveals them.
+//! A transfer counts as certified as soon as its votes exist, whether or not anyone reveals them. A slot closes
+//! in one step, because the slot model shows that a cancellation and a transfer are never both certified.
 
 use std::num::NonZeroUsize;
 
@@ -13,6 +14,7 @@ use crate::index_set::IndexSet;
 use crate::search::{Outcome, Search, search_model};
 
 const HONEST_COUNT: usize = 3;
+const HONEST_PAIRS: [[usize; 2]; 3] = [[0, 1], [0, 2], [1, 2]];
 /// The account's balance before its first transfer.
 const BALANCE: u8 = 3;
 
@@ -21,6 +23,10 @@ pub const FREEZE_PROMISE: &str =
     "a frozen account makes only an acknowledged or permitted transfer";
 pub const STRANDED_BALANCE: &str = "a seized account keeps its stranded amount";
 pub const APPLICABLE_CERTIFICATE: &str = "every validator applies a frozen account's certificate";
+pub const CLOSABLE_SLOT: &str = "the owner can close a slot that a quorum has not locked";
+pub const REACHABLE_PROMISE: &str = "a quorum with one order can acknowledge it at any sequences";
+/// Any device of the key completes a stored proposal after the unfreeze.
+pub const NO_FROZEN_PROPOSAL: &str = "an attempt during a freeze leaves no proposal";
 
 /// A rule without which a quorum of acknowledgments proves something false.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,7 +50,13 @@ pub enum Rule {
     /// A promise needs q acknowledgments, and not f + 1.
     QuorumOfAcknowledgments,
     CompatibleAcknowledgments,
-    AcknowledgmentsAtOneSequence,
+    /// A frozen account may revoke and cancel a slot.
+    CloseFrozenSlots,
+    RefuseFrozenProposal,
+    /// Acknowledgments at different sequences are a quorum, because the owner can close slots without an end.
+    QuorumAcrossSequences,
+    /// Such a quorum proves only its lowest balance.
+    LowestBalanceAcrossSequences,
     /// An abstention stands for every transfer of its slot, and not for its pair.
     AbstentionIsUnbounded,
     /// The stranded amount starts from the (f + 1)-th highest balance, and not from the highest.
@@ -78,6 +90,8 @@ pub struct FreezeModel {
     pub orders: &'static [Order],
     /// The honest validators that lose their disks, in order.
     pub losses: &'static [usize],
+    /// How many of its first slots the owner may close.
+    pub closable_count: u8,
     pub removed_rule: Option<Rule>,
 }
 
@@ -101,6 +115,14 @@ pub enum Action {
     Apply {
         validator: usize,
         is_checkpoint: bool,
+    },
+    /// Two honest validators vote for the revocation and the cancellation of their next slot.
+    CloseSlot {
+        voters: [usize; 2],
+    },
+    /// A device proposes the last transfer while every validator has a freeze.
+    ProposeInFreeze {
+        validator: usize,
     },
     LoseDisk,
     Report {
@@ -140,6 +162,9 @@ pub struct State {
     /// By transfer.
     kept_votes: [Option<Signer>; 4],
     certified: IndexSet,
+    /// The sequences that have a certified cancellation.
+    closed: IndexSet,
+    has_frozen_proposal: bool,
     kept_acknowledgment: Option<(u8, Validator)>,
     promise: Option<Promise>,
     loss_count: u8,
@@ -221,6 +246,17 @@ impl FreezeModel {
             && validator.locks.iter().all(|lock| lock == transfer)
     }
 
+    /// Returns the sequence of the open slot that `voters` share, if neither has a lock.
+    fn find_unlocked_slot(&self, state: &State, voters: [usize; 2]) -> Option<u8> {
+        let [first, second] = voters.map(|voter| state.validators[voter]);
+        (first.sequence == second.sequence
+            && first.locks.union(second.locks) == IndexSet::EMPTY
+            && self.find_subject(state).is_none_or(|subject| !voters.contains(&subject))
+            && first.sequence < self.closable_count
+            && !self.has_certificate(state, first.sequence))
+        .then_some(first.sequence)
+    }
+
     /// Returns whether the signers differ, and neither statement's view has a later loss of the other's signer.
     fn are_compatible(&self, first: Signer, second: Signer) -> bool {
         let is_superseded = |(signer, view): Signer, (_, other_view): Signer| {
@@ -232,8 +268,9 @@ impl FreezeModel {
     fn compute_promise(&self, state: &State, pair: [Validator; 2]) -> Option<Promise> {
         let sequence = pair[0].sequence.max(pair[1].sequence);
         let lowest_sequence = pair[0].sequence.min(pair[1].sequence);
+        let is_mixed = lowest_sequence < sequence;
         if pair[0].order != pair[1].order
-            || (lowest_sequence < sequence && self.has_rule(Rule::AcknowledgmentsAtOneSequence))
+            || (is_mixed && !self.has_rule(Rule::QuorumAcrossSequences))
         {
             return None;
         }
@@ -246,8 +283,13 @@ impl FreezeModel {
         let pending_total = pending.iter().map(|index| self.transfers[index].amount).max();
         let pending_total = pending_total.filter(|_| self.has_rule(Rule::SubtractPendingTotal));
         // The Byzantine validator's balance is the highest, so the second highest is the higher honest one.
-        let balance = self.compute_balance(state, lowest_sequence)
-            + u8::from(!self.has_rule(Rule::DiscardHighestBalances));
+        let balance = match is_mixed && self.has_rule(Rule::LowestBalanceAcrossSequences) {
+            true => self.compute_balance(state, sequence),
+            false => {
+                self.compute_balance(state, lowest_sequence)
+                    + u8::from(!self.has_rule(Rule::DiscardHighestBalances))
+            }
+        };
         let order = self.get_effective_order(pair[0].order);
         Some(Promise {
             order: pair[0].order?.into(),
@@ -299,7 +341,8 @@ impl FreezeModel {
     }
 
     fn has_certificate(&self, state: &State, sequence: u8) -> bool {
-        state.certified.iter().any(|index| self.transfers[index].sequence == sequence)
+        state.closed.contains(sequence.into())
+            || state.certified.iter().any(|index| self.transfers[index].sequence == sequence)
     }
 }
 
@@ -314,12 +357,14 @@ impl Model for FreezeModel {
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         let subject = self.find_subject(state);
         actions.extend((state.signed_order_count < self.orders.len()).then_some(Action::SignOrder));
+        actions.extend(HONEST_PAIRS.map(|voters| Action::CloseSlot { voters }));
         for validator in 0..HONEST_COUNT {
             let orders = 0..state.signed_order_count;
             actions.extend(orders.map(|order| Action::DeliverOrder { validator, order }));
             if subject == Some(validator) {
                 continue;
             }
+            actions.push(Action::ProposeInFreeze { validator });
             for flag in [false, true] {
                 let vote = |transfer| Action::Vote { validator, transfer, is_kept: flag };
                 actions.extend((0..self.transfers.len()).map(vote));
@@ -361,7 +406,9 @@ impl Model for FreezeModel {
                     ((index as u8, validator.view), &mut next.kept_votes[transfer]);
                 if is_kept {
                     *kept = Some(signer).filter(|_| !state.certified.contains(transfer));
-                } else if kept.take_if(|other| self.are_compatible(*other, signer)).is_some() {
+                } else if kept.take_if(|other| self.are_compatible(*other, signer)).is_some()
+                    && !state.closed.contains(validator.sequence.into())
+                {
                     next.certified.insert(transfer);
                 }
             }
@@ -389,6 +436,17 @@ impl Model for FreezeModel {
                 if is_checkpoint && !self.has_rule(Rule::InstallationKeepsOrders) {
                     next.validators[validator].order = None;
                 }
+            }
+            Action::CloseSlot { voters } => {
+                let is_frozen = voters.iter().any(|each| self.is_frozen(&state.validators[*each]));
+                (!is_frozen || self.has_rule(Rule::CloseFrozenSlots)).then_some(())?;
+                next.closed.insert(self.find_unlocked_slot(state, voters)?.into());
+            }
+            Action::ProposeInFreeze { validator } => {
+                state.validators.iter().all(|each| self.is_frozen(each)).then_some(())?;
+                let funded = self.list_funded(state, &state.validators[validator]);
+                next.has_frozen_proposal |= funded.contains(self.transfers.len() - 1)
+                    && !self.has_rule(Rule::RefuseFrozenProposal);
             }
             Action::LoseDisk => {
                 next.loss_count += 1;
@@ -431,6 +489,22 @@ impl Model for FreezeModel {
                         == model.apply_certificate(state, validator).is_some()
                 })
             }),
+            Property::always(CLOSABLE_SLOT, |model: &Self, state: &State| {
+                HONEST_PAIRS.into_iter().all(|voters| {
+                    model.find_unlocked_slot(state, voters).is_none()
+                        || model.next_state(state, Action::CloseSlot { voters }).is_some()
+                })
+            }),
+            Property::always(REACHABLE_PROMISE, |model: &Self, state: &State| {
+                HONEST_PAIRS.map(|pair| pair.map(|each| state.validators[each])).iter().all(
+                    |pair| {
+                        !model.is_frozen(&pair[0])
+                            || pair[0].order != pair[1].order
+                            || model.compute_promise(state, *pair).is_some()
+                    },
+                )
+            }),
+            Property::always(NO_FROZEN_PROPOSAL, |_, state: &State| !state.has_frozen_proposal),
             Property::sometimes("a promise includes a certified transfer", |_, state: &State| {
                 state.promise.is_some() && state.certified != IndexSet::EMPTY
             }),

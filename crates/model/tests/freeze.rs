@@ -3,8 +3,8 @@
 use std::num::NonZeroUsize;
 
 use quorumpay_model::freeze::{
-    APPLICABLE_CERTIFICATE, Action, FREEZE_PROMISE, FreezeModel, Order::*, Rule, STRANDED_BALANCE,
-    Transfer, check_freeze,
+    APPLICABLE_CERTIFICATE, Action, CLOSABLE_SLOT, FREEZE_PROMISE, FreezeModel, NO_FROZEN_PROPOSAL,
+    Order::*, REACHABLE_PROMISE, Rule, STRANDED_BALANCE, Transfer, check_freeze,
 };
 use quorumpay_model::{Outcome, Search};
 
@@ -14,14 +14,20 @@ const fn build_transfer(sequence: u8, amount: u8) -> Transfer {
 
 const TWO_SLOTS: &[Transfer] = &[build_transfer(0, 1), build_transfer(1, 1)];
 const ONE_SLOT: &[Transfer] = &[build_transfer(0, 3), build_transfer(0, 1), build_transfer(0, 1)];
-const FREEZE: FreezeModel =
-    FreezeModel { transfers: TWO_SLOTS, orders: &[Freeze], losses: &[0], removed_rule: None };
+const FREEZE: FreezeModel = FreezeModel {
+    transfers: TWO_SLOTS,
+    orders: &[Freeze],
+    losses: &[0],
+    closable_count: 0,
+    removed_rule: None,
+};
 const SEIZURE: FreezeModel = FreezeModel { orders: &[Seize], ..FREEZE };
 const LATE_UNFREEZE: FreezeModel = FreezeModel { orders: &[Unfreeze, Freeze], ..FREEZE };
 const PERMIT: FreezeModel = FreezeModel { orders: &[Freeze, Permit], ..FREEZE };
 const UNFROZEN_SEIZURE: FreezeModel = FreezeModel { orders: &[Seize, Unfreeze], ..FREEZE };
 const NEW_CONFIG: FreezeModel = FreezeModel { orders: &[Seize, Reconfigure], ..FREEZE };
 const EQUIVOCATION: FreezeModel = FreezeModel { transfers: ONE_SLOT, ..SEIZURE };
+const CLOSED_SLOTS: FreezeModel = FreezeModel { closable_count: 2, ..SEIZURE };
 const TWO_LOSSES: FreezeModel = FreezeModel { losses: &[0, 1], ..SEIZURE };
 
 fn check_model(model: FreezeModel) -> Outcome<Action> {
@@ -32,9 +38,16 @@ fn check_model(model: FreezeModel) -> Outcome<Action> {
 
 #[test]
 fn promises_hold_with_a_byzantine_validator_and_disk_losses() {
-    for model in
-        [FREEZE, LATE_UNFREEZE, PERMIT, UNFROZEN_SEIZURE, NEW_CONFIG, EQUIVOCATION, TWO_LOSSES]
-    {
+    for model in [
+        FREEZE,
+        LATE_UNFREEZE,
+        PERMIT,
+        UNFROZEN_SEIZURE,
+        NEW_CONFIG,
+        EQUIVOCATION,
+        CLOSED_SLOTS,
+        TWO_LOSSES,
+    ] {
         let outcome = check_model(model);
         assert!(outcome.is_success(), "{model:?}: {outcome:#?}");
     }
@@ -55,7 +68,10 @@ fn each_rule_is_needed() {
         (Rule::InstallationKeepsOrders, FREEZE, FREEZE_PROMISE),
         (Rule::QuorumOfAcknowledgments, FREEZE, FREEZE_PROMISE),
         (Rule::CompatibleAcknowledgments, FREEZE, FREEZE_PROMISE),
-        (Rule::AcknowledgmentsAtOneSequence, SEIZURE, STRANDED_BALANCE),
+        (Rule::CloseFrozenSlots, CLOSED_SLOTS, CLOSABLE_SLOT),
+        (Rule::RefuseFrozenProposal, FREEZE, NO_FROZEN_PROPOSAL),
+        (Rule::QuorumAcrossSequences, CLOSED_SLOTS, REACHABLE_PROMISE),
+        (Rule::LowestBalanceAcrossSequences, SEIZURE, STRANDED_BALANCE),
         (Rule::AbstentionIsUnbounded, EQUIVOCATION, STRANDED_BALANCE),
         (Rule::DiscardHighestBalances, SEIZURE, STRANDED_BALANCE),
         (Rule::SubtractPendingTotal, SEIZURE, STRANDED_BALANCE),

@@ -311,6 +311,7 @@ pub struct AcceptorReport {
     #[borsh(deserialize_with = "read_validator_list")]
     pub states: Vec<Signed<AcceptorState>>,
     /// The accepted transfer with the highest ballot in `states`, unless the proposal had a transfer.
+    /// Without `states`, it is the proposed transfer, which an order of the issuer forbids.
     pub transfer: Option<Arc<ProposedTransfer>>,
     /// The latest one of each device that these validators hold.
     #[borsh(deserialize_with = "read_pause_requests")]

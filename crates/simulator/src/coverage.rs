@@ -109,6 +109,7 @@ pub enum Counter {
     /// Distinct quorums of acknowledgments, and those of them that show a lock.
     AcknowledgedFreezes,
     FreezesWithLocks,
+    FreezesAcrossSequences,
     IssuerReconfigurations,
 }
 

@@ -207,7 +207,7 @@ impl Simulation {
                     }
                     ClientId::Issuer(_) => {
                         if let Some(issuer) = &mut self.issuer {
-                            issuer.handle_input(environment, validator, input)
+                            issuer.handle_input(environment, validator, input)?
                         }
                     }
                     ClientId::Attack(index) => {

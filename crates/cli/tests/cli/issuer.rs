@@ -4,8 +4,9 @@ use std::{fs, time::Duration};
 
 use quorumpay_harness::{cluster::ClusterOptions, faults::disk::wipe_data};
 use quorumpay_protocol::{
-    Amount,
+    Amount, Sequence,
     message::{RefusalReason, Request, Response},
+    proposal::{Ballot, Proposal, ProposalTerms, ProposedTransfer},
     recovery::Phase,
     testing::TestNetwork,
 };
@@ -100,7 +101,7 @@ fn frozen_wallet_keeps_its_payment_until_the_unfreeze() {
     shell.stop_devnet(Signal::INT);
     shell.run_devnet();
     let pay = format!("wallet pay --wallet alice --to {bob} --amount 2 --idempotency-key rent");
-    for options in ["", "--direct", "--expires-in 1"] {
+    for options in ["", "--direct"] {
         let message = shell.expect_error(6, &format!("{pay} --timeout 3 {options}"));
         assert!(message.contains("the issuer has frozen"), "{options}: {message}");
     }
@@ -110,9 +111,57 @@ fn frozen_wallet_keeps_its_payment_until_the_unfreeze() {
         expect_exit_code(&mut shell.build_command("issuer submit first second"), 4)["superseded_count"],
         1
     );
-    shell.expect_error(16, &pay);
-    shell.run_command(&format!("wallet pay --wallet alice --to {bob} --amount 3"));
-    shell.wait_for_balance("alice", 8);
+    shell.run_command("wallet resume --wallet alice");
+    shell.wait_for_balance("alice", 9);
+}
+
+#[test]
+fn attempts_during_a_freeze_end_in_it_and_no_other_device_makes_them() {
+    let shell = Shell::start_devnet();
+    let [owner, shop] = ["phone", "shop"].map(|name| shell.create_funded_wallet(name, 10));
+    let pay = |options: &str| format!("wallet pay --to {shop} {options}");
+    shell.run_command(&pay("--wallet phone --amount 1"));
+    shell.run_command("wallet export --wallet phone --key-file key.pem");
+    shell.run_command(&format!("issuer freeze {owner} --reference case-13 {KEYS}"));
+    shell.expect_error(16, &pay("--wallet phone --amount 2 --expires-in 1"));
+    shell.expect_error(6, &pay("--wallet phone --amount 3 --idempotency-key tea --timeout 2"));
+    shell.run_command("wallet cancel --wallet phone tea");
+    let message = shell.expect_error(6, &pay("--wallet phone --amount 4 --timeout 2"));
+    assert!(message.contains("the issuer has frozen"), "{message}");
+    shell.run_command("wallet restore --wallet laptop --key-file key.pem");
+    shell.run_command(&format!("issuer unfreeze {owner} --reference case-14 {KEYS}"));
+    shell.run_command(&pay("--wallet laptop --amount 9"));
+    shell.wait_for_balance("shop", 20);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_of_a_seized_account_cancels_an_earlier_proposal_or_a_single_lock() {
+    let (test, shell) = (TestCluster::start(&[1000, 100, 100]).await, Shell::new());
+    configure_issuer(&test, &shell);
+    test.kill_relays().await;
+    let [proposed, locked] = [1, 2].map(|sender| test.keys.sign_transfer(sender, 0, &[(0, 5)]));
+    let proposal = Proposal {
+        slot: *proposed.transfer.get_slot(),
+        ballot: Ballot { round: 1, nonce: [0; 16] },
+        transfer: Some(ProposedTransfer::new_payment(proposed.transfer)),
+        terms: ProposalTerms::default(),
+        openings: None,
+    };
+    let signed = proposal.sign(test.get_network().get_id(), &TestNetwork::derive_account_key(1));
+    for validator in 0..4 {
+        test.send_request(validator, Request::Propose(signed.clone().into())).await;
+    }
+    test.request_vote(0, &locked).await;
+    for account in [1, 2] {
+        let (address, name) = (format_address(&test, account), format!("lost-{account}"));
+        shell.run_command(&format!("issuer seize {address} --reference case-15 {KEYS}"));
+        let key = TestNetwork::derive_account_key(account);
+        WalletDirectory::create(shell.get_path(&name), &key, KeyOrigin::Imported, None).unwrap();
+        shell.run_command(&format!("wallet restore --wallet {name}"));
+        let status = &shell.run_command(&format!("issuer status {address}"))["accounts"][0];
+        assert_eq!(status["next_sequence"], json!(Sequence(1)));
+        assert_eq!(status["stranded"], Amount(100).to_string());
+    }
 }
 
 #[test]

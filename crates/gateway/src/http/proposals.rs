@@ -6,7 +6,7 @@ use axum::{
     Extension, Json,
     extract::{Request, State},
 };
-use quorumpay_client::{Operation, Reply};
+use quorumpay_client::{Failure, Operation, Outcome, Refusal, Reply};
 use quorumpay_http::{EmptyQuery, Problem};
 use quorumpay_protocol::proposal;
 
@@ -56,9 +56,10 @@ pub async fn submit_proposal(
             &client,
             Operation::Propose { signed, awaits_all },
             |reply| match reply {
-                Reply::Acceptors(report) => Some(AcceptorReport::new(&report)),
+                Reply::Acceptors(report) => Some(Ok(AcceptorReport::new(&report))),
+                Reply::Outcome(Outcome::Refused(Refusal::Frozen)) => Some(Err(Failure::Frozen)),
                 _ => None,
             },
         );
-    Ok(Json(report.await?))
+    Ok(Json(report.await??))
 }

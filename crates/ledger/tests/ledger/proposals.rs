@@ -72,6 +72,16 @@ fn only_a_funded_proposal_for_the_next_slot_is_stored() {
     assert!(ledger.take_changes().is_empty());
 }
 
+#[test]
+fn empty_account_gets_a_promise_but_proposes_no_payment() {
+    let network = TestNetwork::new(4, &[100, 0]);
+    let mut ledger = create_ledger(&network);
+    apply_batch(&network, &mut ledger, &[network.sign_transfer(0, 0, &[(1, 100)])]);
+    let next = network.sign_transfer(0, 1, &[(1, 1)]);
+    assert_eq!(send_ballot(&mut ledger, 1, &next, false), Some((1, None)));
+    assert_eq!(send_ballot(&mut ledger, 1, &next, true), None);
+}
+
 /// Returns whether the account `sender` can propose `output_count` outputs after others have filled
 /// the table. Account 0 has nearly all of the supply, and account 700 has sent a first phase before.
 fn can_propose_in_full_table(sender: usize, output_count: usize) -> bool {

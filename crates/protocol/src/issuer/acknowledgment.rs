@@ -42,6 +42,12 @@ pub struct AccountAcknowledgment {
     pub pending: PendingDebit,
 }
 
+impl AccountAcknowledgment {
+    pub fn is_frozen(&self) -> bool {
+        self.order.is_some_and(|order| !order.permits_vote(None))
+    }
+}
+
 /// An active validator's durable state of each address of a [`ReadRequest`], in order.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct OrderAcknowledgment {
@@ -61,8 +67,8 @@ impl Statement for OrderAcknowledgment {
     }
 }
 
-/// Exactly q acknowledgments of one order at one sequence, by ascending pending total. If the order freezes,
-/// only a transfer that one of them shows, or that the order permits, can still be certified.
+/// Exactly q acknowledgments of one order. If the order freezes, only a transfer that one of them shows, that an
+/// honest member has applied, or that the order permits, can have a certificate.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct AcknowledgmentQuorum {
     pub config_id: Option<EntryId>,
@@ -71,17 +77,28 @@ pub struct AcknowledgmentQuorum {
 
 impl AcknowledgmentQuorum {
     /// Selects a quorum for the address at `index` from `acknowledgments`, which are verified, compatible and
-    /// of distinct signers. It takes the lowest pending totals, so that faulty validators cannot raise those.
+    /// of distinct signers. It prefers one sequence, but a frozen account that keeps closing slots may never have that.
     pub fn select<'a>(
+        committee: &Committee,
+        acknowledgments: impl Iterator<Item = &'a Signed<OrderAcknowledgment>> + Clone,
+        index: usize,
+    ) -> Option<Self> {
+        [true, false].into_iter().find_map(|needs_one_sequence| {
+            Self::select_members(committee, acknowledgments.clone(), index, needs_one_sequence)
+        })
+    }
+
+    /// Takes the members that prove the highest stranded amount, so that faulty validators cannot lower it.
+    fn select_members<'a>(
         committee: &Committee,
         acknowledgments: impl Iterator<Item = &'a Signed<OrderAcknowledgment>>,
         index: usize,
+        needs_one_sequence: bool,
     ) -> Option<Self> {
         let candidates = Vec::from_iter(acknowledgments.filter_map(|signed| {
             let account = signed.body.accounts.get(index)?;
-            // An account that is not frozen may be at another sequence in each acknowledgment.
-            let is_frozen = account.order.is_some_and(|order| !order.permits_vote(None));
-            let sequence = is_frozen.then_some(account.next_sequence);
+            let sequence =
+                (needs_one_sequence && account.is_frozen()).then_some(account.next_sequence);
             Some(((signed.body.config_id, account.order, sequence), signed.signer, account))
         }));
         let quorum = committee.get_quorum();
@@ -89,7 +106,10 @@ impl AcknowledgmentQuorum {
         candidates.iter().take(committee.get_max_faulty() + 1).find_map(|(key, ..)| {
             let equal = candidates.iter().filter(|(other, ..)| other == key);
             let mut members = Vec::from_iter(equal.map(|(_, signer, each)| (*signer, **each)));
-            members.sort_by_key(|(_, account)| account.pending.get_total());
+            members.sort_by_key(|(_, account)| {
+                let balance = if needs_one_sequence { Amount::ZERO } else { account.balance };
+                i128::from(account.pending.get_total().0) - i128::from(balance.0)
+            });
             members.truncate(quorum);
             (members.len() == quorum).then_some(Self { config_id: key.0, members })
         })
@@ -99,10 +119,26 @@ impl AcknowledgmentQuorum {
         self.members[0].1.order
     }
 
-    /// Returns the (f + 1)-th highest balance, which an honest validator has at least.
+    /// Returns whether the account is frozen, and the members differ in its sequence.
+    pub fn spans_sequences(&self) -> bool {
+        let first = &self.members[0].1;
+        first.is_frozen()
+            && self.members.iter().any(|(_, each)| each.next_sequence != first.next_sequence)
+    }
+
+    /// Returns the (f + 1)-th highest balance, which an honest validator has at least. If the quorum spans
+    /// sequences, it returns the lowest, because only one member may have applied the last debit.
     pub fn compute_balance(&self, committee: &Committee) -> Amount {
         let mut balances = Vec::from_iter(self.members.iter().map(|(_, account)| account.balance));
-        *balances.select_nth_unstable_by(committee.get_max_faulty(), |a, b| b.cmp(a)).1
+        let rank =
+            if self.spans_sequences() { balances.len() - 1 } else { committee.get_max_faulty() };
+        *balances.select_nth_unstable_by(rank, |a, b| b.cmp(a)).1
+    }
+
+    /// Returns the (f + 1)-th lowest sequence, which lies between those of two honest validators.
+    pub fn compute_sequence(&self, committee: &Committee) -> Sequence {
+        let mut sequences = Vec::from_iter(self.members.iter().map(|(_, each)| each.next_sequence));
+        *sequences.select_nth_unstable(committee.get_max_faulty()).1
     }
 
     /// Returns the amount that the account can never spend, or `None` unless it is seized.
@@ -132,7 +168,7 @@ pub enum SeizureError {
     InvalidQuorum(#[from] CertificateError),
     #[error(transparent)]
     InvalidKeyChange(#[from] KeyChangeError),
-    #[error("no quorum acknowledges one seizure at one sequence")]
+    #[error("no quorum acknowledges one seizure")]
     NotSeized,
 }
 

@@ -33,8 +33,7 @@ impl Order {
         (self.state == OrderState::Seized, self.version, self.state)
     }
 
-    /// Returns whether the address may have a vote for `transfer_id`, or with `None` for a revocation or
-    /// a cancellation.
+    /// Returns whether the address may have a vote for `transfer_id`, or with `None` for every transfer.
     pub fn permits_vote(&self, transfer_id: Option<&TransferId>) -> bool {
         match &self.state {
             OrderState::Unfrozen => true,

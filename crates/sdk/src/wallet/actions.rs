@@ -41,7 +41,12 @@ pub async fn perform_action(client: &Client, signer: &Signer, action: Action) ->
                     .try_gateways(address, |gateway| gateway.submit_proposal(&signed, *awaits_all))
                     .await
             });
-            report.await.map(|report| ActionResult::Propose(Ok(report)))
+            match report.await {
+                Err(error) if error.code == "frozen" => {
+                    Ok(ActionResult::Propose(Err(Failure::Frozen)))
+                }
+                report => report.map(|report| ActionResult::Propose(Ok(report))),
+            }
         }
         Action::SubmitExpiry(step) => {
             let request = sign_expiry_step(client.network.get_id(), step, |digest| {

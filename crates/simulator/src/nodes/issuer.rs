@@ -1,17 +1,23 @@
 //! An issuer, and the owner of an account that tries to spend it until after its seizure.
 //!
-//! It freezes a wallet and two senders too, and unfreezes those when the faults end. It keeps every acknowledgment, and
+//! It freezes the wallets, also those with several devices, and two senders too, and unfreezes those when the faults end. It keeps every acknowledgment, and
 //! has the real code build quorums from any of them and from forged ones, which it then holds the network to.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use quorumpay_driver::Operation;
 use quorumpay_protocol::{
     Address, Amount, Batch, NetworkEntry, Sequence, Signed, SignedTransfer, Slot, TransferId,
+    expiry::{ExpiryRequest, Revocation},
     issuer::{
         AcknowledgmentQuorum, Order, OrderAcknowledgment, OrderList, OrderState, PendingDebit,
     },
-    message::{Envelope, ReadRequest, Request, Response},
+    message::{Envelope, ReadRequest, RefusalReason, Request, Response},
+    proposal::{Ballot, Proposal, ProposalTerms, ProposedTransfer},
     recovery::Phase,
     testing::TestNetwork,
 };
@@ -32,8 +38,14 @@ use crate::{
 const CLIENT: ClientId = ClientId::Issuer(0);
 const OWNER: usize = ATTACK_ACCOUNTS.end - 1;
 /// The accounts that get orders. Only the first is seized.
-const TARGETS: [usize; 4] =
-    [OWNER, WALLET_ACCOUNTS.start, SENDER_ACCOUNTS.start, SENDER_ACCOUNTS.start + 1];
+const TARGETS: [usize; 6] = [
+    OWNER,
+    WALLET_ACCOUNTS.start,
+    WALLET_ACCOUNTS.start + 1,
+    WALLET_ACCOUNTS.start + 2,
+    SENDER_ACCOUNTS.start,
+    SENDER_ACCOUNTS.start + 1,
+];
 /// How long the owner continues after the seizure is proven and the faults have ended.
 const FINAL_PERIOD: Duration = Duration::from_millis(500);
 
@@ -54,6 +66,8 @@ pub struct IssuerNode {
     has_final_orders: bool,
     end_time: Option<Duration>,
     next_request_id: u64,
+    /// That of the first request of [`Self::probe_seized_slot`].
+    first_probe_id: u64,
 }
 
 impl IssuerNode {
@@ -83,6 +97,7 @@ impl IssuerNode {
             has_final_orders: false,
             end_time: None,
             next_request_id: 0,
+            first_probe_id: u64::MAX,
         }
     }
 
@@ -91,15 +106,32 @@ impl IssuerNode {
         environment: &Environment,
         validator: usize,
         input: ClientInput,
-    ) {
-        if let ClientInput::Response(Envelope {
-            body: Response::Orders { acknowledgment, .. }, ..
-        }) = input
-            && !environment.scenario.compromised.contains(&validator)
-        {
-            let held = self.acknowledgments.entry(validator).or_default();
-            held.extend(Some(*acknowledgment).filter(|new| !held.contains(new)));
+    ) -> Checked {
+        let ClientInput::Response(Envelope { id, body }) = input else { return Ok(()) };
+        match body {
+            _ if environment.scenario.compromised.contains(&validator) => {}
+            Response::Orders { acknowledgment, .. } => {
+                let held = self.acknowledgments.entry(validator).or_default();
+                held.extend(Some(*acknowledgment).filter(|new| !held.contains(new)));
+            }
+            Response::Acceptor(report) => {
+                require!(
+                    report.states.is_empty(),
+                    Freezes,
+                    "validator {validator} stores a seized account's proposal"
+                );
+            }
+            Response::Vote(reply) if id >= self.first_probe_id => {
+                let is_frozen = reply.reasons.contains(&RefusalReason::Frozen);
+                require!(
+                    !is_frozen,
+                    Freezes,
+                    "validator {validator} refuses a seized account's revocation"
+                );
+            }
+            _ => {}
         }
+        Ok(())
     }
 
     pub fn run_step(&mut self, environment: &mut Environment, hosts: &[Host]) -> Checked {
@@ -122,6 +154,10 @@ impl IssuerNode {
         if self.are_final_orders_acknowledged() && self.find_stranded().is_some() {
             self.end_time.get_or_insert(scheduler.now + FINAL_PERIOD);
         }
+        if self.end_time.is_some_and(|time| time <= scheduler.now) {
+            self.probe_seized_slot(environment);
+        }
+        let scheduler = &mut environment.scheduler;
         if self.end_time.is_none_or(|time| scheduler.now < time) {
             let time = scheduler.now + scheduler.random.draw_ms(10..120);
             scheduler.set_timer(Timer::Client(CLIENT), time);
@@ -142,7 +178,7 @@ impl IssuerNode {
             let states = TARGETS
                 .map(|each| orders.refuses_vote(&environment.scenario.addresses[each], None));
             require!(
-                states == [true, false, false, false],
+                states == std::array::from_fn(|target| target == 0),
                 Liveness,
                 "validator {index} has the orders {states:?}"
             );
@@ -273,6 +309,35 @@ impl IssuerNode {
         }
     }
 
+    /// Has the seized owner propose its last transfer, and revoke that slot.
+    fn probe_seized_slot(&mut self, environment: &mut Environment) {
+        let scenario = &environment.scenario;
+        let (network_id, key) = (scenario.network.get_id(), &scenario.account_keys[OWNER]);
+        let transfer = self.transfers[self.transfers.len() - 1].1.transfer.clone();
+        let slot = *transfer.get_slot();
+        let proposal = Proposal {
+            slot,
+            ballot: Ballot { round: 1, nonce: [0; 16] },
+            transfer: Some(ProposedTransfer::new_payment(transfer)),
+            terms: ProposalTerms { skips_fee_check: true, ..ProposalTerms::default() },
+            openings: None,
+        };
+        let revocation = ExpiryRequest::Revocation(Revocation::sign(network_id, slot, key));
+        let requests = [
+            Request::Propose(proposal.sign(network_id, key).into()),
+            Request::ExpiryVote(Arc::new(revocation.into())),
+        ];
+        let seizures = self.promises.iter().filter(|(_, quorum)| {
+            quorum.get_order().is_some_and(|order| order.state == OrderState::Seized)
+        });
+        let signers = seizures.flat_map(|(_, quorum)| &quorum.members).map(|each| each.0.into());
+        let signers = Vec::from_iter(BTreeSet::from_iter(signers));
+        self.first_probe_id = self.next_request_id + 1;
+        for request in requests {
+            self.send_request(environment, &signers, request);
+        }
+    }
+
     /// Combines recent and old acknowledgments with those of Byzantine validators, which show no lock and the highest balance.
     fn assemble_promises(&mut self, Environment { scheduler, scenario, .. }: &mut Environment) {
         let (random, committee) = (&mut scheduler.random, scenario.network.get_committee());
@@ -305,6 +370,9 @@ impl IssuerNode {
                 let has_lock =
                     promise.1.members.iter().any(|(_, each)| each.pending != PendingDebit::None);
                 scheduler.coverage.add(Counter::FreezesWithLocks, has_lock.into());
+                scheduler
+                    .coverage
+                    .add(Counter::FreezesAcrossSequences, promise.1.spans_sequences().into());
                 scheduler.coverage.increment(Counter::AcknowledgedFreezes);
                 self.promises.push(promise);
             }
@@ -331,11 +399,14 @@ impl IssuerNode {
             self.promises.iter().filter(|(target, quorum)| self.is_in_force(*target, quorum))
         {
             let (address, first) = (self.query.addresses[*target], &quorum.members[0].1);
-            for (sequence, id) in checker.iter_payable(address, first.next_sequence) {
+            let honest = (quorum.members.iter())
+                .filter(|(signer, _)| !scenario.compromised.contains(&usize::from(*signer)));
+            let start = honest.map(|(_, account)| account.next_sequence).max().unwrap_or_default();
+            for (sequence, id) in checker.iter_payable(address, start) {
                 let is_shown = quorum.members.iter().any(|(_, account)| match account.pending {
                     PendingDebit::None => false,
                     PendingDebit::Locked { transfer_id, .. } => transfer_id == id,
-                    PendingDebit::Unbounded => sequence == first.next_sequence,
+                    PendingDebit::Unbounded => sequence == account.next_sequence,
                 });
                 let is_permitted =
                     first.order.is_some_and(|order| order.state == OrderState::Permitted(id));

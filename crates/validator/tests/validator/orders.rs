@@ -5,12 +5,14 @@ use std::sync::Arc;
 use quorumpay_protocol::{
     Amount, Batch, BatchTree, NetworkEntry, PartialBatch, Sequence, Signed, SignedTransfer,
     VoteBody,
+    expiry::Certified,
     issuer::{
         AccountAcknowledgment, OrderAcknowledgment, OrderState,
         OrderState::{Frozen, Permitted, Seized, Unfrozen},
         PendingDebit, SeizureError, SeizureProof,
     },
     message::{ReadRequest, RefusalReason, Rejection, Request, Response},
+    proposal::{Ballot, Proposal, ProposalTerms, ProposedTransfer},
     recovery::ReportPage,
     testing::TestNetwork,
 };
@@ -109,23 +111,69 @@ fn freeze_refuses_new_locked_and_endorsed_transfers_until_the_unfreeze() {
 }
 
 #[test]
-fn permit_admits_only_its_transfer_and_the_confirmation() {
+fn permit_admits_only_its_transfer_its_confirmation_and_the_closing_of_the_slot() {
     let (mut cluster, config) = start_cluster();
     let [transfer, other] = cluster.sign_equivocation();
     let test = &cluster.test;
     let requests = [
-        test.sign_revocation(0, 0),
-        test.sign_cancellation(0, 0),
-        test.sign_confirmation(0, &other),
-        test.sign_confirmation(0, &transfer),
+        (2, test.sign_revocation(0, 0)),
+        (2, test.sign_cancellation(0, 0)),
+        (0, test.sign_confirmation(0, &other)),
+        (0, test.sign_confirmation(0, &transfer)),
     ];
     let id = transfer.transfer.compute_id(test.network.get_id());
     cluster.submit_order(&config, 1, Permitted(id));
     assert_eq!(cluster.offer_transfer(0, &other), FROZEN);
-    let refusals =
-        requests.map(|each| cluster.list_refusals(0, Request::ExpiryVote(Arc::new(each.into()))));
-    assert_eq!(refusals, [&FROZEN[..], &FROZEN, &FROZEN, &[]]);
+    let refusals = requests.map(|(index, each)| {
+        cluster.list_refusals(index, Request::ExpiryVote(Arc::new(each.into())))
+    });
+    assert_eq!(refusals, [&[], &[], &FROZEN[..], &[]]);
     cluster.collect_votes(&[0, 1], &transfer);
+}
+
+#[test]
+fn frozen_account_stores_only_the_proposal_of_a_permitted_transfer() {
+    let (mut cluster, config) = start_cluster();
+    let [transfer, other] = cluster.sign_equivocation();
+    let network_id = *cluster.test.network.get_id();
+    cluster.submit_order(&config, 1, Permitted(transfer.transfer.compute_id(&network_id)));
+    for is_decision in [false, true] {
+        let mut propose = |round, signed: Option<&SignedTransfer>| {
+            let proposal = Proposal {
+                slot: *transfer.transfer.get_slot(),
+                ballot: Ballot { round, nonce: [0; 16] },
+                transfer: signed.map(|each| ProposedTransfer::new_payment(each.transfer.clone())),
+                terms: ProposalTerms { is_decision, ..ProposalTerms::default() },
+                openings: None,
+            };
+            let signed = proposal.sign(&network_id, &TestNetwork::derive_account_key(0));
+            match cluster.send_request(0, Request::Propose(signed.into())) {
+                Response::Acceptor(report) => (report.states.len(), report.transfer.is_some()),
+                response => panic!("expected a report, got {response:?}"),
+            }
+        };
+        assert_eq!(propose(1, Some(&other)), (0, true));
+        assert_eq!(propose(2, None), (1, false));
+        assert_eq!(propose(2, Some(&transfer)), (1, false));
+        assert_eq!(propose(3, None), (1, true));
+    }
+}
+
+#[test]
+fn seizure_of_an_account_that_closes_slots_is_proven_at_different_sequences() {
+    let (mut cluster, config) = start_cluster();
+    cluster.submit_order(&config, 1, Seized);
+    let acknowledgments = [0, 1, 2].map(|index| {
+        let acknowledgment = cluster.fetch_acknowledgment(index);
+        assert_eq!(acknowledgment.body.accounts[0].next_sequence, Sequence(index as u64));
+        let cancellation = cluster.test.sign_cancellation(0, index as u64);
+        let Certified::Record(record) = cluster.test.certify_expiries(&cancellation.into()) else {
+            unreachable!("the batch has a cancellation")
+        };
+        cluster.apply_records(0..3, &[record]);
+        acknowledgment
+    });
+    assert_eq!(cluster.verify_seizure(&acknowledgments), Ok(Amount(BALANCE)));
 }
 
 #[test]
@@ -280,11 +328,11 @@ fn seizure_proof_subtracts_the_highest_lock_and_resists_a_byzantine_validator() 
     assert_eq!(cluster.verify_seizure(&[a.clone(), b.clone(), high]), expected);
     let unbounded = forge(|account| account.pending = PendingDebit::Unbounded);
     assert_eq!(cluster.verify_seizure(&[a.clone(), b.clone(), c.clone(), unbounded]), expected);
-    let later = forge(|account| account.next_sequence = Sequence(1));
-    assert_eq!(
-        cluster.verify_seizure(&[a.clone(), b.clone(), later]),
-        Err(SeizureError::NotSeized)
-    );
+    // Only this member may have applied a debit, so its balance counts unless a quorum is at one sequence.
+    let later =
+        forge(|account| (account.next_sequence, account.balance) = (Sequence(1), Amount(10)));
+    assert_eq!(cluster.verify_seizure(&[a.clone(), b.clone(), later.clone()]), Ok(Amount(3)));
+    assert_eq!(cluster.verify_seizure(&[a.clone(), b.clone(), c.clone(), later]), expected);
 
     let mut altered = c.clone();
     altered.body.accounts[0].balance = Amount(1);

@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use quorumpay_driver::Failure;
+use quorumpay_driver::{Failure, Refusal};
 use quorumpay_protocol::{
     Address, Amount, Memo, Network, Output, Seed, Sequence, Transfer,
     codec::get_encoded_length,
@@ -360,7 +360,10 @@ impl<S: Store> WalletMachine<S> {
         report: Result<AcceptorReport, Failure>,
     ) -> Result<AcceptorReport, RetryReason> {
         let quorum = self.network.get_committee().get_quorum();
-        let report = report.map_err(|failure| RetryReason::UnansweredProposal(failure.to_string()));
+        let report = report.map_err(|failure| match failure {
+            Failure::Frozen => RetryReason::Refused(Refusal::Frozen),
+            failure => RetryReason::UnansweredProposal(failure.to_string()),
+        });
         let report = report.and_then(|report| {
             let is_valid = report.verify(&self.network, proposal, quorum);
             is_valid.then_some(report).ok_or(RetryReason::InvalidReply)

@@ -131,6 +131,7 @@ impl<S: Store> WalletMachine<S> {
         self.copy_check.record_result(now, self.describe_next_slot(), result.is_err());
         if let Err(retry_reason) = result {
             self.revoker.record_failure(now, &retry_reason);
+            self.revoke_frozen_restore(&retry_reason);
             self.retry_time = now + RETRY_BACKOFF.get_delay(self.failure_count);
             if is_ballot {
                 self.retry_time +=

@@ -20,7 +20,7 @@ use quorumpay_protocol::{
 };
 
 use super::{
-    Action, ExpiryStep, InFlight, RetryReason, WalletMachine, copy_check::Attempts,
+    Action, ExpiryStep, InFlight, RestoreState, RetryReason, WalletMachine, copy_check::Attempts,
     state_query::VerifiedAccountState,
 };
 use crate::{Store, WalletError};
@@ -98,6 +98,15 @@ impl<S: Store> WalletMachine<S> {
             self.state.set_revocation(None);
             self.revoker.is_new = true;
             (self.failure_count, self.retry_time) = Default::default();
+        }
+    }
+
+    /// A restore must end the open transfer of a lost store. During a freeze it can do so only by a cancellation.
+    pub(super) fn revoke_frozen_restore(&mut self, cause: &RetryReason) {
+        if *cause == RetryReason::Refused(Refusal::Frozen)
+            && matches!(self.restore, RestoreState::Running(_))
+        {
+            self.revoke_next_slot();
         }
     }
 

@@ -193,12 +193,10 @@ impl AccountView {
             PendingDebit::Locked { transfer_id, total } => Some((transfer_id, total)),
             PendingDebit::None | PendingDebit::Unbounded => None,
         }));
-        let mut sequences =
-            Vec::from_iter(quorum.members.iter().map(|(_, account)| account.next_sequence));
         Self {
             address: network.format_address(address),
             order: OrderView::new(order.map(|order| order.state), list.map(|list| &list.reference)),
-            next_sequence: *sequences.select_nth_unstable(committee.get_max_faulty()).1,
+            next_sequence: quorum.compute_sequence(committee),
             balance: quorum.compute_balance(committee),
             stranded: quorum.compute_stranded(committee),
             locks: (locks.into_iter())

@@ -271,6 +271,7 @@ impl WalletNode {
                 *result = Ok(report);
             }
             (ActionResult::Propose(result), Reply::Acceptors(report)) => *result = Ok(report),
+            (ActionResult::Propose(result), Reply::Outcome(_)) => *result = Err(Failure::Frozen),
             (ActionResult::QueryGateway { .. }, Reply::Failed(Failure::InvalidProof(error))) => {
                 action.deadline = environment.scheduler.now + OPERATION_TIMEOUT;
                 let (_, slot, nonce) = self.slot_query.expect("the action has a slot query");

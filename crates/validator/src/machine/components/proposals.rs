@@ -39,6 +39,11 @@ pub(crate) fn record_proposal(
     (header, proposal): (ProposalHeader, Proposal),
 ) {
     let (slot, signer) = (proposal.slot, context.signer.clone());
+    let is_frozen = context.ledger.is_frozen_proposal(&proposal, &header);
+    let refusal = AcceptorReport {
+        transfer: proposal.transfer.clone().filter(|_| is_frozen),
+        ..AcceptorReport::default()
+    };
     let entry = context.ledger.record_proposal(proposal, header, context.now);
     let pause_requests = context.ledger.list_pause_requests(&slot.sender, context.now);
     let longest_request = (pause_requests.iter().max_by_key(|each| each.header.terms.pause_ms))
@@ -57,7 +62,7 @@ pub(crate) fn record_proposal(
             pause_requests,
             grant: None,
         });
-        Ok(Response::Acceptor(report.unwrap_or_default()))
+        Ok(Response::Acceptor(report.unwrap_or(refusal)))
     });
 }
 
