@@ -56,6 +56,8 @@ pub enum ErrorKind {
     AccountLocked = 15,
     /// The payment has expired, and is never made.
     Expired = 16,
+    /// A payment that was to be cancelled is final, or may be.
+    AlreadySigned = 17,
 }
 
 /// The result of a command. `?` converts any error, and infers its kind from its type.
@@ -150,7 +152,6 @@ fn classify_wallet_error(error: &WalletError) -> ErrorKind {
         | UntrustedFee
         | WrongNetwork { .. }
         | WrongDevice { .. }
-        | AlreadySigned(_)
         | NotFound(_)
         | AlreadyExists(_)
         | InsecureMode { .. }
@@ -159,6 +160,7 @@ fn classify_wallet_error(error: &WalletError) -> ErrorKind {
         InsufficientFunds { .. } => ErrorKind::InsufficientFunds,
         NotSent(_) | Cancelled(_) | SignerFailed(_) => ErrorKind::NotSent,
         Expired(_) => ErrorKind::Expired,
+        AlreadySigned(_) => ErrorKind::AlreadySigned,
         Timeout(_) => ErrorKind::Unfinished,
         PossibleRepeat { .. } | Unconfirmed(_) => ErrorKind::NotConfirmed,
         CancellationUnconfirmed(_) | HistoryUnavailable(_) | Unavailable(_) => {

@@ -138,9 +138,7 @@ impl<S: Store> Dispatcher<S> {
         self.machine.prefetch_step(input.result.is_some());
         let state = &self.machine.state;
         let cancelled_keys = self.cancellations.iter().flat_map(|(keys, _)| keys);
-        cancelled_keys
-            .filter(|key| !state.queue.get_cancelling_keys().contains(key))
-            .for_each(|key| state.prefetch_number(key));
+        cancelled_keys.for_each(|key| state.prefetch_number(key));
         for (command, _) in &input.calls {
             match command {
                 Command::Enqueue(requests) => {

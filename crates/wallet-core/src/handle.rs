@@ -112,10 +112,11 @@ impl WalletHandle {
         self.send_command(Command::ForgetFailed(keys)).await.map(drop)
     }
 
-    /// Durably drops the payments with `keys` and frees those keys. It fails with [`WalletError::AlreadySigned`]
-    /// if one is final, and then drops none, or if a signed one becomes final despite its revocation. After dropping a payment that an unknown transfer
-    /// may have made, it fails with [`WalletError::Indeterminate`]. For an unused key that another copy may
-    /// have paid, it fails with [`WalletError::UnknownKey`].
+    /// Durably drops the payments with `keys` and frees those keys. Whatever it returns, the wallet sends none
+    /// of them again. It fails with [`WalletError::AlreadySigned`] if one is final, or becomes final despite its
+    /// revocation. After dropping a payment that an unknown transfer may have made, it fails with
+    /// [`WalletError::Indeterminate`]. For an unused key that another copy may have paid, it fails with
+    /// [`WalletError::UnknownKey`].
     ///
     /// It first waits for a check for such transfers, unless one has succeeded since the opening, and until the
     /// slot of a signed payment is closed. The payments stay queued until then. If no quorum answers, it fails with

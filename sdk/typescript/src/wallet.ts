@@ -186,7 +186,8 @@ export class Wallet {
 
   /**
    * Drops these payments and frees their keys, or throws `already_signed` if one is final, or is
-   * signed and becomes final after all. After dropping one that an unknown transfer may have made,
+   * signed and becomes final after all. The others are cancelled all the same, and one whose expiry
+   * time has passed ends as `expired`. After dropping one that an unknown transfer may have made,
    * it throws `indeterminate`. So it does for an unused key that another copy of the wallet may have
    * paid. Without a quorum it throws `unavailable`, and completes the cancellation later.
    */

@@ -309,7 +309,7 @@ fn closed_standard_output_is_not_an_error() {
 }
 
 #[test]
-fn pending_lists_payments_and_cancel_all_keeps_the_signed_one() {
+fn pending_lists_payments_and_cancel_all_ends_the_signed_one_too() {
     let shell = Shell::start_devnet();
     shell.create_funded_wallet("alice", 100);
     let bob = shell.create_wallet("bob");
@@ -319,9 +319,9 @@ fn pending_lists_payments_and_cancel_all_keeps_the_signed_one() {
         &shell,
         &format!("wallet pay --wallet alice --to {bob} --amount 1 --idempotency-key signed"),
     );
-    enqueue_payments(&shell, "alice", &bob, &["a", "b"]);
+    enqueue_payments(&shell, "alice", &bob, &["a", "b", "c"]);
 
-    assert!(shell.expect_error(3, "wallet cancel --wallet alice a typo").contains("typo"));
+    assert!(shell.expect_error(3, "wallet cancel --wallet alice c typo").contains("typo"));
     let list_payments = |command: &str, member: &str| {
         let document = shell.run_command(&format!("wallet {command} --wallet alice"));
         let payments = document[member].as_array().unwrap().iter();
@@ -332,9 +332,9 @@ fn pending_lists_payments_and_cancel_all_keeps_the_signed_one() {
         json!([["signed", true], ["a", false], ["b", false]])
     );
     assert_eq!(list_payments("cancel a", "cancelled"), json!([["a", false]]));
-    assert_eq!(list_payments("cancel --all", "cancelled"), json!([["b", false]]));
+    assert_eq!(list_payments("cancel --all", "cancelled"), json!([["signed", true], ["b", false]]));
     shell.run_command("wallet resume --wallet alice --direct");
-    assert_eq!(shell.run_command("wallet balance --wallet bob --direct")["balance"], "21.000000");
+    assert_eq!(shell.run_command("wallet balance --wallet bob --direct")["balance"], "20.000000");
 }
 
 #[test]

@@ -84,6 +84,19 @@ fn checkout_during_an_outage_expires_and_the_account_pays_again() {
     shell.wait_for_balance("shop", 3);
 }
 
+#[test]
+fn cancel_reports_a_payment_that_has_expired() {
+    let shell = Shell::start_devnet();
+    shell.create_funded_wallet("phone", 100);
+    let shop = shell.create_funded_wallet("shop", 1);
+    let pay = format!("wallet pay --wallet phone --to {shop} --amount 40 --idempotency-key order");
+    shell.signal_processes("validator", Signal::STOP);
+    shell.expect_error(6, &format!("{pay} --expires-in 1 --timeout 1"));
+    shell.signal_processes("validator", Signal::CONT);
+    shell.expect_error(16, "wallet cancel --wallet phone order");
+    shell.expect_error(16, &pay);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn signed_payment_expires_with_a_proof_unless_too_many_validators_have_locked_it() {
     let (test, shell, build_payment) = start_network().await;
@@ -131,7 +144,9 @@ async fn signed_payment_is_cancelled_unless_too_many_validators_have_locked_it()
     for validator in 0..2 {
         test.request_vote(validator, &signed).await;
     }
-    assert!(shell.expect_error(3, &cancel(1)).contains("cannot be cancelled"));
+    for _ in 0..2 {
+        assert!(shell.expect_error(17, &cancel(1)).contains("cannot be cancelled"));
+    }
     assert_eq!(shell.run_command(&build_payment(1, "--idempotency-key order"))["sequence"], 0);
 }
 

@@ -4,7 +4,10 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use quorumpay_driver::Failure;
-use quorumpay_protocol::proposal::{AcceptorReport, Proposal, ProposalTerms};
+use quorumpay_protocol::{
+    Amount,
+    proposal::{AcceptorReport, Proposal, ProposalTerms},
+};
 use rand::Rng;
 
 use super::{
@@ -58,20 +61,14 @@ impl<S: Store> WalletMachine<S> {
         keys.iter().for_each(|key| self.state.remove_failure(key));
     }
 
-    /// Starts the check for a newer copy, if cancelling `keys` needs one. Call [`Self::cancel_payments`] once
-    /// [`Self::is_cancellation_running`] is false, and before the next poll. It fails if a payment is final.
-    /// From the next commit on, the stored payments are never signed or sent, even after a restart.
+    /// Requests the cancellation of every unfinished payment with one of `keys`, and starts the check for a newer
+    /// copy if that is needed. From the next commit on, none of them is signed or sent, even after a restart. Call
+    /// [`Self::cancel_payments`] for the result once [`Self::is_cancellation_running`] is false.
     pub fn prepare_cancellation(&mut self, keys: &[IdempotencyKey]) -> Result<(), WalletError> {
-        let stored_keys = self.select_unfinished_keys(&BTreeSet::from_iter(keys))?;
-        let is_selected = |each: &QueuedPayment| stored_keys.contains(&each.payment.key);
+        let selected = self.select_cancellable_keys(&BTreeSet::from_iter(keys));
+        let is_selected = |each: &QueuedPayment| selected.contains(&each.payment.key);
         self.state.apply_to_selected(usize::MAX, is_selected, &PaymentEvent::RequestCancellation);
         self.revoker.start_attempts();
-        // The check may outlast a deadline, and the retry of an expired payment would be made.
-        if self.get_copy_status() == CopyStatus::Unchecked {
-            for key in keys {
-                self.state.apply_to_provisional(key, PaymentEvent::RequestCancellation);
-            }
-        }
         // A newer copy may also have used a key that this store lacks.
         if keys.iter().any(|key| self.is_cancelling(key))
             || (!keys.is_empty()
@@ -111,80 +108,84 @@ impl<S: Store> WalletMachine<S> {
         }
     }
 
-    /// Ends the unsigned payments with `keys` as [`WalletError::Cancelled`], and frees their keys. It
-    /// ignores an unused key, and cancels nothing if one is final. A payment that another copy may
-    /// have made, by [`Self::get_copy_status`], ends as [`WalletError::Indeterminate`], which is then the
-    /// result too. So it is for any key of a copy that is outdated, or may be by that status. Otherwise an
-    /// unused key that a transfer of another copy may have paid gives [`WalletError::UnknownKey`].
+    /// Ends the unsigned payments with `keys` as [`WalletError::Cancelled`], and frees their keys. A payment that
+    /// another copy may have made, by [`Self::get_copy_status`], ends as [`WalletError::Indeterminate`] instead.
     ///
-    /// With [`CopyStatus::Unchecked`] or a signed payment, it only prepares the cancellation, and fails with
-    /// [`WalletError::CancellationUnconfirmed`].
+    /// | first case that applies | error |
+    /// | --- | --- |
+    /// | A payment is final, or may be. The others are cancelled all the same | [`WalletError::AlreadySigned`] |
+    /// | A payment is signed, or the status is [`CopyStatus::Unchecked`], so the cancellation is only prepared | [`WalletError::CancellationUnconfirmed`] |
+    /// | A payment is indeterminate, or this copy is or may be outdated | [`WalletError::Indeterminate`] |
+    /// | Another copy or device may have paid an unused key | [`WalletError::UnknownKey`] |
     pub fn cancel_payments(&mut self, keys: &[IdempotencyKey]) -> Result<(), WalletError> {
-        let (key_list, keys) = (keys, BTreeSet::from_iter(keys));
-        let (durable, status) = (self.select_unfinished_keys(&keys)?, self.get_copy_status());
-        let mut signed = self.iter_unfinished().take(self.count_signed_payments());
-        let is_signed = signed.any(|payment| keys.contains(&payment.key));
-        drop(signed);
-        if is_signed || (status == CopyStatus::Unchecked && !keys.is_empty()) {
-            self.prepare_cancellation(key_list)?;
-            return Err(WalletError::CancellationUnconfirmed(self.get_retry_reason()));
-        }
-        let may_be_outdated = status == CopyStatus::UnknownTransfer
-            && !self.copy_check.is_newest_copy(self.state.header.next_sequence);
-        let unknown_key = self.find_foreign_key(keys.difference(&durable).copied())?;
-        let is_outdated = may_be_outdated || self.state.header.needs_restore;
-        let earlier_key =
-            keys.iter().find(|key| is_outdated || self.has_indeterminate_failure(key));
-        let result_count = self.state.results.len();
-        let event = PaymentEvent::Cancel { is_verified: status == CopyStatus::Verified };
-        self.state.apply_to_selected(
-            usize::MAX,
-            |each| durable.contains(&each.payment.key),
-            &event,
-        );
-        for key in &keys {
-            let event = PaymentEvent::Cancel { is_verified: !may_be_outdated };
-            self.state.apply_to_provisional(key, event);
-        }
-        self.unblock_payments();
-        let failure = (self.state.results[result_count..].iter())
-            .find(|(_, result)| matches!(result, Err(WalletError::Indeterminate(_))));
-        let indeterminate_key = earlier_key.copied().or(failure.map(|(key, _)| key));
-        let error = indeterminate_key.cloned().map(WalletError::Indeterminate);
-        error.or(unknown_key.cloned().map(WalletError::UnknownKey)).map_or(Ok(()), Err)
+        let selected = self.select_cancellable_keys(&BTreeSet::from_iter(keys));
+        let result = self.end_cancelled_payments(keys, &selected);
+        let mut other_keys = keys.iter().filter(|key| !selected.contains(key));
+        other_keys.try_for_each(|key| self.check_finished_key(key)).and(result)
     }
 
-    /// Returns those of `keys` that belong to stored payments, or an error if one is final or its slot is used.
-    fn select_unfinished_keys<'a>(
+    /// Takes a `key` that no cancellable payment has, and fails if its payment is final or may be.
+    pub fn check_finished_key(&self, key: &IdempotencyKey) -> Result<(), WalletError> {
+        match !self.has_indeterminate_failure(key) && self.state.read_number(key)?.is_some() {
+            true => Err(WalletError::AlreadySigned(key.clone())),
+            false => Ok(()),
+        }
+    }
+
+    /// `selected` has those of `keys` that belong to cancellable payments.
+    fn end_cancelled_payments(
+        &mut self,
+        keys: &[IdempotencyKey],
+        selected: &BTreeSet<&IdempotencyKey>,
+    ) -> Result<(), WalletError> {
+        let status = self.get_copy_status();
+        let is_signed = (self.iter_unfinished().take(self.count_signed_payments()))
+            .any(|payment| selected.contains(&payment.key));
+        if is_signed || (status == CopyStatus::Unchecked && !keys.is_empty()) {
+            self.prepare_cancellation(keys)?;
+            return Err(WalletError::CancellationUnconfirmed(self.get_retry_reason()));
+        }
+        let is_newest_copy = self.copy_check.is_newest_copy(self.state.header.next_sequence);
+        let is_outdated = (status == CopyStatus::UnknownTransfer && !is_newest_copy)
+            || self.state.header.needs_restore;
+        let event = PaymentEvent::Cancel { is_verified: status == CopyStatus::Verified };
+        let is_selected = |each: &QueuedPayment| selected.contains(&each.payment.key);
+        // A provisional payment is stored first, so that the list of failures has an indeterminate one.
+        self.state.apply_to_selected(usize::MAX, is_selected, &PaymentEvent::RequestCancellation);
+        self.state.apply_to_selected(usize::MAX, is_selected, &event);
+        self.unblock_payments();
+        if let Some(key) =
+            keys.iter().find(|key| is_outdated || self.has_indeterminate_failure(key))
+        {
+            return Err(WalletError::Indeterminate(key.clone()));
+        }
+        let unknown_key =
+            self.find_foreign_key(keys.iter().filter(|key| !selected.contains(key)))?;
+        unknown_key.map_or(Ok(()), |key| Err(WalletError::UnknownKey(key.clone())))
+    }
+
+    /// Returns those of `keys` that belong to unfinished payments whose slot is not used.
+    fn select_cancellable_keys<'a>(
         &self,
         keys: &BTreeSet<&'a IdempotencyKey>,
-    ) -> Result<BTreeSet<&'a IdempotencyKey>, WalletError> {
+    ) -> BTreeSet<&'a IdempotencyKey> {
         // A repeat that release 0.3.0 has signed belongs to a final payment.
         let is_repeat = |each: &QueuedPayment| {
             each.state.is_signed() && self.state.get_unconfirmed_keys().contains(&each.payment.key)
         };
-        let entries = self.state.queue.get_stored().iter();
-        let entries =
-            entries.filter(|each| each.state != PaymentState::Unresolved && !is_repeat(each));
-        let selected = entries.filter_map(|each| keys.get(&each.payment.key).copied()).collect();
-        for &key in keys.difference(&selected) {
-            if !self.has_indeterminate_failure(key) && self.state.read_number(key)?.is_some() {
-                return Err(WalletError::AlreadySigned(key.clone()));
-            }
-        }
-        Ok(selected)
+        (self.state.queue.iter_entries())
+            .filter(|each| each.state != PaymentState::Unresolved && !is_repeat(each))
+            .filter_map(|each| keys.get(&each.payment.key).copied())
+            .collect()
     }
 
-    /// Returns the first of `keys`, none of which is in the stored queue, that another copy may have paid.
+    /// Returns the first of `keys`, none of which is in the queue, that another copy may have paid.
     fn find_foreign_key<'a>(
         &self,
         keys: impl Iterator<Item = &'a IdempotencyKey>,
     ) -> Result<Option<&'a IdempotencyKey>, WalletError> {
-        for key in keys.filter(|key| self.state.queue.get_provisional().get_payment(key).is_none())
-        {
-            if self.has_indeterminate_failure(key)
-                || (self.state.may_be_foreign_key(key)? && !self.state.is_expired_key(key)?)
-            {
+        for key in keys {
+            if self.state.may_be_foreign_key(key)? && !self.state.is_expired_key(key)? {
                 return Ok(Some(key));
             }
         }
@@ -259,6 +260,11 @@ impl<S: Store> WalletMachine<S> {
         self.is_submission_due &= self.is_next_slot_used();
         if !self.is_slot_unlocked {
             return self.start_slot_request();
+        }
+        // Validators answer no proposal of an empty account. At most f have signed a balance, which may be false.
+        if self.state.header.proven_balance == Amount::ZERO && self.state.get_pending().is_none() {
+            self.preflights.needs_exact_balance = true;
+            return self.start_preflight(true, Vec::new());
         }
         // Devices start at round 1, so this ballot preempts none.
         let ballot = self.draw_ballot(0);

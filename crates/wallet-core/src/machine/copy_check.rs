@@ -116,7 +116,7 @@ impl CopyCheck {
         self.first_sequence.get_or_insert(slot.proven_sequence.max(slot.sequence));
     }
 
-    /// Takes the proof that a quorum is at `slot`, with `balance` and no unknown lock. A copy cannot
+    /// Takes the proof that a quorum is at `slot`, with at most `balance` and no unknown lock. A copy cannot
     /// have proposed without a balance, nor replaced a device's signed transfer. That of an owner
     /// is in no ballot.
     pub fn record_open_slot(&mut self, slot: NextSlot, balance: Amount) {

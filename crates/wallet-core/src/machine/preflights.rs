@@ -146,7 +146,15 @@ impl<S: Store> WalletMachine<S> {
         // `accept_missing_history` can close the slot while its preflight is in flight.
         let proven = verified.predicate.filter(|_| sequence == self.state.header.next_sequence);
         match proven {
-            // The cancellation began while the preflight was in flight.
+            Some(Predicate::Unlocked { balance: Amount::ZERO, is_exact: true, .. })
+                if self.needs_all_locks() =>
+            {
+                self.copy_check.record_open_slot(self.describe_next_slot(), Amount::ZERO);
+            }
+            None if self.needs_all_locks() => {
+                return Err(self.handle_preflight_failure(preflight, Failure::NoQuorum));
+            }
+            // The cancellation began while the preflight was in flight, or a credit has arrived.
             _ if self.needs_all_locks() => {}
             Some(Predicate::Unlocked { balance, is_exact, .. })
                 if is_exact || self.is_lower_bound_enough(balance) =>

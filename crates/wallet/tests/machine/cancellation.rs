@@ -35,7 +35,67 @@ fn unsigned_payments_are_cancelled_behind_a_signed_one_and_their_keys_are_free_a
     assert_eq!(model.get_paid_memos(), ["signed", "a", "c", "b"]);
     machine.enqueue(&[build_payment("e", 1)]).unwrap();
     assert!(matches!(cancel_keys(&mut machine, &["e", "c"]), Err(WalletError::AlreadySigned(_))));
-    assert!(!machine.is_cancelling(&"e".parse().unwrap()));
+    model.run_machine(&mut machine);
+    assert_eq!(model.get_paid_memos(), ["signed", "a", "c", "b"]);
+}
+
+#[test]
+fn unsigned_payment_with_a_timeout_is_not_made_whatever_happens_to_the_other_named_payment() {
+    for (is_confirmed, is_offline) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut model = Model::new(100);
+        let mut machine = model.open_machine(create_store(KeyOrigin::Generated)).unwrap();
+        pay_key(&mut model, &mut machine, "earlier").unwrap();
+        let signed = model.sign_payments(&mut machine, &[build_payment("first", 1)]);
+        machine.enqueue_with_deadline(&build_payment("second", 1), Duration::MAX).unwrap();
+        if is_confirmed {
+            model.submit_transfer(signed);
+        }
+        machine.prepare_cancellation(&["first", "second"].map(|key| key.parse().unwrap())).unwrap();
+        let perform_action = if is_offline { fail_action } else { Model::perform_action };
+        model.complete_copy_check(&mut machine, perform_action);
+        match cancel_keys(&mut machine, &["first", "second"]) {
+            Ok(()) => assert!(!is_confirmed && !is_offline),
+            Err(WalletError::AlreadySigned(_)) => assert!(is_confirmed && !is_offline),
+            Err(error) => assert!(is_offline, "{error}"),
+        }
+        model.run_machine(&mut machine);
+        assert_eq!(model.get_paid_memos(), ["earlier", "first"][..1 + usize::from(is_confirmed)]);
+        assert!(machine.list_unfinished().is_empty());
+    }
+}
+
+#[test]
+fn cancellation_is_repeatable_until_another_device_may_have_paid_its_key() {
+    let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+    let mut machine = open_device(&mut model, store.clone(), 0);
+    let mut other = open_device(&mut model, create_store(KeyOrigin::Generated), 1);
+    let mut pay_batch = |model: &mut Model, keys: [&str; 2]| {
+        other.enqueue(&keys.map(|key| build_payment(key, 1))).unwrap();
+        model.run_machine(&mut other);
+    };
+    pay_batch(&mut model, ["rent", "water"]);
+    pay_key(&mut model, &mut machine, "earlier").unwrap();
+    machine.enqueue(&[build_payment("a", 1)]).unwrap();
+    machine.commit_changes().unwrap();
+    assert!(cancel_after_opening(&mut model, store.clone()));
+    pay_batch(&mut model, ["a", "power"]);
+    assert!(!cancel_after_opening(&mut model, store));
+}
+
+#[test]
+fn validators_that_overstate_an_empty_balance_do_not_prevent_a_cancellation() {
+    let mut model = Model::new(0);
+    let (mut machine, _) = back_up_payment(&mut model, false, false);
+    // Only these validators show a credit, and a gateway returns the first quorum of reads.
+    let credit = model.cluster.test.sign_transfer(FUNDER, 0, &[(0, 5)]);
+    let record = model.cluster.test.certify_batch(&[credit]);
+    model.cluster.apply_records(0..VALIDATOR_COUNT - QUORUM, &[record]);
+    assert!(cancel_after_check(&mut model, &mut machine, |model, action| {
+        let Action::QueryState(query) = action else { return model.perform_action(action) };
+        ActionResult::QueryState(
+            model.answer_state_query(&query).into_iter().take(QUORUM).collect(),
+        )
+    }));
 }
 
 #[test]

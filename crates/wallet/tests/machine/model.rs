@@ -173,11 +173,11 @@ impl Model {
         mut perform_action: impl FnMut(&mut Self, Action) -> ActionResult,
     ) {
         loop {
-            let poll_machine = match machine.is_revoking() {
-                true => WalletMachine::poll_revocation,
-                false => WalletMachine::poll_copy_check,
-            };
-            let Some(action) = poll_machine(machine, self.now).unwrap() else { return };
+            let mut action = machine.poll_revocation(self.now).unwrap();
+            if action.is_none() && !machine.is_revoking() {
+                action = machine.poll_copy_check(self.now).unwrap();
+            }
+            let Some(action) = action else { return };
             machine.handle_result(self.now, perform_action(self, action));
         }
     }

@@ -96,6 +96,7 @@ class Wallet:
         """Drops these payments and frees their keys, or raises `already_signed` if one is final.
 
         A signed payment that too many validators have accepted becomes final, with that error too.
+        The others are cancelled all the same. One whose expiry time has passed ends as `expired`.
         After dropping one that an unknown transfer may have made, it raises `indeterminate`.
         So it does for an unused key that another copy of the wallet may have paid.
         Without a quorum it raises `unavailable`, and completes the cancellation later.

@@ -1,6 +1,6 @@
 //! `quorumpay wallet pending` and `cancel`. Neither signs a payment.
 
-use std::{collections::HashSet, fmt::Write, path::PathBuf, sync::Arc};
+use std::{collections::BTreeSet, fmt::Write, path::PathBuf, sync::Arc};
 
 use quorumpay_client::{Client, ClientConfig, Route};
 use quorumpay_protocol::Network;
@@ -41,7 +41,7 @@ pub struct CancelArguments {
     /// The idempotency keys, as `wallet pending` prints them.
     #[arg(value_name = "KEY", required_unless_present = "all")]
     keys: Vec<IdempotencyKey>,
-    /// Cancel every payment that is not signed yet.
+    /// Cancel every unfinished payment.
     #[arg(long, conflicts_with = "keys")]
     all: bool,
 }
@@ -78,41 +78,59 @@ pub fn cancel_payments(arguments: CancelArguments, console: Console) -> CommandR
     let mut machine = arguments.wallet.open_machine(network)?;
     let (mut payments, mut keys) = (machine.list_unfinished(), arguments.keys);
     if arguments.all {
-        keys.extend(
-            payments.iter().filter(|each| !each.is_signed).map(|each| each.payment.key.clone()),
-        );
+        keys.extend(payments.iter().map(|each| each.payment.key.clone()));
     }
+    let mut other_keys = BTreeSet::from_iter(&keys);
+    payments.retain(|each| other_keys.remove(&each.payment.key));
+    let mut result = check_finished_keys(&machine, other_keys);
+    let keys = Vec::from_iter(payments.iter().map(|each| each.payment.key.clone()));
     machine.prepare_cancellation(&keys)?;
-    let mut unused_keys = HashSet::<_>::from_iter(&keys);
-    payments.retain(|each| unused_keys.remove(&each.payment.key));
-    // After a typing error, the user would take a payment for cancelled that is not.
-    if let Some(key) = unused_keys.iter().min() {
-        let message =
-            format!("no unfinished payment has the key {key:?}, so nothing was cancelled");
-        return Err(CommandError::new(ErrorKind::InvalidInput, message));
-    }
     let mut machine = check_other_copies(machine, route)?;
-    let result = machine.cancel_payments(&keys);
+    match machine.cancel_payments(&keys) {
+        Ok(()) => {}
+        Err(WalletError::Indeterminate(_)) => {
+            let message = format!(
+                "this wallet will not make the {} payment(s), but a missing transfer of another copy may have made some of them; check the account's history",
+                payments.len()
+            );
+            result = Err(CommandError::new(ErrorKind::NeedsRestore, message));
+        }
+        Err(error) => result = Err(error.into()),
+    }
+    let named = Vec::from_iter(payments.iter().map(|each| each.payment.clone()));
+    let statuses = machine.read_statuses(&named)?;
+    for status in &statuses {
+        if let (Ok(()), PaymentStatus::Expired(expiry)) = (&result, status) {
+            result = Err(WalletError::Expired(expiry.clone()).into());
+        }
+    }
     machine.forget_failed(&keys);
     machine.commit_changes()?;
-    for UnfinishedPayment { payment, .. } in payments.iter().filter(|_| result.is_err()) {
+    for (payment, status) in named.iter().zip(statuses).filter(|_| result.is_err()) {
         let output = OutputView::new(machine.get_network(), &payment.output);
-        let state = match machine.read_statuses(std::slice::from_ref(payment))?[..] {
-            [PaymentStatus::Final(_)] => "final",
-            [PaymentStatus::Unfinished] => "being cancelled",
+        let state = match status {
+            PaymentStatus::Final(_) => "final",
+            PaymentStatus::Unfinished => "being cancelled",
+            PaymentStatus::Expired(_) => "expired",
             _ => "dropped",
         };
         console.print_notice(format_args!("{:?}, {state}: {output}", payment.key));
     }
-    if let Err(WalletError::Indeterminate(_)) = result {
-        let message = format!(
-            "this wallet will not make the {} payment(s), but a missing transfer of another copy may have made some of them; check the account's history",
-            payments.len()
-        );
-        return Err(CommandError::new(ErrorKind::NeedsRestore, message));
-    }
     result?;
     print_payments(&machine, "cancelled", payments, console)
+}
+
+/// Fails unless `keys`, which no unfinished payment has, is empty. After a typing error, the user would
+/// otherwise take a payment for cancelled that is not.
+fn check_finished_keys(
+    machine: &WalletMachine<FileStore>,
+    keys: BTreeSet<&IdempotencyKey>,
+) -> CommandResult {
+    keys.iter().try_for_each(|key| machine.check_finished_key(key))?;
+    keys.first().map_or(Ok(()), |key| {
+        let message = format!("no unfinished payment has the key {key:?}");
+        Err(CommandError::new(ErrorKind::InvalidInput, message))
+    })
 }
 
 fn check_other_copies(

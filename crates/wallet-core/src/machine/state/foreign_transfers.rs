@@ -29,10 +29,14 @@ impl<S: Store> State<S> {
         self.staged.write(StoreKey::ForeignRevision, &self.foreign_revision);
     }
 
-    /// Exempts `key` from [`Self::may_be_foreign_key`] until the next transfer of another copy.
+    /// Exempts `key` from [`Self::may_be_foreign_key`] until the next transfer of another copy, or one of
+    /// another device with its tag.
     pub(super) fn record_cancellation(&mut self, key: &IdempotencyKey) {
         if self.foreign_revision > 0 {
             self.staged.write(StoreKey::Cancellation(key), &self.foreign_revision);
+        }
+        if !self.tag_prefix_lengths.is_empty() {
+            self.staged.write(StoreKey::CancellationSequence(key), &self.header.next_sequence);
         }
     }
 

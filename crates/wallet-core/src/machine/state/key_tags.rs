@@ -13,6 +13,7 @@ impl<S: Store> State<S> {
             self.staged.write(StoreKey::TagPrefixLengths, &self.tag_prefix_lengths);
         }
         self.staged.write(StoreKey::KeyTag(tag), &true);
+        self.staged.write(StoreKey::TagSequence(tag), &transfer.get_slot().sequence);
         self.record_foreign_refunds(transfer);
         for output in transfer.split_opening_fee().0 {
             self.staged.write(StoreKey::TaggedOutput(tag, output), &true);
@@ -37,9 +38,15 @@ impl<S: Store> State<S> {
         self.has_any_entry(self.iter_tags(key).map(|tag| StoreKey::TaggedOutput(tag, output)))
     }
 
-    /// Returns whether another device may have paid `key`.
+    /// Returns whether another device may have paid `key`, since its cancellation if it has had one.
     pub(super) fn is_tagged_key(&self, key: &IdempotencyKey) -> Result<bool, WalletError> {
-        self.has_any_entry(self.iter_tags(key).map(StoreKey::KeyTag))
+        let read_sequence = |key| self.staged.read::<Sequence>(&self.store, key);
+        let Some(start) = read_sequence(StoreKey::CancellationSequence(key))? else {
+            return self.has_any_entry(self.iter_tags(key).map(StoreKey::KeyTag));
+        };
+        self.iter_tags(key).try_fold(false, |is_tagged, tag| {
+            Ok(is_tagged || read_sequence(StoreKey::TagSequence(tag))? >= Some(start))
+        })
     }
 
     /// Returns the tags that match `key` and have the prefix length of a recorded one.

@@ -75,6 +75,10 @@ pub(super) enum StoreKey<'a> {
     Refunds(&'a Memo),
     /// Present if another copy or device has made a refund with this memo.
     ForeignRefund(&'a Memo),
+    /// The sequence of the last recorded transfer with this tag.
+    TagSequence(KeyTag),
+    /// The next sequence when the payment with this key was cancelled, if a tag was recorded then.
+    CancellationSequence(&'a IdempotencyKey),
 }
 
 #[derive(Default)]

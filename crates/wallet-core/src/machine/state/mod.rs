@@ -342,7 +342,11 @@ impl<S: Store> State<S> {
     pub fn prefetch_number(&self, key: &IdempotencyKey) {
         self.prefetch_value(StoreKey::Number(key));
         self.prefetch_value(StoreKey::Cancellation(key));
-        self.iter_tags(key).for_each(|tag| self.prefetch_value(StoreKey::KeyTag(tag)));
+        self.prefetch_value(StoreKey::CancellationSequence(key));
+        for tag in self.iter_tags(key) {
+            self.prefetch_value(StoreKey::KeyTag(tag));
+            self.prefetch_value(StoreKey::TagSequence(tag));
+        }
     }
 
     pub fn prefetch_unresolved(&self, sequence: Sequence) {
