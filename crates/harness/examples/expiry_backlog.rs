@@ -66,7 +66,7 @@ impl Wallet {
         loop {
             let now = self.machine.get_next_timeout().context("the wallet is idle")?;
             let action = self.machine.poll(now)?.action.context("the payment has ended")?;
-            if matches!(action, Action::Submit(_)) {
+            if matches!(action, Action::Submit(..)) {
                 return Ok(());
             }
             let result = self.perform_action(action).await;

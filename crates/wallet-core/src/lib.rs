@@ -28,7 +28,7 @@ pub use machine::{
     Action, ActionResult, CREDIT_TIMEOUT, Conflict, CopyStatus, Effects, ExpiryStep, KeyOrigin,
     LockStatus, Progress, RestorePolicy, RestoreState, RetryReason, SlotAccess, StateQuery,
     StateReply, StoreContents, StoreUpgrade, StoredStatus, UnconfirmedPayment, WalletMachine,
-    import_store, initialize_store, verify_slot_report,
+    import_store, initialize_store, run_until_expiry, verify_slot_report,
 };
 pub use payment::{
     Expiry, FailedPayment, IdempotencyKey, Payment, PaymentQuote, PaymentRequest, PaymentStatus,

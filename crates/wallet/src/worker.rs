@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::{
     Action, ActionResult, Dispatcher, RouteRotation, Store, history_client::search_indexers,
-    query_client::collect_replies, sign_expiry_step, signer::AccountSigner,
+    query_client::collect_replies, run_until_expiry, sign_expiry_step, signer::AccountSigner,
 };
 
 /// Runs until the wallet's handle is dropped or its store fails. `start` is the origin of its time.
@@ -69,6 +69,19 @@ pub async fn perform_action(
     action: Action,
     signed_count: usize,
 ) -> ActionResult {
+    let get_unix_time = || UNIX_EPOCH.elapsed().unwrap_or_default();
+    let expires_at = action.get_expiry();
+    let result = Box::pin(send_requests(network, signer, client, action, signed_count));
+    run_until_expiry(expires_at, get_unix_time, result).await
+}
+
+async fn send_requests(
+    network: Arc<Network>,
+    signer: &AccountSigner,
+    client: Client,
+    action: Action,
+    signed_count: usize,
+) -> ActionResult {
     match action {
         Action::Sign(id) => ActionResult::Sign(signer.sign_digest(id.0).await),
         Action::FetchCertificates(sequences) => {
@@ -76,11 +89,17 @@ pub async fn perform_action(
             let result = Box::pin(search_indexers(&network, signer, &sequences)).await;
             result.map_or_else(ActionResult::Failed, ActionResult::FetchCertificates)
         }
-        Action::Submit(transfer) => ActionResult::Submit(client.submit_abortable(transfer).await),
-        Action::Propose { proposal, awaits_all } => match signer.sign_proposal(proposal).await {
-            Ok(signed) => ActionResult::Propose(client.submit_proposal(signed, awaits_all).await),
-            Err(error) => ActionResult::Failed(error),
-        },
+        Action::Submit(transfer, _) => {
+            ActionResult::Submit(client.submit_abortable(transfer).await)
+        }
+        Action::Propose { proposal, awaits_all, .. } => {
+            match signer.sign_proposal(proposal).await {
+                Ok(signed) => {
+                    ActionResult::Propose(client.submit_proposal(signed, awaits_all).await)
+                }
+                Err(error) => ActionResult::Failed(error),
+            }
+        }
         Action::SubmitExpiry(step) => {
             let sign_digest = |digest| signer.sign_digest(digest);
             match Box::pin(sign_expiry_step(network.get_id(), &step, sign_digest)).await {

@@ -34,7 +34,7 @@ async fn sign_order(test: &TestCluster, shell: &Shell, account: usize) -> Signed
     let (client, now) = (test.connect_client(Route::Gateways), Clock::new().now());
     loop {
         let result = match machine.poll(now).unwrap().action.unwrap() {
-            Action::Submit(signed) => return signed,
+            Action::Submit(signed, _) => return signed,
             Action::Preflight(preflight) => ActionResult::Preflight(
                 client.run_preflight(preflight.sign(network.get_id(), &key)).await,
             ),

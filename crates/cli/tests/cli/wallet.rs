@@ -104,7 +104,7 @@ fn leave_payment_pending(shell: &Shell, pay: &str) {
         loop {
             let now = machine.get_next_timeout().unwrap();
             match machine.poll(now).unwrap().action.unwrap() {
-                Action::Submit(_) => break,
+                Action::Submit(..) => break,
                 action => {
                     let result =
                         perform_action_with_key(client.clone(), account_key.clone(), action, 0);

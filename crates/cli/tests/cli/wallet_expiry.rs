@@ -42,7 +42,7 @@ async fn sign_order(
     loop {
         let now = machine.get_next_timeout().unwrap();
         match machine.poll(now).unwrap().action.unwrap() {
-            Action::Submit(signed) => return signed,
+            Action::Submit(signed, _) => return signed,
             action => machine.handle_result(
                 now,
                 perform_action_with_key(client.clone(), key.clone(), action, 0).await,

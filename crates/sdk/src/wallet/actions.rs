@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use quorumpay_driver::{Failure, Outcome};
 use quorumpay_protocol::{Certificate, Sequence, SignedTransfer};
 use quorumpay_wallet_core::{
-    Action, ActionResult, RequestError, StateQuery, join_with_slow_start, sign_expiry_step,
-    sign_preflight, sign_proposal,
+    Action, ActionResult, RequestError, StateQuery, join_with_slow_start, run_until_expiry,
+    sign_expiry_step, sign_preflight, sign_proposal,
 };
 
 use crate::{
@@ -28,11 +28,16 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub async fn perform_action(client: &Client, signer: &Signer, action: Action) -> ActionResult {
+    let (expires_at, get_unix_time) = (action.get_expiry(), || client.host.get_unix_time());
+    run_until_expiry(expires_at, get_unix_time, send_requests(client, signer, action)).await
+}
+
+async fn send_requests(client: &Client, signer: &Signer, action: Action) -> ActionResult {
     let address = signer.get_address();
     let result = match &action {
         Action::Sign(id) => Ok(ActionResult::Sign(signer.sign_digest(id.0).await)),
-        Action::Submit(signed) => submit_transfer(client, signed).await,
-        Action::Propose { proposal, awaits_all } => {
+        Action::Submit(signed, _) => submit_transfer(client, signed).await,
+        Action::Propose { proposal, awaits_all, .. } => {
             let signed = sign_proposal(client.network.get_id(), proposal.clone(), |digest| {
                 signer.sign_digest(digest)
             });

@@ -328,7 +328,7 @@ impl<S: Store> WalletMachine<S> {
             Some(InFlight::Propose { proposal: proposal.clone(), awaits_all: is_search });
         let awaits_all =
             is_search || (phase == Phase::Promise && self.agreement.has_failed_acceptance);
-        Action::Propose { proposal, awaits_all }
+        Action::Propose { proposal, awaits_all, expires_at: self.find_transfer_expiry() }
     }
 
     fn needs_ballot(&self) -> Result<bool, WalletError> {

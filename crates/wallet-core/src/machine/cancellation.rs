@@ -271,7 +271,7 @@ impl<S: Store> WalletMachine<S> {
         let (slot, terms) = (self.get_next_slot(), ProposalTerms::default());
         let proposal = Proposal { slot, ballot, transfer: None, terms, openings: None };
         self.in_flight = Some(InFlight::QueryProposals(proposal.clone()));
-        Action::Propose { proposal, awaits_all: true }
+        Action::Propose { proposal, awaits_all: true, expires_at: None }
     }
 
     /// Any transfer that a validator has accepted can still be chosen, unless a quorum has accepted a higher

@@ -1,6 +1,6 @@
 //! What a [`WalletMachine`](super::WalletMachine) exchanges with its caller.
 
-use std::{collections::BTreeMap, iter, ops::Range, sync::Arc};
+use std::{collections::BTreeMap, iter, ops::Range, sync::Arc, time::Duration};
 
 use quorumpay_driver::{ExpiryOutcome, Failure, Outcome, PendingReason, Refusal, SlotReport};
 use quorumpay_protocol::{
@@ -24,7 +24,8 @@ use crate::{
 pub enum Action {
     /// Have the external signer sign this id.
     Sign(TransferId),
-    Submit(SignedTransfer),
+    /// The second field is that of [`Self::get_expiry`].
+    Submit(SignedTransfer, Option<Duration>),
     QueryState(StateQuery),
     /// Have the account's key sign the preflight if it needs that, and fetch its proof.
     Preflight(Preflight),
@@ -40,9 +41,21 @@ pub enum Action {
     Propose {
         proposal: Proposal,
         awaits_all: bool,
+        expires_at: Option<Duration>,
     },
     /// Have the account's key sign the request, and submit it.
     SubmitExpiry(ExpiryStep),
+}
+
+impl Action {
+    /// Returns the Unix time from which no request of the action may leave, because a payment in it has expired.
+    /// [`run_until_expiry`](crate::run_until_expiry) enforces that.
+    pub fn get_expiry(&self) -> Option<Duration> {
+        match self {
+            Self::Submit(_, expires_at) | Self::Propose { expires_at, .. } => *expires_at,
+            _ => None,
+        }
+    }
 }
 
 /// An [`ExpiryRequest`](quorumpay_protocol::expiry::ExpiryRequest) without its signatures.
@@ -83,6 +96,8 @@ pub enum ActionResult {
     SubmitExpiry(Result<ExpiryOutcome, Failure>),
     /// No server had a result for the action.
     Failed(RequestError),
+    /// The caller has dropped the action at the time of [`Action::get_expiry`].
+    Expired,
 }
 
 impl ActionResult {

@@ -46,6 +46,7 @@ use agreement::Agreement;
 use copy_check::CopyCheck;
 pub use copy_check::CopyStatus;
 use expiry::WallClock;
+pub use expiry::run_until_expiry;
 pub use funds::CREDIT_TIMEOUT;
 use funds::FundsCheck;
 pub use interface::{
@@ -152,6 +153,8 @@ pub struct WalletMachine<S> {
     max_lookup_count: usize,
     /// While a transfer stays pending, submissions alternate with state queries, which find the cause.
     is_submission_due: bool,
+    /// Whether the transfer's expiry time has moved since the submission in flight began.
+    is_submission_outdated: bool,
     /// Another device's locked transfer, which the next submission sends instead of the pending one.
     competing_transfer: Option<SignedTransfer>,
     /// Consecutive failed submissions and state queries.
@@ -209,6 +212,7 @@ impl<S: Store> WalletMachine<S> {
             search: CertificateSearch::default(),
             max_lookup_count: 1,
             is_submission_due: false,
+            is_submission_outdated: false,
             competing_transfer: None,
             failure_count: 0,
             route_failure_count: 0,
@@ -484,8 +488,7 @@ impl<S: Store> WalletMachine<S> {
             return Ok(self.start_state_query());
         }
         if let Some(signed) = self.take_contested_transfer() {
-            self.in_flight = Some(InFlight::Submit);
-            return Ok(Action::Submit(signed));
+            return Ok(self.start_submission(signed));
         }
         if self.state.get_pending().is_none() && !self.needs_state_query {
             self.refuse_invalid_recipients();
@@ -517,8 +520,7 @@ impl<S: Store> WalletMachine<S> {
         let competing_transfer = self.competing_transfer.take();
         match self.state.get_pending().filter(|_| self.is_submission_due) {
             Some(transfer) => {
-                self.in_flight = Some(InFlight::Submit);
-                Action::Submit(competing_transfer.unwrap_or_else(|| transfer.clone()))
+                self.start_submission(competing_transfer.unwrap_or_else(|| transfer.clone()))
             }
             None if self.is_next_slot_used() && self.needs_each_certificate() => {
                 self.start_lookup()
@@ -526,6 +528,11 @@ impl<S: Store> WalletMachine<S> {
             None if self.can_preflight_slot() => self.start_preflight(true, Vec::new()),
             None => self.start_state_query(),
         }
+    }
+
+    fn start_submission(&mut self, signed: SignedTransfer) -> Action {
+        self.in_flight = Some(InFlight::Submit);
+        Action::Submit(signed, self.find_transfer_expiry())
     }
 
     /// Returns the action for an external signer. No other code has a transfer signed.

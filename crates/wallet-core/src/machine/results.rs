@@ -32,6 +32,11 @@ impl<S: Store> WalletMachine<S> {
     /// # Panics
     /// If no action of that kind is in flight.
     pub fn handle_result(&mut self, now: Duration, result: ActionResult) {
+        if matches!(result, ActionResult::Expired) {
+            // No route has failed, and the next poll revokes the slot.
+            self.in_flight = None;
+            return;
+        }
         let is_signature = matches!(self.in_flight, Some(InFlight::Sign(_)));
         let is_ballot = self.needs_agreement()
             && (is_signature || matches!(self.in_flight, Some(InFlight::Propose { .. })))

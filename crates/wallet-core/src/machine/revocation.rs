@@ -194,7 +194,7 @@ impl<S: Store> WalletMachine<S> {
             }
         };
         self.in_flight = Some(InFlight::ProposeDecision(proposal.clone()));
-        Action::Propose { proposal, awaits_all: false }
+        Action::Propose { proposal, awaits_all: false, expires_at: None }
     }
 
     fn start_expiry_step(&mut self, step: ExpiryStep) -> Action {

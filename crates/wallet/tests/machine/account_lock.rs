@@ -43,7 +43,7 @@ fn forward_action(
                 report,
             }
         }
-        Action::Submit(signed) => {
+        Action::Submit(signed, _) => {
             let other = transfers.iter().find(|other| **other != signed).unwrap().clone();
             model.sent.clear();
             ActionResult::Submit(match model.submit_transfer(signed) {
@@ -167,7 +167,7 @@ fn slow_validator_causes_no_lock_and_gets_no_second_transfer() {
                 has_count.then_some((QUORUM - first_locked.max(first_answering)) as u16);
             let mut machine = start_restore(&model);
             run_with_route(&mut model, &mut machine, |model, action| match action {
-                Action::Submit(signed) => {
+                Action::Submit(signed, _) => {
                     assert_eq!(signed, transfers[0]);
                     let refusal = Refusal::Equivocation(transfers[1].clone().into());
                     ActionResult::Submit(Outcome::Refused(refusal))
@@ -220,7 +220,7 @@ fn gateway_cannot_fake_a_lock_with_transfers_that_only_f_validators_hold() {
     let (mut model, transfers) = lock_transfers([0..1, 1..2]);
     let mut machine = start_restore(&model);
     run_with_route(&mut model, &mut machine, |model, action| match action {
-        Action::Submit(_) => ActionResult::Failed(RequestError::new("equivocation", "refused")),
+        Action::Submit(..) => ActionResult::Failed(RequestError::new("equivocation", "refused")),
         action => forward_action(model, &transfers, action),
     });
     assert_eq!(machine.get_account_lock(), None);
@@ -232,7 +232,7 @@ fn outage_is_no_lock_and_sends_no_second_transfer() {
     model.cluster.send_intercepted_request(3, build_vote_request(vec![transfers[0].clone()]));
     let mut machine = start_restore(&model);
     run_with_route(&mut model, &mut machine, |model, action| match action {
-        Action::Submit(signed) => {
+        Action::Submit(signed, _) => {
             assert_eq!(signed, transfers[0]);
             ActionResult::Submit(Outcome::Overloaded)
         }

@@ -208,7 +208,7 @@ fn cancel_after_steps(is_device: bool, has_signed: bool, step_count: usize) -> b
         model.now = model.now.max(newer.get_next_timeout().unwrap());
         let action = newer.poll(model.now).unwrap().action.unwrap();
         let transfer = match &action {
-            Action::Submit(signed) => Some(&signed.transfer),
+            Action::Submit(signed, _) => Some(&signed.transfer),
             Action::Propose { proposal, .. } => proposal.transfer.as_ref().map(|each| &***each),
             _ => None,
         };
@@ -652,7 +652,7 @@ fn wallet_whose_signed_transfer_lost_its_slot_does_not_report_not_sent() {
         let effects = machine.poll(model.now).unwrap();
         results = effects.results;
         let result = match effects.action {
-            Some(action @ Action::Submit(_)) => fail_action(&mut model, action),
+            Some(action @ Action::Submit(..)) => fail_action(&mut model, action),
             Some(action) => model.perform_action(action),
             None => continue,
         };
@@ -697,7 +697,7 @@ fn wallet_with_a_signed_transfer_cancels_and_queries_again_before_its_submission
         assert!(cancel_after_check(&mut model, &mut machine, Model::perform_action));
         model.now = model.now.max(machine.get_next_timeout().unwrap());
         let action = machine.poll(model.now).unwrap().action.unwrap();
-        assert!(!matches!(action, Action::Submit(_)), "{action:?}");
+        assert!(!matches!(action, Action::Submit(..)), "{action:?}");
         machine.handle_result(model.now, model.perform_action(action));
         model.run_machine(&mut machine);
         assert_eq!(model.get_paid_memos(), ["signed"]);

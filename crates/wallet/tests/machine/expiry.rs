@@ -1,7 +1,8 @@
 //! Payments with an expiry time, and the cancellation of signed ones.
 
-use std::{ops::Range, time::Duration};
+use std::{cell::Cell, future::poll_fn, ops::Range, task::Poll, time::Duration};
 
+use futures::FutureExt;
 use quorumpay_client::{ExpiryOutcome, Failure};
 use quorumpay_protocol::{Certificate, SignedTransfer, count_leaves};
 use quorumpay_testkit::build_vote_request;
@@ -289,4 +290,46 @@ fn payment_is_confirmed_although_recovered_validators_withhold_its_account() {
     (2..QUORUM).for_each(|index| model.cluster.replace_disks(index, &[]));
     let results = model.run_machine(&mut machine);
     assert!(matches!(results[..], [(_, Ok(_))]), "{results:?}");
+}
+
+#[test]
+fn each_action_that_can_complete_a_transfer_has_its_earliest_expiry_time() {
+    let mut model = Model::new(100).with_agreement();
+    let mut machine = model.open_machine(create_store(KeyOrigin::Generated)).unwrap();
+    let later = PaymentRequest { expires_at: Some(2 * EXPIRY), ..build_expiring("a") };
+    machine.enqueue_requests(&[later, build_expiring("b")]).unwrap();
+    loop {
+        let action = machine.poll(model.now).unwrap().action.unwrap();
+        match &action {
+            Action::Submit(_, expires_at) => break assert_eq!(*expires_at, Some(EXPIRY)),
+            Action::Propose { proposal, expires_at, .. } if proposal.transfer.is_some() => {
+                assert_eq!(*expires_at, Some(EXPIRY));
+            }
+            _ => {}
+        }
+        machine.handle_result(model.now, model.perform_action(action));
+    }
+    let earlier = PaymentRequest { expires_at: Some(EXPIRY / 2), ..build_expiring("a") };
+    machine.enqueue_requests(&[earlier]).unwrap();
+    let action = machine.poll(model.now).unwrap().action.unwrap();
+    assert_eq!(action.get_expiry(), Some(EXPIRY / 2));
+
+    model.now = EXPIRY / 2;
+    machine.handle_result(model.now, ActionResult::Expired);
+    expect_expiry(&model.run_machine(&mut machine), "a").unwrap();
+    assert_eq!((model.get_paid_memos(), machine.get_route_failure_count()), (vec!["b"], 0));
+}
+
+#[test]
+fn action_is_not_polled_again_after_its_expiry_time() {
+    let (unix_time, poll_count) = (Cell::new(Duration::ZERO), Cell::new(0));
+    let requests = poll_fn(|_| {
+        poll_count.update(|count| count + 1);
+        Poll::Pending
+    });
+    let mut action = Box::pin(run_until_expiry(Some(EXPIRY), || unix_time.get(), requests));
+    assert!(action.as_mut().now_or_never().is_none());
+    unix_time.set(EXPIRY);
+    assert!(matches!(action.now_or_never(), Some(ActionResult::Expired)));
+    assert_eq!(poll_count.get(), 1);
 }

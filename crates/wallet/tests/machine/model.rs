@@ -151,7 +151,7 @@ impl Model {
         loop {
             self.now = self.now.max(machine.get_next_timeout().unwrap());
             match machine.poll(self.now).unwrap().action.unwrap() {
-                Action::Submit(signed) => return signed,
+                Action::Submit(signed, _) => return signed,
                 action => {
                     let result = self.perform_action(action);
                     machine.handle_result(self.now, result);
@@ -219,7 +219,7 @@ impl Model {
             Action::Propose { proposal, .. } => {
                 ActionResult::Propose(Ok(self.submit_proposal(proposal)))
             }
-            Action::Submit(signed) => ActionResult::Submit(self.submit_transfer(signed)),
+            Action::Submit(signed, _) => ActionResult::Submit(self.submit_transfer(signed)),
             Action::SubmitExpiry(step) => ActionResult::SubmitExpiry(self.submit_expiry(&step)),
             Action::QueryState(state_query) => {
                 ActionResult::QueryState(self.answer_state_query(&state_query))

@@ -24,7 +24,7 @@ fn payments_behind_a_pending_transfer_leave_together() {
     let (mut model, _, mut machine) = open_wallet(10_000);
     model.run_machine(&mut machine);
     machine.enqueue(&[build_payment("first", 1)]).unwrap();
-    let submission = Action::Submit(model.run_until_submission(&mut machine));
+    let submission = Action::Submit(model.run_until_submission(&mut machine), None);
     for index in 0..=MAX_OUTPUTS {
         machine.enqueue(&[build_payment(&index.to_string(), 1)]).unwrap();
         assert_eq!(machine.poll(model.now).unwrap().action, None);
@@ -179,8 +179,8 @@ fn gateway_cannot_end_a_transfer_without_its_certificate() {
     let (mut model, _, mut machine) = open_wallet(100);
     model.run_machine(&mut machine);
     machine.enqueue(&[build_payment("a", 1)]).unwrap();
-    let submission = Action::Submit(model.run_until_submission(&mut machine));
-    let Action::Submit(signed) = &submission else { panic!() };
+    let submission = Action::Submit(model.run_until_submission(&mut machine), None);
+    let Action::Submit(signed, _) = &submission else { panic!() };
     let mut forged = model.cluster.test.certify_transfer(signed);
     forged.proof.votes = forged.proof.votes[1..].into();
     let other_slot =
@@ -265,7 +265,7 @@ fn equal_payments_of_two_open_wallets_never_share_a_receipt() {
     let receipt = model.run_machine(&mut first).remove(0).1.unwrap();
 
     second.enqueue(&[Payment { key: "b".parse().unwrap(), ..build_payment("a", 5) }]).unwrap();
-    let Some(Action::Submit(signed)) = second.poll(model.now).unwrap().action else { panic!() };
+    let Some(Action::Submit(signed, _)) = second.poll(model.now).unwrap().action else { panic!() };
     assert_eq!(signed.transfer.get_slot(), receipt.certificate.transfer.get_slot());
     let outcome = Outcome::Final((*receipt.certificate).clone());
     second.handle_result(model.now, ActionResult::Submit(outcome));

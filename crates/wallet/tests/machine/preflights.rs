@@ -21,7 +21,7 @@ fn get_name(action: &Action) -> &'static str {
         Action::Preflight(_) => "preflight",
         Action::QueryState(_) => "query",
         Action::Propose { .. } => "propose",
-        Action::Submit(_) => "submit",
+        Action::Submit(..) => "submit",
         Action::SubmitExpiry(_) => "expiry",
         Action::Deliver { .. } => "deliver",
         Action::Sign(_) | Action::FetchCertificates(_) => "other",
@@ -192,7 +192,7 @@ fn shed_requests_cause_neither_a_state_query_nor_a_delivery() {
             Action::Preflight(_) if action_count == 1 => {
                 Some(ActionResult::Preflight(Err(Failure::Overloaded)))
             }
-            Action::Submit(_) if action_count == 3 => {
+            Action::Submit(..) if action_count == 3 => {
                 Some(ActionResult::Submit(Outcome::Overloaded))
             }
             _ => None,

@@ -84,7 +84,7 @@ fn gateway_indexer_and_f_validators_cannot_close_a_slot() {
         let Effects { action, results } = machine.poll(model.now).unwrap();
         assert!(results.is_empty());
         let result = match action.unwrap() {
-            Action::Submit(_) => {
+            Action::Submit(..) => {
                 ActionResult::Submit(Outcome::Pending(PendingReason::OutcomeUnknown))
             }
             Action::FetchCertificates(_) => ActionResult::FetchCertificates(vec![forged.clone()]),
@@ -128,7 +128,7 @@ fn unknown_outcome_on_one_route_and_silence_on_another_end_no_payment() {
         let Effects { action, results } = machine.poll(model.now).unwrap();
         assert!(results.is_empty());
         let mut result = match action.unwrap() {
-            Action::Submit(_) => ActionResult::Submit(Outcome::Pending(reasons.next().unwrap())),
+            Action::Submit(..) => ActionResult::Submit(Outcome::Pending(reasons.next().unwrap())),
             action => model.perform_action(action),
         };
         // A state query through a gateway returns no certificate.

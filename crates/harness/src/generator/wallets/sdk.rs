@@ -60,8 +60,10 @@ impl SdkWallet {
         let key = format!("payment-{next_sequence}").parse()?;
         let payment = Payment { key, output: transfer.split_opening_fee().0[0].clone() };
         let expires_in = plan.workload.traffic[session.arrival.source].expires_in;
-        let expires_at = expires_in.map(|duration| session.arrival.time + duration);
-        machine.set_unix_time(Duration::ZERO, plan.get_time());
+        let unix_time = quorumpay_service::read_unix_time();
+        let arrival_time = unix_time + session.arrival.time - plan.get_time();
+        let expires_at = expires_in.map(|duration| arrival_time + duration);
+        machine.set_unix_time(Duration::ZERO, unix_time);
         machine.enqueue_requests(&[PaymentRequest { payment, expires_at }])?;
         Ok(Self { machine, start: Instant::now(), interrupting_effects: None })
     }
@@ -76,7 +78,7 @@ impl SdkWallet {
             if let Some((_, result)) = effects.results.pop() {
                 return result;
             }
-            if let Some(Action::Submit(submitted)) = &effects.action
+            if let Some(Action::Submit(submitted, _)) = &effects.action
                 && signed != submitted
             {
                 signed.clone_from(submitted);

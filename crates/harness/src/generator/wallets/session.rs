@@ -148,7 +148,7 @@ fn get_request_kind(action: &Action) -> Option<RequestKind> {
         Action::Preflight(_) => RequestKind::Preflight,
         Action::Propose { proposal, .. } if proposal.transfer.is_none() => RequestKind::Promise,
         Action::Propose { .. } => RequestKind::Accept,
-        Action::Submit(_) => RequestKind::Submit,
+        Action::Submit(..) => RequestKind::Submit,
         Action::SubmitExpiry(_) => RequestKind::SubmitExpiry,
         Action::Deliver { .. } => RequestKind::Deliver,
         Action::FetchCertificates(_) => RequestKind::FetchCertificates,

@@ -98,7 +98,7 @@ impl WalletNode {
                 self.start_state_query(environment, state_query);
                 return Ok(());
             }
-            Action::Submit(transfer) => {
+            Action::Submit(transfer, _) => {
                 let slot = transfer.transfer.get_slot();
                 require!(
                     !self.revoked_slots.contains(slot) || environment.checker.is_certified(slot),
@@ -131,7 +131,7 @@ impl WalletNode {
                     vec![Operation::SubmitExpiry(request.into())],
                 )
             }
-            Action::Propose { proposal, awaits_all } => {
+            Action::Propose { proposal, awaits_all, .. } => {
                 environment.checker.record_proposal(proposal.slot);
                 let Environment { scenario, scheduler, .. } = environment;
                 let is_adopted = proposal.transfer.as_ref().is_some_and(|transfer| {

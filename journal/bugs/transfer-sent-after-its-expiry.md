@@ -1,0 +1,22 @@
+# A transfer first left after its expiry time
+
+**Symptom.** Models that tested release 0.5.0 suspended an SDK wallet during a request, and stalled the wallet service's store during the commit that signs a payment.
+Both then sent the transfer 6 to 12 s after its expiry time, and it was paid.
+
+**Cause.** Only the machine's poll compared the time. A commit lies between that poll and the send, and the action's own loop over the gateways sends again without any poll.
+The Rust client's background task does that too.
+
+| option | why not |
+| --- | --- |
+| Poll the expiry timer before the action | The timer is monotonic, and stops while a device sleeps. Each host would also need the change |
+| Run another step after a slow commit | It does not cover the later sends of one action |
+
+**Fix.** `Action::Submit` and `Action::Propose` carry the earliest expiry time of their payments. `run_until_expiry` reads the wall clock before each poll of the action,
+and both functions that perform actions use it, so the wallet service needed no change. The Rust client's task gets the time with the transfer, and compares it before each
+of its turns. A repeat that shortens the expiry time replaces the submission in flight.
+
+**Tests.** `each_action_that_can_complete_a_transfer_has_its_earliest_expiry_time`, `action_is_not_polled_again_after_its_expiry_time` and `transfer_does_not_leave_after_its_expiry_time`.
+
+**Cost.** One read of the clock per poll of an action that has an expiry time, and one allocation per action in Rust. A caller that runs `WalletMachine` with `perform_action` must give it the real Unix time.
+
+**Limit.** Bytes that a socket has already taken can still arrive late.
