@@ -62,7 +62,7 @@ pub enum WalletError {
     /// The wallet has forgotten the payment, so its idempotency key can be used again.
     #[error("the signer failed, and the payment will not be made: {0}")]
     SignerFailed(String),
-    /// Nothing was queued. [`confirm_repeats`](crate::WalletHandle::confirm_repeats) permits `keys`.
+    /// This store has not made the payments, and their keys are free. [`confirm_repeats`](crate::WalletHandle::confirm_repeats) permits `keys`.
     #[error(
         "{} new payment(s) may repeat what another copy of this wallet has paid: {}",
         keys.len(),
@@ -197,7 +197,8 @@ fn describe_indeterminate(key: &Option<IdempotencyKey>) -> String {
 fn describe_repeat(missing_transfer_count: u64) -> String {
     match missing_transfer_count {
         0 => "it has paid the same recipient, amount and memo (an SDK store of a release before 0.3.0 \
-              counts as another copy), or has refunded the same payment"
+              counts as another copy), has paid that recipient under the same key or payroll run, or \
+              has refunded the same payment"
             .into(),
         count => format!("{count} of its transfers are not imported from an indexer yet"),
     }

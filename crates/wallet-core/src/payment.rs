@@ -17,6 +17,7 @@ use crate::WalletError;
 /// Enough for a prefix and a hash in hexadecimal.
 pub(crate) const MAX_KEY_BYTES: usize = 128;
 const PAYROLL_KEY_PREFIX: &str = "payroll-";
+pub(crate) const REQUEST_KEY_PREFIX: &str = "request-";
 
 /// The caller's name for one payment, such as an order number. A wallet pays each key at most once,
 /// and remembers it for good.
@@ -46,6 +47,10 @@ impl IdempotencyKey {
             }
             _ => &self.0,
         }
+    }
+
+    pub(crate) fn is_payroll_row(&self) -> bool {
+        self.get_shared_name() != self.0
     }
 
     pub fn as_str(&self) -> &str {
@@ -166,6 +171,7 @@ pub(crate) enum FailureCause {
     UntrustedFee,
     /// The store has the certificate with the expired key.
     Expired(#[borsh(skip)] Option<Arc<Certificate>>),
+    PossibleRepeat,
 }
 
 impl FailedPayment {
@@ -176,6 +182,9 @@ impl FailedPayment {
             FailureCause::Indeterminate => WalletError::Indeterminate(key.clone()),
             FailureCause::InsufficientFunds { opening_fee, balance } => {
                 WalletError::InsufficientFunds { amount: output.amount, opening_fee, balance }
+            }
+            FailureCause::PossibleRepeat => {
+                WalletError::PossibleRepeat { keys: vec![key.clone()], missing_transfer_count: 0 }
             }
             FailureCause::InvalidRecipient => WalletError::InvalidRecipient,
             FailureCause::SignerFailed(cause) => WalletError::SignerFailed(cause),

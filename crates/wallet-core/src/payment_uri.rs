@@ -7,7 +7,7 @@ use quorumpay_crypto::sha256;
 use quorumpay_protocol::{Address, Amount, Memo, Network, Output};
 use url::Url;
 
-use crate::{Payment, PaymentRequest};
+use crate::{Payment, PaymentRequest, payment::REQUEST_KEY_PREFIX};
 
 const SCHEME: &str = "quorumpay";
 /// Twice the longest URI that this module writes, which leaves room for other parameters.
@@ -55,8 +55,9 @@ impl PaymentUri {
         }
         // Without the amount and the deadline, so that a reissued request is not paid again.
         let hash = sha256(&[&recipient.0, reference.as_bytes()]);
-        let key =
-            format!("request-{}", hex::encode(&hash[..16])).parse().map_err(report_invalid)?;
+        let key = format!("{REQUEST_KEY_PREFIX}{}", hex::encode(&hash[..16]))
+            .parse()
+            .map_err(report_invalid)?;
         let payment = Payment { key, output: Output { recipient, amount, memo } };
         payment.check_output().map_err(report_invalid)?;
         Ok(Self(PaymentRequest { payment, expires_at: expiry_s.map(Duration::from_secs) }))
@@ -121,6 +122,16 @@ impl From<PaymentUri> for PaymentRequest {
 fn collect_parameters(url: &Url) -> Result<BTreeMap<String, String>, PaymentUriError> {
     let mut values = BTreeMap::new();
     for (name, value) in url.query_pairs() {
+        // The payee would not find the payment, and the original URI would pay it again under another key.
+        if name == "REFERENCE"
+            && value.contains(char::is_uppercase)
+            && !value.contains(|each: char| each.is_ascii_lowercase())
+        {
+            return Err(report_invalid(format_args!(
+                "`REFERENCE` is in uppercase, so its value {value:?} may have lost its letter case; \
+                 expected the URI as the payee wrote it"
+            )));
+        }
         let name = name.to_ascii_lowercase();
         if name.starts_with(REQUIRED_PREFIX) {
             let cause = format!("it requires the parameter {name:?}, which this release lacks");

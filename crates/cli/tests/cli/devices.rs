@@ -105,10 +105,28 @@ fn simultaneous_devices_pay_one_key_and_one_payroll_run_once() {
     {
         let exit_codes = run_simultaneously(&shell, command);
         let loser = NAMES[usize::from(exit_codes[0] == 0)];
-        assert!(matches!(exit_codes, [0, 9 | 11] | [9 | 11, 0]), "{command}: {exit_codes:?}");
+        assert!(matches!(exit_codes, [0, 11] | [11, 0]), "{command}: {exit_codes:?}");
         shell.expect_error(11, &format!("{command} --wallet {loser}"));
     }
     shell.wait_for_balance("shop", 36);
+}
+
+#[test]
+fn second_device_reports_a_paid_request_with_a_deadline_as_a_possible_repeat() {
+    let shell = Shell::start_devnet();
+    shell.create_funded_wallet("phone", 100);
+    let shop = shell.create_funded_wallet("shop", 1);
+    restore_laptop(&shell);
+    let build_command = |wallet, amount| {
+        format!(
+            "wallet pay --wallet {wallet} --expires-in 900 quorumpay:{shop}?amount={amount}&reference=7"
+        )
+    };
+    shell.run_command(&build_command("phone", 10));
+    for amount in [10, 12] {
+        shell.expect_error(11, &build_command("laptop", amount));
+    }
+    shell.wait_for_balance("shop", 11);
 }
 
 #[test]
@@ -127,7 +145,8 @@ fn device_confirms_rows_that_another_has_paid_under_another_run_id_or_with_anoth
     for option in ["--dry-run", "--yes"] {
         for (run_id, amount) in [("2027-05", 10), ("may", 11)] {
             let command = format!("{} {option}", build_command("phone", run_id, &shop, amount));
-            assert!(shell.expect_error(11, &command).contains("row 2: "), "{command}");
+            let message = shell.expect_error(11, &command);
+            assert!(message.contains("row 2: ") || message.contains(&shop), "{command}: {message}");
         }
     }
     shell.run_command(&format!("{} --yes", build_command("phone", "may", &clerk, 10)));

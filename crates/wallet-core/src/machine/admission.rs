@@ -65,8 +65,8 @@ impl<S: Store> WalletMachine<S> {
         Ok(statuses.remove(0))
     }
 
-    /// Fails if another copy or device may have made one of `new_payments`, whose keys are unused. Of a copy,
-    /// it compares only the outputs, and of a device the key tags too. Any refund of the same payment counts.
+    /// Fails if another copy or device may have made one of `new_payments`, whose keys are unused. An equal
+    /// output counts if it is a copy's, or has a matching key tag. [`may_share_key`](super::key_tag::may_share_key) decides for another output. Any refund of the same payment counts.
     pub fn check_repeats<'a>(
         &self,
         new_payments: impl IntoIterator<Item = &'a Payment>,
@@ -80,7 +80,8 @@ impl<S: Store> WalletMachine<S> {
                 && (missing_transfer_count > 0
                     || self.state.is_foreign_output(output)?
                     || self.state.has_foreign_refund(&output.memo)?
-                    || self.state.is_tagged_payment(payment)?)
+                    || self.state.is_tagged_payment(payment)?
+                    || self.state.is_changed_payment(payment)?)
             {
                 keys.push(key.clone());
             }
@@ -98,6 +99,16 @@ impl<S: Store> WalletMachine<S> {
             |each| is_repeat(each) && !self.confirmed_keys.contains(&each.payment.key),
             &PaymentEvent::DetectRepeat { missing_transfer_count },
         );
+    }
+
+    /// Takes a closed slot by which a newer copy may have cancelled any payment that the store had at its opening.
+    pub(super) fn refuse_loaded_payments(&mut self, is_selected: impl Fn(PaymentState) -> bool) {
+        let is_refused = |each: &QueuedPayment| {
+            each.is_loaded
+                && is_selected(each.state)
+                && !self.confirmed_keys.contains(&each.payment.key)
+        };
+        self.state.apply_to_selected(usize::MAX, is_refused, &PaymentEvent::DetectCancellation);
     }
 
     /// Exempts `keys` from [`Self::check_repeats`] until the wallet is closed. Payments that a missing
@@ -120,18 +131,19 @@ impl<S: Store> WalletMachine<S> {
                 self.state.resolve_transfer(transfer_id, certificate, is_from_other_device)?;
             self.state.import_last_certificate(transfer_id, certificate);
             let is_foreign = self.state.remove_missing_sequence(sequence) && !is_own;
+            if is_foreign {
+                self.state.record_refund_amounts(transfer);
+            }
             if is_foreign && transfer.is_cancellation() {
                 if sequence >= self.state.blocking_sequence
                     && self.copy_check.may_precede_opening(sequence)
                 {
-                    self.refuse_repeats(|each| {
-                        each.is_loaded && each.state == PaymentState::Blocked
-                    });
+                    self.refuse_loaded_payments(|state| state == PaymentState::Blocked);
                 }
             } else if is_foreign && is_from_other_device {
                 self.record_followed_transfer(transfer);
             } else if is_foreign {
-                self.state.record_foreign_outputs(transfer);
+                self.record_transfer_of_copy(transfer);
                 if sequence >= self.state.blocking_sequence {
                     let blocked_count = self.state.queue.count_blocked();
                     self.state.apply_to_leading(blocked_count, |_| PaymentEvent::Outdate);

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use quorumpay_driver::Failure;
 use quorumpay_protocol::{
-    Amount,
+    Amount, Transfer,
     proposal::{AcceptorReport, Proposal, ProposalTerms},
 };
 use rand::Rng;
@@ -193,7 +193,9 @@ impl<S: Store> WalletMachine<S> {
     }
 
     fn has_indeterminate_failure(&self, key: &IdempotencyKey) -> bool {
-        self.state.get_failure(key).is_some_and(|each| each.cause == FailureCause::Indeterminate)
+        self.state.get_failure(key).is_some_and(|each| {
+            matches!(each.cause, FailureCause::Indeterminate | FailureCause::PossibleRepeat)
+        })
     }
 
     /// Returns whether the check that [`Self::prepare_cancellation`] has started is still running.
@@ -287,9 +289,11 @@ impl<S: Store> WalletMachine<S> {
         if !report.verify(&self.network, proposal, quorum) {
             return Err(RetryReason::InvalidReply);
         }
-        let other_device_id = (report.transfer.as_deref())
+        self.foreign_proposal = (report.transfer.as_deref())
             .filter(|transfer| self.is_from_other_device(transfer))
-            .map(|transfer| transfer.compute_id(self.network.get_id()));
+            .map(|transfer| Transfer::clone(transfer));
+        let other_device_id =
+            self.foreign_proposal.as_ref().map(|each| each.compute_id(self.network.get_id()));
         let own_id =
             self.state.get_open_transfer().map(|own| own.compute_id(self.network.get_id()));
         let headers = report.states.iter().filter_map(|state| state.body.accepted);

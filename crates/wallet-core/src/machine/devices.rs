@@ -5,10 +5,7 @@
 //! The second byte is [`DEVICE_MARKER`], and a [`KeyTag`] and the [claim](super::ownership) flag follow. A seed
 //! also has a checksum.
 
-use std::{
-    collections::HashSet,
-    ops::{Range, RangeInclusive},
-};
+use std::ops::{Range, RangeInclusive};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_crypto::sha256;
@@ -20,10 +17,9 @@ use rand::{Rng, seq::IteratorRandom};
 use super::{
     RestoreState, RetryReason, WalletMachine,
     key_tag::{CLAIM_FLAG, KeyTag},
-    payment_state::QueuedPayment,
     state_query::VerifiedAccountState,
 };
-use crate::{IdempotencyKey, Store, StoredTransfer, WalletError, refund::is_refund_memo};
+use crate::{IdempotencyKey, Store, StoredTransfer, WalletError};
 
 /// A store of release 0.4.0 without a device number never has this as the second byte of a nonce or seed.
 /// It has each other value, so a second marker would hide one in 255 of its transfers from the repeat check.
@@ -54,7 +50,7 @@ fn add_checksum(mut seed: Seed, outputs: &[Output]) -> Seed {
     seed
 }
 
-fn find_key_tag(transfer: &Transfer) -> Option<KeyTag> {
+pub(super) fn find_key_tag(transfer: &Transfer) -> Option<KeyTag> {
     match &transfer.get_randomness() {
         Randomness::Nonce([_, DEVICE_MARKER, bytes @ ..]) => Some(KeyTag::parse(bytes)),
         Randomness::Seed(seed @ [_, DEVICE_MARKER, bytes @ ..]) => {
@@ -210,30 +206,6 @@ impl<S: Store> WalletMachine<S> {
             is_from_other_device: self.is_from_other_device(&certificate.transfer),
             certificate,
         }))
-    }
-
-    /// Takes a locked or certified `transfer` for which [`Self::is_from_other_device`] holds. Records its
-    /// payments, and ends the unsigned, unconfirmed ones that may repeat one or refund the same payment.
-    /// Without a key tag, any key may have paid an output.
-    pub(super) fn record_followed_transfer(&mut self, transfer: &Transfer) {
-        if transfer.is_cancellation() {
-            return;
-        }
-        let tag = find_key_tag(transfer);
-        match tag {
-            Some(tag) => self.state.record_tagged_outputs(transfer, tag),
-            None => self.state.record_foreign_outputs(transfer),
-        }
-        let outputs: HashSet<_> = transfer.get_outputs().iter().collect();
-        let memos = outputs.iter().map(|output| &output.memo).filter(|memo| is_refund_memo(memo));
-        let refund_memos: HashSet<_> = memos.collect();
-        let address = self.get_address();
-        self.refuse_repeats(|QueuedPayment { payment, state, .. }| {
-            let is_repeat = outputs.contains(&payment.output)
-                && tag.is_none_or(|tag| tag.matches_key(&address, &payment.key));
-            !state.is_signed() && (is_repeat || refund_memos.contains(&payment.output.memo))
-        });
-        self.unblock_payments();
     }
 
     /// Returns the nonce or seed for a transfer of the first `payment_count` payments. `outputs` includes

@@ -6,12 +6,15 @@
 
 use borsh::BorshSerialize;
 use quorumpay_crypto::sha256;
-use quorumpay_protocol::Address;
+use quorumpay_protocol::{Address, Amount, Output};
 
-use crate::IdempotencyKey;
+use crate::{IdempotencyKey, Payment, payment::REQUEST_KEY_PREFIX};
 
 /// The prefix length that stands for a whole key. No key is that long.
-const WHOLE_KEY: u8 = u8::MAX;
+pub(super) const WHOLE_KEY: u8 = u8::MAX;
+/// Each transfer within this many sequences matches an unrelated key with a probability of 2^-15. Without a bound,
+/// a device could no longer pay a recipient that another has paid 100,000 times.
+pub(super) const RECENT_TRANSFER_COUNT: usize = 32;
 /// The bit of the hash's second byte that is no part of the tag. A transfer sets it to claim the next slot.
 pub(super) const CLAIM_FLAG: u8 = 0x80;
 
@@ -68,5 +71,28 @@ impl KeyTag {
 
     pub fn matches_key(self, account: &Address, key: &IdempotencyKey) -> bool {
         Self::from_prefix(account, key, self.prefix_length) == Some(self)
+    }
+}
+
+/// Returns whether `payment` may repeat `paid`, an output to its recipient that has the tag of its whole key and
+/// is `age` sequences old. They may differ in the amount or the memo, which one store reports as a key conflict.
+///
+/// If the store has just paid that recipient the same amount, as `own_payments` shows, then only memos separate
+/// the account's payments, and a tag that matches under another memo is a collision.
+pub(super) fn may_share_key(
+    Payment { key, output }: &Payment,
+    paid: &Output,
+    age: u64,
+    own_payments: &[(Address, Amount)],
+) -> bool {
+    let is_recent = age <= RECENT_TRANSFER_COUNT as u64;
+    if key.is_payroll_row() {
+        true
+    } else if output.memo == paid.memo {
+        is_recent || key.as_str().starts_with(REQUEST_KEY_PREFIX)
+    } else {
+        is_recent
+            && output.amount == paid.amount
+            && !own_payments.contains(&(output.recipient, output.amount))
     }
 }

@@ -30,6 +30,7 @@ mod pauses;
 mod payment_state;
 mod preflights;
 mod refunds;
+mod repeats;
 mod results;
 mod revocation;
 mod state;
@@ -127,6 +128,10 @@ pub struct WalletMachine<S> {
     pub(crate) state: State<S>,
     /// The keys whose possible repeat the user has confirmed since the opening.
     confirmed_keys: BTreeSet<IdempotencyKey>,
+    /// The refunds that were registered with such a key.
+    confirmed_refunds: Vec<Payment>,
+    /// The last transfer of another device that the check for a newer copy has found accepted.
+    foreign_proposal: Option<Transfer>,
     recipients: Recipients,
     nonce_generator: ChaCha20Rng,
     restore: RestoreState,
@@ -191,6 +196,8 @@ impl<S: Store> WalletMachine<S> {
             key,
             state,
             confirmed_keys: BTreeSet::new(),
+            confirmed_refunds: Vec::new(),
+            foreign_proposal: None,
             recipients: Recipients::default(),
             nonce_generator: ChaCha20Rng::from_seed(seed),
             restore: if needs_restore { RestoreState::Needed } else { RestoreState::NotNeeded },

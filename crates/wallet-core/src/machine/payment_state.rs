@@ -84,6 +84,8 @@ pub(crate) enum PaymentEvent {
     DetectRepeat {
         missing_transfer_count: u64,
     },
+    /// A newer copy may have cancelled it.
+    DetectCancellation,
     /// The user has cancelled it, or its expiry time has passed.
     RequestCancellation,
     /// If `is_verified`, no newer copy has made it.
@@ -187,7 +189,10 @@ impl QueuedPayment {
                 let keys = vec![key.clone()];
                 End(Dropped(WalletError::PossibleRepeat { keys, missing_transfer_count }))
             }
-            (Queued | Blocked | Cancelling { .. }, DetectRepeat { .. }) => End(indeterminate),
+            (Queued | Blocked | Cancelling { .. }, DetectRepeat { .. }) => {
+                End(Failed(FailureCause::PossibleRepeat))
+            }
+            (Queued | Blocked, DetectCancellation) => End(indeterminate),
 
             (Provisional | Queued | Blocked | Cancelling { .. }, RequestCancellation) => {
                 Enter(Cancelling { is_blocked: state.is_blocked() })

@@ -403,7 +403,12 @@ impl<S: Store> WalletMachine<S> {
         let balance = &mut self.state.header.proven_balance;
         *balance = balance.checked_sub(transfer.get_total()).unwrap_or_default();
         if self.state.header.needs_restore && !is_from_other_device {
-            self.state.record_foreign_outputs(transfer);
+            self.record_transfer_of_copy(transfer);
+        }
+        if self.state.header.needs_restore || is_from_other_device {
+            self.state.record_refund_amounts(transfer);
+        } else {
+            self.state.record_recent_payment(transfer);
         }
         self.state.record_certificate(transfer_id, &certificate);
         self.record_author(!self.state.header.needs_restore && !is_from_other_device);
@@ -424,7 +429,7 @@ impl<S: Store> WalletMachine<S> {
         self.state.record_expiry_proof(&certificate);
         self.state.withdraw_signed_payments();
         if may_be_cancellation_of_copy {
-            self.refuse_repeats(|each| each.is_loaded && !each.state.is_ending());
+            self.refuse_loaded_payments(|state| !state.is_ending());
         }
         if !self.state.queue.get_cancelling_keys().is_empty() {
             self.start_copy_check();

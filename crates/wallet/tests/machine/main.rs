@@ -19,6 +19,7 @@ mod payments;
 mod preflights;
 mod pruning;
 mod refunds;
+mod repeats;
 mod restore;
 mod signer;
 mod upgrade;

@@ -77,3 +77,13 @@ fn invalid_request_names_its_cause() {
         assert!(message.contains(expected), "{message}");
     }
 }
+
+#[test]
+fn uppercase_form_is_refused_only_if_its_reference_may_have_changed() {
+    let network = &*Model::new(1).cluster.test.network;
+    let error = PaymentUri::parse(network, &format_request(network, "order x9").to_uppercase());
+    assert!(error.unwrap_err().to_string().contains("letter case"));
+    let text = format_request(network, "1001/7");
+    assert_eq!(parse_request(network, &text.to_uppercase()), parse_request(network, &text));
+    parse_request(network, &format_request(network, "ORDER X9"));
+}

@@ -91,6 +91,7 @@ fn restored_wallet_needs_confirmation_for_a_payment_that_its_copy_has_refunded()
     let result = enqueue_part(&mut restored, &whole, "b", 40);
     assert!(matches!(result, Err(WalletError::PossibleRepeat { .. })), "{result:?}");
     restored.confirm_repeats(["b".parse().unwrap()]);
+    assert_refundable(enqueue_part(&mut restored, &whole, "b", 21), 20);
     enqueue_part(&mut restored, &whole, "b", 20).unwrap();
 }
 
@@ -110,7 +111,7 @@ fn device_needs_confirmation_for_a_payment_that_another_has_refunded() {
             second.enqueue(std::slice::from_ref(part.get_payment())).unwrap();
             let results = model.run_machine(&mut second);
             assert!(
-                matches!(results[..], [(_, Err(WalletError::Indeterminate(_)))]),
+                matches!(results[..], [(_, Err(WalletError::PossibleRepeat { .. }))]),
                 "{results:?}"
             );
         } else {
@@ -120,6 +121,7 @@ fn device_needs_confirmation_for_a_payment_that_another_has_refunded() {
         assert!(matches!(result, Err(WalletError::PossibleRepeat { .. })), "{result:?}");
 
         second.confirm_repeats(["b".parse().unwrap()]);
+        assert_refundable(enqueue_part(&mut second, &whole, "b", 21), 20);
         enqueue_part(&mut second, &whole, "b", 20).unwrap();
         model.run_machine(&mut second).remove(0).1.unwrap();
     }
@@ -134,4 +136,17 @@ fn devices_may_share_a_memo_that_names_no_payment() {
         devices[device].enqueue(&[payment]).unwrap();
         model.run_machine(&mut devices[device]).remove(0).1.unwrap();
     }
+}
+
+#[test]
+fn confirmation_does_not_cover_a_refund_that_the_device_has_yet_to_follow() {
+    let (mut model, [mut first, mut second]) = create_devices();
+    let whole = build_refund(&model, 0);
+    enqueue_part(&mut first, &whole, "a", 30).unwrap();
+    model.run_machine(&mut first);
+    second.confirm_repeats(["b".parse().unwrap()]);
+    enqueue_part(&mut second, &whole, "b", 40).unwrap();
+    model.run_machine(&mut second).remove(0).1.unwrap_err();
+    second.confirm_repeats(["b".parse().unwrap()]);
+    assert_refundable(enqueue_part(&mut second, &whole, "b", 40), 20);
 }

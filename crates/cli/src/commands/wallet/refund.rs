@@ -77,8 +77,9 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     if let Some(recipient) = recipient {
         refund = refund.with_recipient(recipient);
     }
-    machine.register_refund(&refund)?;
     let payment = refund.get_payment().clone();
+    machine.confirm_repeats(arguments.options.allow_repeat.then(|| payment.key.clone()));
+    machine.register_refund(&refund)?;
     make_payment(&session, machine, payment.into(), &arguments.options, console)
 }
 

@@ -44,10 +44,18 @@ pub fn explain_repeats(
         message += "\nRun `quorumpay wallet restore` again, with --indexer or --accept-missing-history if necessary.";
     } else {
         let listed: HashSet<_> = keys.iter().take(MAX_LISTED_PAYMENTS).collect();
-        for payment in payments.iter().filter(|payment| listed.contains(&payment.key)) {
-            message += &format!("\n  {}", OutputView::new(network, &payment.output));
-        }
+        message +=
+            &list_payments(network, payments.iter().filter(|each| listed.contains(&each.key)));
     }
     message += "\nThis command paid nothing. Check `quorumpay wallet history`, and pass --allow-repeat to pay anyway";
     CommandError::new(ErrorKind::NotConfirmed, message)
+}
+
+/// Returns a line break and an indented line for each of the first `payments`.
+pub fn list_payments<'a>(
+    network: &Network,
+    payments: impl IntoIterator<Item = &'a Payment>,
+) -> String {
+    let format_line = |each: &Payment| format!("\n  {}", OutputView::new(network, &each.output));
+    payments.into_iter().take(MAX_LISTED_PAYMENTS).map(format_line).collect()
 }

@@ -203,7 +203,12 @@ async fn report_failures<T>(
     console.print_notice(describe_resumed_payments(&session.network, &failures).1);
     let refused_count = (failures.iter())
         .filter(|(_, error)| {
-            !matches!(error, Err(WalletError::Indeterminate(_) | WalletError::AccountLocked { .. }))
+            !matches!(
+                error,
+                Err(WalletError::Indeterminate(_)
+                    | WalletError::AccountLocked { .. }
+                    | WalletError::PossibleRepeat { .. })
+            )
         })
         .count();
     forget_failures(wallet, failures).await;

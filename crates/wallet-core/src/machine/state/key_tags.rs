@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
-use quorumpay_protocol::{Certificate, Sequence, Transfer, TransferId};
+use quorumpay_protocol::{Certificate, Output, Sequence, Transfer, TransferId};
 
 use super::{KeyTag, State, StoreKey};
-use crate::{IdempotencyKey, Payment, Store, WalletError};
+use crate::{
+    IdempotencyKey, Payment, Store, WalletError,
+    machine::key_tag::{RECENT_TRANSFER_COUNT, WHOLE_KEY, may_share_key},
+};
 
 impl<S: Store> State<S> {
     pub fn record_tagged_outputs(&mut self, transfer: &Transfer, tag: KeyTag) {
@@ -15,9 +18,53 @@ impl<S: Store> State<S> {
         self.staged.write(StoreKey::KeyTag(tag), &true);
         self.staged.write(StoreKey::TagSequence(tag), &transfer.get_slot().sequence);
         self.record_foreign_refunds(transfer);
+        self.record_tagged_recipients(transfer, tag);
         for output in transfer.split_opening_fee().0 {
             self.staged.write(StoreKey::TaggedOutput(tag, output), &true);
         }
+    }
+
+    /// Takes a `transfer` of another device or copy.
+    pub fn record_tagged_recipients(&mut self, transfer: &Transfer, tag: KeyTag) {
+        if tag.prefix_length != WHOLE_KEY {
+            return;
+        }
+        if self.tag_prefix_lengths.insert(WHOLE_KEY) {
+            self.staged.write(StoreKey::TagPrefixLengths, &self.tag_prefix_lengths);
+        }
+        for output in transfer.split_opening_fee().0 {
+            let key = StoreKey::TaggedRecipient(tag, &output.recipient);
+            self.staged.write(key, &(transfer.get_slot().sequence, output));
+        }
+    }
+
+    /// Returns whether another device or copy may have paid the key of `payment` with another amount or memo.
+    pub fn is_changed_payment(&self, payment: &Payment) -> Result<bool, WalletError> {
+        let Some(key) = self.build_recipient_key(payment) else { return Ok(false) };
+        let entry: Option<(Sequence, Output)> = self.staged.read(&self.store, key)?;
+        Ok(entry.is_some_and(|(sequence, paid)| {
+            let age = self.header.next_sequence.0.saturating_sub(sequence.0);
+            may_share_key(payment, &paid, age, &self.recent_payments)
+        }))
+    }
+
+    /// Takes a certified `transfer` of this store. An account with one device needs no record.
+    pub fn record_recent_payment(&mut self, transfer: &Transfer) {
+        if let [Output { recipient, amount, .. }, ..] = *transfer.get_outputs()
+            && !self.tag_prefix_lengths.is_empty()
+            && !self.recent_payments.contains(&(recipient, amount))
+        {
+            self.recent_payments.insert(0, (recipient, amount));
+            self.recent_payments.truncate(RECENT_TRANSFER_COUNT);
+            self.staged.write(StoreKey::RecentPayments, &self.recent_payments);
+        }
+    }
+
+    /// Returns `None` if the store has no such entry for any payment.
+    pub(super) fn build_recipient_key<'a>(&self, payment: &'a Payment) -> Option<StoreKey<'a>> {
+        let length = *self.tag_prefix_lengths.get(&WHOLE_KEY)?;
+        let tag = KeyTag::from_prefix(&self.header.address, &payment.key, length)?;
+        Some(StoreKey::TaggedRecipient(tag, &payment.output.recipient))
     }
 
     /// Returns the certificate of an own or a followed transfer.

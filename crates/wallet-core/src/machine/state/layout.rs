@@ -79,6 +79,15 @@ pub(super) enum StoreKey<'a> {
     TagSequence(KeyTag),
     /// The next sequence when the payment with this key was cancelled, if a tag was recorded then.
     CancellationSequence(&'a IdempotencyKey),
+    /// The sequence and the output with which another device or copy has last paid this recipient, under this tag
+    /// of a whole key.
+    TaggedRecipient(KeyTag, &'a Address),
+    /// The number of entries of [`Self::ForeignRefundAmount`].
+    ForeignRefundCount,
+    /// The memo and the amount of a final refund of another copy or device. They are numbered from 0.
+    ForeignRefundAmount([u8; 8]),
+    /// The distinct recipients and amounts of this store's latest transfers, since it has recorded a tag.
+    RecentPayments,
 }
 
 #[derive(Default)]

@@ -170,6 +170,8 @@ pub(crate) struct State<S> {
     received: Vec<CertificateFile>,
     missing_sequences: Vec<Range<u64>>,
     foreign_revision: u64,
+    foreign_refund_count: u64,
+    pub recent_payments: Vec<(Address, Amount)>,
     staged: StagedValues,
     store: S,
     /// After a failed commit the store may or may not hold the staged values.
@@ -223,6 +225,8 @@ impl<S: Store> State<S> {
             received: transfers.chain(payments.into_iter().map(CertificateFile::Payment)).collect(),
             missing_sequences: staged.read(&store, StoreKey::MissingSequences)?.unwrap_or_default(),
             foreign_revision: staged.read(&store, StoreKey::ForeignRevision)?.unwrap_or_default(),
+            foreign_refund_count: staged.read(&store, StoreKey::ForeignRefundCount)?.unwrap_or(0),
+            recent_payments: staged.read(&store, StoreKey::RecentPayments)?.unwrap_or_default(),
             staged,
             store,
             has_failed: false,
@@ -324,6 +328,7 @@ impl<S: Store> State<S> {
         for tag in self.iter_tags(&payment.key) {
             self.prefetch_value(StoreKey::TaggedOutput(tag, &payment.output));
         }
+        self.build_recipient_key(payment).into_iter().for_each(|key| self.prefetch_value(key));
         self.prefetch_account(&payment.output.recipient);
         if let Ok(true) = self.is_expired_key(&payment.key) {
             drop(self.read_expired_status(payment, &mut CertificateCache::new()));

@@ -1,6 +1,6 @@
 //! The refunds of each received payment, by the memo that names it.
 
-use quorumpay_protocol::{Memo, Transfer};
+use quorumpay_protocol::{Amount, Memo, Transfer};
 
 use super::{State, StoreKey};
 use crate::{Payment, Store, WalletError, refund::is_refund_memo};
@@ -23,6 +23,31 @@ impl<S: Store> State<S> {
         }
     }
 
+    /// Takes a certified `transfer` of another copy or device. A result's step cannot read the store, so this
+    /// appends to one list.
+    pub fn record_refund_amounts(&mut self, transfer: &Transfer) {
+        for output in transfer.get_outputs().iter().filter(|output| is_refund_memo(&output.memo)) {
+            let key = StoreKey::ForeignRefundAmount(self.foreign_refund_count.to_be_bytes());
+            self.staged.write(key, &(&output.memo, output.amount));
+            self.foreign_refund_count += 1;
+            self.staged.write(StoreKey::ForeignRefundCount, &self.foreign_refund_count);
+        }
+    }
+
+    /// Returns the amounts of the final refunds with `memo` of other copies and devices.
+    pub fn read_foreign_refunds(&self, memo: &Memo) -> Result<Vec<Amount>, WalletError> {
+        let count = if self.has_foreign_refund(memo)? { self.foreign_refund_count } else { 0 };
+        let keys = (0..count).map(|number| StoreKey::ForeignRefundAmount(number.to_be_bytes()));
+        keys.clone().for_each(|key| self.prefetch_value(key));
+        let mut amounts = Vec::new();
+        for key in keys {
+            let (other_memo, amount): (Memo, Amount) =
+                self.staged.read_required(&self.store, key)?;
+            amounts.extend((other_memo == *memo).then_some(amount));
+        }
+        Ok(amounts)
+    }
+
     pub fn has_foreign_refund(&self, memo: &Memo) -> Result<bool, WalletError> {
         Ok(is_refund_memo(memo)
             && self.staged.read(&self.store, StoreKey::ForeignRefund(memo))?.unwrap_or(false))
@@ -37,6 +62,7 @@ impl<S: Store> State<S> {
     /// Announces the entries that the check of the refund `payment` reads.
     pub fn prefetch_refund(&self, payment: &Payment) {
         let memo = &payment.output.memo;
+        drop(self.read_foreign_refunds(memo));
         for each in self.read_refunds(memo).iter().flatten().chain([payment]) {
             self.prefetch_payment(each);
         }

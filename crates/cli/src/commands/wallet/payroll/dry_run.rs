@@ -7,7 +7,9 @@ use quorumpay_wallet::{
     CopyStatus, FileStore, Payment, RestoreState, WalletError, WalletMachine, describe_delay,
 };
 
-use super::{RowStatus, Run, check_balance, collect_unpaid_recipients, confirm_repeats};
+use super::{
+    RowStatus, Run, check_balance, collect_unpaid_recipients, confirm_repeats, list_payments,
+};
 use crate::error::{CommandError, CommandResult, ErrorKind};
 
 impl Run<'_> {
@@ -58,6 +60,16 @@ impl Run<'_> {
         let payments = Vec::from_iter(self.payments.values().cloned());
         let statuses = machine.read_statuses(&payments)?;
         confirm_repeats(machine, &payments, &statuses, self.arguments.allow_repeat)?;
+        let proposed = machine.select_proposed_repeats(&payments);
+        if !proposed.is_empty() && !self.arguments.allow_repeat {
+            let message = format!(
+                "another device has proposed a transfer with {} row(s), or their addresses in this run. \
+                 The account's next payment completes it{}",
+                proposed.len(),
+                list_payments(&self.session.network, proposed),
+            );
+            return Err(CommandError::new(ErrorKind::NotConfirmed, message));
+        }
         let read_transfer = async |sequence| machine.read_transfer(sequence);
         self.session.run_future(self.check_other_devices(progress.next_sequence, read_transfer))
     }

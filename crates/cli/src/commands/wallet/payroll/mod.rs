@@ -34,7 +34,7 @@ use serde::Serialize;
 use tokio::task::unconstrained;
 
 use super::{
-    repeats::{confirm_repeats, explain_repeats},
+    repeats::{confirm_repeats, explain_repeats, list_payments},
     resume::{PaymentResult, forget_failures, run_with_earlier_payments},
     session::{Session, SessionArguments},
 };
@@ -352,10 +352,28 @@ impl<'a> Run<'a> {
             let failures = (self.errors.iter())
                 .map(|(index, error)| (self.payments[index].clone(), Err(error.clone())));
             forget_failures(wallet, failures.collect()).await;
-            return Err(error.clone().into());
+            return Err(self.explain_row_error(error));
         }
         self.session.deliver_certificates(wallet, console).await;
         Ok(())
+    }
+
+    /// Takes the `error` of the first failed row.
+    fn explain_row_error(&self, error: &WalletError) -> CommandError {
+        let is_repeat = |error: &WalletError| matches!(error, WalletError::PossibleRepeat { .. });
+        if !is_repeat(error) {
+            return error.clone().into();
+        }
+        let repeats = self.errors.iter().filter(|(_, error)| is_repeat(error));
+        let payments = Vec::from_iter(repeats.map(|(index, _)| &self.payments[index]));
+        let message = format!(
+            "a transfer of another device has just paid {} row(s), or their addresses in this run, so \
+             this wallet has dropped them. It completes such a transfer if that device was interrupted. \
+             Check `quorumpay wallet history`. Only if they are owed again, pass --allow-repeat{}",
+            payments.len(),
+            list_payments(&self.session.network, payments),
+        );
+        CommandError::new(ErrorKind::NotConfirmed, message)
     }
 
     /// Completes the unfinished payments, and returns the proven balance.
