@@ -104,8 +104,18 @@ impl Client {
 
     /// Like [`Self::submit`], but the client stops sending `transfer` if the future is dropped before it ends.
     pub async fn submit_abortable(&self, transfer: SignedTransfer) -> Outcome {
-        let (tag, reply) =
-            self.start_operation(Operation::Submit { transfer, notify_spendable: false });
+        self.submit_until(transfer, None).await
+    }
+
+    /// Like [`Self::submit_abortable`], but the client also stops at the Unix time `expires_at`, even if the
+    /// caller does not run then. The future may then never end.
+    pub async fn submit_until(
+        &self,
+        transfer: SignedTransfer,
+        expires_at: Option<Duration>,
+    ) -> Outcome {
+        let operation = Operation::Submit { transfer, notify_spendable: false };
+        let (tag, reply) = self.start_operation(operation, expires_at);
         let _guard = AbortGuard { client: &self.0, tag };
         get_outcome(reply.await)
     }
@@ -276,15 +286,19 @@ impl Client {
     }
 
     async fn execute(&self, operation: Operation) -> Reply {
-        self.start_operation(operation).1.await
+        self.start_operation(operation, None).1.await
     }
 
     /// Returns the operation's tag, and its reply.
-    fn start_operation(&self, operation: Operation) -> (u64, impl Future<Output = Reply>) {
+    fn start_operation(
+        &self,
+        operation: Operation,
+        expires_at: Option<Duration>,
+    ) -> (u64, impl Future<Output = Reply>) {
         let tag = self.0.next_tag.fetch_add(1, Ordering::Relaxed);
         let (sender, reply) = oneshot::channel();
         self.0.callers.lock().insert(tag, sender);
-        self.0.pipeline.send(vec![(tag, operation)]);
+        self.0.pipeline.send_until(vec![(tag, operation)], expires_at);
         (tag, async { reply.await.unwrap_or(Reply::Failed(Failure::Unreachable)) })
     }
 }

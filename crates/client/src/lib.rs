@@ -24,6 +24,7 @@
 //! # }
 //! ```
 
+mod abort_times;
 mod client;
 mod config;
 mod credential;

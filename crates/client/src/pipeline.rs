@@ -7,13 +7,16 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use quorumpay_protocol::Network;
+use quorumpay_service::read_unix_time;
 use tokio::sync::mpsc;
 
 use crate::{
     ClientConfig, Completion, Route,
+    abort_times::AbortTimes,
     route::{Backend, DirectBackend, GatewayBackend},
     stream::TaggedOperation,
 };
@@ -23,11 +26,14 @@ const MAX_QUEUED_SENDS: usize = 1 << 16;
 /// Operations without a reply: twice the largest window of a gateway, and about 80 MB.
 const MAX_OPEN_OPERATIONS: usize = 1 << 18;
 
+/// Operations, and the Unix time at which they are aborted.
+type QueuedSend = (Vec<TaggedOperation>, Option<Duration>);
+
 /// Sends operations to a background task. The task ends when the completion receiver is dropped, or
 /// when all clones are dropped and no operation is open.
 #[derive(Clone)]
 pub struct Pipeline {
-    operations: mpsc::Sender<Vec<TaggedOperation>>,
+    operations: mpsc::Sender<QueuedSend>,
     aborted_tags: mpsc::UnboundedSender<u64>,
     completions: mpsc::UnboundedSender<Vec<Completion>>,
     status: Arc<RouteStatus>,
@@ -83,8 +89,17 @@ impl Pipeline {
     /// Queues `operations` without blocking, from any thread. Beyond the pipeline's bounds they
     /// complete as overloaded.
     pub fn send(&self, operations: Vec<TaggedOperation>) {
-        if let Err(error) = self.operations.try_send(operations) {
-            self.completions.send(shed_operations(error.into_inner())).ok();
+        self.send_until(operations, None);
+    }
+
+    /// Like [`Self::send`], and aborts the operations at the Unix time `expires_at`.
+    pub(crate) fn send_until(
+        &self,
+        operations: Vec<TaggedOperation>,
+        expires_at: Option<Duration>,
+    ) {
+        if let Err(error) = self.operations.try_send((operations, expires_at)) {
+            self.completions.send(shed_operations(error.into_inner().0)).ok();
         }
     }
 
@@ -101,12 +116,13 @@ fn shed_operations(operations: Vec<TaggedOperation>) -> Vec<Completion> {
 
 async fn run(
     mut backend: impl Backend,
-    mut input: mpsc::Receiver<Vec<TaggedOperation>>,
+    mut input: mpsc::Receiver<QueuedSend>,
     mut aborts: mpsc::UnboundedReceiver<u64>,
     output: mpsc::UnboundedSender<Vec<Completion>>,
     status: Arc<RouteStatus>,
 ) {
     let (mut sends, mut aborted_tags) = (Vec::new(), HashSet::new());
+    let mut abort_times = AbortTimes::default();
     let mut is_input_open = true;
     while is_input_open || backend.get_open_count() > 0 {
         tokio::select! {
@@ -121,11 +137,22 @@ async fn run(
         if !aborted_tags.is_empty() {
             // An aborted operation may still be queued.
             sends.extend(iter::from_fn(|| input.try_recv().ok()));
-            sends.iter_mut().for_each(|each| each.retain(|(tag, _)| !aborted_tags.remove(tag)));
+        }
+        for (operations, expires_at) in &sends {
+            expires_at.iter().for_each(|time| {
+                abort_times.insert_tags(operations.iter().map(|(tag, _)| *tag), *time)
+            });
+        }
+        aborted_tags.extend(abort_times.iter_due_tags(read_unix_time));
+        if !aborted_tags.is_empty() {
+            abort_times.remove_tags(aborted_tags.iter().copied());
+            sends
+                .iter_mut()
+                .for_each(|(each, _)| each.retain(|(tag, _)| !aborted_tags.remove(tag)));
             backend.abort_operations(&std::mem::take(&mut aborted_tags));
         }
         let mut shed = Vec::new();
-        for mut operations in sends.drain(..) {
+        for (mut operations, _) in sends.drain(..) {
             let capacity = MAX_OPEN_OPERATIONS.saturating_sub(backend.get_open_count());
             shed.extend(shed_operations(operations.split_off(capacity.min(operations.len()))));
             backend.submit_operations(operations);
@@ -134,6 +161,7 @@ async fn run(
         status.is_connected.store(backend.is_connected(), Relaxed);
         status.is_using_http.store(backend.is_using_http(), Relaxed);
         completions.append(&mut shed);
+        abort_times.remove_tags(completions.iter().map(|completion| completion.tag));
         if !completions.is_empty() {
             output.send(completions).ok();
         }

@@ -89,8 +89,8 @@ async fn send_requests(
             let result = Box::pin(search_indexers(&network, signer, &sequences)).await;
             result.map_or_else(ActionResult::Failed, ActionResult::FetchCertificates)
         }
-        Action::Submit(transfer, _) => {
-            ActionResult::Submit(client.submit_abortable(transfer).await)
+        Action::Submit(transfer, expires_at) => {
+            ActionResult::Submit(client.submit_until(transfer, expires_at).await)
         }
         Action::Propose { proposal, awaits_all, .. } => {
             match signer.sign_proposal(proposal).await {

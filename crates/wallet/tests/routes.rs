@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use futures::future::BoxFuture;
+use futures::{FutureExt, future::BoxFuture};
 use quorumpay_client::{
     Client, ClientConfig, Operation, Outcome, PendingReason, Refusal, Reply, Route,
     stream::{GATEWAY_OPTIONS, GatewayMessage, TaggedOperation, decode_frame},
@@ -208,4 +208,21 @@ async fn cancellation_without_a_quorum_keeps_the_payment_unsigned() {
     assert!(matches!(result, Err(WalletError::CancellationUnconfirmed(_))), "{result:?}");
     let expected = UnfinishedPayment { payment, is_signed: false, expires_at: None };
     assert_eq!(wallet.list_unfinished().await.unwrap(), [expected]);
+}
+
+#[tokio::test]
+async fn transfer_does_not_leave_after_its_expiry_time() {
+    let cluster = ServedCluster::start(TestNetwork::new(4, &[100, 100]), Role::Public);
+    let client = Client::connect(cluster.test.network.clone(), ClientConfig::new(Route::Direct));
+    let (key, past) = (Arc::new(TestNetwork::derive_account_key(0)), Some(Duration::from_secs(1)));
+    let [expired, other] = [1, 2].map(|amount| cluster.test.sign_transfer(0, 0, &[(1, amount)]));
+    let action = Action::Submit(expired.clone(), past);
+    let result = perform_action_with_key(client.clone(), key, action, 1).await;
+    assert!(matches!(result, ActionResult::Expired), "{result:?}");
+
+    // The client's own task must stop too, while the caller does not run.
+    let mut submission = Box::pin(client.submit_until(expired, past));
+    assert!(submission.as_mut().now_or_never().is_none());
+    client.read_account(TestNetwork::derive_address(0), 0).await.unwrap();
+    assert!(matches!(client.submit(other).await, Outcome::Final(_)));
 }

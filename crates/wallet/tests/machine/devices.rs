@@ -347,11 +347,7 @@ fn device_repeats_a_payment_of_an_unnumbered_wallet_only_after_a_confirmation() 
         }
         let results = model.run_machine(&mut device);
         assert_eq!(model.get_paid_memos(), ["a", "b"]);
-        assert!(matches!(
-            (is_stored, &results[0].1),
-            (true, Err(WalletError::Indeterminate(_)))
-                | (false, Err(WalletError::PossibleRepeat { .. }))
-        ));
+        assert!(matches!(results[0].1, Err(WalletError::PossibleRepeat { .. })));
         let retry = pay_key(&mut model, &mut device, "a");
         assert!(matches!(retry, Err(WalletError::PossibleRepeat { .. })));
         device.confirm_repeats(["a".parse().unwrap()]);
@@ -369,16 +365,17 @@ fn blocked_payment_is_not_made_if_the_missing_transfer_of_an_unnumbered_wallet_h
     device.import_certificate(&model.certified[&0]).unwrap();
     let results = model.run_machine(&mut device);
     assert_eq!(model.get_paid_memos(), ["a", "b"]);
-    assert!(matches!(results[..], [(_, Err(WalletError::Indeterminate(_))), (_, Ok(_))]));
+    assert!(matches!(results[..], [(_, Err(WalletError::PossibleRepeat { .. })), (_, Ok(_))]));
 }
 
 #[test]
 fn device_repeats_no_batch_of_an_earlier_release_that_has_the_marker() {
     let (mut model, [mut device, _]) = create_devices();
     model.submit_transfer(sign_batch_without_agreement(&model, &["a", "b"], [0xde; _]));
-    assert!(matches!(pay_key(&mut model, &mut device, "a"), Err(WalletError::Indeterminate(_))));
-    let result = pay_key(&mut model, &mut device, "b");
-    assert!(matches!(result, Err(WalletError::PossibleRepeat { .. })), "{result:?}");
+    for key in ["a", "b"] {
+        let result = pay_key(&mut model, &mut device, key);
+        assert!(matches!(result, Err(WalletError::PossibleRepeat { .. })), "{result:?}");
+    }
     pay_key(&mut model, &mut device, "c").unwrap();
     assert_eq!(model.get_paid_memos(), ["a", "b", "c"]);
 }

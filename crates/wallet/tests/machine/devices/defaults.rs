@@ -56,7 +56,6 @@ fn simultaneous_phones_pay_equal_outputs_under_distinct_keys_without_a_confirmat
         [["order-7"].as_slice(), &["order-8"]],
         [&["order-7"], &["order-70"]],
         [&["phone-1", "phone-2"], &["laptop-1", "laptop-2"]],
-        [&[&format!("{MAY}-0")], &[&format!("{JUNE}-0")]],
     ] {
         let (mut model, mut phones) = open_phones();
         pay_simultaneously(&mut model, &mut phones, keys);
@@ -71,6 +70,7 @@ fn simultaneous_phones_pay_a_key_or_a_payroll_run_once() {
         [&["order-7", "order-8"], &["order-8"]],
         [&["a", "b"], &["b", "a"]],
         [&[&format!("{MAY}-0")], &[&format!("{MAY}-31")]],
+        [&[&format!("{MAY}-0")], &[&format!("{JUNE}-0")]],
     ] {
         // In a shared slot the first proposal wins. In the first phone's own slot, the second one's fence does.
         for winner in [0, 1] {
