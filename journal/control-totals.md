@@ -24,6 +24,8 @@ beside the comma. It also needs digits after the amount's column, which every sp
 
 An amount that a color or a shape conceals is paid, as a spreadsheet's `SUM` includes it. Hidden rows and columns, open quotation marks and extra cells remain errors.
 
+The prompt was no such check, so [split values are errors again](bugs/payroll-pays-a-split-amount.md) without a control total.
+
 ## Currencies
 
 A file with USD, JPY and SATS in a `currency` column paid all rows as coins, and its sum matched. Number formats hid the same mistake: our own test workbook mixed `$` and `€`.

@@ -40,6 +40,11 @@ const SYMBOL_QUALIFIERS: [&str; 23] = [
 const LOCAL_UNITS: &str = "br bs coin coins dh din dollar dollars euro euros fcfa fr ft gs kc km kn kr \
     ksh kč lei lekë lv q r rm rp rs s sfr tk tl tsh ush zl zł đ грн ден дин лв р руб сом тг שח \
     جم دإ دك رس رق ريال रु บาท 元 円 圓 원";
+/// The last words of currencies' names, in lower case. Common personal names, such as `Mark`, are left out.
+const CURRENCY_NAMES: &str = "baht bitcoin cedi dinar dirham dólar dollar ether euro forint franc \
+    franken hryvnia koruna krona krone kronor kroner lira naira peso pfund pound quid reais real \
+    renminbi ringgit riyal rouble ruble rupee rupiah sat satoshi shekel shilling sterling tenge \
+    won yen yuan zloty złoty";
 /// A [`CandidateColumn`] is no longer read once other values outnumber its currencies by this much.
 const MAX_EXCESS_COUNT: i64 = 100;
 
@@ -63,6 +68,33 @@ fn is_currency(text: &str) -> bool {
     Currency::from_code(letters).is_some()
         || OTHER_CODES.contains(&letters)
         || (has_symbol && (letters.is_empty() || SYMBOL_QUALIFIERS.contains(&letters)))
+}
+
+/// Returns whether `text` is a name such as `Yen`, `US Dollar` or `Swiss francs`.
+fn is_currency_name(text: &str) -> bool {
+    let lowercase = text.to_lowercase();
+    let words = Vec::from_iter(lowercase.split([' ', '-']).filter(|word| !word.starts_with('(')));
+    let is_name = |word: &&str| {
+        let singular = word.strip_suffix('s');
+        CURRENCY_NAMES.split(' ').any(|name| name == *word || Some(name) == singular)
+    };
+    words.len() <= 3 && !text.contains(char::is_numeric) && words.last().is_some_and(is_name)
+}
+
+/// Returns whether the text around the digits of a displayed amount marks it as negative.
+pub fn has_negative_sign(text: &str) -> bool {
+    let (prefix, _, suffix) = split_affixes(text);
+    let is_dash = |c: char| c == '−' || c.general_category() == GeneralCategory::DashPunctuation;
+    // `250.-`, `250,--` and `250/-` are whole amounts.
+    let suffix = match suffix.strip_prefix(['.', ',', '/']) {
+        Some(rest) => rest.trim_start_matches(is_dash),
+        None => suffix,
+    };
+    let is_enclosed = |(open, close): &(char, char)| {
+        prefix.rfind(*open) > prefix.rfind(*close) && suffix.contains(*close)
+    };
+    prefix.chars().chain(suffix.chars()).any(|c| is_dash(c) || matches!(c, '▲' | '△'))
+        || [('(', ')'), ('（', '）'), ('<', '>')].iter().any(is_enclosed)
 }
 
 /// Returns whether the letters and symbols on each side of the digits of `text` are a currency. `text`
@@ -97,7 +129,7 @@ pub fn extract_currency(text: &str) -> String {
 }
 
 /// Splits `text` before its first digit and after its last.
-fn split_affixes(text: &str) -> (&str, &str, &str) {
+pub fn split_affixes(text: &str) -> (&str, &str, &str) {
     let is_affix = |c: char| !c.is_ascii_digit();
     let (prefix, rest) = text.split_at(text.len() - text.trim_start_matches(is_affix).len());
     let (number, suffix) = rest.split_at(rest.trim_end_matches(is_affix).len());
@@ -158,7 +190,12 @@ impl CandidateColumn {
             let is_lowercase = !text.contains(char::is_uppercase);
             let is_match =
                 is_currency(&text) || (is_lowercase && is_currency(&text.to_uppercase()));
-            self.excess_count += if is_match { -1 } else { 1 };
+            self.excess_count += match is_match {
+                true => -1,
+                // The list of names is incomplete, so one of them outweighs an unknown value.
+                false if is_currency_name(&text) => -2,
+                false => 1,
+            };
             if let Err(error) = self.currency.check_row(row.number, &text) {
                 let error = RowError::InCurrencyColumn(error.into(), self.name.clone());
                 self.errors.push(row.number, error);

@@ -7,7 +7,7 @@ use ssfmt::{DateSystem, FormatOptions, NumberFormat, ast::FormatPart};
 
 use crate::{
     amount::{CellAmountError, DecimalSeparator, GROUP_SEPARATORS, parse_amount},
-    currency::{extract_currency, has_only_currency_affixes},
+    currency::{extract_currency, has_negative_sign, has_only_currency_affixes},
     error::RowError,
 };
 
@@ -170,6 +170,9 @@ pub fn display_amount(
             |number: &f64| *number > 0.0 && (number - stored).abs() <= MAX_ROUNDING_ERROR;
         amount = (extract_number(&text, stored < 1.0).filter(is_close))
             .ok_or_else(|| RowError::MisleadingFormat { stored, displayed: text.trim().into() })?;
+        if has_negative_sign(&text) {
+            return Err(RowError::DisplayedSign(text.trim().into()));
+        }
         if !has_only_currency_affixes(&text, &format.code) {
             return Err(RowError::UnknownUnit(text.trim().into()));
         }

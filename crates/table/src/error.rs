@@ -82,6 +82,19 @@ pub enum RowError {
     MixedCurrencies { actual: String, expected: String, first_row: u64 },
     #[error("{0} (column {1:?}; --currency-column selects another, or '' none)")]
     InCurrencyColumn(Box<Self>, String),
+    #[error(
+        "{0:?} can be one value or several cells, which changes the amount; quote it, or confirm \
+         the cells as they stand with --expected-total AMOUNT, the sum from the file's source"
+    )]
+    SplitValue(String),
+    #[error("the amount is displayed as {0:?}, which is negative; an amount has no sign")]
+    DisplayedSign(String),
+    #[error(
+        "it has several addresses; name the column `address` in a header, or with --address-column"
+    )]
+    SeveralAddresses,
+    #[error("it starts with `#`, but has an address; delete the row, or the `#`")]
+    CommentedAddress,
     #[error("the amount is zero")]
     ZeroAmount,
     #[error("the file has more than {0} rows")]
@@ -130,6 +143,17 @@ pub enum TableError {
     AmbiguousSheet(String, String),
     #[error("--sheet is {name:?}, expected one of {names:?}")]
     UnknownSheet { name: String, names: Vec<String> },
+    #[error("it is no text file; save a workbook as CSV")]
+    NotText,
+    #[error("it has no address that is alone in its cell or on its line")]
+    NoAddress,
+    #[error("--address-column is {0:?}, but no row within the first {1} bytes has that header")]
+    NoAddressHeader(String, u64),
+    #[error(
+        "the addresses are under {actual:?} in row {row_number}, and not under {expected:?}; \
+         --address-column names the column to use"
+    )]
+    UnexpectedAddressColumn { row_number: u64, actual: String, expected: String },
     #[error("--sheet needs an .xlsx workbook")]
     NotWorkbook,
     #[error("the amounts add up to {actual}, but --expected-total is {expected}")]

@@ -65,14 +65,7 @@ impl Header {
     pub fn parse_row(row: &Row, names: &ColumnNames) -> Result<Option<Self>, TableError> {
         let (row_number, cell_count) = (row.number, row.cells.len());
         let cells = || row.cells.iter().map(String::from_utf8_lossy).enumerate();
-        let find_column = |name: &str| {
-            let name = normalize_label(name);
-            let mut matches = cells().filter(|(_, cell)| normalize_label(cell) == name);
-            match (matches.next(), matches.next()) {
-                (first, None) => Ok(first.map(|(index, _)| index)),
-                _ => Err(TableError::RepeatedColumn { row_number, name }),
-            }
-        };
+        let find_column = |name: &str| find_column(row, name);
         let [address, amount] = names.get_required_names().map(find_column);
         let (Some(address), Some(amount)) = (address.transpose(), amount.transpose()) else {
             return Ok(None);
@@ -134,6 +127,17 @@ impl Header {
 
     pub fn iter_used_columns(&self) -> impl Iterator<Item = usize> {
         [self.address, self.amount].into_iter().chain(self.memo)
+    }
+}
+
+/// Returns the index of the cell of `row` with the label `name`. Fails if several have it.
+pub fn find_column(row: &Row, name: &str) -> Result<Option<usize>, TableError> {
+    let name = normalize_label(name);
+    let cells = row.cells.iter().map(String::from_utf8_lossy).enumerate();
+    let mut matches = cells.filter(|(_, cell)| normalize_label(cell) == name);
+    match (matches.next(), matches.next()) {
+        (first, None) => Ok(first.map(|(index, _)| index)),
+        _ => Err(TableError::RepeatedColumn { row_number: row.number, name }),
     }
 }
 

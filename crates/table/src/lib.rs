@@ -1,8 +1,9 @@
-//! Tables of addresses and amounts in CSV or `.xlsx` files: payrolls and genesis balances.
+//! Tables of addresses and amounts in CSV or `.xlsx` files: payrolls, genesis balances and address lists.
 //!
 //! The header is the first row that names an address and an amount column. Title rows, empty
 //! rows and other columns are ignored. A last row `Total` is checked against the sum.
 
+mod address_list;
 mod amount;
 mod archive;
 mod conditional;
@@ -14,6 +15,7 @@ mod header;
 mod parser;
 mod quoting;
 mod row;
+mod split_values;
 #[cfg(test)]
 mod tests;
 mod workbook;
@@ -26,6 +28,7 @@ use std::{
     path::Path,
 };
 
+pub use address_list::{AddressList, read_address_list};
 use amount::DecimalSeparator;
 pub use error::{InvalidFile, RowError};
 use error::{RowErrors, TableError};

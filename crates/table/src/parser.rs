@@ -14,8 +14,9 @@ use crate::{
     display::{DisplayedAmount, display_amount},
     error::{RowError, RowErrors, TableError},
     header::{Header, normalize_label},
-    quoting::{check_cell_boundaries, check_quotes, may_have_split_number},
+    quoting::{check_cell_boundaries, check_quotes},
     row::{CellKind, MAX_CELL_BYTES, Row, is_address, is_blank, trim_cell},
+    split_values::{SplitValues, find_split_value},
 };
 
 const TOTAL_LABELS: [&str; 4] = ["total", "totals", "grand total", "sum"];
@@ -33,6 +34,7 @@ pub struct RowParser<'a, F> {
     column_currencies: Vec<ColumnCurrency>,
     /// Those of [`Header::candidate_currencies`] that are still read. `None` before the first payment.
     candidate_columns: Option<Vec<CandidateColumn>>,
+    split_values: SplitValues,
     rounded_row_count: usize,
     sum: Amount,
     total_row: Option<u64>,
@@ -50,6 +52,7 @@ impl<'a, F: FnMut(u64, Output) -> Result<(), RowError>> RowParser<'a, F> {
             missing_currency_errors: RowErrors::default(),
             column_currencies: Vec::new(),
             candidate_columns: None,
+            split_values: SplitValues::default(),
             rounded_row_count: 0,
             sum: Amount::ZERO,
             total_row: None,
@@ -97,7 +100,8 @@ impl<'a, F: FnMut(u64, Output) -> Result<(), RowError>> RowParser<'a, F> {
             self;
         let candidate_columns = self.candidate_columns.into_iter().flatten();
         let mut error_lists = ([errors, self.missing_currency_errors].into_iter())
-            .chain(candidate_columns.filter_map(CandidateColumn::into_errors));
+            .chain(candidate_columns.filter_map(CandidateColumn::into_errors))
+            .chain(self.split_values.into_errors().filter(|_| !has_control_total));
         if let Some(errors) = error_lists.find(|errors| errors.count > 0) {
             return Err(TableError::InvalidRows(errors));
         }
@@ -127,7 +131,8 @@ impl<'a, F: FnMut(u64, Output) -> Result<(), RowError>> RowParser<'a, F> {
         }
         if is_total_row(header, row) {
             self.total_row = Some(row.number);
-            self.has_control_total |= !may_have_split_number(header, row);
+            // Amounts and their total that are all split can still add up: 4,200 + 3,100.
+            self.has_control_total |= find_split_value(header, row, None).is_none();
             let DisplayedAmount { amount: stated, currency, .. } =
                 self.parse_amount_cell(row, header.amount)?;
             if self.amount_currency.clone().check_row(row.number, &currency).is_ok() {
@@ -142,12 +147,7 @@ impl<'a, F: FnMut(u64, Output) -> Result<(), RowError>> RowParser<'a, F> {
             };
         }
 
-        let recipient = row.parse_cell(header.address, || {
-            match &*row.display_cell(header.address, "address")? {
-                "" => Err(RowError::EmptyCell("address")),
-                text => Ok(self.prefix.parse_address(text)?),
-            }
-        })?;
+        let recipient = row.parse_address(header.address, self.prefix)?;
         let DisplayedAmount { amount, currency, is_rounded } =
             self.parse_amount_cell(row, header.amount)?;
         // Number formats often display zero as a dash.
@@ -162,6 +162,7 @@ impl<'a, F: FnMut(u64, Output) -> Result<(), RowError>> RowParser<'a, F> {
             self.check_currency_columns(header, row)?;
         }
         let memo = header.memo.map(|index| parse_memo_cell(row, index)).transpose()?;
+        self.split_values.add_row(header, row, self.options.decimal_separator);
         self.sum.0 = self.sum.0.saturating_add(amount.0);
         self.rounded_row_count += usize::from(is_rounded);
         (self.consume)(row.number, Output { recipient, amount, memo: memo.unwrap_or_default() })
@@ -187,7 +188,10 @@ impl<'a, F: FnMut(u64, Output) -> Result<(), RowError>> RowParser<'a, F> {
             }
             let is_numeric = matches!(kind, CellKind::Number(_) | CellKind::Uncalculated)
                 || is_number(&text, None);
-            if !is_numeric || is_code_column() {
+            // `Valuta` is also the header of value dates.
+            let is_date = matches!(kind, CellKind::Date(_))
+                || text.split(|c: char| !c.is_ascii_digit()).filter(|n| !n.is_empty()).count() > 1;
+            if !(is_numeric || is_date) || is_code_column() {
                 let result = column.check_row(row.number, &truncate_middle(&text, MAX_CELL_BYTES));
                 result.map_err(|error| RowError::InCurrencyColumn(error.into(), name.clone()))?;
             }

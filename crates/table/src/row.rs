@@ -3,7 +3,7 @@
 use std::{borrow::Cow, rc::Rc};
 
 use csv::ByteRecord;
-use quorumpay_protocol::AddressPrefix;
+use quorumpay_protocol::{Address, AddressPrefix};
 
 use crate::{
     display::{CellFormat, display_number},
@@ -49,6 +49,8 @@ pub struct Row {
     pub is_hidden: bool,
     /// `None` for a worksheet.
     pub delimiter: Option<u8>,
+    /// The row's bytes in a CSV file, with its quotation marks and the empty lines before it.
+    pub source: Vec<u8>,
     /// Whether the CSV file ends inside a quoted cell of this row.
     pub has_open_quote: bool,
 }
@@ -87,6 +89,13 @@ impl Row {
             }
         };
         Ok(trim_cell(&text).to_owned().into())
+    }
+
+    pub fn parse_address(&self, index: usize, prefix: AddressPrefix) -> Result<Address, RowError> {
+        self.parse_cell(index, || match &*self.display_cell(index, "address")? {
+            "" => Err(RowError::EmptyCell("address")),
+            text => Ok(prefix.parse_address(text)?),
+        })
     }
 
     /// Runs `parse`, and adds the reference of a worksheet's cell `index`, such as `B2`, to its error.

@@ -172,9 +172,10 @@ fn balances_must_be_unambiguous_and_have_the_expected_total() {
     let address = create_address(&shell, "treasury");
     let build = format!("{BUILD} --output-directory public 0.toml 1.toml 2.toml 3.toml");
     shell.write_file("balances.csv", format!("address,amount,owner\n{address},4,200.50\n"));
-    assert!(shell.expect_error(11, &build).contains("pass --expected-total"));
+    assert!(shell.expect_error(3, &build).contains("row 2: \"4,200.50\" can be one value"));
     shell.expect_error(3, &format!("{build} --expected-total 4200.50"));
     shell.write_file("balances.csv", format!("address,amount,owner\n{address},\"4,200.50\"\n"));
+    assert!(shell.expect_error(11, &build).contains("pass --expected-total"));
     assert!(shell.expect_error(3, &format!("{build} --expected-total 4")).contains("4200.500000"));
     assert!(!shell.get_path("public").exists());
     shell.run_command(&format!("{build} --expected-total 4200.50"));

@@ -140,8 +140,10 @@ fn nothing_is_signed_before_validation_and_confirmation() {
         format!("address,amount,memo\n{address},4,200.50\nTotal,4,200.50"),
     );
     let split = "wallet payroll split.csv --wallet firm --run-id May --yes";
-    assert!(shell.expect_error(2, split).contains("the total in row 3 also read as one number"));
+    assert!(shell.expect_error(3, split).contains("row 2: \"4,200.50\" can be one value"));
     shell.expect_error(3, &format!("{split} --expected-total 4200.50"));
+    shell.write_file("split.csv", format!("address,amount,tax\n{address},4.00,1.00\nTotal,4,100"));
+    assert!(shell.expect_error(2, split).contains("the total in row 3 also read as one number"));
     shell.write_file("invalid.csv", format_invalid_recipients("qpt"));
     let message =
         shell.expect_error(3, "wallet payroll invalid.csv --wallet firm --run-id May --yes");

@@ -1,3 +1,5 @@
+mod address_list;
+mod split_values;
 mod workbook;
 
 use clap::{Args, FromArgMatches};
@@ -108,61 +110,9 @@ fn legacy_encoding_is_refused_only_in_a_used_column() {
     assert!(message.contains("row 2: the memo is not UTF-8"), "{message}");
 }
 
-fn parse_with_total(template: &str, total: &str) -> Result<Vec<(u64, Output)>, String> {
-    let options = parse_options(&["--expected-total", total]);
-    parse_with_options(expand_addresses(template).as_bytes(), &options)
-}
-
 fn summarize_template(template: &str) -> TableSummary {
     let (text, prefix) = (expand_addresses(template), AddressPrefix::new("qpt").unwrap());
     TableOptions::default().parse_rows(text.as_bytes(), prefix, |_, _| Ok(())).unwrap()
-}
-
-#[test]
-fn unquoted_comma_that_changes_an_amount_fails_the_control_total() {
-    for (template, total) in [
-        ("address,amount,memo\n$A,4,200.50", "4200.50"),
-        ("address,amount,memo\n$A,4200,15 May salary", "4200.15"),
-        ("amount,memo,address\n4,200,$A", "4200"),
-        ("address,gross,amount,memo\n$A,5,100.00,900", "900"),
-        ("address,note,amount,memo\n$A,May 31, 2027,4200.50", "4200.50"),
-        ("address,note,amount,memo\n$A,Invoice 1046, 1047,4200.50", "4200.50"),
-        ("address,note,amount,memo\n$A,31 de mayo,2027,4200.50", "4200.50"),
-        ("address,name,gross,amount,memo\n$A,Smith, John,5000.00,4200.50", "4200.50"),
-    ] {
-        assert!(!summarize_template(template).has_control_total, "{template}");
-        let message = parse_with_total(template, total).unwrap_err();
-        assert!(message.contains("but --expected-total is"), "{message}");
-    }
-}
-
-#[test]
-fn adjacent_numbers_are_separate_cells() {
-    for (cells, amount, memo) in
-        [("Week 22,850.50,1047", "850.50", "1047"), ("May,900,180.50", "900", "180.50")]
-    {
-        let rows = parse_template(&format!("address,period,amount,memo\n$A,{cells}")).unwrap();
-        assert_eq!(rows[0].1.amount, amount.parse().unwrap());
-        assert_eq!(rows[0].1.memo.as_bytes(), memo.as_bytes());
-    }
-}
-
-#[test]
-fn total_row_is_no_control_total_if_an_unquoted_comma_may_have_split_it() {
-    for (template, expected) in [
-        ("address,amount,memo\n$A,4,200.50\n$B,3,100\nTotal,7,300.50", false),
-        ("address,gross,amount,memo\n$A,5,100,900\n$B,4,200,800\nTotal,9,300,1700", false),
-        ("address,amount,memo\n$A,\"4,200.50\",1047\nTotal,\"4,200.50\",", true),
-        ("address,gross,amount,tax\n$A,5.00,4.00,1.00\nTotal,5.00,4.00,1.00", true),
-        ("address;amount;tax\n$A;4;200\nTotal;4;200", true),
-        ("address,amount,memo\n$A,4,200.50 coins\n$B,3,100 coins\nTotal,7,300.50 coins", false),
-        ("address,amount,memo\n$A,12,50 zł\n$B,10,25 zł\nTotal,22,75 zł", false),
-        ("address,amount,memo\n$A,4,200.-\n$B,3,100.-\nTotal,7,300.- (2 rows)", false),
-        ("address,gross,amount,memo\n$A,Fr. 5,100,900\nTotal,Fr. 5,100,900", false),
-        ("address,gross,amount,memo\n$A,5000,4200,May\nTotal,5000,4200,", true),
-    ] {
-        assert_eq!(summarize_template(template).has_control_total, expected, "{template}");
-    }
 }
 
 #[test]
@@ -333,4 +283,39 @@ fn option_selects_the_currency_column() {
     }
     assert!(parse_column("unit").unwrap_err().contains("the currency is \"B\""));
     assert!(parse_column("code").unwrap_err().contains("has no such column"));
+}
+
+#[test]
+fn column_of_differing_currency_names_is_an_error() {
+    let parse_cells = |cells: &[&str]| {
+        let rows = String::from_iter(cells.iter().map(|cell| format!("$A,1.00,{cell}\n")));
+        parse_template(&format!("address,amount,Paid in\n{rows}"))
+    };
+    for cells in [
+        &["Euro", "US Dollar", "Yen"][..],
+        &["Swiss francs", "Pound sterling"],
+        &["euros", "Guaraní"],
+        &["USD", "Japanese Yen (JPY)"],
+    ] {
+        assert!(parse_cells(cells).unwrap_err().contains("row 3: the currency is"), "{cells:?}");
+    }
+    for cells in [
+        &["Euro", "euro", ""][..],
+        &["Real estate", "Sales"],
+        &["Mark", "Rand"],
+        &["Euro trip", "50 dollars"],
+        &["Ana Real", "Ben Okoro", "Cy Tan", "Di Li"],
+    ] {
+        assert_eq!(parse_cells(cells).unwrap().len(), cells.len(), "{cells:?}");
+    }
+}
+
+#[test]
+fn value_dates_are_no_currencies() {
+    let parse_cells =
+        |[a, b]: [&str; 2]| parse_template(&format!("address;amount;Valuta\n$A;1;{a}\n$B;2;{b}"));
+    for cells in [["31.05.2027", "01.06.2027"], ["2027-05-31", "May 30, 2027"]] {
+        assert_eq!(parse_cells(cells).unwrap().len(), 2);
+    }
+    assert!(parse_cells(["SEK", "NOK"]).unwrap_err().contains("the currency is"));
 }

@@ -382,3 +382,21 @@ fn currency_of_a_number_format_is_shown() {
         assert_eq!(amounts, [Amount(4_200_500_000), Amount(500_000)]);
     }
 }
+
+#[test]
+fn amount_that_is_displayed_as_negative_is_an_error() {
+    use crate::display::{CellFormat, display_amount};
+    let display = |code| {
+        let format = CellFormat::parse(code, None, ssfmt::DateSystem::Date1900);
+        display_amount(250.0, format.as_ref()).map(|displayed| displayed.amount)
+    };
+    for code in ["\\-0.00", "(0.00)", "0.00-", "\"−$\"0", "\"$\"(0.00)", "\"▲\"0", "0\"–\" \"€\""]
+    {
+        assert!(matches!(display(code), Err(RowError::DisplayedSign(_))), "{code}");
+    }
+    for code in
+        ["0\".-\"", "0\",--\"", "0\"/-\"", "0.00_);(0.00)", "0.00\" (EUR)\"", "[$€-407]0.00"]
+    {
+        assert_eq!(display(code).unwrap(), Amount(250_000_000), "{code}");
+    }
+}

@@ -46,7 +46,7 @@ pub struct FreezeArguments {
 
 pub fn run(arguments: Arguments, state: OrderState, console: Console) -> CommandResult {
     let network = arguments.client.load_network()?;
-    let addresses = arguments.addresses.read_addresses(&network)?;
+    let addresses = arguments.addresses.read_addresses(&network, console)?;
     if addresses.is_empty() {
         return Err(CommandError::new(ErrorKind::Usage, "name an ADDRESS, or a --file"));
     }

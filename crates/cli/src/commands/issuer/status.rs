@@ -43,7 +43,7 @@ pub struct VerifyArguments {
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let network = arguments.client.load_network()?;
-    let addresses = Vec::from_iter(arguments.addresses.read_addresses(&network)?);
+    let addresses = Vec::from_iter(arguments.addresses.read_addresses(&network, console)?);
     if arguments.proof.is_some() && addresses.len() != 1 {
         return Err(CommandError::new(ErrorKind::Usage, "--proof needs exactly one ADDRESS"));
     }

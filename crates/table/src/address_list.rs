@@ -1,0 +1,189 @@
+//! Lists of addresses: a CSV file with a column of them, or a text file with one on each line.
+//!
+//! Only whole cells of one column count, and each row below the header needs an address there. So no
+//! account that the file merely mentions is listed, and no damaged row is skipped.
+
+use std::{collections::BTreeSet, fs::File, io::Read, path::Path};
+
+use quorumpay_input::{read_to_limit, truncate_middle};
+use quorumpay_protocol::{Address, AddressPrefix};
+
+use crate::{
+    delimited::{DELIMITERS, MAX_HEADER_OFFSET, RowReader, decode_text, find_row},
+    error::{InvalidFile, RowError, RowErrors, TableError},
+    header::find_column,
+    quoting::check_quotes,
+    row::{MAX_CELL_BYTES, Row, is_address, is_blank, trim_cell},
+};
+
+/// About a million addresses.
+const MAX_FILE_BYTES: usize = 64 << 20;
+/// A header with one of these is that of an address column.
+const HEADER_WORDS: [&str; 3] = ["address", "account", "wallet"];
+/// No label has a word of this length, and a damaged address or a key does.
+const MIN_KEY_LENGTH: usize = 24;
+
+#[derive(Debug, PartialEq)]
+pub struct AddressList {
+    pub addresses: BTreeSet<Address>,
+    /// The row and the text of a header that names no address column. It may be a row without an address.
+    pub assumed_header: Option<(u64, String)>,
+}
+
+/// Reads the column `column_name` of the file `path`, or else `address`, or else the only one with addresses.
+pub fn read_address_list(
+    path: &Path,
+    column_name: Option<&str>,
+    prefix: AddressPrefix,
+) -> Result<AddressList, InvalidFile> {
+    let file = File::open(path).map_err(TableError::from);
+    let result = file.and_then(|file| parse_address_list(file, column_name, prefix));
+    result.map_err(|error| InvalidFile::new(path, error))
+}
+
+pub(crate) fn parse_address_list(
+    file: impl Read,
+    column_name: Option<&str>,
+    prefix: AddressPrefix,
+) -> Result<AddressList, TableError> {
+    let mut text = Vec::new();
+    read_to_limit(decode_text(file), MAX_FILE_BYTES, &mut text)?;
+    if text.contains(&0) {
+        return Err(TableError::NotText);
+    }
+    let start = &text[..text.len().min(MAX_HEADER_OFFSET as usize)];
+    let column = match (Column::find_by_name(start, column_name.unwrap_or("address"))?, column_name)
+    {
+        (Some(column), _) => column,
+        (None, Some(name)) => {
+            return Err(TableError::NoAddressHeader(name.into(), MAX_HEADER_OFFSET));
+        }
+        (None, None) => Column::find_by_values(start, prefix)?,
+    };
+    let (mut addresses, mut errors) = (BTreeSet::new(), RowErrors::default());
+    let mut rows = RowReader::new(text.as_slice(), column.delimiter);
+    while let Some(row) = rows.read_row()? {
+        match column.parse_row(row, prefix) {
+            Ok(address) => addresses.extend(address),
+            Err(error) => errors.push(row.number, error),
+        }
+    }
+    match (errors.count, addresses.len()) {
+        (0, 0) => Err(TableError::NoAddress),
+        (0, _) => Ok(AddressList { addresses, assumed_header: column.assumed_header }),
+        _ => Err(TableError::InvalidRows(errors)),
+    }
+}
+
+struct Column {
+    delimiter: u8,
+    index: usize,
+    /// Zero without a header.
+    header_row_number: u64,
+    /// That of the header, if it names this column. Otherwise no other cell may be an address.
+    cell_count: Option<usize>,
+    assumed_header: Option<(u64, String)>,
+}
+
+impl Column {
+    fn find_by_name(start: &[u8], name: &str) -> Result<Option<Self>, TableError> {
+        let parse_header = |row: &Row| {
+            Ok(find_column(row, name)?.map(|index| (index, row.number, row.cells.len())))
+        };
+        let header = find_row(start, parse_header)?;
+        Ok(header.map(|(delimiter, (index, header_row_number, cell_count))| Self {
+            delimiter,
+            index,
+            header_row_number,
+            cell_count: Some(cell_count),
+            assumed_header: None,
+        }))
+    }
+
+    /// Takes the column of the first address. Its header is the last cell above it with one of
+    /// [`HEADER_WORDS`], or else the first that is a label.
+    fn find_by_values(start: &[u8], prefix: AddressPrefix) -> Result<Self, TableError> {
+        let find_address = |row: &Row| {
+            let index = row.cells.iter().position(|cell| is_address(cell, prefix));
+            Ok(index.map(|index| (index, row.number)))
+        };
+        let (delimiter, (index, first_number)) =
+            find_row(start, find_address)?.ok_or(TableError::NoAddress)?;
+        let mut rows = RowReader::new(start, delimiter);
+        let (mut header_row_number, mut assumed_header, mut mismatch) = (0, None, None);
+        while let Some(row) = rows.read_row()?.filter(|row| row.number < first_number) {
+            let text = row.cells.get(index).map(quote_cell).unwrap_or_default();
+            if is_comment(row) || !is_label(&text, prefix) {
+                continue;
+            }
+            if has_header_word(&text) {
+                (header_row_number, assumed_header, mismatch) = (row.number, None, None);
+            } else if header_row_number == 0 {
+                let expected = row.cells.iter().map(quote_cell).find(|cell| has_header_word(cell));
+                mismatch = expected.map(|expected| TableError::UnexpectedAddressColumn {
+                    row_number: row.number,
+                    actual: text.clone(),
+                    expected,
+                });
+                (header_row_number, assumed_header) = (row.number, Some((row.number, text)));
+            }
+        }
+        let column = Self { delimiter, index, header_row_number, cell_count: None, assumed_header };
+        mismatch.map_or(Ok(column), Err)
+    }
+
+    /// Returns `None` for an empty row, a comment, a title and the header.
+    fn parse_row(&self, row: &Row, prefix: AddressPrefix) -> Result<Option<Address>, RowError> {
+        check_quotes(row, prefix)?;
+        let count_addresses = || {
+            let fields = row.cells.iter().flat_map(|cell| cell.split(|b| DELIMITERS.contains(b)));
+            fields.filter(|field| is_address(field, prefix)).count()
+        };
+        if is_comment(row) && row.number != self.header_row_number {
+            return if count_addresses() == 0 { Ok(None) } else { Err(RowError::CommentedAddress) };
+        }
+        if row.number <= self.header_row_number || row.is_blank() {
+            return match row.cells.get(self.index).is_some_and(|cell| is_address(cell, prefix)) {
+                true => Err(RowError::AboveHeader(self.header_row_number)),
+                false => Ok(None),
+            };
+        }
+        match self.cell_count {
+            None if count_addresses() > 1 => return Err(RowError::SeveralAddresses),
+            // An unquoted delimiter may have moved another column's address into this one.
+            Some(expected)
+                if !row.cells.iter().skip(expected).all(is_blank)
+                    && self.index > 0
+                    && count_addresses() > 1 =>
+            {
+                return Err(RowError::ExtraCells { expected, actual: row.cells.len() });
+            }
+            _ => {}
+        }
+        row.parse_address(self.index, prefix).map(Some)
+    }
+}
+
+fn quote_cell(cell: &[u8]) -> String {
+    truncate_middle(trim_cell(&String::from_utf8_lossy(cell)), MAX_CELL_BYTES).into()
+}
+
+/// Returns whether `row` starts with `# `, unlike `#N/A`, `#12` or a quoted cell.
+fn is_comment(row: &Row) -> bool {
+    matches!(row.source.trim_ascii_start(), [b'#', b' ' | b'\t' | b'\n' | b'#', ..])
+}
+
+fn has_header_word(text: &str) -> bool {
+    HEADER_WORDS.iter().any(|word| text.to_lowercase().contains(word))
+}
+
+/// Returns whether `text` can be a header, unlike a spreadsheet error, a key or a part of an address.
+fn is_label(text: &str, prefix: AddressPrefix) -> bool {
+    let address_start = format!("{}1", prefix.as_str());
+    let is_key = |word: &str| {
+        word.len() >= MIN_KEY_LENGTH || word.to_ascii_lowercase().starts_with(&address_start)
+    };
+    text.contains(char::is_alphabetic)
+        && !text.starts_with('#')
+        && !text.split(|c: char| !c.is_ascii_alphanumeric()).any(is_key)
+}

@@ -1,0 +1,84 @@
+use super::*;
+use crate::address_list::parse_address_list;
+
+fn parse_list(template: &str, column_name: Option<&str>) -> Result<AddressList, String> {
+    let (text, prefix) = (expand_addresses(template), AddressPrefix::new("qpt").unwrap());
+    parse_address_list(text.as_bytes(), column_name, prefix).map_err(|error| error.to_string())
+}
+
+fn build_list(accounts: &[usize]) -> Result<AddressList, String> {
+    let addresses = accounts.iter().map(|account| TestNetwork::derive_address(*account)).collect();
+    Ok(AddressList { addresses, assumed_header: None })
+}
+
+#[test]
+fn each_spelling_gives_the_same_addresses() {
+    let key = "ab".repeat(32);
+    for template in [
+        "$A\n$B",
+        "\u{feff}$A\r$B\r\r$A\r",
+        "# case 1\n$A\n#\n# case 2, of May\n$B",
+        "Ana,$A\nBen,$B",
+        "Frozen accounts\nWallet\n$A\n$B",
+        "Sanctions, May\nid,Wallet address\n#1,$A\n#2,$B",
+        &format!("Sanctions\r\n\r\nName;Address\r\n\"A, Ltd\";\"$A\"\r\n;\r\nB; $B ;{key}\r\n"),
+        "address,note\n$A,\"order 12\nserved by mail\"\n$B,https://explorer.example/$B",
+        "# of case\tADDRESS\n1\t$A\n2\t$B",
+        &expand_addresses("$A\n$B").to_uppercase(),
+    ] {
+        assert_eq!(parse_list(template, None), build_list(&[0, 1]), "{template}");
+    }
+}
+
+#[test]
+fn mentioned_address_is_not_listed() {
+    for template in [
+        "$A\n# $B\n",
+        "Funds stolen from $B\naddress\n$A",
+        "address,victim\n$A,$B",
+        "victim;address\n$B;$A",
+        "address,note\n$A,paid by $B, in May",
+        "Victim:,,$B\nname,address\nAna,$A",
+    ] {
+        assert_eq!(parse_list(template, None), build_list(&[0]), "{template}");
+    }
+    assert_eq!(parse_list("address,Suspect\n$B,$A", Some("suspect")), build_list(&[0]));
+}
+
+#[test]
+fn row_without_its_own_address_is_named() {
+    let (address, key) = (expand_addresses("$A"), "3b".repeat(32));
+    for (template, cause) in [
+        ("Funds stolen from $B\n$A", "row 1: "),
+        ("address,note\n$A,\"received from\n$B\"", "row 2: a cell contains"),
+        ("address,note\n$A,first\n,paid by $B", "row 3: the address is empty"),
+        ("name,address\nTom,#N/A\nAna,$A", "row 2: "),
+        ("name,wallet\nTom,unknown\nAna,$A", "row 2: "),
+        ("name,Konto\nTom,unbekannt\nAna,$A", "row 2: "),
+        ("Tom,#N/A\nAna,$A", "row 1: "),
+        (&format!("{key}\n$A"), "row 1: "),
+        (&format!("{}\n$B", &address[..20]), "row 1: "),
+        (&format!("{}\n$B", &address[1..]), "row 1: "),
+        ("name,address\nAna,$A\nИван,", "row 3: the address is empty"),
+        ("$A\n#$B", "row 2: "),
+        ("$A\n$B was the victim", "row 2: "),
+        ("name,address\nAna,$A\n# Ben,$B", "row 3: it starts with `#`"),
+        ("$B\naddress\n$A", "row 1: it has an address, but is above"),
+        ("$A,$B", "row 1: it has several addresses"),
+        ("Ana;$A;see,$B", "row 1: it has several addresses"),
+        ("name,victim,address\nSmith, Jo,$B,$A", "row 2: it has 4 cells"),
+        ("wallet,victim\n,$B", "under \"victim\" in row 1, and not under \"wallet\""),
+        ("address\n", "it has no address"),
+        ("PK\x03\x04\0", "it is no text file"),
+    ] {
+        let message = parse_list(template, None).expect_err(template);
+        assert!(message.contains(cause), "{template}: {message}");
+    }
+    assert!(parse_list("$A", Some("suspect")).unwrap_err().contains("--address-column is"));
+}
+
+#[test]
+fn header_that_names_no_address_column_is_reported() {
+    let list = parse_list("Name,Konto\nAna,$A", None).unwrap();
+    assert_eq!((list.addresses.len(), list.assumed_header), (1, Some((1, "Konto".into()))));
+}
