@@ -14,7 +14,7 @@ use quorumpay_protocol::{
     BatchTree, Certificate, Committee, Hash, IndexSet, KeyChange, Record, Transfer, TransferId,
     VoteList,
     codec::{self, DecodeError, read_list},
-    limits::{KEY_CHANGE_PAGE_LENGTH, MAX_FRAME_BYTES},
+    limits::{KEY_CHANGE_PAGE_LENGTH, MAX_FRAME_BYTES, TARGET_LIST_BYTES},
     preflight::{AnswerList, PreflightLeaf, PreflightProof},
 };
 use quorumpay_transport::ConnectionOptions;
@@ -97,7 +97,10 @@ impl FinalTransfers {
     /// Returns `None` if there is no such transfer, or if the message is malformed.
     pub fn into_record(self, get_transfer: impl Fn(u64) -> Option<Transfer>) -> Option<Record> {
         let Self { tags, ids, leaf_count, indexes: all_indexes, mut cover, votes } = self;
-        if tags.len() != all_indexes.len() {
+        // A repeated tag would have its transfer copied and hashed for each 8 bytes.
+        let mut sorted_tags = tags.clone();
+        sorted_tags.sort_unstable();
+        if tags.len() != all_indexes.len() || !sorted_tags.is_sorted_by(|a, b| a < b) {
             return None;
         }
         let (mut indexes, mut transfers) = (IndexSet::default(), Vec::with_capacity(tags.len()));
@@ -164,7 +167,12 @@ impl FrameBuilder {
             if let Reply::Preflight(PreflightProof { leaf, answers }) = reply {
                 let mut leaves = vec![(tag, leaf)];
                 let is_shared = |(_, next): &(u64, Reply)| matches!(next, Reply::Preflight(proof) if proof.answers.is_shared_with(&answers));
-                while let Some((tag, Reply::Preflight(next))) = replies.next_if(is_shared) {
+                // With their reports, the leaves of one batch could exceed a frame.
+                let mut report_bytes = 0;
+                while report_bytes < TARGET_LIST_BYTES
+                    && let Some((tag, Reply::Preflight(next))) = replies.next_if(is_shared)
+                {
+                    report_bytes += codec::get_encoded_length(&next.leaf.reports);
                     leaves.push((tag, next.leaf));
                 }
                 self.push_message(&GatewayMessage::Preflights { answers, leaves });
@@ -245,7 +253,10 @@ pub fn decode_operations(
 
 #[cfg(test)]
 mod tests {
-    use quorumpay_protocol::{Address, Sequence, preflight::Preflight};
+    use quorumpay_protocol::{
+        Address, Sequence,
+        preflight::{Preflight, StateReport, StateReports},
+    };
 
     use super::*;
     use crate::{Failure, PendingReason, driver::build_read_request};
@@ -263,6 +274,32 @@ mod tests {
         let frames = builder.take_frames();
         let actual = Vec::from_iter(frames.iter().map(|frame| decode_operations(frame).unwrap().0));
         assert_eq!(actual, [vec![(0, recipients), (1, rare)], vec![(2, read)]]);
+    }
+
+    #[test]
+    fn reports_of_one_batch_fit_into_frames() {
+        let report = StateReport { state: Default::default(), path: vec![[0; 32]; 10] };
+        let reports = StateReports { leaf_count: 1024, index: 0, reports: vec![report; 27] };
+        let leaf = PreflightLeaf {
+            predicate: None,
+            first_index: 0,
+            leaf_count: 1024,
+            index: 0,
+            path: Vec::new(),
+            reports: Some(reports.into()),
+        };
+        let reply = Reply::Preflight(PreflightProof { leaf, answers: AnswerList::default() });
+        let mut builder = FrameBuilder::default();
+        builder.push_replies((0..1024).map(|tag| (tag, reply.clone())));
+        let mut tags = Vec::new();
+        for frame in builder.take_frames() {
+            assert!(frame.len() <= MAX_FRAME_BYTES, "a frame has {} bytes", frame.len());
+            for message in decode_frame(&frame).unwrap() {
+                let GatewayMessage::Preflights { leaves, .. } = message else { panic!() };
+                tags.extend(leaves.into_iter().map(|(tag, _)| tag));
+            }
+        }
+        assert_eq!(tags, Vec::from_iter(0..1024));
     }
 
     /// A round trip alone would miss a change to both the encoder and the decoder.

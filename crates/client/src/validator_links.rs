@@ -3,11 +3,11 @@
 use std::{future::pending, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
-    Network, SigningKey, ValidatorIndex, codec, cost::RequestClass, limits::MAX_FRAME_BYTES,
+    Network, SigningKey, ValidatorIndex, cost::RequestClass, limits::MAX_FRAME_BYTES,
 };
 use quorumpay_service::Clock;
 use quorumpay_transport::{
-    ConnectionOptions, FrameSender, LinkEvent, LinkEvents, Links, SendError,
+    ConnectionOptions, FrameSender, LinkEvent, LinkEvents, Links, SendError, limit_events,
 };
 
 use crate::{
@@ -94,7 +94,7 @@ impl ValidatorLinks {
         }
         tokio::select! {
             biased;
-            Some(event) = self.events.receive() => self.handle_event(driver, self.clock.now(), event),
+            Some(event) = self.events.receive() => handle_event(&self.links, driver, self.clock.now(), event),
             () = sleep_until(self.clock, timeout) => {}
         }
     }
@@ -102,9 +102,9 @@ impl ValidatorLinks {
     /// Passes `driver` the responses and connection changes that have arrived, and returns their time.
     pub fn handle_queued_events<T: Clone>(&mut self, driver: &mut Driver<T>) -> Duration {
         let now = self.clock.now();
-        for _ in 0..MAX_EVENTS_PER_POLL {
-            let Some(event) = self.events.try_receive() else { break };
-            self.handle_event(driver, now, event);
+        let events = std::iter::from_fn(|| self.events.try_receive());
+        for event in limit_events(events, MAX_EVENTS_PER_POLL) {
+            handle_event(&self.links, driver, now, event);
         }
         self.key_follower.check_hint();
         now
@@ -136,26 +136,23 @@ impl ValidatorLinks {
             }
         }
     }
+}
 
-    fn handle_event<T: Clone>(&self, driver: &mut Driver<T>, now: Duration, event: LinkEvent) {
-        match event {
-            LinkEvent::Connected(index) => {
-                driver.handle_connected(now, ValidatorIndex(index as u8));
+fn handle_event<T: Clone>(links: &Links, driver: &mut Driver<T>, now: Duration, event: LinkEvent) {
+    match event {
+        LinkEvent::Connected(index) => driver.handle_connected(now, ValidatorIndex(index as u8)),
+        LinkEvent::Disconnected(index) => {
+            let error = links.get_last_error(index).map(|error| error.to_string());
+            tracing::info!(validator = index, error, "validator disconnected");
+            driver.handle_disconnected(now, ValidatorIndex(index as u8));
+        }
+        LinkEvent::Frame(index, frame) => {
+            if let Err(error) = driver.handle_frame(now, ValidatorIndex(index as u8), &frame)
+                && let Some(sender) = links.get_sender(index).filter(|sender| !sender.is_closed())
+            {
+                tracing::warn!(validator = index, %error, "invalid response");
+                sender.close();
             }
-            LinkEvent::Disconnected(index) => {
-                let error = self.links.get_last_error(index).map(|error| error.to_string());
-                tracing::info!(validator = index, error, "validator disconnected");
-                driver.handle_disconnected(now, ValidatorIndex(index as u8));
-            }
-            LinkEvent::Frame(index, frame) => match codec::decode(&frame) {
-                Ok(reply) => driver.handle_response(now, ValidatorIndex(index as u8), reply),
-                Err(error) => {
-                    if let Some(sender) = self.links.get_sender(index).filter(|s| !s.is_closed()) {
-                        tracing::warn!(validator = index, %error, "invalid response");
-                        sender.close();
-                    }
-                }
-            },
         }
     }
 }

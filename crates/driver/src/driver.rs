@@ -3,7 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
-    Network, Transfer, ValidatorIndex, codec,
+    Network, Transfer, ValidatorIndex,
+    codec::{self, DecodeError},
     limits::LONG_REPLY_BYTES,
     message::{Envelope, Rejection, Request, Response},
 };
@@ -140,7 +141,24 @@ impl<T: Clone> Driver<T> {
         }
     }
 
-    /// Handles a response from an authenticated connection. An unsolicited one is ignored.
+    /// Handles a frame from an authenticated connection, which the caller closes after an error. A frame that is longer
+    /// than its request and its validator's budget allow is not decoded, and counts as [`Rejection::Overloaded`].
+    pub fn handle_frame(
+        &mut self,
+        now: Duration,
+        validator: ValidatorIndex,
+        frame: &[u8],
+    ) -> Result<(), DecodeError> {
+        let id = codec::decode(frame.get(..size_of::<u64>()).unwrap_or_default())?;
+        let response = match self.context.peers.admit_response(now, validator, id, frame.len()) {
+            true => codec::decode(frame)?,
+            false => Envelope { id, body: Response::Rejected(Rejection::Overloaded) },
+        };
+        self.handle_response(now, validator, response);
+        Ok(())
+    }
+
+    /// Handles a decoded response. An unsolicited one is ignored.
     pub fn handle_response(
         &mut self,
         now: Duration,

@@ -7,7 +7,7 @@ use lru::LruCache;
 use quorumpay_crypto::sha256;
 use quorumpay_protocol::{
     Certificate, EquivocationProof, Hash, HashedRecord, Network, Record, Signed, SignedTransfer,
-    Slot, Statement, codec,
+    Slot, Statement,
     expiry::{ExpiryRequest, Revocation},
     get_certified_indexes,
     message::{ReadReply, ReadRequest},
@@ -55,7 +55,7 @@ impl Verifier {
         let hashed = record.compute_hashes(self.network.get_id()).ok()?;
         let (committee, batch_id) = (self.network.get_committee(), hashed.tree.get_batch_id());
         let Record { leaf_count, indexes, votes, .. } = &hashed.record;
-        let hash = sha256(&[&batch_id.0, &codec::encode(votes)]);
+        let hash = sha256(&[&batch_id.0, votes.get_digest()]);
         let certified = if self.verified_certificates.get(&hash).is_some() {
             self.memoized_count += 1;
             get_certified_indexes(committee, *leaf_count, votes)

@@ -1,25 +1,37 @@
 //! Sets of indexes into a batch, stored as runs because they are nearly always empty or full.
 
-use std::{cmp::Ordering, io, ops::Range, sync::Arc};
+use std::{
+    hash::{Hash, Hasher},
+    io,
+    ops::Range,
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     codec::{build_decode_error, read_varint, write_varint},
     limits::MAX_BATCH_TRANSFERS,
+    work::record_steps,
 };
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct Run {
     start: u16,
     end: u16,
+}
+
+impl Run {
+    fn to_bits(self) -> u32 {
+        u32::from(self.start) << 16 | u32::from(self.end)
+    }
 }
 
 /// A set of indexes below [`MAX_BATCH_TRANSFERS`]. A clone shares its memory, and compares equal in
 /// constant time.
 ///
 /// The runs are ascending and not empty, with a gap between any two.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default)]
 pub struct IndexSet {
     /// The last run, or `0..0` in the empty set. One run needs no allocation.
     last: Run,
@@ -90,8 +102,18 @@ impl IndexSet {
 
     /// Iterates over the maximal ranges of consecutive indexes, in ascending order.
     pub fn iter_runs(&self) -> impl Iterator<Item = Range<usize>> + Clone + '_ {
+        record_steps(self.get_earlier_runs().len());
         let last = (!self.is_empty()).then_some(&self.last);
         self.get_earlier_runs().iter().chain(last).map(|run| run.start.into()..run.end.into())
+    }
+
+    pub(crate) fn count_runs(&self) -> usize {
+        self.get_earlier_runs().len() + usize::from(!self.is_empty())
+    }
+
+    /// Returns a key in constant time that the set shares with its clones, and with no unequal set that exists.
+    pub(crate) fn get_identity(&self) -> (u32, usize) {
+        (self.last.to_bits(), self.earlier.as_ref().map_or(0, |runs| Arc::as_ptr(runs).addr()))
     }
 
     fn get_earlier_runs(&self) -> &[Run] {
@@ -100,37 +122,43 @@ impl IndexSet {
 
     /// Reads the encoding of a set after its `run_count`.
     pub(crate) fn read_runs(run_count: u16, reader: &mut impl io::Read) -> io::Result<Self> {
-        let mut set = Self::default();
+        let (mut last, mut earlier) = (Run::default(), Vec::new());
         for _ in 0..run_count {
             let gap = usize::from(read_varint::<u16>(reader)?);
             let length = usize::from(read_varint::<u16>(reader)?);
-            let start = set.get_end() + gap;
+            let start = usize::from(last.end) + gap;
             let end = start + length;
-            if length == 0 || (gap == 0 && !set.is_empty()) || end > MAX_BATCH_TRANSFERS {
+            if length == 0 || (gap == 0 && last.end > 0) || end > MAX_BATCH_TRANSFERS {
                 return Err(build_decode_error(format!(
                     "index run {start}..{end} is empty, adjacent or too high"
                 )));
             }
-            set.push_run(start..end);
+            if last.end > 0 {
+                earlier.push(last);
+            }
+            last = Run { start: start as u16, end: end as u16 };
         }
-        Ok(set)
+        Ok(Self { last, earlier: (!earlier.is_empty()).then(|| earlier.into()) })
     }
 }
 
-/// An arbitrary total order, for maps.
-impl Ord for IndexSet {
-    fn cmp(&self, other: &Self) -> Ordering {
-        // `Arc` compares pointers first for equality, but not for order.
-        if self == other {
-            return Ordering::Equal;
-        }
-        (self.last, &self.earlier).cmp(&(other.last, &other.earlier))
+impl PartialEq for IndexSet {
+    fn eq(&self, other: &Self) -> bool {
+        self.get_identity() == other.get_identity()
+            || (self.last == other.last && self.iter_runs().eq(other.iter_runs()))
     }
 }
 
-impl PartialOrd for IndexSet {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
+impl Eq for IndexSet {}
+
+impl Hash for IndexSet {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        let earlier = self.get_earlier_runs();
+        record_steps(earlier.len());
+        state.write_u64((earlier.len() as u64) << 32 | u64::from(self.last.to_bits()));
+        for pair in earlier.chunks(2) {
+            state.write_u64(pair.iter().fold(0, |bits, run| bits << 32 | u64::from(run.to_bits())));
+        }
     }
 }
 
@@ -145,8 +173,7 @@ impl FromIterator<usize> for IndexSet {
 
 impl BorshSerialize for IndexSet {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let run_count = self.get_earlier_runs().len() + usize::from(!self.is_empty());
-        write_varint(&(run_count as u16), writer)?;
+        write_varint(&(self.count_runs() as u16), writer)?;
         let mut end = 0;
         for run in self.iter_runs() {
             write_varint(&((run.start - end) as u16), writer)?;

@@ -43,6 +43,7 @@ mod record;
 mod record_block;
 pub mod recovery;
 pub mod repair;
+mod set_table;
 mod slot_evidence;
 mod statement;
 #[cfg(feature = "testing")]
@@ -52,6 +53,7 @@ mod transfer_error;
 mod transfer_kind;
 mod vote;
 mod vote_list;
+mod work;
 
 pub use account::{AccountState, Address, AddressError, AddressPrefix};
 pub use acknowledgment::{Acknowledgment, StoreId, StoreVersion};

@@ -8,7 +8,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{Address, Amount, Memo, Output, Transfer};
 
 /// What a network charges for each recipient that has no account.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub struct OpeningFee {
     pub amount: Amount,
     /// Receives the fees, and owes none. Without it, no fee can be paid.

@@ -74,9 +74,10 @@ impl Record {
         let prepare_record = |(position, record): (usize, Option<Self>)| {
             let hashed = record?.compute_hashes(network.get_id()).ok()?;
             let Self { leaf_count, indexes, votes, .. } = &hashed.record;
-            check_accepted(indexes, &get_certified_indexes(committee, *leaf_count, votes)).ok()?;
             let batch_id = hashed.tree.get_batch_id();
-            signatures.extend(prepare_votes(committee, &batch_id, *leaf_count, votes).ok()?);
+            let prepared = prepare_votes(committee, &batch_id, *leaf_count, votes).ok()?;
+            check_accepted(indexes, &get_certified_indexes(committee, *leaf_count, votes)).ok()?;
+            signatures.extend(prepared);
             owners.resize(signatures.len(), position);
             Some(hashed)
         };

@@ -3,7 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_crypto::{PreparedSignature, SigningKey};
 
-use crate::{Committee, Domain, Hash, KeyId, KeyVersion, ValidatorIndex, codec};
+use crate::{
+    Committee, Domain, Hash, KeyId, KeyVersion, ValidatorIndex, codec,
+    work::{SIGNATURE_STEPS, record_steps},
+};
 
 /// An Ed25519 signature over a 32-byte digest, valid by the rules of ZIP 215.
 pub type Signature = [u8; 64];
@@ -47,6 +50,7 @@ impl<T: Statement> Signed<T> {
         committee: &Committee,
         context: &T::Context,
     ) -> Option<PreparedSignature> {
+        record_steps(SIGNATURE_STEPS);
         let seat = self.signer;
         let version = self.body.get_key_version(seat);
         let version = version.unwrap_or_else(|| committee.get_key_version(seat));

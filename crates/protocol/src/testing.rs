@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use quorumpay_crypto::{SigningKey, sha256};
 
+pub use crate::work::limit_work;
 use crate::{
     Address, AddressPrefix, Amount, Approval, Approvals, BatchId, BatchTree, Certificate, Hash,
-    KeyChange, KeyProposal, Memo, Network, NetworkFile, Output, PaymentBody, Record, Sequence,
-    Signed, SignedTransfer, Slot, SlotOperation, Transfer, ValidatorEntry, ValidatorIndex, Vote,
-    VoteBody,
+    IndexSet, KeyChange, KeyProposal, Memo, Network, NetworkFile, OpeningFee, Output, PaymentBody,
+    Record, Sequence, Signed, SignedTransfer, Slot, SlotOperation, Transfer, ValidatorEntry,
+    ValidatorIndex, Vote, VoteBody, VoteList,
     checkpoint::{
         CHUNK_ROWS, Checkpoint, CheckpointCertificate, CheckpointVersion, ChunkTree, EncodedRows,
         Row,
@@ -16,6 +17,8 @@ use crate::{
     compute_transfer_ids,
     expiry::{Cancellation, Certified, Confirmation, ExpiryBatch, ExpiryRequest, Revocation},
     genesis::write_genesis,
+    limits::MAX_VALIDATORS,
+    preflight::{AnswerList, PreflightAnswer},
 };
 
 impl Transfer {
@@ -243,4 +246,33 @@ impl TestNetwork {
 
 fn derive_key(role: &str, index: usize) -> SigningKey {
     SigningKey::from_seed(&sha256(&[role.as_bytes(), &(index as u64).to_le_bytes()]))
+}
+
+/// Returns 256 refused sets that are slow to compare: 11 long ones that differ only near their end, and 245
+/// clones of the last.
+pub fn build_similar_sets() -> Vec<IndexSet> {
+    let build_set = |number: usize| (0..4000).step_by(2).chain([4002 + number, 4090]).collect();
+    let mut sets: Vec<IndexSet> = (0..11).map(build_set).collect();
+    sets.resize(MAX_VALIDATORS, sets[10].clone());
+    sets
+}
+
+/// Returns a vote without a valid signature for each of `sets`.
+pub fn build_unsigned_votes(sets: impl IntoIterator<Item = IndexSet>) -> VoteList {
+    let bodies = sets.into_iter().map(|refused| VoteBody { refused, ..VoteBody::default() });
+    let votes = bodies.zip(0..=u8::MAX);
+    votes
+        .map(|(body, index)| Vote { signer: ValidatorIndex(index), body, signature: [7; 64] })
+        .collect()
+}
+
+/// Like [`build_unsigned_votes`], for the answers to a preflight.
+pub fn build_unsigned_answers(sets: impl IntoIterator<Item = IndexSet>) -> AnswerList {
+    let opening_fee = OpeningFee { amount: Amount(1), account: None };
+    let build_answer = |(refused, index)| {
+        let body =
+            PreflightAnswer { refused, view: Default::default(), opening_fee, report_root: None };
+        Signed { signer: ValidatorIndex(index), body, signature: [7; 64] }
+    };
+    sets.into_iter().zip(0..=u8::MAX).map(build_answer).collect()
 }

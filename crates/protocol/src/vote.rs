@@ -1,7 +1,5 @@
 //! Votes, and the rule that turns a set of votes into a set of certified transfers.
 
-use std::collections::BTreeMap;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_crypto::PreparedSignature;
 
@@ -10,6 +8,7 @@ use crate::{
     KeyVersion, LogPosition, Signed, Statement, ValidatorIndex,
     codec::{read_log_position, read_varint, write_log_position, write_varint},
     count_leaves,
+    set_table::SetTable,
 };
 
 /// A validator's decision on a batch: it accepts, and has locked, each transfer outside `refused`.
@@ -137,17 +136,25 @@ pub fn get_certified_indexes(committee: &Committee, leaf_count: u16, votes: &[Vo
 
 fn get_accepted_indexes(min_vote_count: usize, leaf_count: u16, votes: &[Vote]) -> IndexSet {
     let leaf_count = usize::from(count_leaves(leaf_count)).min(crate::limits::MAX_BATCH_TRANSFERS);
-    let mut vote_counts = BTreeMap::<&IndexSet, isize>::new();
-    for vote in votes {
-        *vote_counts.entry(&vote.body.refused).or_default() += 1;
+    let (mut table, mut vote_counts) = (SetTable::default(), Vec::<isize>::new());
+    for vote in votes.iter().filter(|vote| !vote.body.refused.is_empty()) {
+        let (number, _) = table.find_or_insert(&vote.body.refused);
+        vote_counts.resize(table.sets.len(), 0);
+        vote_counts[number] += 1;
     }
     // Each index at which the acceptance count changes, with the change.
-    let mut changes = vec![(leaf_count, 0)];
-    for (refused, count) in vote_counts {
-        changes.extend(refused.iter_runs().flat_map(|run| [(run.start, -count), (run.end, count)]));
+    let unsorted = table.sets.iter().zip(vote_counts).flat_map(|(refused, count)| {
+        refused.iter_runs().flat_map(move |run| [(run.start, -count), (run.end, count)])
+    });
+    let mut changes: Vec<(usize, isize)>;
+    if table.sets.iter().map(IndexSet::count_runs).sum::<usize>() > leaf_count {
+        changes = (0..=leaf_count).map(|index| (index, 0)).collect();
+        unsorted.for_each(|(index, change)| changes[index.min(leaf_count)].1 += change);
+    } else {
+        changes = unsorted.chain([(leaf_count, 0)]).collect();
+        // The stable sort merges the ascending sequences.
+        changes.sort_by_key(|(index, _)| *index);
     }
-    // The stable sort merges the ascending sequences.
-    changes.sort_by_key(|(index, _)| *index);
     let mut accepted = IndexSet::default();
     let (mut start, mut acceptance_count) = (0, votes.len() as isize);
     for (end, change) in changes.into_iter().take_while(|(index, _)| *index <= leaf_count) {

@@ -4,22 +4,22 @@
 //! would grow by q copies of a set that itself grows with the batch.
 
 use std::{
-    collections::BTreeMap,
-    hash::{Hash, Hasher},
-    io,
+    fmt, io,
     ops::Deref,
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use quorumpay_crypto::sha256;
 
 use crate::{
-    BatchId, IndexSet, ValidatorIndex, Vote, VoteBody,
+    BatchId, Hash, IndexSet, ValidatorIndex, Vote, VoteBody,
     codec::{
         self, build_decode_error, read_list_length, read_log_position, read_varint,
         write_log_position, write_varint,
     },
     limits::{MAX_BATCH_TRANSFERS, MAX_VALIDATORS},
+    set_table::SetTable,
 };
 
 /// In place of a set's run count, which is at most half of this, `FIRST_REFERENCE + n` refers to the
@@ -27,19 +27,47 @@ use crate::{
 const FIRST_REFERENCE: u16 = MAX_BATCH_TRANSFERS as u16;
 
 /// Votes on one batch. Equal refused sets share their memory, and a clone shares the whole list.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct VoteList(Arc<[Vote]>);
+/// Decoding, encoding and comparing it take time in proportion to its encoded length.
+#[derive(Clone, Default)]
+pub struct VoteList(Arc<SharedVotes>);
 
-impl Hash for VoteList {
-    fn hash<H: Hasher>(&self, state: &mut H) {
-        self.iter().for_each(|vote| state.write(&vote.signature[..8]));
-    }
+#[derive(Default)]
+struct SharedVotes {
+    votes: Vec<Vote>,
+    digest: OnceLock<Hash>,
 }
 
 impl VoteList {
+    /// Equal sets of `votes` must be clones of the first.
+    fn from_shared(votes: Vec<Vote>) -> Self {
+        Self(Arc::new(SharedVotes { votes, digest: OnceLock::new() }))
+    }
+
+    /// Returns the SHA-256 hash of the encoding, which is computed once for all clones.
+    pub fn get_digest(&self) -> &Hash {
+        self.0.digest.get_or_init(|| sha256(&[&codec::encode(self)]))
+    }
+
     /// Returns the expanded form, without references, which is all that protocol version 2 decodes.
     pub fn encode_expanded(&self) -> Vec<u8> {
-        codec::encode(&self.0)
+        codec::encode(&self.0.votes)
+    }
+}
+
+impl PartialEq for VoteList {
+    fn eq(&self, other: &Self) -> bool {
+        let get_first_signature = |votes: &[Vote]| votes.first().map(|vote| vote.signature);
+        Arc::ptr_eq(&self.0, &other.0)
+            || (get_first_signature(self) == get_first_signature(other)
+                && self.get_digest() == other.get_digest())
+    }
+}
+
+impl Eq for VoteList {}
+
+impl fmt::Debug for VoteList {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("VoteList").field(&self.0.votes).finish()
     }
 }
 
@@ -47,7 +75,7 @@ impl Deref for VoteList {
     type Target = [Vote];
 
     fn deref(&self) -> &[Vote] {
-        &self.0
+        &self.0.votes
     }
 }
 
@@ -55,12 +83,12 @@ impl FromIterator<Vote> for VoteList {
     fn from_iter<I: IntoIterator<Item = Vote>>(votes: I) -> Self {
         let mut table = SetTable::default();
         let share_set = |mut vote: Vote| {
-            if let Some(number) = table.find_or_insert(&vote.body.refused) {
-                vote.body.refused = table.sets[usize::from(number)].clone();
+            if let Some(number) = table.find_repetition(&vote.body.refused) {
+                vote.body.refused = table.sets[number].clone();
             }
             vote
         };
-        Self(votes.into_iter().map(share_set).collect())
+        Self::from_shared(votes.into_iter().map(share_set).collect())
     }
 }
 
@@ -83,30 +111,11 @@ pub struct BatchCertificate {
     pub votes: VoteList,
 }
 
-/// The distinct non-empty sets of a list, numbered in the order of their first appearance.
-#[derive(Default)]
-struct SetTable {
-    sets: Vec<IndexSet>,
-    numbers: BTreeMap<IndexSet, u16>,
-}
-
-impl SetTable {
-    /// Returns the number of `set` if it is already in the table.
-    fn find_or_insert(&mut self, set: &IndexSet) -> Option<u16> {
-        let number = self.numbers.get(set).copied();
-        if number.is_none() && !set.is_empty() {
-            self.numbers.insert(set.clone(), self.sets.len() as u16);
-            self.sets.push(set.clone());
-        }
-        number
-    }
-
-    fn resolve_reference(&self, number: u16) -> io::Result<IndexSet> {
-        self.sets.get(usize::from(number)).cloned().ok_or_else(|| {
-            let set_count = self.sets.len();
-            build_decode_error(format!("a vote refers to refused set {number} of {set_count}"))
-        })
-    }
+fn resolve_reference(table: &SetTable, number: u16) -> io::Result<IndexSet> {
+    table.sets.get(usize::from(number)).cloned().ok_or_else(|| {
+        let set_count = table.sets.len();
+        build_decode_error(format!("a vote refers to refused set {number} of {set_count}"))
+    })
 }
 
 impl BorshSerialize for VoteList {
@@ -116,8 +125,8 @@ impl BorshSerialize for VoteList {
         for Vote { signer, body, signature } in self.iter() {
             let VoteBody { refused, timestamp_ms, log_position, view } = body;
             signer.serialize(writer)?;
-            match table.find_or_insert(refused) {
-                Some(number) => write_varint(&(FIRST_REFERENCE + number), writer)?,
+            match table.find_repetition(refused) {
+                Some(number) => write_varint(&(FIRST_REFERENCE + number as u16), writer)?,
                 None => refused.serialize(writer)?,
             }
             write_varint(timestamp_ms, writer)?;
@@ -140,12 +149,13 @@ impl BorshDeserialize for VoteList {
             let refused = match read_varint(reader)? {
                 run_count @ ..FIRST_REFERENCE => {
                     let set = IndexSet::read_runs(run_count, reader)?;
-                    has_repetition |= table.find_or_insert(&set).is_some();
-                    set
+                    let number = table.find_repetition(&set);
+                    has_repetition |= number.is_some();
+                    number.map_or(set, |number| table.sets[number].clone())
                 }
                 reference => {
                     has_reference = true;
-                    table.resolve_reference(reference - FIRST_REFERENCE)?
+                    resolve_reference(&table, reference - FIRST_REFERENCE)?
                 }
             };
             let (timestamp_ms, log_position) = (read_varint(reader)?, read_log_position(reader)?);
@@ -153,10 +163,9 @@ impl BorshDeserialize for VoteList {
             let body = VoteBody { refused, timestamp_ms, log_position, view };
             votes.push(Vote { signer, body, signature });
         }
-        match (has_reference, has_repetition) {
-            (true, true) => Err(build_decode_error("a vote list with references repeats a set")),
-            (false, true) => Ok(votes.into()),
-            (_, false) => Ok(Self(votes.into())),
+        if has_reference && has_repetition {
+            return Err(build_decode_error("a vote list with references repeats a set"));
         }
+        Ok(Self::from_shared(votes))
     }
 }

@@ -13,7 +13,9 @@ use quorumpay_service::{
     init_logging, load_key_file, lower_thread_priority, wait_for_shutdown,
 };
 use quorumpay_storage::OsDisk;
-use quorumpay_transport::{ConnectionOptions, LinkEvent, Links, Peer, TransportError};
+use quorumpay_transport::{
+    ConnectionOptions, LinkEvent, Links, Peer, TransportError, limit_events,
+};
 use tokio::sync::watch;
 
 use crate::{
@@ -110,7 +112,8 @@ pub async fn serve(config: Config, shutdown: impl Future<Output = ()>) -> Result
             event = events.receive() => event,
         };
         let queued_events = std::iter::from_fn(|| events.try_receive());
-        for event in first_event.into_iter().chain(queued_events).take(MAX_EVENTS_PER_POLL) {
+        for event in limit_events(first_event.into_iter().chain(queued_events), MAX_EVENTS_PER_POLL)
+        {
             handle_event(&mut relay, &mut delegations, &links, clock.now(), event);
         }
         key_follower.check_hint();

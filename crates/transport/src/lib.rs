@@ -39,7 +39,7 @@ mod writer;
 pub use client::connect;
 pub use error::{SendError, TransportError};
 pub use frame_budget::{FrameBudget, FramePermit};
-pub use links::{LinkEvent, LinkEvents, Links, Peer};
+pub use links::{LinkEvent, LinkEvents, Links, Peer, limit_events};
 pub use listener::{AcceptedConnection, Listener};
 pub use options::{ConnectionOptions, ListenerOptions, PoolSelector};
 pub use pool::{

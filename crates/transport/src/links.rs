@@ -55,6 +55,27 @@ pub enum LinkEvent {
     Disconnected(usize),
 }
 
+impl LinkEvent {
+    fn get_length(&self) -> usize {
+        if let Self::Frame(_, frame) = self { frame.len() } else { 0 }
+    }
+}
+
+/// Takes the `events` that a consumer handles between two polls of its state machine: up to `max_count`, and
+/// none after the frames have reached one peer's budget. A peer can refill that budget during each frame.
+pub fn limit_events(
+    mut events: impl Iterator<Item = LinkEvent>,
+    max_count: usize,
+) -> impl Iterator<Item = LinkEvent> {
+    let mut byte_count = 0;
+    let take_event = move || {
+        let event = (byte_count < EVENT_BUDGET_BYTES).then(|| events.next())??;
+        byte_count += event.get_length();
+        Some(event)
+    };
+    std::iter::from_fn(take_event).take(max_count)
+}
+
 /// Sends to peers by index. Dropping the last clone closes every connection.
 ///
 /// A connection becomes usable when its [`LinkEvent::Connected`] is taken from [`LinkEvents`], so a
@@ -252,8 +273,8 @@ impl Link {
     }
 
     async fn queue_event(&self, event: LinkEvent, sender: Option<FrameSender>) {
-        let length = if let LinkEvent::Frame(_, frame) = &event { frame.len() } else { 0 };
-        let cost = length.clamp(EVENT_BUDGET_BYTES / MAX_EVENTS_PER_PEER, EVENT_BUDGET_BYTES);
+        let cost =
+            event.get_length().clamp(EVENT_BUDGET_BYTES / MAX_EVENTS_PER_PEER, EVENT_BUDGET_BYTES);
         let permit = self.budget.clone().acquire_many_owned(cost as u32).await;
         let _permit = permit.expect("the budget semaphore is never closed");
         // A send fails only after the consumer is dropped, when no event matters.

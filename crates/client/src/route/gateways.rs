@@ -10,7 +10,7 @@ use std::{
 
 use quorumpay_protocol::{Network, SigningKey};
 use quorumpay_service::Clock;
-use quorumpay_transport::LinkEvent;
+use quorumpay_transport::{LinkEvent, limit_events};
 
 use super::{backend::Backend, gateway_link::GatewayLink};
 use crate::{
@@ -109,8 +109,11 @@ impl Backend for GatewayBackend {
             link.check_first_attempt();
             // The next `wait_for_input` registers the task's waker.
             let mut context = Context::from_waker(Waker::noop());
-            for _ in 0..MAX_EVENTS_PER_POLL {
-                let Poll::Ready(event) = link.poll_event(&mut context) else { break };
+            let events = std::iter::from_fn(|| match link.poll_event(&mut context) {
+                Poll::Ready(event) => Some(event),
+                Poll::Pending => None,
+            });
+            for event in limit_events(events, MAX_EVENTS_PER_POLL) {
                 self.router.handle_event(now, convert_event(index, event));
             }
             if link.take_progress() {

@@ -81,6 +81,8 @@ pub struct OpenOperation {
     pub timer_time: Duration,
     /// Bit `index % 64` is set for each gateway that it was sent to.
     recipient_mask: u64,
+    /// The same for those that have since sent a false reply.
+    ignored_mask: u64,
     /// The gateways that have answered [`Failure::Unsupported`].
     pub unsupported_gateways: BTreeSet<usize>,
     /// Since when the current gateway has been shedding it.
@@ -111,6 +113,7 @@ impl OpenOperation {
             deadline,
             timer_time: Duration::ZERO,
             recipient_mask: 0,
+            ignored_mask: 0,
             unsupported_gateways: BTreeSet::new(),
             shed_time: None,
             is_paced: false,
@@ -122,8 +125,14 @@ impl OpenOperation {
         }
     }
 
-    pub fn was_sent_to(&self, gateway: usize) -> bool {
-        self.recipient_mask & (1 << (gateway % 64)) != 0
+    pub fn accepts_reply(&self, gateway: usize) -> bool {
+        (self.recipient_mask & !self.ignored_mask) & (1 << (gateway % 64)) != 0
+    }
+
+    /// Has the replies of `gateway` ignored until the operation is sent there again, because each could cost
+    /// a verification of the whole operation.
+    pub fn ignore_replies(&mut self, gateway: usize) {
+        self.ignored_mask |= 1 << (gateway % 64);
     }
 
     pub fn is_awaiting(&self, gateway: usize) -> bool {
@@ -206,6 +215,7 @@ impl OpenOperation {
         let mut download_time = Duration::from_secs(reply_bytes as u64 / MIN_BYTES_PER_SECOND);
         let upload_deadline = now + connection.estimate_upload_time(position);
         self.recipient_mask |= 1 << (self.gateway % 64);
+        self.ignored_mask &= !(1 << (self.gateway % 64));
         if self.recipient_mask.count_ones() == 1 && set.gateways.len() > 1 {
             download_time = download_time.min(MAX_FIRST_DOWNLOAD_TIME);
         }

@@ -76,32 +76,32 @@ impl GatewayRouter {
         }
     }
 
-    /// Returns the transfer of the open submission with `tag`.
-    fn get_open_transfer(&self, tag: u64) -> Option<&Transfer> {
-        match &self.operations.get(&tag)?.operation {
-            Operation::Submit { transfer, .. } => Some(&transfer.transfer),
+    /// Returns the transfer of the open submission with `tag`, if `gateway` may certify it.
+    fn get_open_transfer(&self, gateway: usize, tag: u64) -> Option<&Transfer> {
+        let open = self.operations.get(&tag)?;
+        match &open.operation {
+            Operation::Submit { transfer, .. } if open.accepts_reply(gateway) && !open.is_final => {
+                Some(&transfer.transfer)
+            }
             _ => None,
         }
     }
 
     fn handle_finals(&mut self, now: Duration, gateway: usize, finals: FinalTransfers) {
         let mut tags = finals.tags.clone();
-        tags.retain(|tag| self.get_open_transfer(*tag).is_some());
+        tags.retain(|tag| self.get_open_transfer(gateway, *tag).is_some());
         if tags.is_empty() {
             return;
         }
-        let record = finals.into_record(|tag| self.get_open_transfer(tag).cloned());
+        let record = finals.into_record(|tag| self.get_open_transfer(gateway, tag).cloned());
         let record = record.and_then(|record| self.verifier.verify_record(record));
         let Some(record) = record.map(Arc::new) else {
-            self.set.record_false_reply(now, gateway);
-            return tags.into_iter().for_each(|tag| self.fail_attempt(now, gateway, tag));
+            return self.reject_reply(now, gateway, tags);
         };
         self.redelivery.insert_record(now, gateway, record.clone());
         for (certified, tag) in CertifiedTransfer::iter_record(&record).zip(tags) {
             let Some(open) = self.operations.get_mut(&tag) else { continue };
-            if std::mem::replace(&mut open.is_final, true) {
-                continue;
-            }
+            open.is_final = true;
             if open.is_awaiting(gateway) {
                 open.record_reply(now, &mut self.set);
                 open.record_latency(now, &mut self.set);
@@ -125,10 +125,9 @@ impl GatewayRouter {
     ) {
         // Tags are predictable, and some replies are unsigned.
         let open = self.operations.get_mut(&tag);
-        let Some(open) = open.filter(|open| open.was_sent_to(gateway)) else { return };
+        let Some(open) = open.filter(|open| open.accepts_reply(gateway)) else { return };
         let Some(reply) = self.verifier.verify_reply(&open.operation, reply) else {
-            self.set.record_false_reply(now, gateway);
-            return self.fail_attempt(now, gateway, tag);
+            return self.reject_reply(now, gateway, [tag]);
         };
         // A submission gets an outcome until it is final, and only then any other reply. A
         // resubmission of a final transfer gets an outcome again, which is not its result.
@@ -177,6 +176,15 @@ impl GatewayRouter {
         }
         open.last_reply = Some(Box::new(reply));
         open.arm_timer(&mut self.timers);
+    }
+
+    /// Handles a reply to `tags` that no honest gateway sends.
+    fn reject_reply(&mut self, now: Duration, gateway: usize, tags: impl IntoIterator<Item = u64>) {
+        self.set.record_false_reply(now, gateway);
+        for tag in tags {
+            self.operations.get_mut(&tag).into_iter().for_each(|open| open.ignore_replies(gateway));
+            self.fail_attempt(now, gateway, tag);
+        }
     }
 
     /// Moves the operation with `tag` to its next gateway, if it awaits `gateway`.

@@ -2,6 +2,7 @@
 
 mod aborts;
 mod failover;
+mod false_replies;
 mod model;
 mod overload;
 mod proposals;

@@ -45,6 +45,11 @@ const LAG_MARGIN: Duration = Duration::from_millis(15);
 const MAX_PROMPT_SPARES: usize = 2;
 /// Half of a gateway's timeout.
 const MAX_QUERY_LATENCY: Duration = Duration::from_secs(1);
+/// The announcement and the view entry that a response may have for each validator.
+const RESPONSE_BYTES_PER_VALIDATOR: usize = 96;
+/// The bytes by which one validator's responses may exceed the cost of their requests. Only the transfers in slots and
+/// certificates do that, and a gateway passes on at most this much of them.
+const LONG_RESPONSE_BUDGET: Budget = Budget::new(8 << 20, 16 << 20);
 
 struct Peer {
     /// Indexed by [`RequestClass`].
@@ -56,6 +61,8 @@ struct Peer {
     /// In transfers.
     retry_budget: Budget,
     dispute_budget: Budget,
+    /// In bytes.
+    long_response_budget: Budget,
     /// The latest cancellation, until its response, which follows those of the cancelled requests.
     cancellation_id: Option<u64>,
 }
@@ -140,6 +147,7 @@ impl Peers {
             has_forged: false,
             retry_budget: RETRY_BUDGET,
             dispute_budget: DISPUTE_BUDGET,
+            long_response_budget: LONG_RESPONSE_BUDGET,
             cancellation_id: None,
         };
         Self {
@@ -197,6 +205,24 @@ impl Peers {
             let window = &mut self.get_peer_mut(validator).windows[request.class as usize];
             window.record_request(now, request.id, request.cost);
             self.update_availability(now, validator);
+        }
+    }
+
+    /// Returns whether a response of `byte_count` bytes to `request_id` may be decoded.
+    pub fn admit_response(
+        &mut self,
+        now: Duration,
+        validator: ValidatorIndex,
+        request_id: u64,
+        byte_count: usize,
+    ) -> bool {
+        let free_bytes = RESPONSE_BYTES_PER_VALIDATOR * self.peers.len();
+        let Peer { windows, long_response_budget, .. } = self.get_peer_mut(validator);
+        let Some(excess @ 1..) = byte_count.checked_sub(free_bytes) else { return true };
+        let cost = windows.iter().find_map(|window| window.find_cost(request_id));
+        match excess.saturating_sub(cost.unwrap_or(0)) {
+            0 => true,
+            excess => long_response_budget.try_withdraw_cost(now, excess),
         }
     }
 

@@ -173,6 +173,11 @@ impl Window {
         }
     }
 
+    /// Returns the cost of the unanswered request with `id`.
+    pub fn find_cost(&self, id: u64) -> Option<usize> {
+        self.requests.iter().find(|request| request.id == id).map(|request| request.cost)
+    }
+
     /// Returns false if `id` is not an unanswered request of this window.
     pub fn record_response(
         &mut self,

@@ -2,8 +2,8 @@
 
 use quorumpay_driver::{Outcome, PendingReason, Reply, TransferClass};
 use quorumpay_protocol::{
-    Announcement, Incarnation, ValidatorIndex,
-    message::{RefusalReason, Rejection, Request},
+    Announcement, Incarnation, ValidatorIndex, codec,
+    message::{RefusalReason, Rejection, Request, Response},
 };
 use quorumpay_testkit::{Role, byzantine::VoteMutation};
 
@@ -228,4 +228,21 @@ fn batch_completes_after_each_needed_validator_has_refused_another_third_of_it()
     simulation.apply_batch(0..3, &predecessors);
     simulation.run_until_idle();
     assert_eq!(simulation.get_final_latencies(0..tags.len()).last(), Some(&to_duration(2 + 4 + 2)));
+}
+
+#[test]
+fn validator_has_a_bounded_rate_of_unrequested_bytes_decoded() {
+    let mut simulation = Simulation::new(4);
+    // Decoding fails at its last byte, which shows that it took place.
+    let frame = [codec::encode(&(6u64, Response::Padding(vec![0; 1 << 20]))), vec![0]].concat();
+    let mut decoded_count = 0;
+    for _ in 0..1000 {
+        let (now, validator) = (simulation.now, ValidatorIndex(3));
+        decoded_count +=
+            usize::from(simulation.driver.handle_frame(now, validator, &frame).is_err());
+        simulation.run_load(1);
+    }
+    assert!((16..=25).contains(&decoded_count), "{decoded_count} MiB were decoded in a second");
+    simulation.run_until_idle();
+    assert_eq!(simulation.get_applied_counts(), [1000; 4]);
 }

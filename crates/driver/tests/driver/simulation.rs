@@ -194,7 +194,7 @@ impl Simulation {
             self.now = next;
             if arrival == Some(next) {
                 let ((.., validator), response) = self.responses.pop_first().unwrap();
-                self.driver.handle_response(next, validator, response);
+                self.driver.handle_frame(next, validator, &codec::encode(&response)).unwrap();
             }
         }
     }

@@ -138,7 +138,8 @@ impl<const N: usize> Simulation<N> {
             self.now = self.now.max(next);
             if arrival == Some(next) {
                 let ((.., validator), response) = self.responses.pop_first().unwrap();
-                self.machine.get_driver_mut().handle_response(self.now, validator, response);
+                let frame = codec::encode(&response);
+                self.machine.get_driver_mut().handle_frame(self.now, validator, &frame).unwrap();
             }
         }
         self.now = end;

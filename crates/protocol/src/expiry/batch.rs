@@ -152,7 +152,7 @@ impl BorshSerialize for ExpiryBatch {
                 ExpiryRequest::Cancellation(Cancellation { slot, signature, revocation_proof }) => {
                     let FinalityProof { leaf_count, index, path, votes, .. } = revocation_proof;
                     let list_count = list_numbers.len() as u16;
-                    let number = *list_numbers.entry(votes).or_insert(list_count);
+                    let number = *list_numbers.entry(votes.get_digest()).or_insert(list_count);
                     (slot, signature, leaf_count, index, path, number).serialize(writer)?;
                     if number == list_count {
                         votes.serialize(writer)?;

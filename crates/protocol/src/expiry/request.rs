@@ -7,7 +7,7 @@ use quorumpay_crypto::{SignedDigest, SigningKey};
 
 use crate::{
     CertificateError, Domain, FinalityProof, Hash, IndexSet, Network, NetworkId, Signature,
-    SignedTransfer, Slot, Transfer, TransferId, VoteList, codec, verify_votes,
+    SignedTransfer, Slot, Transfer, TransferId, codec, verify_votes,
 };
 
 /// Asks validators never to lock a transfer for the slot, except by a [`Confirmation`]. It is no
@@ -124,14 +124,40 @@ impl ExpiryRequest {
 
     /// Returns whether the owner's signatures and a cancellation's `revocation_proof` are valid.
     pub fn verify(&self, network: &Network) -> bool {
-        Self::find_invalid(network, std::slice::from_ref(self)).is_empty()
+        Self::verify_all(network, std::slice::from_ref(self))
+    }
+
+    /// Returns whether all `requests` are valid. It stops at the first invalid proof, because the proofs of
+    /// a batch can name one vote list with any number of paths, each of which would cost a quorum's signatures.
+    pub fn verify_all(network: &Network, requests: &[Self]) -> bool {
+        Self::iter_invalid_proofs(network, requests).next().is_none()
+            && Self::find_forged(network, requests).is_empty()
     }
 
     /// Returns the ascending indexes of the `requests` that [`Self::verify`] rejects. The owners' signatures
     /// share one batch verification, and the votes that several proofs share are verified once.
     pub fn find_invalid(network: &Network, requests: &[Self]) -> Vec<usize> {
-        let (mut signatures, mut owners, mut invalid) = (Vec::new(), Vec::new(), Vec::new());
+        let mut invalid = Self::find_forged(network, requests);
+        invalid.extend(Self::iter_invalid_proofs(network, requests));
+        invalid.sort_unstable();
+        invalid.dedup();
+        invalid
+    }
+
+    fn iter_invalid_proofs<'a>(
+        network: &'a Network,
+        requests: &'a [Self],
+    ) -> impl Iterator<Item = usize> {
         let mut verifier = RevocationVerifier { network, certified: HashMap::new() };
+        (0..requests.len()).filter(move |index| match &requests[*index] {
+            Self::Cancellation(each) => !verifier.verify_proof(&each.slot, &each.revocation_proof),
+            Self::Revocation(_) | Self::Confirmation(_) => false,
+        })
+    }
+
+    /// Returns the index of the request for each invalid signature of an owner.
+    fn find_forged(network: &Network, requests: &[Self]) -> Vec<usize> {
+        let (mut signatures, mut owners) = (Vec::new(), Vec::new());
         for (index, request) in requests.iter().enumerate() {
             let (slot, id) = (request.get_slot(), request.compute_id(network.get_id()));
             let mut push_signature = |digest, signature| {
@@ -140,12 +166,7 @@ impl ExpiryRequest {
             };
             match request {
                 Self::Revocation(request) => push_signature(id.0, request.signature),
-                Self::Cancellation(request) => {
-                    push_signature(id.0, request.signature);
-                    if !verifier.verify_proof(slot, &request.revocation_proof) {
-                        invalid.push(index);
-                    }
-                }
+                Self::Cancellation(request) => push_signature(id.0, request.signature),
                 Self::Confirmation(Confirmation { transfer, signature }) => {
                     push_signature(id.0, transfer.signature);
                     push_signature(Confirmation::compute_digest(slot, &id), *signature);
@@ -153,17 +174,14 @@ impl ExpiryRequest {
             }
         }
         let forged = quorumpay_crypto::find_invalid_with_hints(&signatures, &mut []);
-        invalid.extend(forged.into_iter().map(|position| owners[position]));
-        invalid.sort_unstable();
-        invalid.dedup();
-        invalid
+        forged.into_iter().map(|position| owners[position]).collect()
     }
 }
 
 /// [`Revocation::verify_proof`] with a cache of the indexes that each vote list certifies in a batch.
 struct RevocationVerifier<'a> {
     network: &'a Network,
-    certified: HashMap<(crate::BatchId, &'a VoteList), IndexSet>,
+    certified: HashMap<(crate::BatchId, &'a Hash), IndexSet>,
 }
 
 impl<'a> RevocationVerifier<'a> {
@@ -171,9 +189,11 @@ impl<'a> RevocationVerifier<'a> {
         let id = Revocation::compute_id(self.network.get_id(), slot);
         let Ok((_, tree)) = proof.build_tree(id) else { return false };
         let (committee, batch_id) = (self.network.get_committee(), tree.get_batch_id());
-        let certified = self.certified.entry((batch_id, &proof.votes)).or_insert_with(|| {
-            verify_votes(committee, &batch_id, proof.leaf_count, &proof.votes).unwrap_or_default()
-        });
+        let certified =
+            self.certified.entry((batch_id, proof.votes.get_digest())).or_insert_with(|| {
+                verify_votes(committee, &batch_id, proof.leaf_count, &proof.votes)
+                    .unwrap_or_default()
+            });
         certified.contains(proof.index.into())
     }
 }

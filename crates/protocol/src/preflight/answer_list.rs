@@ -1,6 +1,7 @@
 //! The answers of a quorum to one batch, which all proofs of that batch can share.
 
 use std::{
+    collections::HashMap,
     io,
     ops::Deref,
     sync::{Arc, OnceLock},
@@ -13,6 +14,7 @@ use crate::{
     Committee, CommitteeId, Hash, IncarnationVector, IndexSet, OpeningFee, Signature, Signed,
     ValidatorIndex,
     codec::{build_decode_error, read_validator_list},
+    set_table::SetTable,
     vote::prepare_quorum,
 };
 
@@ -98,13 +100,18 @@ struct AnswerTables {
 
 impl AnswerTables {
     fn new(answers: &[Signed<PreflightAnswer>]) -> Self {
-        let mut tables = Self::default();
+        let (mut tables, mut sets, mut terms_indexes) =
+            (Self::default(), SetTable::default(), HashMap::new());
         for Signed { signer, body, signature } in answers {
-            let set_index = find_or_insert(&mut tables.refused_sets, body.refused.clone());
-            let terms = (body.view.clone(), body.opening_fee);
-            let terms_index = find_or_insert(&mut tables.terms, terms);
-            tables.rows.push((*signer, set_index, terms_index, *signature));
+            let (set_index, _) = sets.find_or_insert(&body.refused);
+            let terms_index =
+                *terms_indexes.entry((&body.view, body.opening_fee)).or_insert_with(|| {
+                    tables.terms.push((body.view.clone(), body.opening_fee));
+                    tables.terms.len() - 1
+                });
+            tables.rows.push((*signer, set_index as u8, terms_index as u8, *signature));
         }
+        tables.refused_sets = sets.sets;
         let end = answers.iter().rposition(|answer| answer.body.report_root.is_some());
         let reporting = &answers[..end.map_or(0, |index| index + 1)];
         tables.report_roots = reporting.iter().map(|answer| answer.body.report_root).collect();
@@ -125,12 +132,6 @@ impl AnswerTables {
     }
 }
 
-fn find_or_insert<T: PartialEq>(table: &mut Vec<T>, value: T) -> u8 {
-    let index = table.iter().position(|each| *each == value).unwrap_or(table.len());
-    table.extend((index == table.len()).then_some(value));
-    index as u8
-}
-
 impl BorshSerialize for AnswerList {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         AnswerTables::new(self).serialize(writer)
@@ -140,8 +141,12 @@ impl BorshSerialize for AnswerList {
 impl BorshDeserialize for AnswerList {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let tables = AnswerTables::deserialize_reader(reader)?;
-        tables.expand_rows().filter(|answers| AnswerTables::new(answers) == tables).ok_or_else(
-            || build_decode_error("the tables of an answer list are not those of its rows"),
-        )
+        // The rows of a repeated set would each cost its length.
+        let mut sets = SetTable::default();
+        let are_distinct = tables.refused_sets.iter().all(|set| sets.find_or_insert(set).1);
+        let answers = tables.expand_rows().filter(|_| are_distinct);
+        answers.filter(|answers| AnswerTables::new(answers) == tables).ok_or_else(|| {
+            build_decode_error("the tables of an answer list are not those of its rows")
+        })
     }
 }

@@ -7,7 +7,7 @@ use quorumpay_protocol::{
     PartialBatch, PrefixedBatch, Record, SignedTransfer, Transfer, VoteBody, codec,
     evidence::{Acceptance, Evidence},
     expiry::{Cancellation, Certified, ExpiryBatch, ExpiryRequest, MAX_EXPIRY_BATCH_REQUESTS},
-    testing::TestNetwork,
+    testing::{TestNetwork, limit_work},
 };
 
 fn build_batch(requests: impl IntoIterator<Item = ExpiryRequest>) -> ExpiryBatch {
@@ -149,4 +149,20 @@ fn cancellation_beside_a_payment_is_neither_a_double_vote_nor_an_equivocation() 
         assert_eq!(Evidence::DoubleVote(acceptances.into()).verify(&test.network), expected);
         assert_eq!(EquivocationProof(pair).verify(test.network.get_id()), expected);
     }
+}
+
+#[test]
+fn vote_list_with_many_paths_is_verified_once() {
+    let test = TestNetwork::new(40, &[]);
+    let mut requests = sign_cancellations(&test, 1);
+    let ExpiryRequest::Cancellation(valid) = requests[0].clone() else { panic!() };
+    requests.extend((1..500).map(|sequence| {
+        let mut forged = valid.clone();
+        forged.slot.sequence += sequence;
+        ExpiryRequest::Cancellation(forged)
+    }));
+    let [batch] = &ExpiryBatch::split(requests.clone())[..1] else { panic!() };
+    let verify = |requests| ExpiryRequest::verify_all(&test.network, requests);
+    assert!(verify(&requests[..1]));
+    assert!(!limit_work(codec::get_encoded_length(batch), || verify(batch.get_requests())));
 }

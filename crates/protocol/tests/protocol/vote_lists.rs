@@ -4,16 +4,33 @@ use std::collections::BTreeSet;
 
 use proptest::{collection, prelude::*};
 use quorumpay_protocol::{
-    IndexSet, ValidatorIndex, Vote, VoteBody, VoteList, codec, get_certified_indexes,
-    testing::TestNetwork,
+    IndexSet, VoteList, codec, get_certified_indexes,
+    preflight::AnswerList,
+    testing::{
+        TestNetwork, build_similar_sets, build_unsigned_answers,
+        build_unsigned_votes as build_votes, limit_work,
+    },
 };
 
-fn build_votes(sets: impl Iterator<Item = IndexSet>) -> VoteList {
-    let bodies = sets.map(|refused| VoteBody { refused, ..VoteBody::default() });
-    let votes = bodies.zip(0..=u8::MAX);
-    votes
-        .map(|(body, index)| Vote { signer: ValidatorIndex(index), body, signature: [7; 64] })
-        .collect()
+#[test]
+fn similar_sets_of_a_vote_list_cost_their_bytes() {
+    let (votes, network) = (build_votes(build_similar_sets()), TestNetwork::new(4, &[]).network);
+    let bytes = codec::encode(&votes);
+    limit_work(bytes.len(), || {
+        let decoded: VoteList = codec::decode(&bytes).unwrap();
+        assert_eq!(codec::get_encoded_length(&decoded), bytes.len());
+        assert!(decoded == votes);
+        assert_eq!(get_certified_indexes(network.get_committee(), 4096, &decoded).len(), 2095);
+    });
+    let expanded = votes.encode_expanded();
+    assert!(limit_work(expanded.len(), || codec::decode::<VoteList>(&expanded)) == Ok(votes));
+}
+
+#[test]
+fn similar_sets_of_an_answer_list_cost_their_bytes() {
+    let bytes = codec::encode(&build_unsigned_answers(build_similar_sets()));
+    let reencode = || codec::encode(&codec::decode::<AnswerList>(&bytes).unwrap());
+    assert!(limit_work(bytes.len(), reencode) == bytes);
 }
 
 #[test]

@@ -106,3 +106,12 @@ async fn link_backs_off_further_after_a_slow_failed_handshake() {
     }
     assert!(start_time.elapsed() >= Duration::from_millis(3 * 400));
 }
+
+#[test]
+fn long_frames_end_the_events_of_a_poll() {
+    let count_events = |length| {
+        let mut events = std::iter::repeat_n(LinkEvent::Frame(0, vec![0; length].into()), 100);
+        (quorumpay_transport::limit_events(&mut events, 64).count(), events.len())
+    };
+    assert_eq!([100, 300_000, 6 << 20].map(count_events), [(64, 36), (4, 96), (1, 99)]);
+}

@@ -39,7 +39,7 @@ fn verify_batch(network: &Network, batch: Arc<ExpiryBatch>) -> ExpiryVerificatio
     let (committee, batch_id) = (network.get_committee(), tree.get_batch_id());
     let endorsed_indexes =
         verify_endorsements(committee, &batch_id, tree.get_leaf_count(), &batch.endorsements)?;
-    if !ExpiryRequest::find_invalid(network, requests).is_empty() {
+    if !ExpiryRequest::verify_all(network, requests) {
         return None;
     }
     let has_invalid_recipient = |index: &usize| match &requests[*index] {
