@@ -56,3 +56,18 @@ real devices.
 | Opening detects a damaged file. | Only with `set_check_integrity_on_open`; otherwise it may panic. The wallet sets that up to 128 MiB. **A larger damaged wallet can still panic**, although its values have checksums of their own. |
 | `create_with_backend` refuses an empty file. | It creates a database. The wallet then finds no table, and reports corruption. |
 | redb locks the file. | Not through a backend without lock methods. The wallet holds its own `flock`. |
+
+## PostgreSQL and tokio-postgres
+
+`crates/wallet-service/src/store/postgres/connector.rs` sets or checks each of these for every session.
+
+| assumption | verdict |
+| --- | --- |
+| A session keeps the settings that it had at its start. | Only those that it has set itself. All others follow a reload, so `session.sql` sets each unconditionally. |
+| A closed socket ends its session. | Not while the session waits for a lock or a standby, and not if the close is lost. Locks have a timeout, and a new session counts or ends its predecessors by `application_name`. |
+| Ending a session undoes its commit. | Not during the wait for a synchronous standby, where the commit becomes visible unreplicated. Only sessions that await their client are ended. |
+| One statement holds no lock while its client is away. | It does between the messages `Execute` and `Sync`, and `idle_in_transaction_session_timeout` does not cover that. Each renewal ends such sessions. |
+| The driver's `connect_timeout` bounds an attempt. | Only the TCP handshake, and each attempt starts at the first host. The service connects the socket itself. |
+| The first host that answers is writable. | Only with `target_session_attrs`. The service checks `transaction_read_only`. |
+| `text` holds any Unicode string without NUL. | Only with the encodings `UTF8` and `SQL_ASCII`. |
+| A confirmed commit stays. | Not across a recovery or an asynchronous failover. [Counters](bugs/service-store-goes-back.md) detect that. |

@@ -544,7 +544,18 @@ tests:
         values: 0+9x30
       - series: quorumpay_wallet_service_group_commit_seconds_bucket{instance="good",le="+Inf"}
         values: 0+9x30
+      - series: quorumpay_wallet_service_needs_restore{instance="bad"}
+        values: 1x30
+      - series: quorumpay_wallet_service_needs_restore{instance="good"}
+        values: 0x30
     alert_rule_test:
+      - alertname: QuorumPayWalletStoreNeedsRestore
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: critical}
+            exp_annotations:
+              summary: The wallet service's store has lost confirmed commits, so new payments are refused.
+              runbook: docs/operations/runbook.md#quorumpaywalletstoreneedsrestore
       - alertname: QuorumPayPaymentsIndeterminate
         eval_time: 20m
         exp_alerts:

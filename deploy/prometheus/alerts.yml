@@ -237,6 +237,13 @@ groups:
           summary: Payments have ended without a known outcome in the last hour.
           runbook: docs/operations/runbook.md#quorumpaypaymentsindeterminate
 
+      - alert: QuorumPayWalletStoreNeedsRestore
+        expr: quorumpay_wallet_service_needs_restore > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The wallet service's store has lost confirmed commits, so new payments are refused.
+          runbook: docs/operations/runbook.md#quorumpaywalletstoreneedsrestore
+
       - alert: QuorumPayPaymentsStalled
         expr: >-
           min_over_time(quorumpay_wallet_service_active_accounts[5m]) > 0

@@ -27,6 +27,8 @@ pub struct Config {
     pub token_file: PathBuf,
     /// Holds the embedded store. Either it or `postgres` is required.
     pub data_directory: Option<PathBuf>,
+    /// Holds the counters that show whether the store has gone back: `watermarks` beside `seed_file`.
+    pub watermark_directory: Option<PathBuf>,
     /// The accounts with unfinished work that one instance holds in memory: 50,000.
     pub max_active_accounts: Option<NonZeroUsize>,
     pub postgres: Option<PostgresConfig>,
@@ -62,6 +64,7 @@ impl Config {
             seed_file: resolve(config.seed_file),
             token_file: resolve(config.token_file),
             data_directory: config.data_directory.map(resolve),
+            watermark_directory: config.watermark_directory.map(resolve),
             postgres: config.postgres.map(|postgres| PostgresConfig {
                 password_file: postgres.password_file.map(resolve),
                 root_certificates: postgres.root_certificates.map(resolve),
@@ -70,6 +73,17 @@ impl Config {
             http: config.http.resolve_paths(path),
             ..config
         })
+    }
+
+    pub(crate) fn get_watermark_directory(&self) -> PathBuf {
+        (self.watermark_directory.clone())
+            .unwrap_or_else(|| self.seed_file.with_file_name("watermarks"))
+    }
+
+    /// Returns the time for which the other instances can verify the store after its history has changed. It covers a
+    /// statement's timeout and a reconnection.
+    pub(crate) fn get_verification_timeout(&self) -> Duration {
+        self.postgres.as_ref().map_or(Duration::ZERO, |_| 6 * self.get_lease_timeout())
     }
 
     pub(crate) fn get_max_active_accounts(&self) -> usize {

@@ -9,7 +9,10 @@ use quorumpay_service::{
     AccessToken, AdminServer, Readiness, abort_on_panic, create_private_file, init_logging,
     load_key_file, load_or_generate_key_file, start_runtime, wait_for_shutdown,
 };
-use tokio::{task::JoinSet, time::timeout};
+use tokio::{
+    task::{JoinSet, spawn_blocking},
+    time::timeout,
+};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -19,7 +22,7 @@ use crate::{
     ownership::{renew_leases, resume_accounts},
     store::{
         BatchedStore, Database, EmbeddedDatabase, Identity, Instance, PostgresDatabase,
-        load_root_certificates,
+        RollbackDetector, Watermarks, load_root_certificates,
     },
 };
 
@@ -113,6 +116,22 @@ async fn check_identity(database: &dyn Database, actual: Identity) -> Result<()>
     Ok(())
 }
 
+fn open_watermarks(config: &Config, identity: &Identity, min_count: usize) -> Result<Watermarks> {
+    let directory = config.get_watermark_directory();
+    let open_files = || {
+        let watermarks = Watermarks::open(&directory, identity, min_count)?;
+        if let Some(data_directory) = &config.data_directory {
+            ensure!(
+                !directory.canonicalize()?.starts_with(data_directory.canonicalize()?),
+                "it is inside `data_directory`, whose backup would replace it"
+            );
+        }
+        Ok(watermarks)
+    };
+    open_files()
+        .with_context(|| format!("cannot use {} (`watermark_directory`)", directory.display()))
+}
+
 fn build_advertised_url(config: &Config, address: SocketAddr) -> Result<String> {
     let Some(postgres) = &config.postgres else { return Ok(String::new()) };
     let Some(url) = &postgres.advertised_url else {
@@ -174,15 +193,25 @@ impl WalletService {
         let (body_reader, peer_client) =
             (BodyReader::new(config.http.get_timeout()), build_peer_client(config)?);
         database.register_instance().await?;
-        let store = BatchedStore::start(database);
-        let accounts =
-            Arc::new(Accounts::new(network, store, keys, config.get_max_active_accounts()));
+        let watermarks = spawn_blocking({
+            let (config, identity) = (config.clone(), build_identity(&network, &*keys));
+            let writer_count = database.get_writer_count();
+            move || open_watermarks(&config, &identity, writer_count)
+        });
+        let (watermarks, wait) = (watermarks.await??, config.get_verification_timeout());
+        let (detector, rollback) =
+            RollbackDetector::start(database.clone(), watermarks, wait).await?;
+        let (store, max_worker_count) =
+            (BatchedStore::start(database, &detector), config.get_max_active_accounts());
+        let accounts = Arc::new(Accounts::new(network, store, keys, max_worker_count));
+        accounts.set_rollback(rollback);
         api.get_or_init(|| {
             Api { accounts: accounts.clone(), token, body_reader, peer_client }.into()
         });
         let (mut http_task, mut ownership_tasks) = (JoinSet::new(), JoinSet::new());
         ownership_tasks.spawn(renew_leases(
             accounts.clone(),
+            detector,
             config.get_lease_timeout(),
             readiness,
         ));

@@ -15,7 +15,8 @@ use super::{
     payment_state::{PaymentEvent, PaymentState, QueuedPayment},
 };
 use crate::{
-    IdempotencyKey, MAX_FETCHED_CERTIFICATES, PaymentStatus, RequestError, Store, WalletError,
+    IdempotencyKey, MAX_FETCHED_CERTIFICATES, PaymentStatus, Receipt, RequestError, Store,
+    WalletError, payment::FailureCause,
 };
 
 /// A gateway can falsely claim an unknown outcome, so each of a wallet's four routes gets an attempt.
@@ -151,6 +152,18 @@ impl<S: Store> WalletMachine<S> {
         self.refuse_repeats(is_provisional);
         (self.search, self.failure_count, self.retry_reason) = Default::default();
         self.needs_state_query = true;
+    }
+
+    /// Ends the payments that are neither signed nor being cancelled as [`WalletError::Indeterminate`], frees their keys,
+    /// and returns the results. It is for a store that has lost commits, which may have ended them.
+    pub fn release_unsigned_payments(
+        &mut self,
+    ) -> Vec<(IdempotencyKey, Result<Receipt, WalletError>)> {
+        let result_count = self.state.results.len();
+        let is_unsigned = |each: &QueuedPayment| !each.state.is_signed() && !each.state.is_ending();
+        let event = PaymentEvent::Refuse(FailureCause::Indeterminate);
+        self.state.apply_to_selected(usize::MAX, is_unsigned, &event);
+        self.state.results.split_off(result_count)
     }
 
     /// Unblocks the queue if no missing transfer can have made its payments, or all are confirmed.

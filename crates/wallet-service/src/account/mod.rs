@@ -2,6 +2,7 @@
 
 mod payments;
 mod restore;
+mod rollback;
 mod store_view;
 mod worker;
 
@@ -21,7 +22,8 @@ use crate::{
     routes::Routes,
     schema::{Restoration, RestoreOptions},
     store::{
-        AccountRecord, BatchedStore, Owner, PARTITION_COUNT, PaymentRecord, compute_partition,
+        AccountRecord, BatchedStore, Owner, PARTITION_COUNT, PaymentRecord, Rollback,
+        compute_partition,
     },
 };
 
@@ -74,6 +76,7 @@ pub(crate) struct Accounts {
     pub scan_request: Notify,
     /// Ends every worker, as a crash would.
     pub shutdown: CancellationToken,
+    rollback: Mutex<Rollback>,
     keys: Arc<dyn KeySource>,
     clock: Clock,
     /// By partition.
@@ -100,6 +103,7 @@ impl Accounts {
             owners: watch::Sender::new(vec![Owner::Unknown; PARTITION_COUNT]),
             scan_request: Notify::new(),
             shutdown: CancellationToken::new(),
+            rollback: Rollback::NONE.into(),
             keys,
             clock: Clock::new(),
             workers: (0..PARTITION_COUNT).map(|_| Mutex::default()).collect(),

@@ -7,6 +7,7 @@ use super::{Responder, worker::Worker};
 use crate::{
     ServiceError,
     schema::{Restoration, RestoreOptions},
+    store::Rollback,
 };
 
 pub(super) struct RunningRestore {
@@ -52,6 +53,7 @@ impl Worker<'_> {
                 if options.accept_missing_history {
                     self.machine.accept_missing_history();
                 }
+                self.view.set_rollback(Rollback { is_accepted: true, ..self.view.get_rollback() });
                 let progress = self.machine.get_progress();
                 Ok(Restoration {
                     next_sequence: progress.next_sequence.into(),

@@ -16,11 +16,13 @@ use quorumpay_wallet::{Store, WalletError, WriteBatch};
 
 use crate::{
     ServiceError,
-    store::{BatchedStore, Entry},
+    store::{BatchedStore, Entry, Rollback},
 };
 
 /// Several times the entries of one payment.
 const CACHED_ENTRIES_PER_PAYMENT: usize = 16;
+/// An entry of the state that is the service's own. The wallet numbers its keys from 0.
+const ROLLBACK_TAG: u8 = u8::MAX;
 
 #[derive(Clone, Default)]
 pub(super) struct StoreView(Arc<Mutex<Contents>>);
@@ -91,6 +93,21 @@ impl StoreView {
     pub fn encode_state(&self) -> Vec<u8> {
         let contents = self.0.lock();
         codec::encode(&(&contents.state, &contents.entry_tags))
+    }
+
+    /// Returns the last rollback that was applied to the account, and whether a restore of the account has followed.
+    pub fn get_rollback(&self) -> Rollback {
+        let contents = self.0.lock();
+        let stored = contents.state.get(&ROLLBACK_TAG).and_then(|bytes| codec::decode(bytes).ok());
+        stored.unwrap_or(Rollback::NONE)
+    }
+
+    pub fn set_rollback(&self, rollback: Rollback) {
+        if self.get_rollback() != rollback {
+            let mut contents = self.0.lock();
+            contents.state.insert(ROLLBACK_TAG, codec::encode(&rollback));
+            contents.has_changes = true;
+        }
     }
 
     /// Reads the entries that the wallet has asked for in vain, and returns whether there were any.

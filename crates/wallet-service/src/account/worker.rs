@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     PaymentStatus, ServiceError,
-    store::{AccountCommit, AccountRecord, compute_partition},
+    store::{AccountCommit, AccountRecord, Rollback, compute_partition},
 };
 
 /// The calls of one step: enough to fill a transfer.
@@ -98,6 +98,7 @@ impl<'a> Worker<'a> {
     }
 
     async fn open_account(accounts: &'a Accounts, name: &str) -> Result<Self, ServiceError> {
+        let rollback_id = accounts.get_rollback().id;
         let mut record = accounts.store.read_account(name).await?;
         let view = StoreView::decode_state(&take(&mut record.state))?;
         let handle = accounts.load_key(name).await?;
@@ -116,7 +117,7 @@ impl<'a> Worker<'a> {
             machine => machine?,
         };
         let (network_id, address) = (*accounts.network.get_id(), machine.get_address());
-        Ok(Self {
+        let mut worker = Self {
             accounts,
             record,
             machine,
@@ -126,7 +127,13 @@ impl<'a> Worker<'a> {
             payments: Payments::default(),
             has_open_action: false,
             past_failure_count: 0,
-        })
+        };
+        if worker.view.get_rollback().id != rollback_id {
+            worker.view.set_rollback(Rollback { id: rollback_id, is_accepted: false });
+            let results = worker.machine.release_unsigned_payments();
+            worker.record_results(&results).await?;
+        }
+        Ok(worker)
     }
 
     /// Passes the inputs to the wallet, commits, and answers.
@@ -205,11 +212,19 @@ impl<'a> Worker<'a> {
         results: &mut Vec<PaymentResult>,
     ) -> Option<(Responder, Result<IdempotencyKey, ServiceError>)> {
         let (machine, name) = (&mut self.machine, &self.record.name);
+        let check_restored = || self.accounts.check_view_restored(&self.view);
+        let status = command.get_key().and_then(|key| self.payments.get_status(key));
         let key = match command {
+            Command::Pay(_) | Command::Cancel(_)
+                if status.is_none_or(|status| status == PaymentStatus::Indeterminate)
+                    && let Err(error) = check_restored() =>
+            {
+                Err(error)
+            }
             Command::Pay(new) => (self.payments.accept_payment(machine, name, &new, permit))
                 .map(|result| results.extend(result))
                 .map(|()| new.payment.key),
-            Command::Cancel(key) => match self.payments.get_status(&key) {
+            Command::Cancel(key) => match status {
                 None => Err(ServiceError::new_unknown_payment(name, key.as_str())),
                 Some(PaymentStatus::Pending) => {
                     match machine.prepare_cancellation(std::slice::from_ref(&key)) {
@@ -257,10 +272,17 @@ impl<'a> Worker<'a> {
         self.record.version += 1;
         (self.record.next_sequence, self.record.is_active) = (progress.next_sequence.0, is_active);
         let account = AccountRecord { state: self.view.encode_state(), ..self.record.clone() };
-        let entries = entries.unwrap_or_default();
+        let (entries, rollback_id) = (entries.unwrap_or_default(), self.view.get_rollback().id);
         self.accounts
             .store
-            .commit_account(AccountCommit { account, was_active, entries, payments, votes })
+            .commit_account(AccountCommit {
+                account,
+                was_active,
+                rollback_id,
+                entries,
+                payments,
+                votes,
+            })
             .await?;
         Ok(true)
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use axum::{
     Json,
     extract::{Path, Request, rejection::PathRejection},
+    http::StatusCode,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use quorumpay_http::{EmptyQuery, schema::Amount};
@@ -144,4 +145,22 @@ pub async fn restore_account(
         Reply::Restoration(restoration) => Ok(Json(restoration)),
         Reply::Payment(_) => Err(ServiceError::new_unavailable("the owner's reply is a payment"))?,
     }
+}
+
+/// Accept that the store has lost commits
+///
+/// All accounts then take new keys again, so a repeat of a lost payment is made even if it had failed or was cancelled.
+/// An account that has paid since the lost commits still needs its own restore.
+#[utoipa::path(
+    post,
+    path = "/v1/restore",
+    responses(
+        (status = NO_CONTENT, description = "The loss is accepted, or there is none"),
+        (status = "5XX", description = "Repeat the request", body = Refusal),
+    ),
+)]
+pub async fn restore_store(caller: Caller, query: EmptyQuery) -> Result<StatusCode, ApiError> {
+    query?;
+    caller.get_api().accounts.accept_rollback().await?;
+    Ok(StatusCode::NO_CONTENT)
 }

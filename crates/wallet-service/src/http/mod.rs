@@ -202,6 +202,7 @@ fn list_routes() -> OpenApiRouter {
         .routes(routes!(accounts::read_account))
         .routes(routes!(accounts::read_balance))
         .routes(routes!(accounts::restore_account))
+        .routes(routes!(accounts::restore_store))
         .routes(routes!(payments::make_payment))
         .routes(routes!(payments::make_payments))
         .routes(routes!(payments::list_unfinished))

@@ -119,6 +119,7 @@ pub async fn make_payments(
         (status = OK, description = "The payment has ended: see its `status`", body = Payment),
         (status = ACCEPTED, description = "The payment is still pending", body = Payment),
         (status = NOT_FOUND, description = "No such payment has arrived yet", body = Refusal),
+        (status = CONFLICT, description = "The store has lost commits, and may have had the payment", body = Refusal),
     ),
 )]
 pub async fn cancel_payment(
@@ -136,7 +137,7 @@ async fn read_record(caller: &Caller, path: PaymentPath) -> Result<PaymentRecord
     if let Some(record) = store.read_payment(&account, &key).await? {
         return Ok(record);
     }
-    store.read_account(&account).await?;
+    caller.get_api().accounts.check_restored(&store.read_account(&account).await?.state)?;
     Err(ServiceError::new_unknown_payment(&account, &key))?
 }
 
@@ -150,6 +151,7 @@ async fn read_record(caller: &Caller, path: PaymentPath) -> Result<PaymentRecord
     responses(
         (status = OK, description = "The payment", body = Payment),
         (status = NOT_FOUND, description = "No such payment has arrived yet", body = Refusal),
+        (status = CONFLICT, description = "The store has lost commits, and may have had the payment", body = Refusal),
     ),
 )]
 pub async fn read_payment(

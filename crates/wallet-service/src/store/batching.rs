@@ -1,14 +1,19 @@
 //! Groups the reads and commits of all accounts. A group is what has arrived during the previous one, so a
 //! request never waits for a timer.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use futures::future::BoxFuture;
 use metrics::{counter, histogram};
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
 use super::{
-    AccountCommit, AccountRecord, Database, PaymentRecord, compute_partition, convert_error,
+    AccountCommit, AccountRecord, Database, PaymentRecord, RollbackDetector, compute_partition,
+    convert_error, watermark::Watermark,
 };
 use crate::ServiceError;
 
@@ -16,6 +21,8 @@ use crate::ServiceError;
 const MAX_GROUP_ROWS: usize = 8192;
 /// The concurrent groups of each kind of read.
 const READER_COUNT: usize = 2;
+/// A load balancer sends an instance that is not ready no request, whose commit could end the failure.
+const FAILURE_DURATION: Duration = Duration::from_secs(15);
 
 struct QueuedRequest<Input, Output> {
     input: Input,
@@ -28,28 +35,27 @@ struct Batcher<Input, Output> {
     queues: Vec<mpsc::UnboundedSender<QueuedRequest<Input, Output>>>,
 }
 
-type Execute<Input, Output> =
-    for<'a> fn(&'a dyn Database, Vec<Input>) -> BoxFuture<'a, anyhow::Result<Vec<Output>>>;
+type Execute<Context, Input, Output> =
+    for<'a> fn(&'a Context, Vec<Input>) -> BoxFuture<'a, anyhow::Result<Vec<Output>>>;
 
 impl<Input: Send + 'static, Output: Send + 'static> Batcher<Input, Output> {
-    /// Starts a task for each queue, which ends when the batcher is dropped.
-    fn start(
-        database: &Arc<dyn Database>,
-        queue_count: usize,
-        execute: Execute<Input, Output>,
+    /// Starts a queue and a task for each of `contexts`. The task ends when the batcher is dropped.
+    fn start<Context: Send + Sync + 'static>(
+        contexts: impl IntoIterator<Item = Context>,
+        execute: Execute<Context, Input, Output>,
     ) -> Self {
-        let start_queue = |_| {
+        let start_queue = |context| {
             let (queue, requests) = mpsc::unbounded_channel();
-            tokio::spawn(Self::serve_queue(database.clone(), requests, execute));
+            tokio::spawn(Self::serve_queue(context, requests, execute));
             queue
         };
-        Self { queues: (0..queue_count).map(start_queue).collect() }
+        Self { queues: contexts.into_iter().map(start_queue).collect() }
     }
 
-    async fn serve_queue(
-        database: Arc<dyn Database>,
+    async fn serve_queue<Context>(
+        context: Context,
         mut requests: mpsc::UnboundedReceiver<QueuedRequest<Input, Output>>,
-        execute: Execute<Input, Output>,
+        execute: Execute<Context, Input, Output>,
     ) {
         while let Some(first) = requests.recv().await {
             let (mut inputs, mut responders, mut row_count) = (Vec::new(), Vec::new(), 0);
@@ -62,7 +68,7 @@ impl<Input: Send + 'static, Output: Send + 'static> Batcher<Input, Output> {
                     next = requests.try_recv().ok();
                 }
             }
-            match execute(&*database, inputs).await {
+            match execute(&context, inputs).await {
                 Ok(outputs) => (responders.into_iter().zip(outputs))
                     .for_each(|(responder, output)| drop(responder.send(Ok(output)))),
                 Err(error) => {
@@ -95,20 +101,49 @@ pub(crate) struct BatchedStore {
     entries: Batcher<(String, Vec<u8>), Option<Vec<u8>>>,
     payments: Batcher<(String, String), Option<PaymentRecord>>,
     commits: Batcher<AccountCommit, bool>,
+    last_failure: LastFailure,
+}
+
+/// The time and the error of the last group of commits, if that has failed.
+type LastFailure = Arc<Mutex<Option<(Instant, String)>>>;
+
+struct Writer {
+    database: Arc<dyn Database>,
+    watermark: Arc<Watermark>,
+    last_failure: LastFailure,
 }
 
 impl BatchedStore {
-    pub fn start(database: Arc<dyn Database>) -> Self {
-        let writer_count = database.get_writer_count();
+    pub fn start(database: Arc<dyn Database>, detector: &RollbackDetector) -> Self {
+        let (list_readers, last_failure) =
+            (|| vec![database.clone(); READER_COUNT], LastFailure::default());
+        let writers = detector.watermarks.iter().cloned().map(|watermark| Writer {
+            database: database.clone(),
+            watermark,
+            last_failure: last_failure.clone(),
+        });
         Self {
-            accounts: Batcher::start(&database, READER_COUNT, |db, names| db.read_accounts(names)),
-            entries: Batcher::start(&database, READER_COUNT, |db, keys| db.read_entries(keys)),
-            payments: Batcher::start(&database, READER_COUNT, |db, keys| db.read_payments(keys)),
-            commits: Batcher::start(&database, writer_count, |db, commits| {
-                Box::pin(commit_group(db, commits))
+            accounts: Batcher::start(list_readers(), |db, names| db.read_accounts(names)),
+            entries: Batcher::start(list_readers(), |db, keys| db.read_entries(keys)),
+            payments: Batcher::start(list_readers(), |db, keys| db.read_payments(keys)),
+            commits: Batcher::start(writers, |writer, commits| {
+                Box::pin(async {
+                    let result = writer.commit_group(commits).await;
+                    let describe =
+                        |error| (Instant::now(), format!("a commit has failed: {error:#}"));
+                    *writer.last_failure.lock() = result.as_ref().err().map(describe);
+                    result
+                })
             }),
             database,
+            last_failure,
         }
+    }
+
+    /// Returns the error of the last group of commits, if that is recent.
+    pub fn get_commit_failure(&self) -> Option<String> {
+        let (time, error) = self.last_failure.lock().clone()?;
+        (time.elapsed() < FAILURE_DURATION).then_some(error)
     }
 
     /// Fails with `unknown_account` unless `name` is created.
@@ -151,18 +186,21 @@ impl BatchedStore {
 }
 
 fn build_fencing_error() -> ServiceError {
-    ServiceError::new_unavailable("another instance has taken the account")
+    ServiceError::new_unavailable(
+        "another instance has taken the account, or the store has failed over",
+    )
 }
 
-async fn commit_group(
-    database: &dyn Database,
-    commits: Vec<AccountCommit>,
-) -> anyhow::Result<Vec<bool>> {
-    let start = Instant::now();
-    let results = database.commit_accounts(commits).await?;
-    histogram!("quorumpay_wallet_service_group_commit_seconds").record(start.elapsed());
-    let fenced_count = results.iter().filter(|is_applied| !**is_applied).count();
-    counter!("quorumpay_wallet_service_account_commits_total").increment(results.len() as u64);
-    counter!("quorumpay_wallet_service_fenced_commits_total").increment(fenced_count as u64);
-    Ok(results)
+impl Writer {
+    async fn commit_group(&self, commits: Vec<AccountCommit>) -> anyhow::Result<Vec<bool>> {
+        let start = Instant::now();
+        let result = self.database.commit_accounts(commits, self.watermark.get_counter()).await?;
+        self.watermark.raise_value(result.counter_value).await?;
+        histogram!("quorumpay_wallet_service_group_commit_seconds").record(start.elapsed());
+        let results = result.are_applied;
+        let fenced_count = results.iter().filter(|is_applied| !**is_applied).count();
+        counter!("quorumpay_wallet_service_account_commits_total").increment(results.len() as u64);
+        counter!("quorumpay_wallet_service_fenced_commits_total").increment(fenced_count as u64);
+        Ok(results)
+    }
 }

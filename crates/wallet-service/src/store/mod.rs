@@ -3,26 +3,42 @@
 mod batching;
 mod embedded;
 mod postgres;
+mod rollback;
+mod watermark;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use async_trait::async_trait;
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_crypto::sha256;
 use quorumpay_protocol::{Amount, Hash};
 use serde::{Deserialize, Serialize};
+use tokio::{task::spawn_blocking, time::timeout};
 use utoipa::ToSchema;
 
 pub(crate) use self::{
     batching::BatchedStore,
     embedded::EmbeddedDatabase,
     postgres::{Instance, PostgresDatabase, load_root_certificates},
+    rollback::RollbackDetector,
+    watermark::Watermarks,
 };
 use crate::ServiceError;
 
 /// The unit of ownership. Every value of a `u8` is one.
 pub(crate) const PARTITION_COUNT: usize = 256;
+
+/// The time that the store has for one call.
+const STORE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Runs `task`, which uses a disk, on a thread that may block. It continues after the timeout.
+async fn run_with_timeout<T: Send + 'static>(
+    task: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let result = timeout(STORE_TIMEOUT, spawn_blocking(task)).await;
+    result.map_err(|_| anyhow!("the disk has not answered in {STORE_TIMEOUT:?}"))??
+}
 
 pub(crate) fn compute_partition(account: &str) -> u8 {
     sha256(&[account.as_bytes()])[0]
@@ -126,10 +142,47 @@ pub(crate) struct AccountCommit {
     pub account: AccountRecord,
     /// The stored [`AccountRecord::is_active`].
     pub was_active: bool,
+    /// The [`Rollback::id`] that the worker has applied to the account.
+    pub rollback_id: i64,
     pub entries: Vec<Entry>,
     pub payments: Vec<Arc<PaymentRecord>>,
     /// The encoded lists of votes that the entries and payments refer to, each with its hash.
     pub votes: Vec<(Hash, Vec<u8>)>,
+}
+
+/// Grows with each group of commits of one writer.
+#[derive(Clone, Copy)]
+pub(crate) struct CommitCounter {
+    pub id: i64,
+    pub value: u64,
+}
+
+pub(crate) struct GroupResult {
+    /// By commit.
+    pub are_applied: Vec<bool>,
+    /// The writer's counter after the group, or 0 if the store has refused the whole group.
+    pub counter_value: u64,
+}
+
+/// The last time that the store has lost confirmed commits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Rollback {
+    /// The time of its detection, in microseconds since the Unix epoch.
+    pub id: i64,
+    /// Whether the operator has accepted the loss.
+    pub is_accepted: bool,
+}
+
+impl Rollback {
+    pub const NONE: Self = Self { id: 0, is_accepted: true };
+}
+
+pub(crate) struct CounterReport {
+    /// The stored value of each requested counter, or 0.
+    pub values: Vec<u64>,
+    /// Whether other counters may have gone back, which only their watermarks can show.
+    pub has_unverified_counters: bool,
+    pub rollback: Rollback,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -146,6 +199,8 @@ pub(crate) struct Leases {
     pub owners: Vec<Owner>,
     /// Whether the renewal has taken a partition from another instance.
     pub has_acquired: bool,
+    /// Why this instance gets no partition.
+    pub defect: Option<String>,
 }
 
 /// Reads see only durable data, and return one result for each argument. A write that fails may still take
@@ -177,8 +232,22 @@ pub(crate) trait Database: Send + Sync + 'static {
     async fn create_accounts(&self, accounts: Vec<AccountRecord>) -> Result<()>;
 
     /// Durably applies each of `commits` whose account has the previous version, in a partition that this
-    /// instance leases. Returns which those were.
-    async fn commit_accounts(&self, commits: Vec<AccountCommit>) -> Result<Vec<bool>>;
+    /// instance leases, and increments `counter`. It applies none if that is below its confirmed value, if another is
+    /// unverified, or if a commit predates the last rollback.
+    async fn commit_accounts(
+        &self,
+        commits: Vec<AccountCommit>,
+        counter: CommitCounter,
+    ) -> Result<GroupResult>;
+
+    /// Reads `counters`, and records that they are verified unless one is below its confirmed value.
+    async fn verify_counters(&self, counters: Vec<CommitCounter>) -> Result<CounterReport>;
+
+    /// Atomically stores an unaccepted rollback, raises `counters` to their values, and ends the need to verify others.
+    async fn record_rollback(&self, id: i64, counters: Vec<CommitCounter>) -> Result<()>;
+
+    /// Has no effect unless `id` is the last rollback's.
+    async fn accept_rollback(&self, id: i64) -> Result<()>;
 
     async fn list_active_accounts(&self, partition: u8) -> Result<Vec<String>>;
 

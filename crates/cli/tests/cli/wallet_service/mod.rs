@@ -1,9 +1,11 @@
 //! `quorumpay wallet-service`, with its embedded store and with a real PostgreSQL.
 
 mod api;
+mod database;
 mod expiry;
 mod faults;
 mod postgres;
+mod rollback;
 mod startup;
 
 use std::{fs, path::Path};
@@ -85,6 +87,22 @@ impl TestService {
     /// Returns the payment or the refusal.
     async fn make_payment(&self, payment: &Value) -> Value {
         self.post_json("/v1/payments?wait_ms=60000", payment).await.1
+    }
+
+    /// Returns the HTTP status and the body after the commit that accepts `payment`.
+    async fn submit_payment(&self, payment: &Value) -> (u16, Value) {
+        self.post_json("/v1/payments?wait_ms=0", payment).await
+    }
+
+    /// Waits until the first instance is not ready, for a reason that contains `expected`.
+    async fn wait_for_defect(&self, expected: &str) {
+        let url = format!("http://{}/ready", self.network.instances[0].get_admin_address());
+        wait_until(async || {
+            let response = self.client.get(&url).send().await.ok()?;
+            (response.status() == 503 && response.text().await.ok()?.contains(expected))
+                .then_some(())
+        })
+        .await;
     }
 
     async fn wait_for_balance(&self, account: &str, expected: &str) {

@@ -2,9 +2,10 @@
 
 use std::{
     fs::{self, File, Permissions},
+    io::Write,
     os::unix::fs::{PermissionsExt, chown},
     path::{Path, PathBuf},
-    process::{Child, Command},
+    process::{Child, Command, Stdio},
 };
 
 use quorumpay_harness::cluster::{Ports, spawn_child};
@@ -124,6 +125,30 @@ impl PostgresServer {
         let mut command = Command::new(self.executables.join("psql"));
         command.env("PGPASSWORD", PASSWORD).args(["-XAt", "-c", statement]);
         run_command(command.arg(self.build_config().url))
+    }
+
+    pub fn get_data_directory(&self) -> PathBuf {
+        self.directory.path().join("data")
+    }
+
+    /// Starts the server, which must be down, on a new timeline, as a promotion does.
+    pub async fn start_promoted(&mut self) {
+        let directory = self.get_data_directory();
+        let mut settings =
+            File::options().append(true).open(directory.join("postgresql.conf")).unwrap();
+        writeln!(settings, "restore_command = false").unwrap();
+        fs::write(directory.join("recovery.signal"), "").unwrap();
+        transfer_ownership(&directory.join("recovery.signal"));
+        self.start_process().await;
+    }
+
+    /// Starts a session that runs `statements`, and then waits for its client.
+    pub fn start_session(&self, statements: &str) -> Child {
+        let mut command = Command::new(self.executables.join("psql"));
+        command.env("PGPASSWORD", PASSWORD).arg("-X").arg(self.build_config().url);
+        let mut child = spawn_child(command.stdin(Stdio::piped()).stdout(Stdio::null())).unwrap();
+        writeln!(child.stdin.as_mut().unwrap(), "{statements};").unwrap();
+        child
     }
 
     /// Changes a parameter of the server by a reload.

@@ -22,7 +22,7 @@ const DEPLOY_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deplo
 
 /// Runs `subcommand` with `old` replaced by `new` in the configuration, and expects `expected` in its error.
 #[track_caller]
-fn expect_refusal(
+pub fn expect_refusal(
     service: &TestService,
     subcommand: &str,
     (old, new): (&str, &str),
@@ -49,6 +49,9 @@ async fn service_refuses_a_missing_store_and_that_of_another_seed_or_network() {
     expect_refusal(&service, "", ("seed.toml", "../other-seed.toml"), "belongs to the seed");
     expect_refusal(&service, "", ("network.toml", "other.toml"), "belongs to network");
     expect_refusal(&service, "", ("data_directory =", "#"), "exactly one of");
+    let inner_directory =
+        ("data_directory =", "watermark_directory = 'data/inner'\ndata_directory =");
+    expect_refusal(&service, "", inner_directory, "inside `data_directory`");
     service.network.instances[0].start().await.unwrap();
     expect_refusal(&service, "", ("listen = ", "listen = '127.0.0.1:0' #"), "another process");
 }

@@ -7,14 +7,15 @@ use std::{collections::HashSet, path::Path, sync::Arc};
 use anyhow::{Context, Result};
 use async_trait::async_trait;
 use borsh::BorshDeserialize;
-use parking_lot::Mutex;
 use quorumpay_crypto::sha256;
 use quorumpay_protocol::Hash;
+use tokio::{sync::Mutex, task::spawn_blocking, time::timeout};
 
 use self::engine::{Batch, Engine};
 use super::{
-    AccountCommit, AccountRecord, Database, Identity, Leases, Owner, PARTITION_COUNT,
-    PaymentRecord, compute_partition,
+    AccountCommit, AccountRecord, CommitCounter, CounterReport, Database, GroupResult, Identity,
+    Leases, Owner, PARTITION_COUNT, PaymentRecord, Rollback, STORE_TIMEOUT, compute_partition,
+    run_with_timeout,
 };
 
 /// One encodes its group while the other syncs.
@@ -27,18 +28,25 @@ const ENTRY_TAG: u8 = 3;
 const PAYMENT_TAG: u8 = 4;
 /// Followed by the id.
 const VOTES_TAG: u8 = 5;
+/// Followed by the id.
+const COUNTER_TAG: u8 = 8;
+/// The ids of the counters whose watermarks can show that the store is current.
+const COUNTER_IDS_TAG: u8 = 9;
+const ROLLBACK_TAG: u8 = 10;
 // The first byte of each key of the index.
 /// Followed by the partition and the name.
 const ACTIVE_TAG: u8 = 6;
 /// Followed by the account's name, a zero byte and the idempotency key.
 const UNFINISHED_TAG: u8 = 7;
 
-pub(crate) struct EmbeddedDatabase(Arc<Records>);
+pub(crate) struct EmbeddedDatabase {
+    records: Arc<Records>,
+    /// Held from the check that a name is unused until its account is durable.
+    creation_lock: Arc<Mutex<()>>,
+}
 
 struct Records {
     engine: Engine,
-    /// Held from the check that a name is unused until its account is durable.
-    creation_lock: Mutex<()>,
 }
 
 /// Returns what follows the tag in the keys of `account`. It starts with a hash, which selects the shard and decides
@@ -50,15 +58,15 @@ fn build_row_prefix(account: &str) -> Vec<u8> {
 impl EmbeddedDatabase {
     pub fn open(directory: &Path, may_create: bool) -> Result<Self> {
         let engine = Engine::open(directory, may_create)?;
-        Ok(Self(Arc::new(Records { engine, creation_lock: Mutex::default() })))
+        Ok(Self { records: Arc::new(Records { engine }), creation_lock: Arc::default() })
     }
 
     async fn run_blocking<T: Send + 'static>(
         &self,
         task: impl FnOnce(&Records) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let records = self.0.clone();
-        tokio::task::spawn_blocking(move || task(&records)).await?
+        let records = self.records.clone();
+        run_with_timeout(move || task(&records)).await
     }
 
     async fn read_by_keys<Key: Send + 'static, T: Send + 'static>(
@@ -94,14 +102,30 @@ impl Records {
         Ok(Some(value))
     }
 
+    fn read_rollback(&self) -> Result<Rollback> {
+        Ok(self.engine.read_row(&[ROLLBACK_TAG])?.unwrap_or(Rollback::NONE))
+    }
+
+    fn read_counter(&self, counter: &CommitCounter) -> Result<u64> {
+        Ok(self.engine.read_row(&build_counter_key(counter.id))?.unwrap_or(0))
+    }
+
     fn read_payment(&self, account: &str, key: &str) -> Result<Option<PaymentRecord>> {
         self.read_record(PAYMENT_TAG, account, key.as_bytes())
     }
 }
 
+fn build_counter_key(id: i64) -> Vec<u8> {
+    [&[COUNTER_TAG], &id.to_le_bytes()[..]].concat()
+}
+
+fn list_ids(counters: &[CommitCounter]) -> Vec<i64> {
+    counters.iter().map(|counter| counter.id).collect()
+}
+
 /// `staged_votes` has the ids of the votes in `batch`.
 fn stage_commit(batch: &mut Batch, staged_votes: &mut HashSet<Hash>, commit: &AccountCommit) {
-    let AccountCommit { account, was_active, entries, payments, votes } = commit;
+    let AccountCommit { account, was_active, entries, payments, votes, .. } = commit;
     let (name, prefix) = (account.name.as_bytes(), &build_row_prefix(&account.name));
     batch.insert_row(&[&[ACCOUNT_TAG], prefix], account);
     if account.is_active != *was_active {
@@ -161,8 +185,10 @@ impl Database for EmbeddedDatabase {
     }
 
     async fn create_accounts(&self, accounts: Vec<AccountRecord>) -> Result<()> {
+        let creation = timeout(STORE_TIMEOUT, self.creation_lock.clone().lock_owned()).await;
+        let creation = creation.context("an earlier creation of accounts has not ended")?;
         self.run_blocking(|store| {
-            let (_creation, mut batch) = (store.creation_lock.lock(), Batch::default());
+            let (_creation, mut batch) = (creation, Batch::default());
             for account in accounts {
                 if store.read_record::<AccountRecord>(ACCOUNT_TAG, &account.name, &[])?.is_none() {
                     batch.insert_row(&[&[ACCOUNT_TAG], &build_row_prefix(&account.name)], &account);
@@ -173,15 +199,62 @@ impl Database for EmbeddedDatabase {
         .await
     }
 
-    /// No version can differ: one worker at a time commits to an account, and no commit follows a failed one.
-    async fn commit_accounts(&self, commits: Vec<AccountCommit>) -> Result<Vec<bool>> {
-        self.run_blocking(move |store| {
+    /// No version can differ: one worker at a time commits to an account, and no commit follows a failed one. That also
+    /// excludes a timeout. The files go back only while the service is stopped.
+    async fn commit_accounts(
+        &self,
+        commits: Vec<AccountCommit>,
+        counter: CommitCounter,
+    ) -> Result<GroupResult> {
+        let (store, counter_value) = (self.records.clone(), counter.value + 1);
+        spawn_blocking(move || {
             let (mut batch, mut staged_votes) = (Batch::default(), HashSet::new());
             commits.iter().for_each(|commit| stage_commit(&mut batch, &mut staged_votes, commit));
+            batch.insert_row(&[&build_counter_key(counter.id)], &counter_value);
             store.engine.commit_batch(batch)?;
-            Ok(vec![true; commits.len()])
+            Ok(GroupResult { are_applied: vec![true; commits.len()], counter_value })
+        })
+        .await?
+    }
+
+    async fn verify_counters(&self, counters: Vec<CommitCounter>) -> Result<CounterReport> {
+        self.run_blocking(move |store| {
+            let stored_ids: Vec<i64> =
+                store.engine.read_row(&[COUNTER_IDS_TAG])?.unwrap_or_default();
+            let ids = list_ids(&counters);
+            let has_unverified_counters =
+                !stored_ids.is_empty() && !stored_ids.iter().any(|id| ids.contains(id));
+            if !has_unverified_counters && stored_ids != ids {
+                let mut batch = Batch::default();
+                batch.insert_row(&[&[COUNTER_IDS_TAG]], &ids);
+                store.engine.commit_batch(batch)?;
+            }
+            let values =
+                counters.iter().map(|each| store.read_counter(each)).collect::<Result<_>>()?;
+            Ok(CounterReport { values, has_unverified_counters, rollback: store.read_rollback()? })
         })
         .await
+    }
+
+    async fn record_rollback(&self, id: i64, counters: Vec<CommitCounter>) -> Result<()> {
+        self.run_blocking(move |store| {
+            let (id, mut batch) = (id.max(store.read_rollback()?.id + 1), Batch::default());
+            batch.insert_row(&[&[ROLLBACK_TAG]], &Rollback { id, is_accepted: false });
+            batch.insert_row(&[&[COUNTER_IDS_TAG]], &list_ids(&counters));
+            for counter in counters {
+                let value = counter.value.max(store.read_counter(&counter)? + 1);
+                batch.insert_row(&[&build_counter_key(counter.id)], &value);
+            }
+            store.engine.commit_batch(batch)
+        })
+        .await
+    }
+
+    /// Only a start records a rollback, so `id` is the last.
+    async fn accept_rollback(&self, id: i64) -> Result<()> {
+        let mut batch = Batch::default();
+        batch.insert_row(&[&[ROLLBACK_TAG]], &Rollback { id, is_accepted: true });
+        self.run_blocking(|store| store.engine.commit_batch(batch)).await
     }
 
     async fn list_active_accounts(&self, partition: u8) -> Result<Vec<String>> {
@@ -215,6 +288,10 @@ impl Database for EmbeddedDatabase {
     /// The directory's lock excludes other instances. This fails after a failed write.
     async fn renew_leases(&self) -> Result<Leases> {
         self.run_blocking(|store| store.engine.check_health()).await?;
-        Ok(Leases { owners: vec![Owner::Local; PARTITION_COUNT], has_acquired: false })
+        Ok(Leases {
+            owners: vec![Owner::Local; PARTITION_COUNT],
+            has_acquired: false,
+            defect: None,
+        })
     }
 }

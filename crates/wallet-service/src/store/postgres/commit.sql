@@ -1,8 +1,16 @@
 -- One statement, so that a paused instance holds no lock. The lock on a lease makes its next owner wait
 -- for this commit, and so find the accounts that it activates. Every write is an upsert, whose plan does
 -- not depend on statistics, and `IS TRUE` makes each membership test a hash lookup.
-WITH leased AS MATERIALIZED (
-    SELECT partition FROM quorumpay.leases WHERE partition = ANY ($3) AND owner = $8 FOR SHARE
+WITH counted AS (
+    -- Nothing is committed after a rollback that the workers do not know, or while one cannot be excluded.
+    UPDATE quorumpay.counters SET (value, instance, history) = (value + 1, $8, quorumpay.get_risky_history())
+    WHERE id = $31 AND value >= $32
+        AND (SELECT id FROM quorumpay.last_rollback) = $33
+        AND NOT EXISTS (SELECT FROM quorumpay.unverified_counters)
+    RETURNING value
+), leased AS MATERIALIZED (
+    SELECT partition FROM quorumpay.leases
+    WHERE partition = ANY ($3) AND owner = $8 AND EXISTS (SELECT FROM counted) FOR SHARE
 ), committed AS (
     INSERT INTO quorumpay.accounts AS stored
     SELECT * FROM unnest(
@@ -41,5 +49,7 @@ WITH leased AS MATERIALIZED (
         excluded.votes_id
     )
 )
--- The result is usually empty, so sending it to a paused instance cannot block the commit.
-SELECT name FROM unnest($1::text[]) AS name WHERE name NOT IN (SELECT name FROM committed)
+-- The result is usually short, so sending it to a paused instance cannot block the commit.
+SELECT
+    ARRAY(SELECT name FROM unnest($1::text[]) AS name WHERE name NOT IN (SELECT name FROM committed)),
+    (SELECT value FROM counted)

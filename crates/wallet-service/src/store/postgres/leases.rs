@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
 
-use super::connection::Connections;
+use super::{connection::Connections, connector::APPLICATION_PREFIX};
 use crate::store::{Leases, Owner, PARTITION_COUNT};
 
 /// This process, as the other instances know it.
@@ -21,8 +21,19 @@ pub(crate) struct Instance {
 impl Instance {
     /// Removes the expired instances, and the previous process at this URL, whose leases need not expire.
     pub(super) async fn remove_predecessors(&self, connections: &Connections) -> Result<()> {
+        self.end_stalled_transactions(connections).await?;
         let statement = "DELETE FROM quorumpay.instances WHERE url = $1 OR expires_at < now()";
         connections.query_rows(statement, &[&self.url]).await.map(drop)
+    }
+
+    /// A statement keeps its locks until its last message arrives, which never happens if its instance is cut off just before.
+    pub(super) async fn end_stalled_transactions(&self, connections: &Connections) -> Result<()> {
+        let statement = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity \
+             WHERE starts_with(application_name, $1) AND datname = current_database() AND usename = current_user \
+                 AND wait_event_type = 'Client' AND backend_xid IS NOT NULL \
+                 AND xact_start < now() - make_interval(secs => $2)";
+        let timeout_s = self.lease_timeout.as_secs_f64();
+        connections.query_rows(statement, &[&APPLICATION_PREFIX, &timeout_s]).await.map(drop)
     }
 
     pub(super) async fn renew_leases(&self, connections: &Connections) -> Result<Leases> {
@@ -30,8 +41,9 @@ impl Instance {
              ON CONFLICT (id) DO UPDATE SET expires_at = excluded.expires_at";
         let timeout_s = self.lease_timeout.as_secs_f64();
         connections.query_rows(statement, &[&self.id, &self.url, &timeout_s]).await?;
-        let statement = "SELECT id, url FROM quorumpay.instances WHERE expires_at > now() OR id = $1 \
-             ORDER BY url, id";
+        // Forwarded requests reach only one of the instances that share a URL.
+        let statement = "SELECT DISTINCT ON (url) id, url FROM quorumpay.instances \
+             WHERE expires_at > now() OR id = $1 ORDER BY url, id";
         let rows = connections.query_rows(statement, &[&self.id]).await?;
         let instances = Vec::from_iter(rows.iter().map(|row| match row.get::<_, i64>(0) {
             id if id == self.id => Owner::Local,
@@ -57,11 +69,17 @@ impl Instance {
                 false => owners[row.get::<_, i16>(0) as usize] = Owner::Unknown,
             }
         }
-        Ok(Leases { owners, has_acquired })
+        let defect = (!instances.contains(&Owner::Local)).then(|| {
+            format!("another instance also has the URL {} (`postgres.advertised_url`)", self.url)
+        });
+        Ok(Leases { owners, has_acquired, defect })
     }
 
     pub(super) async fn release_leases(&self, connections: &Connections) -> Result<()> {
-        let statement = "DELETE FROM quorumpay.instances WHERE id = $1";
+        let statement = "WITH departed AS ( \
+                 UPDATE quorumpay.counters SET history = NULL \
+                 WHERE instance = $1 AND history = current_setting('quorumpay.history') \
+             ) DELETE FROM quorumpay.instances WHERE id = $1";
         connections.query_rows(statement, &[&self.id]).await.map(drop)
     }
 }

@@ -1,10 +1,16 @@
 //! The store that several instances share, in the schema `quorumpay` of a PostgreSQL database.
 
 mod connection;
+mod connector;
+mod counters;
 mod leases;
+mod options;
 mod rows;
 
-use std::collections::{BTreeMap, HashSet};
+use std::{
+    collections::{BTreeMap, HashSet},
+    sync::Arc,
+};
 
 use anyhow::{Context, Result};
 use async_trait::async_trait;
@@ -13,31 +19,53 @@ use tokio_postgres::{Row, types::ToSql};
 
 use self::{
     connection::Connections,
+    connector::Connector,
     rows::{
         Column, build_account_columns, build_column, build_entry_columns, build_payment_columns,
         parse_account, parse_payment,
     },
 };
-pub(crate) use self::{connection::load_root_certificates, leases::Instance};
-use super::{AccountCommit, AccountRecord, Database, Identity, Leases, PaymentRecord};
+pub(crate) use self::{leases::Instance, options::load_root_certificates};
+use super::{
+    AccountCommit, AccountRecord, CommitCounter, CounterReport, Database, GroupResult, Identity,
+    Leases, PaymentRecord,
+};
 use crate::PostgresConfig;
 
 /// Each is one process of the server, which writes about 50,000 rows per second.
 const WRITER_COUNT: usize = 4;
 
+/// For the groups of reads, and the requests that use the store directly.
+const MAX_READ_SESSIONS: usize = 8;
+/// For the writers, the leases and the creation of accounts. One further session may be connecting.
+const MAX_WRITE_SESSIONS: usize = 7;
+
 pub(crate) struct PostgresDatabase {
-    connections: Connections,
+    /// A pool of their own keeps reads working while commits wait.
+    readers: Connections,
+    writers: Connections,
     instance: Instance,
+}
+
+fn borrow_columns<'a>(columns: &'a [Column<'_>]) -> Vec<&'a (dyn ToSql + Sync)> {
+    columns.iter().map(|each| &**each as _).collect()
 }
 
 impl PostgresDatabase {
     pub fn new(config: &PostgresConfig, instance: Instance) -> Result<Self> {
-        Ok(Self { connections: Connections::new(config)?, instance })
-    }
-
-    async fn query_columns(&self, statement: &str, columns: &[Column<'_>]) -> Result<Vec<Row>> {
-        let parameters = Vec::from_iter(columns.iter().map(|each| &**each as &(dyn ToSql + Sync)));
-        self.connections.query_rows(statement, &parameters).await
+        let connector = Arc::new(Connector::new(config)?);
+        let create_pool = |purpose, max_count| {
+            Connections::new(
+                connector.clone(),
+                format!("{:016x} {purpose}", instance.id),
+                max_count,
+            )
+        };
+        Ok(Self {
+            readers: create_pool("read", MAX_READ_SESSIONS)?,
+            writers: create_pool("write", MAX_WRITE_SESSIONS)?,
+            instance,
+        })
     }
 
     /// Runs a `statement` whose first column is the position of a found key, counted from 1.
@@ -49,7 +77,7 @@ impl PostgresDatabase {
         parse_row: fn(&Row) -> Result<T>,
     ) -> Result<Vec<Option<T>>> {
         let mut results = Vec::from_iter((0..key_count).map(|_| None));
-        for row in self.query_columns(statement, key_columns).await? {
+        for row in self.readers.query_rows(statement, &borrow_columns(key_columns)).await? {
             results[row.get::<_, i64>(0) as usize - 1] = Some(parse_row(&row)?);
         }
         Ok(results)
@@ -64,10 +92,10 @@ impl Database for PostgresDatabase {
 
     async fn read_identity(&self) -> Result<Option<Identity>> {
         let statement = "SELECT WHERE to_regclass('quorumpay.identity') IS NOT NULL";
-        if self.connections.query_rows(statement, &[]).await?.is_empty() {
+        if self.readers.query_rows(statement, &[]).await?.is_empty() {
             return Ok(None);
         }
-        let rows = self.connections.query_rows("SELECT * FROM quorumpay.identity", &[]).await?;
+        let rows = self.readers.query_rows("SELECT * FROM quorumpay.identity", &[]).await?;
         let row = rows.first().context("the table quorumpay.identity is empty")?;
         Ok(Some(Identity {
             format_version: row.try_get::<_, i32>("format_version")?.try_into()?,
@@ -78,9 +106,10 @@ impl Database for PostgresDatabase {
 
     async fn initialize_store(&self, identity: Identity) -> Result<()> {
         let Identity { format_version, network_id, keys } = identity;
-        let mut connection = self.connections.get_connection().await?;
-        let transaction = connection.transaction().await?;
+        let mut connection = self.writers.get_connection().await?;
+        let transaction = connection.client.transaction().await?;
         transaction.batch_execute(include_str!("schema.sql")).await?;
+        transaction.batch_execute(counters::SCHEMA).await?;
         let statement = "INSERT INTO quorumpay.identity VALUES ($1, $2, $3)";
         transaction.execute(statement, &[&(format_version as i32), &network_id, &keys]).await?;
         Ok(transaction.commit().await?)
@@ -123,7 +152,7 @@ impl Database for PostgresDatabase {
 
     async fn read_votes(&self, id: Hash) -> Result<Vec<u8>> {
         let statement = "SELECT votes FROM quorumpay.votes WHERE id = $1";
-        let rows = self.connections.query_rows(statement, &[&&id[..]]).await?;
+        let rows = self.readers.query_rows(statement, &[&&id[..]]).await?;
         Ok(rows
             .first()
             .with_context(|| format!("the votes {} are missing", hex::encode(id)))?
@@ -137,10 +166,14 @@ impl Database for PostgresDatabase {
              ) AS new (name) WHERE (SELECT true FROM quorumpay.accounts WHERE name = new.name) IS NULL \
              ORDER BY name ON CONFLICT DO NOTHING";
         let columns = build_account_columns(&Vec::from_iter(&accounts));
-        self.query_columns(statement, &columns).await.map(drop)
+        self.writers.query_rows(statement, &borrow_columns(&columns)).await.map(drop)
     }
 
-    async fn commit_accounts(&self, commits: Vec<AccountCommit>) -> Result<Vec<bool>> {
+    async fn commit_accounts(
+        &self,
+        commits: Vec<AccountCommit>,
+        counter: CommitCounter,
+    ) -> Result<GroupResult> {
         let (mut entries, mut payments, mut votes) = (Vec::new(), Vec::new(), BTreeMap::new());
         for commit in &commits {
             entries
@@ -156,14 +189,40 @@ impl Database for PostgresDatabase {
         columns.extend([build_column(&votes, |each| each.0), build_column(&votes, |each| each.1)]);
         columns.extend(build_entry_columns(&entries));
         columns.extend(build_payment_columns(&payments));
-        let rows = self.query_columns(include_str!("commit.sql"), &columns).await?;
-        let fenced_names: HashSet<&str> = rows.iter().map(|row| row.get(0)).collect();
-        Ok(commits.iter().map(|each| !fenced_names.contains(each.account.name.as_str())).collect())
+        let rollback_id = commits.iter().map(|commit| commit.rollback_id).min();
+        columns.extend::<[Column; _]>([
+            Box::new(counter.id),
+            Box::new(counter.value as i64),
+            Box::new(rollback_id),
+        ]);
+        let row = (self.writers.query_rows(include_str!("commit.sql"), &borrow_columns(&columns)))
+            .await?
+            .remove(0);
+        let fenced_names = HashSet::<&str>::from_iter(row.get::<_, Vec<_>>(0));
+        let is_applied = |each: &AccountCommit| !fenced_names.contains(each.account.name.as_str());
+        Ok(GroupResult {
+            are_applied: commits.iter().map(is_applied).collect(),
+            counter_value: row.get::<_, Option<i64>>(1).unwrap_or(0) as u64,
+        })
+    }
+
+    async fn verify_counters(&self, counters: Vec<CommitCounter>) -> Result<CounterReport> {
+        self.instance.end_stalled_transactions(&self.writers).await?;
+        counters::verify_counters(&self.writers, self.instance.id, &counters).await
+    }
+
+    async fn record_rollback(&self, id: i64, counters: Vec<CommitCounter>) -> Result<()> {
+        counters::record_rollback(&self.writers, id, &counters).await
+    }
+
+    async fn accept_rollback(&self, id: i64) -> Result<()> {
+        let statement = "UPDATE quorumpay.last_rollback SET is_accepted = true WHERE id = $1";
+        self.writers.query_rows(statement, &[&id]).await.map(drop)
     }
 
     async fn list_active_accounts(&self, partition: u8) -> Result<Vec<String>> {
         let statement = "SELECT name FROM quorumpay.accounts WHERE is_active AND partition = $1";
-        let rows = self.connections.query_rows(statement, &[&i16::from(partition)]).await?;
+        let rows = self.readers.query_rows(statement, &[&i16::from(partition)]).await?;
         Ok(rows.iter().map(|row| row.get(0)).collect())
     }
 
@@ -175,20 +234,20 @@ impl Database for PostgresDatabase {
         let statement = "SELECT *, amount::text AS amount_text FROM quorumpay.payments \
              WHERE status IN ('pending', 'indeterminate') AND (account, key) > ($1, $2) \
              ORDER BY account, key LIMIT $3";
-        let rows =
-            self.connections.query_rows(statement, &[&account, &key, &(limit as i64)]).await?;
+        let rows = self.readers.query_rows(statement, &[&account, &key, &(limit as i64)]).await?;
         rows.iter().map(parse_payment).collect()
     }
 
     async fn register_instance(&self) -> Result<()> {
-        self.instance.remove_predecessors(&self.connections).await
+        counters::create_missing_tables(&self.writers).await?;
+        self.instance.remove_predecessors(&self.writers).await
     }
 
     async fn renew_leases(&self) -> Result<Leases> {
-        self.instance.renew_leases(&self.connections).await
+        self.instance.renew_leases(&self.writers).await
     }
 
     async fn release_leases(&self) -> Result<()> {
-        self.instance.release_leases(&self.connections).await
+        self.instance.release_leases(&self.writers).await
     }
 }

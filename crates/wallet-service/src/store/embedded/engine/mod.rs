@@ -31,7 +31,7 @@ use quorumpay_storage::{
 pub(super) use self::batch::Batch;
 use self::{
     batch::{Index, Memtable},
-    tables::Tables,
+    tables::{Tables, is_damage},
 };
 
 /// The log between two checkpoints. After a start it doubles from the first value to the second, so that the replayed
@@ -78,8 +78,14 @@ struct Writer {
 impl Engine {
     pub fn open(directory: &Path, may_create: bool) -> Result<Self> {
         let watermark_path = directory.join(WATERMARK_NAME);
+        let has_watermark = watermark_path.try_exists()?;
         ensure!(
-            may_create || watermark_path.try_exists()?,
+            has_watermark || !Tables::exist_in(directory)?,
+            "{} is missing: {RECOVERY_ADVICE}",
+            watermark_path.display()
+        );
+        ensure!(
+            may_create || has_watermark,
             "{} is missing; run `quorumpay wallet-service init` once, before the first start",
             watermark_path.display()
         );
@@ -148,9 +154,14 @@ impl Engine {
     fn run_write(&self, write: impl FnOnce(&mut Writer) -> Result<()>) -> Result<()> {
         let mut writer = self.writer.lock();
         if let Some(failure) = &writer.failure {
-            bail!("the service needs a restart after a failed write: {failure}");
+            bail!("{failure}");
         }
-        write(&mut writer).inspect_err(|error| writer.failure = Some(format!("{error:#}")))
+        let result = write(&mut writer);
+        writer.failure = result.as_ref().err().map(|error| match is_damage(error) {
+            true => format!("{error:#}"),
+            false => format!("the service needs a restart after a failed write: {error:#}"),
+        });
+        result
     }
 }
 

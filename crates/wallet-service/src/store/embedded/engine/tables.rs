@@ -1,7 +1,7 @@
 //! The rows of all checkpoints, in LSM trees that receive only sorted runs. Each shard has a thread of its own
 //! for its runs and its compactions.
 
-use std::{fs, ops::RangeInclusive, path::Path, sync::Arc, thread};
+use std::{fs, io::ErrorKind, ops::RangeInclusive, path::Path, sync::Arc, thread};
 
 use anyhow::{Context, Result, ensure};
 use lsm_tree::{
@@ -56,7 +56,26 @@ fn verify_manifest(shard_directory: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Adds the advice to an `error` that shows damaged data, which no restart repairs.
+fn explain_damage(error: anyhow::Error) -> anyhow::Error {
+    if is_damage(&error) { error.context(RECOVERY_ADVICE) } else { error }
+}
+
+pub(super) fn is_damage(error: &anyhow::Error) -> bool {
+    match error.downcast_ref() {
+        Some(lsm_tree::Error::Io(error)) => {
+            matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
+        }
+        error => error.is_some(),
+    }
+}
+
 impl Tables {
+    /// Returns whether a store was created in `directory`.
+    pub fn exist_in(directory: &Path) -> Result<bool> {
+        Ok(directory.join("shard-0").try_exists()?)
+    }
+
     /// Creates the shards that are missing. [`Self::check_commit_counts`] detects the loss of one.
     pub fn open(directory: &Path) -> Result<Self> {
         let cache = Arc::new(Cache::with_capacity_bytes(CACHE_BYTES));
@@ -70,7 +89,8 @@ impl Tables {
             let config = Config::new(&path, sequence_numbers.clone(), Default::default());
             let config = config.use_cache(cache.clone());
             let tree = (config.use_descriptor_table(Some(descriptors.clone())).open())
-                .with_context(|| format!("cannot open {}", path.display()))?;
+                .with_context(|| format!("cannot open {}", path.display()))
+                .map_err(explain_damage)?;
             sequence_numbers.fetch_max(tree.get_highest_seqno().unwrap_or(0) + 1);
             Ok(tree)
         };
@@ -96,7 +116,9 @@ impl Tables {
     }
 
     pub fn read_row(&self, key: &[u8]) -> Result<Option<Slice>> {
-        Ok(self.shards[get_shard_index(key)].get(key, SeqNo::MAX)?)
+        self.shards[get_shard_index(key)]
+            .get(key, SeqNo::MAX)
+            .map_err(|error| explain_damage(error.into()))
     }
 
     /// Durably adds the rows of `memtable`, which ends at `commit_count`. That is atomic only for each shard.
@@ -147,5 +169,6 @@ impl Tables {
                 .into_iter()
                 .try_for_each(|each| each.join().expect("a shard's task has panicked"))
         })
+        .map_err(explain_damage)
     }
 }

@@ -4,6 +4,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use tempfile::TempDir;
 
 use super::*;
+use crate::store::{Database, EmbeddedDatabase};
 
 const ROW_TAG: u8 = 1;
 const INDEX_TAG: u8 = 2;
@@ -161,4 +162,36 @@ fn failed_checkpoint_stops_commits_and_loses_none() {
     drop(engine);
     fs::rename(moved, tables).unwrap();
     run_commits(directory.path(), &mut model, &mut rng);
+}
+
+#[test]
+fn missing_watermark_and_damaged_table_call_for_a_backup() {
+    let (directory, mut rng) = (TempDir::new().unwrap(), StdRng::seed_from_u64(7));
+    run_commits(directory.path(), &mut Model::new(), &mut rng);
+    for entry in fs::read_dir(directory.path().join("shard-1/tables")).unwrap() {
+        let path = entry.unwrap().path();
+        let mut bytes = fs::read(&path).unwrap();
+        let index = bytes.len() / 2;
+        bytes[index] ^= 1;
+        fs::write(path, bytes).unwrap();
+    }
+    let engine = Engine::open(directory.path(), false).unwrap();
+    let mut errors =
+        (0..KEY_COUNT).flat_map(|key| engine.contents.tables.read_row(&[ROW_TAG, key]).err());
+    assert_eq!(errors.next().unwrap().to_string(), RECOVERY_ADVICE);
+    drop(engine);
+    fs::remove_file(directory.path().join(WATERMARK_NAME)).unwrap();
+    expect_refusal(directory.path(), "watermark is missing");
+}
+
+#[test]
+fn hung_writer_fails_the_renewal_and_the_creation_of_accounts() {
+    let directory = TempDir::new().unwrap();
+    let database = EmbeddedDatabase::open(directory.path(), true).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _writer = database.records.engine.writer.lock();
+    let calls =
+        async { tokio::join!(database.renew_leases(), database.create_accounts(Vec::new())) };
+    let (renewal, creation) = runtime.block_on(calls);
+    assert!(renewal.is_err() && creation.is_err());
 }
