@@ -7,7 +7,7 @@ use quorumpay_service::read_unix_time;
 use quorumpay_storage::{Magic, decode_envelope, encode_envelope};
 
 use crate::{
-    Config, ObjectStore, Source, StoreConfig,
+    Config, ObjectStore, SegmentStore, Source, StoreConfig,
     segment::{DIRECTORY, LAYOUT},
 };
 
@@ -59,17 +59,33 @@ pub(crate) async fn load_version(objects: &ObjectStore) -> Result<StoreVersion> 
         .with_context(|| format!("{location} needs `quorumpay exporter init --adopt`"))
 }
 
-/// Lets the validator prune the records before `end`, and advances `version`.
+/// Lets the validator prune the records before `end`, which is that of the segment `last_number`, and
+/// advances `version`. An older copy can replace the store at any time, as in a bucket's failover.
 pub(crate) async fn acknowledge_records(
     source: &Source,
-    objects: &ObjectStore,
+    store: &SegmentStore,
     version: &mut StoreVersion,
+    last_number: Option<u64>,
     end: ArchivePosition,
 ) -> Result<()> {
+    let (objects, location) = (&store.objects, store.objects.get_location());
+    let is_current = load_version(objects).await? == *version;
+    ensure!(is_current, "{location}/{VERSION_NAME} has been replaced");
     source.send_acknowledgment(*version, None).await?;
     *version = version.create_next(rand::random());
     save_version(objects, *version).await?;
+    store.check_segment(last_number).await?;
     source.send_acknowledgment(*version, Some(end)).await
+}
+
+/// Fails if the identity is corrupt, or if the store has neither an identity nor a segment.
+pub(crate) async fn verify_identity(objects: &ObjectStore) -> Result<()> {
+    // An export from before release 0.5.0 has no identity, nor do segments that were moved.
+    let has_identity = objects.read_object(VERSION_NAME).await?.is_some();
+    if has_identity || objects.list_numbers(DIRECTORY).await?.is_empty() {
+        load_version(objects).await?;
+    }
+    Ok(())
 }
 
 async fn save_version(objects: &ObjectStore, version: StoreVersion) -> Result<()> {

@@ -51,7 +51,7 @@ pub(crate) async fn export_records(
     let list = source.list_records(start.position, 0).await?;
     if list.start == start {
         let acknowledgment =
-            acknowledge_records(source, &store.objects, &mut version, start.position);
+            acknowledge_records(source, store, &mut version, previous_number, start.position);
         health.watch_step(RecordDownload, acknowledgment).await?;
         if list.archive_end == start.position {
             // An upload that was reported as failed has succeeded.
@@ -63,13 +63,14 @@ pub(crate) async fn export_records(
         loop {
             let segment = segments.recv().await.expect("`collector` outlives this future");
             let (end, record_count) = (segment.header.compute_end(), segment.records.len());
-            let creation = store.create_segment(*next_number, previous_number, segment);
+            health.watch_step(SegmentUpload, store.check_segment(previous_number)).await?;
+            let creation = store.create_segment(*next_number, segment);
             health.watch_step(SegmentUpload, creation).await?;
             previous_number = Some(*next_number);
             *next_number += 1;
             counter!("quorumpay_exporter_records_total").increment(record_count as u64);
             let acknowledgment =
-                acknowledge_records(source, &store.objects, &mut version, end.position);
+                acknowledge_records(source, store, &mut version, previous_number, end.position);
             health.watch_step(SegmentUpload, acknowledgment).await?;
             health.record_success(SegmentUpload);
         }

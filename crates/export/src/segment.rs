@@ -126,20 +126,17 @@ impl SegmentStore {
         Ok(result.inspect_err(|error| tracing::error!("{error:#}")).ok())
     }
 
-    /// Fails if the segment exists, so two exporters with one location overwrite nothing. It also fails
-    /// if a directory lacks the segment `previous_number`, because an older copy has replaced it.
-    pub(crate) async fn create_segment(
-        &self,
-        number: u64,
-        previous_number: Option<u64>,
-        segment: Segment,
-    ) -> Result<()> {
+    /// Fails if the segment exists, so two exporters with one location overwrite nothing.
+    pub(crate) async fn create_segment(&self, number: u64, segment: Segment) -> Result<()> {
         let parts = vec![encode_envelope(MAGIC, &segment.header), codec::encode(&segment.records)];
         drop(segment);
-        if let Some(previous) = previous_number {
-            self.objects.check_entry(&get_segment_name(previous))?;
-        }
         self.objects.create_object(&get_segment_name(number), parts).await
+    }
+
+    /// Fails if the store lacks the segment `number`, as when an older copy has replaced it.
+    pub(crate) async fn check_segment(&self, number: Option<u64>) -> Result<()> {
+        let Some(number) = number else { return Ok(()) };
+        self.objects.check_object(&get_segment_name(number)).await
     }
 
     /// Reads the header alone.

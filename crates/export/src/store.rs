@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use object_store::{
     ClientOptions, ObjectStoreExt, PutMode, PutPayload, RetryConfig,
@@ -196,11 +196,15 @@ impl ObjectStore {
         spawn_blocking(move || operation(&mut volume.lock())).await?
     }
 
-    /// Fails if the store is a directory that lacks `name`. A bucket's lifecycle rule may delete any object.
-    pub(crate) fn check_entry(&self, name: &str) -> Result<()> {
-        let is_present = self.get_directory().is_none_or(|directory| directory.join(name).exists());
-        ensure!(is_present, "{}/{name} no longer exists; mount its volume", self.location);
-        Ok(())
+    /// Fails if the object `name` does not exist.
+    pub(crate) async fn check_object(&self, name: &str) -> Result<()> {
+        match self.objects.head(&name.into()).await {
+            Err(object_store::Error::NotFound { .. }) => bail!(
+                "{}/{name} no longer exists; mount its volume, or use a current copy of the store",
+                self.location
+            ),
+            result => result.map(drop).with_context(|| self.describe_failure("read", name)),
+        }
     }
 
     /// Creates or replaces the object `name`.

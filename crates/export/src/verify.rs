@@ -4,7 +4,9 @@ use anyhow::{Context, Result, bail};
 use quorumpay_protocol::{CheckpointRank, recovery::ArchiveCursor};
 use serde::Serialize;
 
-use crate::{Config, ObjectStore, SegmentStore, checkpoints::verify_checkpoints};
+use crate::{
+    Config, ObjectStore, SegmentStore, checkpoints::verify_checkpoints, identity::verify_identity,
+};
 
 #[derive(Debug, Default, Serialize)]
 pub struct ExportSummary {
@@ -34,6 +36,7 @@ pub fn verify_export(config: &Config) -> Result<ExportSummary> {
     let store = SegmentStore { objects, network: config.load_network()?.into() };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let result = runtime.block_on(async {
+        verify_identity(&store.objects).await?;
         let (mut summary, mut end) = (ExportSummary::default(), ArchiveCursor::default());
         let (mut next_number, mut listed_omission) = (0, CheckpointRank::ZERO);
         while let numbers @ [.., last] = &store.list_segments(next_number).await?[..] {

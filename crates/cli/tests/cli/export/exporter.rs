@@ -99,13 +99,15 @@ impl Exporter {
         summary
     }
 
+    /// Returns why the exporter is not ready.
+    pub async fn get_failure(&self) -> Option<String> {
+        fetch_page(self.admin_address, "/ready").await.err().map(|error| format!("{error:#}"))
+    }
+
     /// Waits until the exporter is not ready for a reason that contains `expected`.
     pub async fn wait_for_failure(&self, expected: &str) {
-        wait_until(async || {
-            let error = fetch_page(self.admin_address, "/ready").await.err()?;
-            format!("{error:#}").contains(expected).then_some(())
-        })
-        .await;
+        wait_until(async || self.get_failure().await.filter(|reason| reason.contains(expected)))
+            .await;
         let metrics = fetch_page(self.admin_address, "/metrics").await.unwrap();
         assert!(sum_metric(&metrics, "quorumpay_exporter_errors_total") > 0.0);
     }

@@ -16,7 +16,7 @@ use self::{
     exporter::{Exporter, VERIFY_COMMAND},
     s3_server::S3Server,
 };
-use crate::network::{TestCluster, settle_transfer};
+use crate::network::{TestCluster, settle_transfer, wait_until};
 
 const MERCHANT: usize = 1;
 const BALANCE: u64 = 1_000_000_000;
@@ -78,6 +78,13 @@ async fn directory_export_has_each_transfer_once_and_verifies_alone() {
     }
     fs::remove_file(shell.get_path(name)).unwrap();
     assert_eq!(shell.run_command(VERIFY_COMMAND)["discontinuities"][0]["segment_number"], 2);
+
+    shell.write_file("export/records/_store", "damaged");
+    assert!(shell.expect_error(1, VERIFY_COMMAND).contains("records/_store"));
+    fs::remove_file(shell.get_path("export/records/_store")).unwrap();
+    shell.run_command(VERIFY_COMMAND);
+    fs::remove_dir_all(shell.get_path("export/records")).unwrap();
+    assert!(shell.expect_error(1, VERIFY_COMMAND).contains("mount its volume"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -138,6 +145,45 @@ async fn s3_export_has_each_transfer_once_and_resumes_after_refused_credentials(
     exporter.start(&test, &store);
     assert_eq!(exporter.wait_for_transfers(45).await["discontinuities"], json!([]));
     test.cluster.stop().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SeaweedFS, which scripts/test installs"]
+async fn s3_export_has_no_hole_after_its_bucket_loses_the_last_segment() {
+    let (server, mut exporter) = (S3Server::start().await, Exporter::new());
+    let test = TestCluster::start(&[BALANCE]).await;
+    add_history_key(&test, &exporter.public_key).await;
+    exporter.initialize_and_start(&test, &server.build_store_table("export"));
+    for sequence in 0..2 {
+        pay_merchant(&test, sequence..sequence + 1).await;
+        exporter.wait_for_transfers(sequence + 1).await;
+    }
+    server.delete_object("export/records/00000000/000000000001").await;
+    pay_merchant(&test, 2..3).await;
+    assert_eq!(exporter.wait_for_transfers(3).await["discontinuities"], json!([]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn running_exporter_does_not_overwrite_an_outdated_identity() {
+    let (test, mut exporter) = (TestCluster::start(&[BALANCE]).await, Exporter::new());
+    add_history_key(&test, &exporter.public_key).await;
+    exporter.initialize_and_start(&test, &exporter.build_store_table("export"));
+    let path = exporter.shell.get_path("export/records/_store");
+    let outdated = fs::read(&path).unwrap();
+    // The third segment shows that the validator has accepted the versions of the first two.
+    for sequence in 0..3 {
+        pay_merchant(&test, sequence..sequence + 1).await;
+        exporter.wait_for_transfers(sequence + 1).await;
+    }
+    // The last acknowledgment may still be writing the identity.
+    let mut sequence = 3;
+    wait_until(async || {
+        fs::write(&path, &outdated).unwrap();
+        pay_merchant(&test, sequence..sequence + 1).await;
+        sequence += 1;
+        exporter.get_failure().await.filter(|reason| reason.contains("init --adopt"))
+    })
+    .await;
 }
 
 #[test]

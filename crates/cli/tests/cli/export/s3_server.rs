@@ -13,6 +13,7 @@ use crate::{
 pub struct S3Server {
     _process: Background,
     address: SocketAddr,
+    filer: SocketAddr,
     shell: Shell,
     _ports: Ports,
 }
@@ -48,7 +49,13 @@ impl S3Server {
             create_bucket.send().await.ok()?.error_for_status().ok()
         })
         .await;
-        Self { _process: process, address, shell, _ports: ports }
+        Self { _process: process, address, filer, shell, _ports: ports }
+    }
+
+    pub async fn delete_object(&self, name: &str) {
+        let client = reqwest::Client::builder().no_proxy().build().unwrap();
+        let request = client.delete(format!("http://{}/buckets/history/{name}", self.filer));
+        request.send().await.unwrap().error_for_status().unwrap();
     }
 
     /// Returns the configuration of a store below `prefix`.
