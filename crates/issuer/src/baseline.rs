@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
-    Address, NetworkEntry,
-    issuer::{OrderList, OrderState},
+    Address, NetworkEntry, NetworkEntryTable,
+    codec::get_encoded_length,
+    issuer::{MAX_BASELINE_BYTES, Order, OrderList, OrderState},
 };
 
-/// The orders in force that a new configuration leaves out of its baseline.
+/// The orders in force that a new configuration ends.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Discard {
     #[default]
@@ -16,12 +17,6 @@ pub enum Discard {
     /// All but the seizures.
     Freezes,
     All,
-}
-
-impl Discard {
-    pub(crate) fn keeps_list(self, list: &OrderList) -> bool {
-        self == Self::Nothing || (self == Self::Freezes && list.order.state == OrderState::Seized)
-    }
 }
 
 /// Returns the lists of `entries`, those of a baseline included.
@@ -35,6 +30,32 @@ pub fn list_order_lists(entries: impl IntoIterator<Item = NetworkEntry>) -> Vec<
         }
     }
     lists
+}
+
+/// Returns the lists of `table`, without the freezes in the baselines of earlier configurations.
+pub(crate) fn list_valid_lists(table: &NetworkEntryTable) -> Vec<OrderList> {
+    let config_id = table.get_orders().get_config().map(|(id, _)| id);
+    let list_valid = |(id, entry): &(_, NetworkEntry)| {
+        let is_earlier = matches!(entry, NetworkEntry::IssuerConfig(_)) && Some(*id) != config_id;
+        let lists = list_order_lists([entry.clone()]).into_iter();
+        lists.filter(move |list| !is_earlier || list.order.state == OrderState::Seized)
+    };
+    table.iter_identified_entries().flat_map(list_valid).collect()
+}
+
+/// Returns one list for each state, with its highest version. An address then takes 32 bytes, without a reference.
+fn merge_lists(lists: Vec<OrderList>) -> Vec<OrderList> {
+    let mut merged = BTreeMap::new();
+    for OrderList { order, addresses, .. } in lists {
+        let list = merged.entry(order.state).or_insert_with(|| OrderList {
+            order,
+            reference: "kept from an earlier configuration".into(),
+            addresses: Vec::new(),
+        });
+        list.order = Order { version: order.version.max(list.order.version), ..order };
+        list.addresses.extend(addresses);
+    }
+    merged.into_values().collect()
 }
 
 /// The highest order of each address among some lists.
@@ -64,7 +85,7 @@ impl OrderIndex {
     }
 
     /// Returns lists with exactly the orders of [`Self::iter_restricted`]. An unfreeze needs none, because
-    /// no earlier order is valid under a new configuration.
+    /// no earlier order is valid under a new configuration. It drops the references if they do not fit.
     pub fn build_baseline(&self) -> Vec<OrderList> {
         let mut addresses = BTreeMap::<usize, Vec<Address>>::new();
         for (address, _) in self.iter_restricted() {
@@ -74,7 +95,8 @@ impl OrderIndex {
             let OrderList { order, reference, .. } = &self.lists[index];
             OrderList { order: *order, reference: reference.clone(), addresses }
         };
-        addresses.into_iter().map(build_list).collect()
+        let lists = Vec::from_iter(addresses.into_iter().map(build_list));
+        if get_encoded_length(&lists) <= MAX_BASELINE_BYTES { lists } else { merge_lists(lists) }
     }
 
     /// Counts the addresses whose order here would change their state in `baseline`.

@@ -15,6 +15,7 @@ use quorumpay_protocol::{
 
 use crate::{
     Error, OrderIndex, Proposal,
+    baseline::list_valid_lists,
     connections::{Connections, ExchangeResult},
     list_order_lists,
 };
@@ -54,7 +55,7 @@ impl IssuerClient {
     }
 
     pub fn build_order_index(&self) -> OrderIndex {
-        OrderIndex::new(list_order_lists(self.table.iter_entries(0).map(|(_, entry)| entry)))
+        OrderIndex::new(list_valid_lists(&self.table))
     }
 
     /// Hands `proposal` to the validators. Returns a quorum of acknowledgments for each address of its orders, whose

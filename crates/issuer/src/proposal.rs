@@ -12,7 +12,7 @@ use quorumpay_protocol::{
     limits::MAX_LIST_LENGTH,
 };
 
-use crate::{Discard, Error, OrderIndex, list_order_lists};
+use crate::{Discard, Error, OrderIndex, baseline::list_valid_lists, list_order_lists};
 
 /// What the issuer chooses for a new configuration.
 pub struct ConfigTerms {
@@ -54,12 +54,18 @@ impl Proposal {
             .max();
         let version = highest.unwrap_or(0).checked_add(1).ok_or(Error::VersionOverflow)?;
         let order = Order { version: version.max(unix_time.as_millis() as u64), state };
+        // The first seizure stays in force, because its configuration shows which treasuries may have reissued.
+        let (repeated, new): (Vec<Address>, _) = addresses.iter().partition(|address| {
+            state == OrderState::Seized && table.get_orders().is_seized(address)
+        });
         let mut entries = Vec::new();
-        for chunk in Vec::from_iter(addresses.iter().copied()).chunks(MAX_LIST_LENGTH) {
-            let list = OrderList { order, reference: reference.into(), addresses: chunk.into() };
-            list.check_reference()?;
-            let signed = SignedOrders { config_id, list, signatures: Vec::new() };
-            entries.push(NetworkEntry::Orders(signed.into()));
+        for (order, addresses) in [(order, new), (Order { version: 0, state }, repeated)] {
+            for chunk in addresses.chunks(MAX_LIST_LENGTH) {
+                let list = OrderList { order, reference: reference.into(), addresses: chunk.into() };
+                list.check_reference()?;
+                let signed = SignedOrders { config_id, list, signatures: Vec::new() };
+                entries.push(NetworkEntry::Orders(signed.into()));
+            }
         }
         let keys = config.get_signers(state).1.keys.clone();
         Ok(Self { network_id: *network.get_id(), entries, keys, discard: Discard::Nothing })
@@ -72,13 +78,17 @@ impl Proposal {
         terms: ConfigTerms,
     ) -> Result<Self, Error> {
         let ConfigTerms { freezing, seizing, treasuries, discard, kept_lists } = terms;
-        let mut lists = list_kept_orders(table, discard);
+        let mut lists = list_kept_freezes(table, discard);
         lists.extend(kept_lists);
-        let previous = table.get_orders().get_config().map_or(0, |(_, config)| config.number);
-        let (number, baseline) =
-            (previous.saturating_add(1), OrderIndex::new(lists).build_baseline());
+        let (number, keeps_seizures_from) = match (table.get_orders().get_config(), discard) {
+            (None, _) => (1, None),
+            // It outranks a routine successor, and no later configuration keeps the seizures of that.
+            (Some((_, old)), Discard::All) => (old.number.saturating_add(2), None),
+            (Some((_, old)), _) => (old.number.saturating_add(1), old.keeps_seizures_from.or(Some(old.number))),
+        };
+        let baseline = OrderIndex::new(lists).build_baseline();
         let keys = [&freezing.keys[..], &seizing.keys].concat();
-        let config = IssuerConfig { number, freezing, seizing, treasuries, baseline };
+        let config = IssuerConfig { number, freezing, seizing, treasuries, baseline, keeps_seizures_from };
         config.check_limits()?;
         let signed =
             SignedConfig { config, signatures: Vec::new(), approvals: Approvals::default() };
@@ -152,8 +162,8 @@ impl Proposal {
                 NetworkEntry::Orders(signed) => signed.config_id,
                 _ => entry.compute_id(&self.network_id),
             };
-            if self.find_config_id().is_some() && table.check_entry(network, entry)? {
-                self.check_baseline(table)?;
+            if let NetworkEntry::IssuerConfig(signed) = entry && table.check_entry(network, entry)? {
+                self.check_baseline(table, &signed.config)?;
             }
             table.adopt_entry(network, entry)?;
             if table.get_orders().get_config().is_none_or(|(id, _)| id != config_id) {
@@ -164,8 +174,15 @@ impl Proposal {
     }
 
     /// Fails if the proposed configuration would undo an order in `table` that its draft has not discarded.
-    fn check_baseline(&self, table: &NetworkEntryTable) -> Result<(), Error> {
-        let current = OrderIndex::new(list_kept_orders(table, self.discard));
+    fn check_baseline(&self, table: &NetworkEntryTable, config: &IssuerConfig) -> Result<(), Error> {
+        if let Some((_, old)) = table.get_orders().get_config() {
+            let oldest_number = old.keeps_seizures_from.unwrap_or(old.number);
+            let ends_seizures = self.discard != Discard::All && !config.keeps_seizures_of(oldest_number);
+            if config.number < old.number || ends_seizures {
+                return Err(Error::OutdatedConfig);
+            }
+        }
+        let current = OrderIndex::new(list_kept_freezes(table, self.discard));
         let baseline = OrderIndex::new(list_order_lists(self.entries.clone()));
         match current.count_changes(&baseline) {
             0 => Ok(()),
@@ -174,9 +191,12 @@ impl Proposal {
     }
 }
 
-fn list_kept_orders(table: &NetworkEntryTable, discard: Discard) -> Vec<OrderList> {
-    let mut lists = list_order_lists(table.iter_entries(0).map(|(_, entry)| entry));
-    lists.retain(|list| discard.keeps_list(list));
+/// Returns the orders that a successor's baseline must repeat. It keeps the seizures without that.
+fn list_kept_freezes(table: &NetworkEntryTable, discard: Discard) -> Vec<OrderList> {
+    let mut lists = if discard == Discard::Nothing { list_valid_lists(table) } else { Vec::new() };
+    for list in &mut lists {
+        list.addresses.retain(|address| !table.get_orders().is_seized(address));
+    }
     lists
 }
 
@@ -222,6 +242,49 @@ mod tests {
             matches!(results, [Ok(1000), Ok(5001), Err(Error::VersionOverflow)]),
             "{results:?}"
         );
+    }
+
+    fn draft_successor(test: &TestNetwork, table: &NetworkEntryTable, discard: Discard, kept_lists: Vec<OrderList>) -> IssuerConfig {
+        let IssuerConfig { freezing, seizing, .. } = table.get_orders().get_config().unwrap().1.clone();
+        let terms = ConfigTerms { freezing, seizing, treasuries: Vec::new(), discard, kept_lists };
+        match &Proposal::draft_config(&test.network, table, terms).unwrap().entries[..] {
+            [NetworkEntry::IssuerConfig(signed)] => signed.config.clone(),
+            entries => panic!("expected a configuration, got {entries:?}"),
+        }
+    }
+
+    #[test]
+    fn keys_change_after_60_000_single_seizures() {
+        let (test, mut table) = (TestNetwork::new(4, &[1]), NetworkEntryTable::default());
+        let config = test.sign_issuer_config(1, Vec::new());
+        let config_id = config.compute_id(test.network.get_id());
+        table.adopt_entry(&test.network, &config).unwrap();
+        let lists = Vec::from_iter((1..=60_000u64).map(|version| OrderList {
+            order: Order { version, state: OrderState::Seized },
+            reference: format!("court order 26-{version:06}"),
+            addresses: vec![Address(quorumpay_crypto::sha256(&[&version.to_le_bytes()]))],
+        }));
+        for list in lists.clone() {
+            let signed = SignedOrders { config_id, list, signatures: Vec::new() };
+            table.insert_entry(test.network.get_id(), table.get_end(), NetworkEntry::Orders(signed.into()));
+        }
+        for (discard, kept_lists) in [(Discard::Freezes, Vec::new()), (Discard::All, lists)] {
+            let IssuerConfig { number, keeps_seizures_from, baseline, .. } = draft_successor(&test, &table, discard, kept_lists);
+            let next = test.sign_keeping_config(number, keeps_seizures_from, baseline);
+            assert!(table.adopt_entry(&test.network, &next).unwrap());
+            assert_eq!(table.get_orders().count_orders(), 60_000, "{discard:?}");
+        }
+        assert_eq!(table.iter_entries(0).count(), 1);
+    }
+
+    #[test]
+    fn freeze_in_an_earlier_baseline_does_not_return() {
+        let (test, mut table) = (TestNetwork::new(4, &[1]), NetworkEntryTable::default());
+        let freeze = TestNetwork::build_order_list(1, OrderState::Frozen, [0]);
+        for entry in [test.sign_issuer_config(1, vec![freeze]), test.sign_keeping_config(2, Some(1), Vec::new())] {
+            table.adopt_entry(&test.network, &entry).unwrap();
+        }
+        assert_eq!(draft_successor(&test, &table, Discard::Nothing, Vec::new()).baseline, []);
     }
 
     #[test]

@@ -37,6 +37,10 @@ pub enum Rule {
     SeizureOutranksVersions,
     /// A configuration installs its baseline in the step that removes the earlier orders.
     InstallBaseline,
+    /// A routine configuration keeps the seizures of the earlier one that its baseline lacks.
+    KeepEarlierSeizures,
+    /// A validator that has such a configuration still adopts those seizures, also from a report.
+    AdoptEarlierSeizures,
     RefuseLockedTransfer,
     RefuseEndorsedTransfer,
     /// An order removes no lock.
@@ -73,6 +77,8 @@ pub enum Order {
     Seize,
     /// A new configuration, whose baseline has an earlier seizure. It is the last order.
     Reconfigure,
+    /// A routine configuration that was drafted before every other order, and so has an empty baseline.
+    ChangeKeys,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -210,7 +216,7 @@ impl FreezeModel {
     fn get_effective_order(&self, order: Option<u8>) -> Order {
         match order.map_or(Order::Unfreeze, |index| self.orders[usize::from(index)]) {
             Order::Reconfigure if self.has_rule(Rule::InstallBaseline) => Order::Seize,
-            Order::Reconfigure => Order::Unfreeze,
+            Order::Reconfigure | Order::ChangeKeys => Order::Unfreeze,
             order => order,
         }
     }
@@ -226,7 +232,12 @@ impl FreezeModel {
             let version = order.filter(|_| self.has_rule(Rule::HighestVersionWins));
             Some((kind == Order::Reconfigure, is_seizure, version))
         };
-        if get_rank(order) >= get_rank(validator.order) {
+        let is_new = match [validator.order, order].map(|each| Some(self.orders[usize::from(each?)])) {
+            [Some(Order::Seize), Some(Order::ChangeKeys)] => !self.has_rule(Rule::KeepEarlierSeizures),
+            [Some(Order::ChangeKeys), Some(Order::Seize)] => self.has_rule(Rule::AdoptEarlierSeizures),
+            _ => get_rank(order) >= get_rank(validator.order),
+        };
+        if is_new {
             validator.order = order;
         }
     }

@@ -26,6 +26,7 @@ const LATE_UNFREEZE: FreezeModel = FreezeModel { orders: &[Unfreeze, Freeze], ..
 const PERMIT: FreezeModel = FreezeModel { orders: &[Freeze, Permit], ..FREEZE };
 const UNFROZEN_SEIZURE: FreezeModel = FreezeModel { orders: &[Seize, Unfreeze], ..FREEZE };
 const NEW_CONFIG: FreezeModel = FreezeModel { orders: &[Seize, Reconfigure], ..FREEZE };
+const KEY_CHANGE: FreezeModel = FreezeModel { orders: &[Seize, ChangeKeys], ..FREEZE };
 const EQUIVOCATION: FreezeModel = FreezeModel { transfers: ONE_SLOT, ..SEIZURE };
 const CLOSED_SLOTS: FreezeModel = FreezeModel { closable_count: 2, ..SEIZURE };
 const TWO_LOSSES: FreezeModel = FreezeModel { losses: &[0, 1], ..SEIZURE };
@@ -44,6 +45,7 @@ fn promises_hold_with_a_byzantine_validator_and_disk_losses() {
         PERMIT,
         UNFROZEN_SEIZURE,
         NEW_CONFIG,
+        KEY_CHANGE,
         EQUIVOCATION,
         CLOSED_SLOTS,
         TWO_LOSSES,
@@ -59,6 +61,8 @@ fn each_rule_is_needed() {
         (Rule::HighestVersionWins, LATE_UNFREEZE, FREEZE_PROMISE),
         (Rule::SeizureOutranksVersions, UNFROZEN_SEIZURE, STRANDED_BALANCE),
         (Rule::InstallBaseline, NEW_CONFIG, STRANDED_BALANCE),
+        (Rule::KeepEarlierSeizures, KEY_CHANGE, STRANDED_BALANCE),
+        (Rule::AdoptEarlierSeizures, KEY_CHANGE, STRANDED_BALANCE),
         (Rule::RefuseLockedTransfer, FREEZE, FREEZE_PROMISE),
         (Rule::RefuseEndorsedTransfer, FREEZE, FREEZE_PROMISE),
         (Rule::KeepLocks, FREEZE, FREEZE_PROMISE),

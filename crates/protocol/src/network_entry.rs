@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, HashSet},
+    io,
     sync::Arc,
 };
 
@@ -17,12 +18,49 @@ use crate::{
     limits::{MAX_LIST_LENGTH, TARGET_LIST_BYTES},
 };
 
-/// The log, snapshots and reports share this encoding, so variants are only appended.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum NetworkEntry {
     IssuerConfig(Arc<SignedConfig>),
     Orders(Arc<SignedOrders>),
     KeyChange(Arc<KeyChange>),
+}
+
+/// The log, snapshots and reports share this encoding, so variants are only appended.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum EncodedEntry {
+    IssuerConfig(Arc<SignedConfig>),
+    Orders(Arc<SignedOrders>),
+    KeyChange(Arc<KeyChange>),
+    /// A configuration, and its `keeps_seizures_from`.
+    KeepingConfig(Arc<SignedConfig>, u64),
+}
+
+impl BorshSerialize for NetworkEntry {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let encoded = match self.clone() {
+            Self::IssuerConfig(signed) => match signed.config.keeps_seizures_from {
+                Some(number) => EncodedEntry::KeepingConfig(signed, number),
+                None => EncodedEntry::IssuerConfig(signed),
+            },
+            Self::Orders(signed) => EncodedEntry::Orders(signed),
+            Self::KeyChange(change) => EncodedEntry::KeyChange(change),
+        };
+        encoded.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for NetworkEntry {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Ok(match EncodedEntry::deserialize_reader(reader)? {
+            EncodedEntry::IssuerConfig(signed) => Self::IssuerConfig(signed),
+            EncodedEntry::Orders(signed) => Self::Orders(signed),
+            EncodedEntry::KeyChange(change) => Self::KeyChange(change),
+            EncodedEntry::KeepingConfig(mut signed, number) => {
+                Arc::make_mut(&mut signed).config.keeps_seizures_from = Some(number);
+                Self::IssuerConfig(signed)
+            }
+        })
+    }
 }
 
 impl NetworkEntry {
@@ -124,7 +162,7 @@ impl NetworkEntryTable {
         let superseded = match &entry {
             NetworkEntry::KeyChange(_) => Default::default(),
             NetworkEntry::IssuerConfig(signed) => self.orders.install_config(position, id, signed),
-            NetworkEntry::Orders(signed) => self.orders.insert_orders(position, &signed.list),
+            NetworkEntry::Orders(signed) => self.orders.insert_orders(position, signed),
         };
         for (id, _) in superseded.iter().filter_map(|position| self.entries.remove(position)) {
             self.ids.remove(&id);

@@ -30,7 +30,8 @@ impl Generator<'_> {
     pub(super) fn generate_network_entry(&mut self) -> NetworkEntry {
         let number = self.choose_item(&[1, 1, 2, u64::MAX]);
         let baseline = (number > 1).then(|| self.generate_list(Self::generate_order_list));
-        let config = TEST.sign_issuer_config(number, baseline.unwrap_or_default());
+        let kept_number = self.choose_item(&[None, None, Some(1), Some(2)]).filter(|_| number > 1);
+        let config = TEST.sign_keeping_config(number, kept_number, baseline.unwrap_or_default());
         let mut entry = match self.choose_rarely(2) {
             true => config,
             false => TEST.sign_orders(&config, self.generate_order_list()),

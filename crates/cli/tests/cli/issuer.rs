@@ -269,7 +269,7 @@ fn new_configuration_keeps_or_discards_the_orders() {
     let configure = build_configure_command(&shell, treasury.as_str().unwrap());
     shell.run_command(&format!("issuer freeze {kept} --reference case-4 --output own {KEYS}"));
     shell.run_command(&format!("{configure} --output outdated"));
-    shell.run_command(&format!("issuer seize {seized} --reference case-5 {KEYS}"));
+    shell.run_command(&format!("issuer freeze {seized} --reference case-5 {KEYS}"));
     let message = shell
         .expect_error(4, &format!("issuer submit outdated {}", approve_config(&shell, "outdated")));
     assert!(message.contains("1 address(es) have changed"), "{message}");
@@ -277,6 +277,7 @@ fn new_configuration_keeps_or_discards_the_orders() {
     shell.run_command(&format!("issuer unfreeze {kept} --reference thief {KEYS}"));
     shell.run_command(&format!("issuer freeze {stolen} --reference thief --output theft {KEYS}"));
     shell.run_command(&format!("{configure} --discard freezes --keep own --output next"));
+    shell.run_command(&format!("issuer seize {seized} --reference case-5 {KEYS}"));
     shell.run_command(&format!("issuer submit next {}", approve_config(&shell, "next")));
     assert!(shell.expect_error(4, "issuer submit theft").contains("another configuration"));
     for (address, expected) in [(kept, "frozen"), (stolen, "unfrozen"), (seized, "seized")] {

@@ -149,7 +149,7 @@ impl AcknowledgmentQuorum {
     }
 }
 
-/// Proves that an amount never leaves `address`, while the issuer's later baselines keep the seizure.
+/// Proves that an amount never leaves `address`, unless a configuration discards the seizure.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SeizureProof {
     pub address: Address,

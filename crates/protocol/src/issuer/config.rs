@@ -20,14 +20,25 @@ pub struct IssuerConfig {
     /// The accounts whose balances are outside circulation. No rule of a validator depends on them.
     #[borsh(deserialize_with = "read_validator_list")]
     pub treasuries: Vec<Address>,
-    /// The orders that replace all earlier ones.
+    /// The orders that replace all earlier ones, except for the seizures of `keeps_seizures_from`.
     pub baseline: Vec<OrderList>,
+    /// The seizures of every configuration with at least this number stay valid, whenever they arrive. A number
+    /// also covers a configuration that was drafted at the same time. A [`crate::NetworkEntry`] encodes it.
+    #[borsh(skip)]
+    pub keeps_seizures_from: Option<u64>,
 }
 
 impl IssuerConfig {
     /// Returns what the issuer's keys sign, and validators approve.
     pub fn compute_id(&self, network_id: &NetworkId) -> EntryId {
-        EntryId(Domain::IssuerConfig.hash(&[&codec::encode(&(network_id, self))]))
+        let mut bytes = codec::encode(&(network_id, self));
+        bytes.extend(self.keeps_seizures_from.into_iter().flat_map(u64::to_le_bytes));
+        EntryId(Domain::IssuerConfig.hash(&[&bytes]))
+    }
+
+    /// Returns whether the seizures of the configuration with `number` are valid while this one is in force.
+    pub fn keeps_seizures_of(&self, number: u64) -> bool {
+        self.keeps_seizures_from.is_some_and(|oldest| oldest <= number)
     }
 
     /// Returns the keys that sign an order with `state`, and the name of their role.

@@ -17,7 +17,7 @@ pub enum OrderState {
     /// Frozen, except for this transfer and its confirmation.
     Permitted(TransferId),
     Frozen,
-    /// Frozen until a configuration omits the order from its baseline.
+    /// Frozen until a configuration discards the earlier seizures, and omits this one from its baseline.
     Seized,
 }
 
@@ -64,7 +64,7 @@ impl OrderList {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SignedOrders {
-    /// The orders have no effect under any other configuration.
+    /// Only a seizure can have an effect under another configuration.
     pub config_id: EntryId,
     pub list: OrderList,
     #[borsh(deserialize_with = "read_validator_list")]

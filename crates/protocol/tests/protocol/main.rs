@@ -7,4 +7,5 @@ mod encodings;
 mod expiry;
 mod key_changes;
 mod kinds;
+mod orders;
 mod vote_lists;

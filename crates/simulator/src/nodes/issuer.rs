@@ -53,6 +53,8 @@ pub struct IssuerNode {
     test: TestNetwork,
     config: NetworkEntry,
     config_number: u64,
+    /// That of the last configuration that has replaced all seizures.
+    oldest_kept_number: u64,
     /// All that it has signed, in order.
     entries: Vec<NetworkEntry>,
     /// For each target, its orders by ascending version.
@@ -86,6 +88,7 @@ impl IssuerNode {
             entries: vec![config.clone()],
             config,
             config_number: 1,
+            oldest_kept_number: 1,
             orders: Default::default(),
             query: ReadRequest {
                 nonce: [0; 16],
@@ -236,16 +239,23 @@ impl IssuerNode {
             self.sign_order(0, OrderState::Seized);
             (1..TARGETS.len()).for_each(|target| self.sign_order(target, OrderState::Unfrozen));
         } else if random.random_ratio(1, 40) {
+            // A routine configuration lists no seizure. The others follow a theft, and list each.
+            let is_routine = random.random_ratio(3, 4);
             let effective =
                 self.orders.iter().zip(&self.query.addresses).filter_map(|(orders, address)| {
                     let order = *orders
                         .iter()
                         .max_by_key(|order| (order.state == OrderState::Seized, order.version))?;
-                    (order.state != OrderState::Unfrozen).then(|| build_list(order, *address))
+                    let is_kept = is_routine && order.state == OrderState::Seized;
+                    (order.state != OrderState::Unfrozen && !is_kept).then(|| build_list(order, *address))
                 });
             self.config_number += 1;
             self.test.validator_keys.clone_from(&environment.scenario.validator_keys);
-            self.config = self.test.sign_issuer_config(self.config_number, effective.collect());
+            if !is_routine {
+                self.oldest_kept_number = self.config_number;
+            }
+            let kept_number = is_routine.then_some(self.oldest_kept_number);
+            self.config = self.test.sign_keeping_config(self.config_number, kept_number, effective.collect());
             self.entries.push(self.config.clone());
             scheduler.coverage.increment(Counter::IssuerReconfigurations);
         } else if random.random_ratio(1, 6) {

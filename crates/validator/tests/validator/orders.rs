@@ -208,6 +208,22 @@ fn only_a_configuration_ends_a_seizure_and_it_keeps_only_its_baseline() {
 }
 
 #[test]
+fn routine_configuration_keeps_seizures_across_a_restart_and_a_recovery() {
+    let (mut cluster, config) = start_cluster();
+    let next_config = cluster.test.sign_keeping_config(2, Some(1), Vec::new());
+    let seizure = cluster.sign_order(&config, 1, Seized);
+    for (index, entries) in [(0, [&seizure, &next_config]), (2, [&seizure, &next_config])] {
+        entries.into_iter().for_each(|entry| cluster.submit_entry(&[index], entry));
+    }
+    cluster.submit_entry(&[1], &next_config);
+    cluster.wipe_and_recover(0, &[1, 2]);
+    cluster.submit_entry(&[1], &seizure);
+    cluster.restart_node(1);
+    cluster.pass_start_up_check(1);
+    assert_eq!([0, 1, 2].map(|index| cluster.offer_transfer(index, &cluster.sign_transfer(0, 1))), [FROZEN; 3]);
+}
+
+#[test]
 fn entry_without_enough_valid_signatures_is_rejected() {
     let (mut cluster, config) = start_cluster();
     let [

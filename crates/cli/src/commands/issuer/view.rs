@@ -62,6 +62,8 @@ pub struct ConfigView {
     freezing: SignersView,
     seizing: SignersView,
     treasuries: Vec<String>,
+    /// The seizures of the configurations from this number on stay valid.
+    keeps_seizures_from: Option<u64>,
 }
 
 impl ConfigView {
@@ -79,6 +81,7 @@ impl ConfigView {
             freezing,
             seizing,
             treasuries,
+            keeps_seizures_from: config.keeps_seizures_from,
         }
     }
 }
@@ -91,7 +94,10 @@ impl fmt::Display for ConfigView {
         {
             write!(formatter, "\n{role}: {threshold} of\n  {}", keys.join("\n  "))?;
         }
-        write!(formatter, "\ntreasuries:\n  {}", self.treasuries.join("\n  "))
+        write!(formatter, "\ntreasuries:\n  {}", self.treasuries.join("\n  "))?;
+        self.keeps_seizures_from.iter().try_for_each(|number| {
+            write!(formatter, "\nthe seizures of configuration {number} and later stay valid")
+        })
     }
 }
 
@@ -138,7 +144,8 @@ impl fmt::Display for ProposalView {
         match &self.config {
             Some(config) => write!(
                 formatter,
-                "{config}\nall orders end, except {} list(s):",
+                "{config}\nall {}orders end, except {} list(s):",
+                if config.keeps_seizures_from.is_some() { "other " } else { "" },
                 self.orders.len()
             )?,
             None => formatter.write_str("orders:")?,
