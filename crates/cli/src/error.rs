@@ -190,7 +190,7 @@ fn classify_issuer_error(error: &quorumpay_issuer::Error) -> ErrorKind {
     match error {
         NoQuorum { .. } => ErrorKind::Unavailable,
         Wallet(error) => classify_wallet_error(error),
-        MissingTransfer(_) => ErrorKind::NotConfirmed,
+        MissingTransfer { .. } => ErrorKind::NotConfirmed,
         Entry(_) | NotSeized | InvalidRequest | OutdatedConfig | OutdatedBaseline(_) => {
             ErrorKind::VerificationFailed
         }

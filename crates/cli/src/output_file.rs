@@ -12,6 +12,7 @@ use std::{
 };
 
 use anyhow::Context;
+use quorumpay_issuer::{IssuerFile, Proposal};
 use quorumpay_protocol::genesis;
 use quorumpay_storage::{Generations, OsDisk};
 use rustix::fs::{XattrFlags, fgetxattr, fremovexattr, fsetxattr};
@@ -204,8 +205,16 @@ pub fn create_output_file(path: &Path, mode: u32) -> anyhow::Result<OutputFile> 
 
 /// Writes `contents` to [`create_output_file`], and commits them.
 pub fn write_output_file(path: &Path, contents: impl AsRef<[u8]>) -> anyhow::Result<()> {
-    let mut file = create_output_file(path, DEFAULT_MODE)?;
-    let result = file.write_all(contents.as_ref()).and_then(|()| file.commit_contents());
+    check_replaceable(path)?;
+    replace_protected_file(path, contents)
+}
+
+/// Like [`write_output_file`], for a caller that has read the file, and knows that `contents` supersede it.
+pub fn replace_protected_file(path: &Path, contents: impl AsRef<[u8]>) -> anyhow::Result<()> {
+    let result = OutputFile::create(path, DEFAULT_MODE).and_then(|mut file| {
+        file.write_all(contents.as_ref())?;
+        file.commit_contents()
+    });
     result.with_context(|| describe_failure(path))
 }
 
@@ -271,6 +280,8 @@ fn describe_protected_contents(prefix: &[u8]) -> Option<&'static str> {
         Some("a network file, or a validator's or another server's configuration")
     } else if prefix.starts_with(&genesis::HEADER) {
         Some("a validator's genesis file")
+    } else if prefix.starts_with(&Proposal::MAGIC) {
+        Some("another proposal of the issuer, which `issuer configure --keep` may need")
     } else if prefix.starts_with(WATERMARK_PREFIX) {
         Some("a validator's watermark")
     } else {

@@ -5,9 +5,12 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use quorumpay_client::DelegateCredential;
 use quorumpay_protocol::{
-    Address, Amount, Committee, IncarnationVector, Network, NetworkEntry, NetworkEntryTable,
-    Signed, SignedTransfer, Slot, TransferId, ValidatorIndex,
-    issuer::{AcknowledgmentQuorum, OrderAcknowledgment, PendingDebit, SeizureProof},
+    Address, Committee, IncarnationVector, Network, NetworkEntry, NetworkEntryTable, Signed,
+    SignedTransfer, Slot, TransferId, ValidatorIndex,
+    issuer::{
+        AcknowledgmentQuorum, OrderAcknowledgment, OrderList, OrderState, PendingDebit,
+        SeizureProof,
+    },
     limits::MAX_LIST_LENGTH,
     message::{ReadRequest, Request, Response, SlotStatus},
     recovery::Phase,
@@ -58,6 +61,28 @@ impl IssuerClient {
         OrderIndex::new(list_valid_lists(&self.table))
     }
 
+    /// Returns whether another treasury than `payer` may have reissued the balance of `address`. A seizure in a
+    /// baseline does not show the treasuries that preceded it.
+    pub fn may_have_former_treasury(&self, address: &Address, payer: &Address) -> bool {
+        let orders = self.table.get_orders();
+        let is_seizure = |list: &OrderList| {
+            list.order.state == OrderState::Seized && list.addresses.contains(address)
+        };
+        let configs =
+            self.table.iter_identified_entries().filter_map(|(id, _)| orders.find_config(id));
+        let former = configs.filter(|config| config.treasuries.first() != Some(payer));
+        let last_former_number = former.map(|config| config.number).max();
+        self.table.iter_identified_entries().any(|(_, entry)| match entry {
+            NetworkEntry::IssuerConfig(signed) => signed.config.baseline.iter().any(is_seizure),
+            NetworkEntry::Orders(signed) => {
+                is_seizure(&signed.list)
+                    && orders.find_config(&signed.config_id).map(|config| config.number)
+                        <= last_former_number
+            }
+            NetworkEntry::KeyChange(_) => false,
+        })
+    }
+
     /// Hands `proposal` to the validators. Returns a quorum of acknowledgments for each address of its orders, whose
     /// order is the proposed one unless a higher one is in force. For a configuration, it waits until a quorum has that.
     pub async fn submit_proposal(
@@ -84,19 +109,19 @@ impl IssuerClient {
         Ok(self.collect_acknowledgments(addresses).await?.0)
     }
 
-    /// Returns the proof of a seizure, and its stranded amount.
+    /// Returns the proof of a seizure, and the quorum in it.
     pub async fn fetch_seizure_proof(
         &self,
         address: Address,
-    ) -> Result<(SeizureProof, Amount), Error> {
-        let (quorums, nonce, last_round) = self.collect_acknowledgments(&[address]).await?;
+    ) -> Result<(SeizureProof, AcknowledgmentQuorum), Error> {
+        let (mut quorums, nonce, last_round) = self.collect_acknowledgments(&[address]).await?;
         let is_member =
             |signed: &Signed<_>| quorums[0].members.iter().any(|each| each.0 == signed.signer);
         let acknowledgments = last_round.into_iter().flatten().filter(is_member).collect();
         let proof =
             SeizureProof::new(self.get_network().get_committee(), address, nonce, acknowledgments);
-        let stranded = proof.verify(self.get_network()).or(Err(Error::NotSeized))?;
-        Ok((proof, stranded))
+        proof.verify(self.get_network()).or(Err(Error::NotSeized))?;
+        Ok((proof, quorums.remove(0)))
     }
 
     /// Returns the transfer with `id` for the slot of `quorum`, from a member that has acknowledged its lock.

@@ -67,8 +67,8 @@ pub enum Error {
     #[error("the request does not have the signature of the account's key for this network")]
     InvalidRequest,
     #[error(
-        "the treasury wallet lacks the certificate of its transfer {0}, so it cannot add up its \
-         earlier reissues"
+        "the treasury wallet lacks the certificate of its transfer {sequence}, so it cannot add up its \
+         earlier reissues: {cause}"
     )]
-    MissingTransfer(u64),
+    MissingTransfer { sequence: u64, cause: String },
 }

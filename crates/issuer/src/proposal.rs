@@ -4,7 +4,8 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
-    Address, Approvals, EntryId, Network, NetworkEntry, NetworkEntryTable, NetworkId, SigningKey,
+    Address, Approvals, EntryError, EntryId, Network, NetworkEntry, NetworkEntryTable, NetworkId,
+    SigningKey,
     issuer::{
         IssuerConfig, KeySignature, Order, OrderList, OrderState, SignedConfig, SignedOrders,
         Signers,
@@ -61,7 +62,8 @@ impl Proposal {
         let mut entries = Vec::new();
         for (order, addresses) in [(order, new), (Order { version: 0, state }, repeated)] {
             for chunk in addresses.chunks(MAX_LIST_LENGTH) {
-                let list = OrderList { order, reference: reference.into(), addresses: chunk.into() };
+                let list =
+                    OrderList { order, reference: reference.into(), addresses: chunk.into() };
                 list.check_reference()?;
                 let signed = SignedOrders { config_id, list, signatures: Vec::new() };
                 entries.push(NetworkEntry::Orders(signed.into()));
@@ -84,11 +86,14 @@ impl Proposal {
             (None, _) => (1, None),
             // It outranks a routine successor, and no later configuration keeps the seizures of that.
             (Some((_, old)), Discard::All) => (old.number.saturating_add(2), None),
-            (Some((_, old)), _) => (old.number.saturating_add(1), old.keeps_seizures_from.or(Some(old.number))),
+            (Some((_, old)), _) => {
+                (old.number.saturating_add(1), old.keeps_seizures_from.or(Some(old.number)))
+            }
         };
         let baseline = OrderIndex::new(lists).build_baseline();
         let keys = [&freezing.keys[..], &seizing.keys].concat();
-        let config = IssuerConfig { number, freezing, seizing, treasuries, baseline, keeps_seizures_from };
+        let config =
+            IssuerConfig { number, freezing, seizing, treasuries, baseline, keeps_seizures_from };
         config.check_limits()?;
         let signed =
             SignedConfig { config, signatures: Vec::new(), approvals: Approvals::default() };
@@ -119,6 +124,26 @@ impl Proposal {
         }
     }
 
+    /// Returns whether this may overwrite the file of `earlier`, which is the record of its orders after a theft of keys.
+    pub fn can_replace(&self, earlier: &Self) -> bool {
+        let list_orders = |proposal: &Self| {
+            let lists = list_order_lists(proposal.entries.clone());
+            BTreeSet::from_iter(lists.into_iter().flat_map(
+                |OrderList { order, reference, addresses }| {
+                    addresses
+                        .into_iter()
+                        .map(move |address| (address, order.state, reference.clone()))
+                },
+            ))
+        };
+        self.network_id == earlier.network_id
+            && match [self, earlier].map(|each| each.find_config_id().is_some()) {
+                [true, true] => true,
+                [false, false] => list_orders(self).is_superset(&list_orders(earlier)),
+                _ => false,
+            }
+    }
+
     pub fn add_signature(&mut self, key: &SigningKey) -> Result<(), Error> {
         self.keys.contains(&key.get_public_key()).then_some(()).ok_or(Error::UnknownKey)?;
         for entry in &mut self.entries {
@@ -144,6 +169,14 @@ impl Proposal {
         Ok(())
     }
 
+    /// Fails unless the orders have enough signatures for `config`.
+    pub fn verify_orders(&self, config: &IssuerConfig) -> Result<(), Error> {
+        self.entries.iter().try_for_each(|entry| match entry {
+            NetworkEntry::Orders(signed) => Ok(signed.verify(config).map_err(EntryError::from)?),
+            _ => Ok(()),
+        })
+    }
+
     pub fn set_approvals(&mut self, approvals: Approvals) {
         if let [NetworkEntry::IssuerConfig(signed)] = &mut self.entries[..] {
             Arc::make_mut(signed).approvals = approvals;
@@ -162,7 +195,9 @@ impl Proposal {
                 NetworkEntry::Orders(signed) => signed.config_id,
                 _ => entry.compute_id(&self.network_id),
             };
-            if let NetworkEntry::IssuerConfig(signed) = entry && table.check_entry(network, entry)? {
+            if let NetworkEntry::IssuerConfig(signed) = entry
+                && table.check_entry(network, entry)?
+            {
                 self.check_baseline(table, &signed.config)?;
             }
             table.adopt_entry(network, entry)?;
@@ -174,10 +209,15 @@ impl Proposal {
     }
 
     /// Fails if the proposed configuration would undo an order in `table` that its draft has not discarded.
-    fn check_baseline(&self, table: &NetworkEntryTable, config: &IssuerConfig) -> Result<(), Error> {
+    fn check_baseline(
+        &self,
+        table: &NetworkEntryTable,
+        config: &IssuerConfig,
+    ) -> Result<(), Error> {
         if let Some((_, old)) = table.get_orders().get_config() {
             let oldest_number = old.keeps_seizures_from.unwrap_or(old.number);
-            let ends_seizures = self.discard != Discard::All && !config.keeps_seizures_of(oldest_number);
+            let ends_seizures =
+                self.discard != Discard::All && !config.keeps_seizures_of(oldest_number);
             if config.number < old.number || ends_seizures {
                 return Err(Error::OutdatedConfig);
             }
@@ -244,8 +284,14 @@ mod tests {
         );
     }
 
-    fn draft_successor(test: &TestNetwork, table: &NetworkEntryTable, discard: Discard, kept_lists: Vec<OrderList>) -> IssuerConfig {
-        let IssuerConfig { freezing, seizing, .. } = table.get_orders().get_config().unwrap().1.clone();
+    fn draft_successor(
+        test: &TestNetwork,
+        table: &NetworkEntryTable,
+        discard: Discard,
+        kept_lists: Vec<OrderList>,
+    ) -> IssuerConfig {
+        let IssuerConfig { freezing, seizing, .. } =
+            table.get_orders().get_config().unwrap().1.clone();
         let terms = ConfigTerms { freezing, seizing, treasuries: Vec::new(), discard, kept_lists };
         match &Proposal::draft_config(&test.network, table, terms).unwrap().entries[..] {
             [NetworkEntry::IssuerConfig(signed)] => signed.config.clone(),
@@ -266,10 +312,15 @@ mod tests {
         }));
         for list in lists.clone() {
             let signed = SignedOrders { config_id, list, signatures: Vec::new() };
-            table.insert_entry(test.network.get_id(), table.get_end(), NetworkEntry::Orders(signed.into()));
+            table.insert_entry(
+                test.network.get_id(),
+                table.get_end(),
+                NetworkEntry::Orders(signed.into()),
+            );
         }
         for (discard, kept_lists) in [(Discard::Freezes, Vec::new()), (Discard::All, lists)] {
-            let IssuerConfig { number, keeps_seizures_from, baseline, .. } = draft_successor(&test, &table, discard, kept_lists);
+            let IssuerConfig { number, keeps_seizures_from, baseline, .. } =
+                draft_successor(&test, &table, discard, kept_lists);
             let next = test.sign_keeping_config(number, keeps_seizures_from, baseline);
             assert!(table.adopt_entry(&test.network, &next).unwrap());
             assert_eq!(table.get_orders().count_orders(), 60_000, "{discard:?}");
@@ -281,7 +332,10 @@ mod tests {
     fn freeze_in_an_earlier_baseline_does_not_return() {
         let (test, mut table) = (TestNetwork::new(4, &[1]), NetworkEntryTable::default());
         let freeze = TestNetwork::build_order_list(1, OrderState::Frozen, [0]);
-        for entry in [test.sign_issuer_config(1, vec![freeze]), test.sign_keeping_config(2, Some(1), Vec::new())] {
+        for entry in [
+            test.sign_issuer_config(1, vec![freeze]),
+            test.sign_keeping_config(2, Some(1), Vec::new()),
+        ] {
             table.adopt_entry(&test.network, &entry).unwrap();
         }
         assert_eq!(draft_successor(&test, &table, Discard::Nothing, Vec::new()).baseline, []);

@@ -232,11 +232,16 @@ impl FreezeModel {
             let version = order.filter(|_| self.has_rule(Rule::HighestVersionWins));
             Some((kind == Order::Reconfigure, is_seizure, version))
         };
-        let is_new = match [validator.order, order].map(|each| Some(self.orders[usize::from(each?)])) {
-            [Some(Order::Seize), Some(Order::ChangeKeys)] => !self.has_rule(Rule::KeepEarlierSeizures),
-            [Some(Order::ChangeKeys), Some(Order::Seize)] => self.has_rule(Rule::AdoptEarlierSeizures),
-            _ => get_rank(order) >= get_rank(validator.order),
-        };
+        let is_new =
+            match [validator.order, order].map(|each| Some(self.orders[usize::from(each?)])) {
+                [Some(Order::Seize), Some(Order::ChangeKeys)] => {
+                    !self.has_rule(Rule::KeepEarlierSeizures)
+                }
+                [Some(Order::ChangeKeys), Some(Order::Seize)] => {
+                    self.has_rule(Rule::AdoptEarlierSeizures)
+                }
+                _ => get_rank(order) >= get_rank(validator.order),
+            };
         if is_new {
             validator.order = order;
         }

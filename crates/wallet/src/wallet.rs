@@ -4,7 +4,7 @@ use std::{ops::Deref, sync::Arc, time::Duration};
 
 use quorumpay_client::Client;
 use quorumpay_http::redact_url;
-use quorumpay_protocol::Network;
+use quorumpay_protocol::{Certificate, Network};
 use tokio::{
     task::JoinHandle,
     time::{Instant, sleep_until},
@@ -13,7 +13,7 @@ use tokio::{
 use crate::{
     AccountKey, Dispatcher, PaymentRequest, Progress, Receipt, RestorePolicy, Signer, Store,
     WalletError, WalletHandle, WalletMachine,
-    history_client::{HistoryClient, IMPORT_TIMEOUT},
+    history_client::{HistoryClient, IMPORT_TIMEOUT, search_indexers},
     query_client::fetch_last_certificate,
     signer::AccountSigner,
     worker::run_worker,
@@ -106,6 +106,20 @@ impl Wallet {
             if urls.is_empty() { "no indexer is listed".into() } else { failures.join("; ") };
         let is_complete = self.get_progress()?.missing_transfer_count == 0;
         is_complete.then_some(()).ok_or(WalletError::HistoryUnavailable(cause))
+    }
+
+    /// Returns the verified certificates of a prefix of the account's `sequences`, from an indexer. The result is
+    /// empty if no indexer retains the first.
+    pub async fn fetch_certificates(
+        &self,
+        sequences: &[u64],
+    ) -> Result<Vec<Certificate>, WalletError> {
+        let mut certificates = search_indexers(&self.network, &self.signer, sequences)
+            .await
+            .map_err(|error| WalletError::HistoryUnavailable(error.to_string()))?;
+        let is_valid = |each: &&Certificate| each.verify(&self.network).is_ok();
+        certificates.truncate(certificates.iter().take_while(is_valid).count());
+        Ok(certificates)
     }
 
     /// Stops the wallet and waits until its store is closed. Unfinished payments stay queued.

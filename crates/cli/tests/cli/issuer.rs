@@ -84,6 +84,14 @@ fn frozen_wallet_keeps_its_payment_until_the_unfreeze() {
         format!("\u{feff}name;address\r\nAlice;{}\r\n", alice.to_uppercase()),
     );
     shell.run_command("issuer freeze --file list.csv --reference case-1 --output first");
+    shell.run_command("issuer freeze --file list.csv --reference case-1 --output first");
+    for command in
+        [format!("freeze {bob} --reference case-1 --output"), format!("status {bob} --proof")]
+    {
+        assert!(
+            shell.expect_error(3, &format!("issuer {command} first")).contains("never overwritten")
+        );
+    }
     fs::copy(shell.get_path("first"), shell.get_path("second")).unwrap();
     shell.run_command("issuer sign first --signing-key devnet/issuer/0.key");
     shell.run_command("issuer sign second --signing-key devnet/issuer/1.key");
@@ -195,11 +203,12 @@ fn killed_repeated_and_restored_recover_reissues_once() {
     shell.run_command(&format!("wallet export {TREASURY} --key-file treasury.pem"));
     shell.run_command("wallet restore --wallet restored --key-file treasury.pem");
     let recover = format!("issuer recover {lost} --to {other} --wallet restored");
-    assert!(shell.expect_error(11, &recover).contains("--earlier-reissues"));
-    assert_eq!(
-        shell.run_command(&format!("{recover} --earlier-reissues 14"))["reissued"],
-        "0.000000"
-    );
+    let message = shell.expect_error(3, &format!("{recover} --earlier-reissues 14"));
+    assert!(message.contains("omit --earlier-reissues"), "{message}");
+    let result = shell.run_command(&format!("{recover} --earlier-reissues 0 --allow-repeat"));
+    assert_eq!([&result["reissued_earlier"], &result["reissued"]], ["14.000000", "0.000000"]);
+    shell.signal_processes("indexer", Signal::KILL);
+    assert!(shell.expect_error(11, &recover).contains("lacks the certificate of its transfer 0"));
 
     shell.signal_processes("validator", Signal::KILL);
     assert_eq!(
@@ -253,7 +262,9 @@ fn new_treasury_counts_the_reissues_of_the_former_one() {
     shell.run_command(&format!("{} --output next", build_configure_command(&shell, &successor)));
     shell.run_command(&format!("issuer submit next {}", approve_config(&shell, "next")));
     shell.run_command(&format!("wallet pay {TREASURY} --to {lost} --amount 4"));
+    shell.run_command(&format!("issuer seize {lost} --reference case-12 {KEYS}"));
     let recover = format!("{recover} --wallet successor");
+    assert!(shell.expect_error(4, &format!("{recover} --earlier-reissues 15")).contains("exceed"));
     for expected in ["4.000000", "0.000000"] {
         assert!(shell.expect_error(11, &recover).contains("--earlier-reissues"));
         let result = shell.run_command(&format!("{recover} --earlier-reissues 10"));
@@ -308,21 +319,26 @@ async fn locked_account_gets_back_all_but_its_higher_transfer() {
     shell.write_file("forged", forged);
     let recover = format!("issuer recover {TREASURY} {KEYS} --reference case-6 --request");
     assert!(shell.expect_error(4, &format!("{recover} forged")).contains("signature"));
-    assert_eq!(
-        shell.run_command(&format!("{recover} request"))["reissued"],
-        Amount(93).to_string()
-    );
+    let result = shell.run_command(&format!("{recover} request"));
+    assert_eq!([&result["reissued"], &result["withheld"]], [&json!(Amount(93)), &json!(Amount(7))]);
 
     for validator in 0..2 {
         test.request_vote(validator, &half_locked).await;
     }
     let freeze = format!("issuer freeze {} --reference case-7 {KEYS}", format_address(&test, 3));
-    shell.run_command(&freeze);
+    let recover = format!(
+        "issuer recover {} --to {recipient} {TREASURY} {KEYS} --reference case-7",
+        format_address(&test, 3)
+    );
+    let message = shell.expect_error(11, &recover);
     let status = shell.run_command(&format!("issuer status {}", format_address(&test, 3)));
     let lock = &status["accounts"][0]["locks"][0];
     assert_eq!(lock["outputs"][0]["to"], recipient);
-    shell.run_command(&format!("{freeze} --permit {}", lock["transfer_id"].as_str().unwrap()));
+    let transfer_id = lock["transfer_id"].as_str().unwrap();
+    assert!(message.contains(transfer_id), "{message}");
+    shell.run_command(&format!("{freeze} --permit {transfer_id}"));
     test.settle_transfer(half_locked).await;
+    assert_eq!(shell.run_command(&recover)["reissued"], Amount(91).to_string());
 }
 
 #[tokio::test(flavor = "multi_thread")]

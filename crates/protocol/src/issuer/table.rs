@@ -78,7 +78,8 @@ impl OrderTable {
     }
 
     pub(crate) fn is_new_config(&self, id: EntryId, config: &IssuerConfig) -> bool {
-        let is_kept = self.get_config().is_some_and(|(_, own)| own.keeps_seizures_of(config.number));
+        let is_kept =
+            self.get_config().is_some_and(|(_, own)| own.keeps_seizures_of(config.number));
         self.is_highest_config(id, config) || (is_kept && self.find_config(&id).is_none())
     }
 
@@ -89,7 +90,8 @@ impl OrderTable {
     /// Returns the configuration of `signed`, if one of the orders would be in force.
     pub(crate) fn find_config_of_new_orders(&self, signed: &SignedOrders) -> Option<&IssuerConfig> {
         let OrderList { order, addresses, .. } = &signed.list;
-        let is_valid = order.state == OrderState::Seized || self.get_config()?.0 == signed.config_id;
+        let is_valid =
+            order.state == OrderState::Seized || self.get_config()?.0 == signed.config_id;
         self.find_config(&signed.config_id)
             .filter(|_| is_valid && addresses.iter().any(|each| self.is_new_order(each, order)))
     }
@@ -124,7 +126,8 @@ impl OrderTable {
         *filter = vec![0; FILTER_WORD_COUNT];
         orders.retain(|address, (order, position)| {
             let source = sources.get_mut(position).expect("each order has a source");
-            let is_kept = order.state == OrderState::Seized && config.keeps_seizures_of(source.config_number);
+            let is_kept =
+                order.state == OrderState::Seized && config.keeps_seizures_of(source.config_number);
             let (word, bit) = locate_filter_bit(address);
             match is_kept {
                 true => filter[word] |= bit,
@@ -134,7 +137,8 @@ impl OrderTable {
         });
         let lists = sources.extract_if(.., |_, source| source.order_count == 0);
         let lists = lists.filter(|(_, source)| !source.is_config).map(|(position, _)| position);
-        let configs = earlier_configs.extract_if(.., |_, each| !config.keeps_seizures_of(each.signed.config.number));
+        let configs = earlier_configs
+            .extract_if(.., |_, each| !config.keeps_seizures_of(each.signed.config.number));
         lists.chain(configs.map(|(_, each)| each.position)).collect()
     }
 
@@ -146,7 +150,13 @@ impl OrderTable {
         }
     }
 
-    fn insert_list(&mut self, position: u64, config_number: u64, is_config: bool, list: &OrderList) -> Vec<u64> {
+    fn insert_list(
+        &mut self,
+        position: u64,
+        config_number: u64,
+        is_config: bool,
+        list: &OrderList,
+    ) -> Vec<u64> {
         let mut superseded = Vec::new();
         for address in &list.addresses {
             if !self.is_new_order(address, &list.order) {

@@ -31,13 +31,25 @@ impl TestNetwork {
         self.sign_keeping_config(number, None, baseline)
     }
 
-    pub fn sign_keeping_config(&self, number: u64, keeps_seizures_from: Option<u64>, baseline: Vec<OrderList>) -> NetworkEntry {
+    pub fn sign_keeping_config(
+        &self,
+        number: u64,
+        keeps_seizures_from: Option<u64>,
+        baseline: Vec<OrderList>,
+    ) -> NetworkEntry {
         let build_signers = |keys: &[u8]| Signers {
             threshold: 2,
             keys: keys.iter().map(|key| Self::derive_issuer_key(*key).get_public_key()).collect(),
         };
         let (freezing, seizing) = (build_signers(&[0, 1, 2]), build_signers(&[2, 3]));
-        let config = IssuerConfig { number, freezing, seizing, treasuries: Vec::new(), baseline, keeps_seizures_from };
+        let config = IssuerConfig {
+            number,
+            freezing,
+            seizing,
+            treasuries: Vec::new(),
+            baseline,
+            keeps_seizures_from,
+        };
         let id = config.compute_id(self.network.get_id());
         let approvals = self.approve(&id.0);
         let signatures = sign_id(&[1, 2, 3], &id);

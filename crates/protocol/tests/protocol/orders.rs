@@ -32,7 +32,8 @@ fn seizures_outlast_routine_configurations_in_any_order_of_arrival() {
     let sign_order = |config, state, account| test.sign_orders(config, build_list(state, account));
     let first = test.sign_issuer_config(1, vec![build_list(Seized, 0), build_list(Frozen, 1)]);
     // Two officers draft a successor at the same time.
-    let [second, rival] = [Vec::new(), vec![build_list(Unfrozen, 0)]].map(|baseline| test.sign_keeping_config(2, Some(1), baseline));
+    let [second, rival] = [Vec::new(), vec![build_list(Unfrozen, 0)]]
+        .map(|baseline| test.sign_keeping_config(2, Some(1), baseline));
     let groups = [
         [first.clone(), sign_order(&first, Seized, 2), sign_order(&first, Frozen, 1)],
         [second.clone(), sign_order(&second, Seized, 3), second.clone()],
@@ -57,9 +58,12 @@ fn seizures_outlast_routine_configurations_in_any_order_of_arrival() {
 #[test]
 fn signatures_of_a_configuration_cover_the_kept_seizures() {
     let test = TestNetwork::new(4, &[1]);
-    let NetworkEntry::IssuerConfig(signed) = test.sign_keeping_config(3, Some(1), Vec::new()) else {
+    let NetworkEntry::IssuerConfig(signed) = test.sign_keeping_config(3, Some(1), Vec::new())
+    else {
         unreachable!("it is a configuration")
     };
+    let encoded = codec::encode(&NetworkEntry::IssuerConfig(signed.clone()));
+    assert_eq!(encoded, codec::encode(&(3u8, &*signed, 1u64)));
     for kept_number in [None, Some(2)] {
         let mut altered = (*signed).clone();
         altered.config.keeps_seizures_from = kept_number;

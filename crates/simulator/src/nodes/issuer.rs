@@ -247,7 +247,8 @@ impl IssuerNode {
                         .iter()
                         .max_by_key(|order| (order.state == OrderState::Seized, order.version))?;
                     let is_kept = is_routine && order.state == OrderState::Seized;
-                    (order.state != OrderState::Unfrozen && !is_kept).then(|| build_list(order, *address))
+                    (order.state != OrderState::Unfrozen && !is_kept)
+                        .then(|| build_list(order, *address))
                 });
             self.config_number += 1;
             self.test.validator_keys.clone_from(&environment.scenario.validator_keys);
@@ -255,7 +256,8 @@ impl IssuerNode {
                 self.oldest_kept_number = self.config_number;
             }
             let kept_number = is_routine.then_some(self.oldest_kept_number);
-            self.config = self.test.sign_keeping_config(self.config_number, kept_number, effective.collect());
+            self.config =
+                self.test.sign_keeping_config(self.config_number, kept_number, effective.collect());
             self.entries.push(self.config.clone());
             scheduler.coverage.increment(Counter::IssuerReconfigurations);
         } else if random.random_ratio(1, 6) {

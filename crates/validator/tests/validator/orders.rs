@@ -220,7 +220,10 @@ fn routine_configuration_keeps_seizures_across_a_restart_and_a_recovery() {
     cluster.submit_entry(&[1], &seizure);
     cluster.restart_node(1);
     cluster.pass_start_up_check(1);
-    assert_eq!([0, 1, 2].map(|index| cluster.offer_transfer(index, &cluster.sign_transfer(0, 1))), [FROZEN; 3]);
+    assert_eq!(
+        [0, 1, 2].map(|index| cluster.offer_transfer(index, &cluster.sign_transfer(0, 1))),
+        [FROZEN; 3]
+    );
 }
 
 #[test]

@@ -13,7 +13,6 @@ use super::{
 use crate::{
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},
-    output_file::check_output_path,
 };
 
 #[derive(clap::Args)]
@@ -81,7 +80,6 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
             .kept_lists
             .extend(list_order_lists(load_proposal(&network, path)?.get_entries().to_vec()));
     }
-    check_output_path(&arguments.output)?;
     arguments.client.run_client(&network, async |client| {
         let proposal = Proposal::draft_config(&network, client.get_table(), terms)?;
         write_draft(&network, &proposal, &arguments.output, console)

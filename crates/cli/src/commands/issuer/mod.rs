@@ -95,10 +95,12 @@ impl ClientArguments {
         network: &Arc<Network>,
         operation: impl AsyncFnOnce(IssuerClient) -> CommandResult<T>,
     ) -> CommandResult<T> {
+        Runtime::new()?.block_on(async { operation(self.connect_client(network).await?).await })
+    }
+
+    async fn connect_client(&self, network: &Arc<Network>) -> CommandResult<IssuerClient> {
         let credential = self.auditor.load_credential(network)?;
         let timeout = Duration::from_secs(self.timeout.into());
-        Runtime::new()?.block_on(async {
-            operation(IssuerClient::connect(network.clone(), credential, timeout).await?).await
-        })
+        Ok(IssuerClient::connect(network.clone(), credential, timeout).await?)
     }
 }

@@ -10,11 +10,11 @@ use super::{
     ClientArguments,
     address_file::AddressArguments,
     proposals::{submit_proposal, write_draft, write_proposal},
+    view::AccountView,
 };
 use crate::{
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},
-    output_file::check_output_path,
 };
 
 #[derive(clap::Args)]
@@ -51,9 +51,11 @@ pub fn run(arguments: Arguments, state: OrderState, console: Console) -> Command
         return Err(CommandError::new(ErrorKind::Usage, "name an ADDRESS, or a --file"));
     }
     let keys = load_signing_keys(&arguments.signing_key)?;
-    arguments.output.iter().try_for_each(|path| check_output_path(path))?;
     arguments.client.run_client(&network, async |mut client| {
         let proposal = draft_orders(&client, state, &arguments.reference, &addresses, &keys)?;
+        if state == OrderState::Seized {
+            print_open_transfers(&client, &addresses, console).await?;
+        }
         match &arguments.output {
             Some(path) if keys.is_empty() => {
                 return write_draft(&network, &proposal, path, console);
@@ -63,6 +65,31 @@ pub fn run(arguments: Arguments, state: OrderState, console: Console) -> Command
         }
         submit_proposal(&mut client, &proposal, console).await
     })
+}
+
+/// Shows the frozen accounts' transfers that a seizure would keep from settling, before anyone signs it.
+async fn print_open_transfers(
+    client: &IssuerClient,
+    addresses: &BTreeSet<Address>,
+    console: Console,
+) -> CommandResult {
+    let orders = client.get_table().get_orders();
+    let is_frozen =
+        |address: &Address| orders.refuses_vote(address, None) && !orders.is_seized(address);
+    let frozen = Vec::from_iter(addresses.iter().copied().filter(is_frozen));
+    if frozen.is_empty() {
+        return Ok(());
+    }
+    let index = client.build_order_index();
+    for (address, quorum) in frozen.iter().zip(client.fetch_quorums(&frozen).await?) {
+        let view = AccountView::new(client.get_network(), &index, address, &quorum);
+        if view.can_still_pay() {
+            console.print_notice(format_args!(
+                "warning: {view}\nAfter a seizure, that amount can neither settle nor be reissued"
+            ));
+        }
+    }
+    Ok(())
 }
 
 pub fn load_signing_keys(paths: &[PathBuf]) -> CommandResult<Vec<SigningKey>> {

@@ -15,7 +15,7 @@ use crate::{
     approval_files::{ApproverArguments, load_approvals},
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},
-    output_file::{check_output_path, write_output_file},
+    output_file::{check_output_path, replace_protected_file, write_output_file},
 };
 
 #[derive(clap::Args)]
@@ -63,6 +63,11 @@ pub fn load_proposal(network: &Network, path: &Path) -> CommandResult<Proposal> 
 }
 
 pub fn write_proposal(proposal: &Proposal, path: &Path) -> CommandResult {
+    if path.is_file()
+        && Proposal::load_file(path).is_ok_and(|earlier| proposal.can_replace(&earlier))
+    {
+        return Ok(replace_protected_file(path, proposal.encode_file())?);
+    }
     check_output_path(path)?;
     Ok(write_output_file(path, proposal.encode_file())?)
 }

@@ -4,13 +4,14 @@ use std::{collections::BTreeSet, path::PathBuf};
 
 use quorumpay_crypto::is_valid_public_key;
 use quorumpay_issuer::{Error, IssuerClient, IssuerFile, RecoveryRequest, Reissue};
-use quorumpay_protocol::{Address, Amount, issuer::OrderState};
+use quorumpay_protocol::{Address, Amount, SigningKey, issuer::OrderState};
 use quorumpay_wallet::WalletError;
 use serde_json::json;
 
 use super::{
     ClientArguments,
     orders::{draft_orders, load_signing_keys},
+    view::AccountView,
 };
 use crate::{
     commands::{
@@ -44,7 +45,7 @@ pub struct Arguments {
     /// The reason for that seizure, in at most 128 bytes.
     #[arg(long, value_name = "TEXT", requires = "signing_key")]
     reference: Option<String>,
-    /// The sum of this account's reissues that the wallet lacks: those of a former treasury, and those before a restore.
+    /// The sum of this account's reissues by former treasuries. The command adds up those of this treasury itself.
     #[arg(long, value_name = "AMOUNT")]
     earlier_reissues: Option<Amount>,
     /// Pay even if another store of the treasury has reserved this reissue. Use it only if that store is destroyed.
@@ -70,42 +71,44 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     };
     is_valid_public_key(&recipient.0).then_some(()).ok_or(WalletError::InvalidRecipient)?;
     arguments.proof.iter().try_for_each(|path| check_output_path(path))?;
-    // A seizure is final, so everything that can fail locally precedes it.
+    // A seizure is final, so everything that can fail without it precedes it.
     let (keys, machine) = (load_signing_keys(&arguments.signing_key)?, session.open_machine()?);
-    let (proof, stranded) = client.run_client(network, async |mut client| {
-        check_accounts(&client, treasury, address, recipient)?;
-        if arguments.earlier_reissues.is_none() {
-            check_baseline(&client, address)?;
-        }
-        let order = client.get_table().get_orders().get_order(&address);
-        if order.is_none_or(|order| order.state != OrderState::Seized) {
-            let reference = arguments.reference.as_ref().ok_or_else(|| {
-                CommandError::from(Error::NotSeized)
-                    .with_note("Run `quorumpay issuer seize` first, or pass --signing-key")
-            })?;
-            let addresses = BTreeSet::from([address]);
-            let proposal = draft_orders(&client, OrderState::Seized, reference, &addresses, &keys)?;
-            client.submit_proposal(&proposal).await?;
-        }
-        Ok(client.fetch_seizure_proof(address).await?)
-    })?;
-    if let Some(path) = &arguments.proof {
-        write_output_file(path, proof.encode_file())?;
+    let mut client = session.run_future(client.connect_client(network))?;
+    check_accounts(&client, treasury, address, recipient)?;
+    let reissue = Reissue::new(network, &address);
+    let former_sum = check_former_sum(&client, address, treasury, arguments.earlier_reissues)?;
+    let is_seized = client.get_table().get_orders().is_seized(&address);
+    if !is_seized && arguments.reference.is_none() {
+        return Err(CommandError::from(Error::NotSeized).with_note(
+            "Run `quorumpay issuer freeze` and then `seize` first, or pass --signing-key",
+        ));
     }
 
-    let reissue = Reissue::new(network, &address);
     session.run_wallet(machine, async |wallet| {
         session.wait_for(wallet, wallet.synchronize()).await??;
-        let reissued = reissue.sum_payments(wallet, arguments.earlier_reissues).await.map_err(|error| {
-            let advice = format!(
-                "Add up the payments with the memo {:?} up to that sequence in `quorumpay wallet history`, and pass --earlier-reissues",
-                reissue.get_memo()
-            );
-            match error {
-                Error::MissingTransfer(_) => CommandError::from(error).with_note(advice),
-                error => error.into(),
-            }
+        let own_sum = reissue.sum_payments(wallet).await.map_err(|error| match error {
+            Error::MissingTransfer { .. } => CommandError::from(error).with_note(
+                "Use a store of the treasury or an indexer that has it. If none has, configure another first treasury, \
+                 and pass this one's reissues as --earlier-reissues",
+            ),
+            error => error.into(),
         })?;
+        if let Some(reference) = arguments.reference.as_ref().filter(|_| !is_seized) {
+            seize_account(&mut client, address, reference, &keys).await?;
+        }
+        let (proof, quorum) = client.fetch_seizure_proof(address).await?;
+        if let Some(path) = &arguments.proof {
+            write_output_file(path, proof.encode_file())?;
+        }
+        let account = AccountView::new(network, &client.build_order_index(), &address, &quorum);
+        let stranded = account.stranded.ok_or(Error::NotSeized)?;
+        let reissued = Amount(own_sum.0.saturating_add(former_sum.0));
+        if reissued > stranded {
+            let problem = format!(
+                "{account}\nThe earlier reissues exceed the stranded amount: {own_sum} by this treasury, and {former_sum} of --earlier-reissues"
+            );
+            return Err(CommandError::new(ErrorKind::VerificationFailed, problem));
+        }
         let (mut paid, mut transfer_id) = (Amount::ZERO, None);
         if let Some(payment) = reissue.plan_payment(reissued, stranded, recipient) {
             let reservation = reissue.plan_reservation(reissued, treasury);
@@ -122,10 +125,12 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
             Some(id) => format!("reissued {paid} to {to} in transfer {id}"),
             None => "nothing remains to reissue".into(),
         };
-        let text = format!("{address} is seized: stranded {stranded}, reissued earlier {reissued}\n{result}");
+        let withheld = Amount(account.balance.0 - stranded.0);
+        let text = format!("{account}\nwithheld for open transfers {withheld}, reissued earlier {reissued}\n{result}");
         let document = json!({
             "address": address, "to": to, "stranded": stranded, "reissued_earlier": reissued,
             "reissued": paid, "transfer_id": transfer_id, "memo": reissue.get_memo(),
+            "balance": account.balance, "withheld": withheld, "locks": account.locks,
         });
         Ok(console.print_result(&document, text)?)
     })
@@ -145,18 +150,67 @@ fn explain_reservation(error: WalletError) -> CommandError {
     }
 }
 
-/// Fails if the seizure of `address` precedes the configuration, which does not name the former treasuries.
-fn check_baseline(client: &IssuerClient, address: Address) -> CommandResult {
-    let (_, config) = client.get_table().get_orders().get_config().ok_or(Error::NoIssuer)?;
-    let mut seizures = config.baseline.iter().filter(|list| list.order.state == OrderState::Seized);
-    if seizures.any(|list| list.addresses.contains(&address)) {
-        let memo = Reissue::new(client.get_network(), &address).get_memo().to_owned();
-        let problem = "the account was seized under an earlier configuration, whose first treasury may have been another";
-        return Err(CommandError::new(ErrorKind::NotConfirmed, problem).with_note(format!(
-            "Pass --earlier-reissues with the sum of the former treasuries' payments with the memo {memo:?}, or 0"
-        )));
+/// Freezes the account if `keys` can, and seizes it unless that would strand a transfer that can still settle.
+async fn seize_account(
+    client: &mut IssuerClient,
+    address: Address,
+    reference: &str,
+    keys: &[SigningKey],
+) -> CommandResult {
+    let (addresses, orders) = (BTreeSet::from([address]), client.get_table().get_orders());
+    let seizure = draft_orders(client, OrderState::Seized, reference, &addresses, keys)?;
+    let (_, config) = orders.get_config().ok_or(Error::NoIssuer)?;
+    seizure.verify_orders(config)?;
+    let freezing_keys = Vec::from_iter(
+        keys.iter().filter(|key| config.freezing.keys.contains(&key.get_public_key())).cloned(),
+    );
+    let freeze = draft_orders(client, OrderState::Frozen, reference, &addresses, &freezing_keys)?;
+    if !orders.refuses_vote(&address, None) && freeze.verify_orders(config).is_ok() {
+        client.submit_proposal(&freeze).await?;
     }
+    let quorum = client.fetch_quorums(&[address]).await?.remove(0);
+    let account = AccountView::with_locks(
+        client.get_network(),
+        &client.build_order_index(),
+        &address,
+        &quorum,
+    );
+    // Neither transfer of a locked account can settle.
+    if account.locks.len() == 1 || account.has_unknown_lock {
+        let problem = format!(
+            "the account is not seized, because a seizure would withhold the amount of its open transfer:\n{account}"
+        );
+        return Err(CommandError::new(ErrorKind::NotConfirmed, problem).with_note(
+            "Let it settle, with `quorumpay issuer freeze ADDRESS --permit TRANSFER_ID` if the account is frozen, and repeat \
+             this command. To reissue only the rest, run `quorumpay issuer seize` first",
+        ));
+    }
+    client.submit_proposal(&seizure).await?;
     Ok(())
+}
+
+/// Returns the sum of the former treasuries' reissues, which only the user knows.
+fn check_former_sum(
+    client: &IssuerClient,
+    address: Address,
+    treasury: Address,
+    stated: Option<Amount>,
+) -> CommandResult<Amount> {
+    match (client.may_have_former_treasury(&address, &treasury), stated) {
+        (true, Some(sum)) => Ok(sum),
+        (true, None) => {
+            let memo = Reissue::new(client.get_network(), &address).get_memo().to_owned();
+            let problem = "the account was seized under an earlier configuration, whose first treasury may have been another";
+            Err(CommandError::new(ErrorKind::NotConfirmed, problem).with_note(format!(
+                "Pass --earlier-reissues with the sum of the former treasuries' payments with the memo {memo:?}, or 0. Leave out this treasury's"
+            )))
+        }
+        (false, None | Some(Amount::ZERO)) => Ok(Amount::ZERO),
+        (false, Some(_)) => Err(CommandError::new(
+            ErrorKind::InvalidInput,
+            "omit --earlier-reissues: this treasury has been the first since the seizure, and the command adds up its reissues",
+        )),
+    }
 }
 
 fn check_accounts(

@@ -176,16 +176,30 @@ pub struct AccountView {
     #[serde(flatten)]
     order: OrderView,
     next_sequence: Sequence,
-    balance: Amount,
-    stranded: Option<Amount>,
+    pub balance: Amount,
+    pub stranded: Option<Amount>,
     /// For a frozen account, the transfers of which one may still settle.
     pub locks: Vec<LockView>,
     /// Whether any other transfer for `next_sequence` may be that one.
-    has_unknown_lock: bool,
+    pub has_unknown_lock: bool,
 }
 
 impl AccountView {
+    /// It omits the locks of an account that is not frozen, which are usually about to settle.
     pub fn new(
+        network: &Network,
+        index: &OrderIndex,
+        address: &Address,
+        quorum: &AcknowledgmentQuorum,
+    ) -> Self {
+        let view = Self::with_locks(network, index, address, quorum);
+        match quorum.members[0].1.is_frozen() {
+            true => view,
+            false => Self { locks: Vec::new(), has_unknown_lock: false, ..view },
+        }
+    }
+
+    pub fn with_locks(
         network: &Network,
         index: &OrderIndex,
         address: &Address,
@@ -193,9 +207,7 @@ impl AccountView {
     ) -> Self {
         let (committee, order) = (network.get_committee(), quorum.get_order());
         let list = index.find_list(address).filter(|list| Some(list.order) == order);
-        let is_frozen = order.is_some_and(|order| !order.permits_vote(None));
-        let pending =
-            quorum.members.iter().filter(|_| is_frozen).map(|(_, account)| account.pending);
+        let pending = quorum.members.iter().map(|(_, account)| account.pending);
         let locks = BTreeMap::from_iter(pending.clone().filter_map(|pending| match pending {
             PendingDebit::Locked { transfer_id, total } => Some((transfer_id, total)),
             PendingDebit::None | PendingDebit::Unbounded => None,
