@@ -1,0 +1,33 @@
+# A configuration undid a seizure, or did not fit
+
+**Found by** a model that tested release 0.5.0.
+
+**Symptom.** `issuer submit` of a routine key change passed its check, and its upload was slow. Meanwhile `issuer recover` seized an account and reissued 100. Both exited with 0, and the old key
+spent the 100. Separately, after 60,000 single seizures no configuration fitted its 4 MiB, so stolen keys could not be replaced.
+
+**Cause.** A configuration replaced all orders by a copy from the time of its draft. No check in a client closes that race, and the copy grows with every recovery.
+
+## Fix
+
+A configuration has `keeps_seizures_from`. Validators store every approved configuration from that number on, and its seizures, in any order of arrival. Reports and relays carry them like any entry.
+Only `--discard all` starts anew, and lists the seizures to keep. A baseline that is too large with its references is merged into one list for each state.
+
+| rejected | why |
+| --- | --- |
+| The ids of the earlier configurations | Two drafts of one number do not name each other, so the second would undo the seizures of the first. |
+| Keeping only the seizures that a validator already has | Validators would differ for good, and a recovering one must accept them from any reporter anyway. |
+| Keeping freezes in the same way | The former freezing keys could lift every later freeze. |
+
+`--discard all` skips a number, so that a routine draft of the same time neither wins nor is kept later.
+
+## Tests
+
+`KeepEarlierSeizures` and `AdoptEarlierSeizures` each have a counterexample in `crates/model/tests/freeze.rs`. The simulator's issuer built each baseline from its own perfect knowledge, and now lists no seizure in three of four.
+`seizures_outlast_routine_configurations_in_any_order_of_arrival`, `routine_configuration_keeps_seizures_across_a_restart_and_a_recovery`, `keys_change_after_60_000_single_seizures` and, on processes,
+`new_configuration_keeps_or_discards_the_orders` show the fix.
+
+## Cost
+
+- Former seizing keys can still seize, until a configuration has `--discard all`. They cannot move money or lift an order.
+- Release 0.5.0 cannot decode such a configuration.
+- A freeze that races with a configuration still ends.
