@@ -66,6 +66,7 @@ real devices.
 | A session keeps the settings that it had at its start. | Only those that it has set itself. All others follow a reload, so `session.sql` sets each unconditionally. |
 | A closed socket ends its session. | Not while the session waits for a lock or a standby, and not if the close is lost. Locks have a timeout, and a new session counts or ends its predecessors by `application_name`. |
 | Ending a session undoes its commit. | Not during the wait for a synchronous standby, where the commit becomes visible unreplicated. Only sessions that await their client are ended. |
+| A visible commit is on the synchronous standby. | Not after a restart of the primary, or a cancelled wait, which succeeds with a warning. [Reads are confirmed](bugs/unreplicated-commit-is-confirmed.md). |
 | One statement holds no lock while its client is away. | It does between the messages `Execute` and `Sync`, and `idle_in_transaction_session_timeout` does not cover that. Each renewal ends such sessions. |
 | The driver's `connect_timeout` bounds an attempt. | Only the TCP handshake, and each attempt starts at the first host. The service connects the socket itself. |
 | The first host that answers is writable. | Only with `target_session_attrs`. The service checks `transaction_read_only`. |

@@ -40,6 +40,7 @@ pub(crate) async fn renew_leases(
 
 /// Fails unless the instance can make payments.
 async fn run_renewal(accounts: &Accounts, detector: &mut RollbackDetector) -> Result<()> {
+    gauge!("quorumpay_wallet_service_pending_payments").set(accounts.count_pending() as f64);
     accounts.set_rollback(detector.verify_store().await.context("cannot verify the store")?);
     let leases = accounts.store.database.renew_leases().await.context("cannot renew the leases")?;
     let owned_count = leases.owners.iter().filter(|each| **each == Owner::Local).count();
@@ -72,7 +73,7 @@ async fn scan_partitions(accounts: &Arc<Accounts>) -> Result<(), ServiceError> {
     for partition in (0..=u8::MAX).filter(|partition| accounts.owns_partition(*partition)) {
         let names = accounts.store.database.list_active_accounts(partition).await;
         for name in names.map_err(crate::store::convert_error)? {
-            accounts.start_worker(&name, None)?;
+            accounts.resume_account(&name).await?;
         }
     }
     Ok(())

@@ -216,6 +216,10 @@ impl WalletService {
             readiness,
         ));
         ownership_tasks.spawn(resume_accounts(accounts.clone()));
+        ownership_tasks.spawn({
+            let accounts = accounts.clone();
+            async move { accounts.routes.probe_gateways().await }
+        });
         let draining = CancellationToken::new();
         http_task.spawn(listener.run(draining.clone()));
         Ok(Self { address, accounts, draining, http_task, ownership_tasks })

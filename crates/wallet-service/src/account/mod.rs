@@ -1,12 +1,19 @@
 //! The accounts that have work. Each has one task, and an idle account has no memory at all.
 
 mod payments;
+mod pending_count;
 mod restore;
 mod rollback;
 mod store_view;
 mod worker;
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
 
 use metrics::{Gauge, gauge};
 use parking_lot::Mutex;
@@ -16,7 +23,7 @@ use quorumpay_wallet::{IdempotencyKey, KeyOrigin, Payment, initialize_store};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
-use self::{store_view::StoreView, worker::Worker};
+use self::{pending_count::PendingCount, store_view::StoreView, worker::Worker};
 use crate::{
     AccountKeyHandle, ErrorCode, KeySource, ServiceError,
     routes::Routes,
@@ -58,7 +65,7 @@ pub(crate) struct Call {
     command: Command,
     responder: Responder,
     /// One of [`MAX_PENDING_PAYMENTS`].
-    permit: Option<OwnedSemaphorePermit>,
+    pending_count: Option<PendingCount>,
 }
 
 /// A channel allocates 32 messages at once, so they are boxed.
@@ -83,7 +90,8 @@ pub(crate) struct Accounts {
     workers: Vec<Mutex<Workers>>,
     max_worker_count: usize,
     worker_permits: Arc<Semaphore>,
-    payment_permits: Arc<Semaphore>,
+    /// The payments in calls and in the workers' queues.
+    pending_total: Arc<AtomicUsize>,
     worker_gauge: Gauge,
 }
 
@@ -109,9 +117,13 @@ impl Accounts {
             workers: (0..PARTITION_COUNT).map(|_| Mutex::default()).collect(),
             max_worker_count,
             worker_permits: Semaphore::new(max_worker_count.min(Semaphore::MAX_PERMITS)).into(),
-            payment_permits: Semaphore::new(MAX_PENDING_PAYMENTS).into(),
+            pending_total: Arc::default(),
             worker_gauge: gauge!("quorumpay_wallet_service_active_accounts"),
         }
+    }
+
+    pub fn count_pending(&self) -> usize {
+        self.pending_total.load(Relaxed)
     }
 
     pub fn owns_partition(&self, partition: u8) -> bool {
@@ -139,27 +151,37 @@ impl Accounts {
         account: &str,
         command: Command,
     ) -> Result<oneshot::Receiver<Result<Answer, ServiceError>>, ServiceError> {
-        let acquire_permit = || self.payment_permits.clone().try_acquire_owned();
-        let permit = matches!(command, Command::Pay(_)).then(acquire_permit).transpose();
-        let permit = permit.map_err(|_| {
+        let mut pending_count =
+            matches!(command, Command::Pay(_)).then(|| PendingCount::new(&self.pending_total));
+        if pending_count.as_mut().is_some_and(|own| own.set_count(1) > MAX_PENDING_PAYMENTS) {
             let detail = format!("this instance holds {MAX_PENDING_PAYMENTS} pending payments");
-            ServiceError::new(ErrorCode::Overloaded, detail)
-        })?;
+            return Err(ServiceError::new(ErrorCode::Overloaded, detail));
+        }
         let (responder, answer) = oneshot::channel();
-        self.start_worker(account, Some(Call { command, responder, permit }))?;
+        self.start_worker(account, Some(Call { command, responder, pending_count }), None)?;
         Ok(answer)
     }
 
+    /// Starts the worker of `account` unless it runs. It waits for a permit, and gets that before any request.
+    pub async fn resume_account(self: &Arc<Self>, account: &str) -> Result<(), ServiceError> {
+        if self.workers[usize::from(compute_partition(account))].lock().contains_key(account) {
+            return Ok(());
+        }
+        self.start_worker(account, None, self.worker_permits.clone().acquire_owned().await.ok())
+    }
+
     /// Starts the worker of `account` unless it runs, and passes it `call`.
-    pub fn start_worker(
+    fn start_worker(
         self: &Arc<Self>,
         account: &str,
         call: Option<Call>,
+        permit: Option<OwnedSemaphorePermit>,
     ) -> Result<(), ServiceError> {
         let mut workers = self.workers[usize::from(compute_partition(account))].lock();
         let mut task = None;
         if !workers.contains_key(account) {
-            let permit = self.worker_permits.clone().try_acquire_owned().map_err(|_| {
+            let permit = permit.map_or_else(|| self.worker_permits.clone().try_acquire_owned(), Ok);
+            let permit = permit.map_err(|_| {
                 let detail = format!(
                     "this instance has {} active accounts (`max_active_accounts`)",
                     self.max_worker_count

@@ -20,12 +20,12 @@ use quorumpay_wallet::{
     WalletMachine,
 };
 use strum::VariantArray;
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::oneshot;
 
 use super::{Answer, NewPayment, store_view::StoreView};
 use crate::{
     ErrorCode, PaymentStatus, ServiceError,
-    store::{BatchedStore, Finality, PaymentRecord},
+    store::{BatchedStore, Finality, MAX_QUEUED_READS, PaymentRecord},
 };
 
 pub(super) type PaymentResult = (IdempotencyKey, Result<Receipt, WalletError>);
@@ -33,7 +33,6 @@ pub(super) type PaymentResult = (IdempotencyKey, Result<Receipt, WalletError>);
 struct CachedPayment {
     record: Arc<PaymentRecord>,
     waiters: Vec<oneshot::Sender<Arc<PaymentRecord>>>,
-    _permit: Option<OwnedSemaphorePermit>,
 }
 
 /// Between steps, it has only pending payments.
@@ -79,18 +78,52 @@ impl Payments {
         }
     }
 
-    pub fn insert_records(&mut self, records: Vec<PaymentRecord>) {
-        records.into_iter().for_each(|record| self.insert_record(record, None));
+    /// Reads the records of any number of `keys`.
+    pub async fn load_records<'a>(
+        &mut self,
+        store: &BatchedStore,
+        account: &str,
+        mut keys: impl ExactSizeIterator<Item = &'a IdempotencyKey>,
+    ) -> Result<(), ServiceError> {
+        while keys.len() > 0 {
+            let records = self.fetch_records(store, account, keys.by_ref().take(MAX_QUEUED_READS));
+            self.insert_records(records.await?);
+        }
+        Ok(())
     }
 
-    fn insert_record(&mut self, record: PaymentRecord, permit: Option<OwnedSemaphorePermit>) {
+    pub fn insert_records(&mut self, records: Vec<PaymentRecord>) {
+        records.into_iter().for_each(|record| self.insert_record(record));
+    }
+
+    fn insert_record(&mut self, record: PaymentRecord) {
         self.step_keys.push(record.key.clone());
-        let cached = CachedPayment { record: record.into(), waiters: Vec::new(), _permit: permit };
+        let cached = CachedPayment { record: record.into(), waiters: Vec::new() };
         self.cached.insert(cached.record.key.clone(), cached);
     }
 
     pub fn get_status(&self, key: &IdempotencyKey) -> Option<PaymentStatus> {
         self.cached.get(key.as_str()).map(|cached| cached.record.status)
+    }
+
+    /// Returns the stored obstacle of a pending payment.
+    fn get_obstacle(&self, key: &IdempotencyKey) -> Option<ErrorCode> {
+        let record = &self.cached.get(key.as_str())?.record;
+        record
+            .error
+            .as_ref()
+            .filter(|_| record.status == PaymentStatus::Pending)
+            .map(|error| error.code)
+    }
+
+    /// Returns whether the wallet has reported the payment as blocked, even if it is confirmed since.
+    pub fn is_blocked(&self, key: &IdempotencyKey) -> bool {
+        self.get_obstacle(key).is_some()
+    }
+
+    /// Returns whether the payment is confirmed since the wallet has reported it as blocked.
+    pub fn is_confirmed(&self, key: &IdempotencyKey) -> bool {
+        self.get_obstacle(key) == Some(ErrorCode::Delayed)
     }
 
     /// Queues `new` unless its key is used. A repeat of an indeterminate payment asks the wallet again, and
@@ -100,12 +133,10 @@ impl Payments {
         machine: &mut WalletMachine<StoreView>,
         account: &str,
         new: &NewPayment,
-        permit: Option<OwnedSemaphorePermit>,
     ) -> Result<Option<PaymentResult>, ServiceError> {
         let wallet::Payment { key, output } = &new.payment;
         let recipient = machine.get_network().format_address(&output.recipient);
-        let stored = self.cached.get(key.as_str()).map(|cached| &*cached.record);
-        if let Some(stored) = stored {
+        if let Some(CachedPayment { record: stored, .. }) = self.cached.get(key.as_str()) {
             if (&stored.recipient, stored.amount, &stored.memo[..])
                 != (&recipient, output.amount, output.memo.as_bytes())
             {
@@ -117,7 +148,15 @@ impl Payments {
         }
         if new.is_repeat_confirmed {
             machine.confirm_repeats([key.clone()]);
+            if self.get_obstacle(key) == Some(ErrorCode::Blocked) {
+                let detail =
+                    "it is confirmed, and is made once no payment of the account is `blocked`";
+                let record = Arc::make_mut(&mut self.get_cached(key)?.record);
+                record.error = Some(ServiceError::new(ErrorCode::Delayed, detail));
+                self.changed_keys.insert(key.as_str().into());
+            }
         }
+        let stored = self.cached.get(key.as_str()).map(|cached| &*cached.record);
         let stored_expiry = stored.and_then(|stored| stored.expires_at);
         let expires_at = new.expires_at.into_iter().chain(stored_expiry).min();
         let is_pending = stored.is_some_and(|stored| stored.status == PaymentStatus::Pending);
@@ -153,7 +192,7 @@ impl Payments {
             error: None,
             finality: None,
         };
-        self.insert_record(record, permit);
+        self.insert_record(record);
         Ok(None)
     }
 

@@ -16,7 +16,7 @@ use quorumpay_wallet::{Store, WalletError, WriteBatch};
 
 use crate::{
     ServiceError,
-    store::{BatchedStore, Entry, Rollback},
+    store::{BatchedStore, Entry, MAX_QUEUED_READS, Rollback},
 };
 
 /// Several times the entries of one payment.
@@ -116,13 +116,15 @@ impl StoreView {
         store: &BatchedStore,
         account: &str,
     ) -> Result<bool, ServiceError> {
-        let keys = take(&mut self.0.lock().missing_keys);
-        let reads =
-            Vec::from_iter(keys.into_iter().map(|key| (store.read_entry(account, &key), key)));
-        let has_read = !reads.is_empty();
-        for (read, key) in reads {
-            let value = read.await?;
-            self.0.lock().cached.entry(key).or_insert(value);
+        let mut keys = take(&mut self.0.lock().missing_keys).into_iter();
+        let has_read = keys.len() > 0;
+        while keys.len() > 0 {
+            let start_read = |key: Vec<u8>| (store.read_entry(account, &key), key);
+            for (read, key) in Vec::from_iter(keys.by_ref().take(MAX_QUEUED_READS).map(start_read))
+            {
+                let value = read.await?;
+                self.0.lock().cached.entry(key).or_insert(value);
+            }
         }
         Ok(has_read)
     }

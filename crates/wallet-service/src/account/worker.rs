@@ -1,6 +1,11 @@
 //! Runs one account's wallet until it has no work.
 
-use std::{future::pending, iter, mem::take, pin::pin};
+use std::{
+    future::pending,
+    iter,
+    mem::{replace, take},
+    pin::pin,
+};
 
 use futures::future::{Fuse, FusedFuture, FutureExt};
 use quorumpay_protocol::limits::MAX_OUTPUTS;
@@ -13,6 +18,7 @@ use tokio::time::sleep_until;
 use super::{
     Accounts, Answer, Call, Command, Inbox, Responder,
     payments::{PaymentResult, Payments},
+    pending_count::PendingCount,
     restore::RunningRestore,
     store_view::StoreView,
 };
@@ -33,7 +39,10 @@ pub(super) struct Worker<'a> {
     pub signer: AccountSigner,
     pub restore: Option<RunningRestore>,
     payments: Payments,
+    pending_count: PendingCount,
     has_open_action: bool,
+    /// Whether the version that the worker has opened is known to survive a failover.
+    is_confirmed: bool,
     /// The wallet's route failures before its last receipt, which returns it to its first route.
     past_failure_count: u64,
 }
@@ -100,6 +109,7 @@ impl<'a> Worker<'a> {
     async fn open_account(accounts: &'a Accounts, name: &str) -> Result<Self, ServiceError> {
         let rollback_id = accounts.get_rollback().id;
         let mut record = accounts.store.read_account(name).await?;
+        Box::pin(accounts.store.apply_parts(&mut record, rollback_id)).await?;
         let view = StoreView::decode_state(&take(&mut record.state))?;
         let handle = accounts.load_key(name).await?;
         let machine = loop {
@@ -125,7 +135,9 @@ impl<'a> Worker<'a> {
             signer: AccountSigner { network_id, address, signer: handle.signer },
             restore: None,
             payments: Payments::default(),
+            pending_count: PendingCount::new(&accounts.pending_total),
             has_open_action: false,
+            is_confirmed: false,
             past_failure_count: 0,
         };
         if worker.view.get_rollback().id != rollback_id {
@@ -143,7 +155,15 @@ impl<'a> Worker<'a> {
         result: Option<ActionResult>,
     ) -> Result<Option<Action>, ServiceError> {
         self.fetch_inputs(calls, result.is_some()).await?;
+        let confirms_blocked = |call: &Call| matches!(&call.command, Command::Pay(new) if new.is_repeat_confirmed && self.payments.is_blocked(&new.payment.key));
+        if calls.iter().any(confirms_blocked) {
+            Box::pin(self.load_confirmations()).await?;
+        }
         let (mut results, mut answers) = (Vec::new(), Vec::new());
+        self.pending_count.set_count(
+            self.machine.iter_unfinished().len()
+                + calls.iter().filter(|call| call.pending_count.is_some()).count(),
+        );
         for call in take(calls) {
             answers.extend(self.execute_call(call, &mut results));
         }
@@ -161,9 +181,14 @@ impl<'a> Worker<'a> {
         results.extend(effects.results);
         self.record_results(&results).await?;
         let progress = self.machine.get_progress();
+        self.pending_count.set_count(progress.unfinished_count);
         let has_committed = self.commit_changes(&progress).await?;
-        if !has_committed && (!answers.is_empty() || restore_outcome.is_some()) {
+        let has_answers = !answers.is_empty() || restore_outcome.is_some();
+        if !has_committed && has_answers {
             self.accounts.store.check_version(&self.record).await?;
+        }
+        if !replace(&mut self.is_confirmed, true) && !has_committed {
+            self.accounts.store.confirm_reads().await?;
         }
         self.view.limit_cache(progress.unfinished_count);
         for (responder, key) in answers {
@@ -205,10 +230,20 @@ impl<'a> Worker<'a> {
         }
     }
 
+    /// The wallet continues once all of its blocked payments are confirmed, and keeps a confirmation only in memory.
+    async fn load_confirmations(&mut self) -> Result<(), ServiceError> {
+        let mut keys =
+            Vec::from_iter(self.machine.iter_unfinished().map(|payment| payment.key.clone()));
+        self.payments.load_records(&self.accounts.store, &self.record.name, keys.iter()).await?;
+        keys.retain(|key| self.payments.is_confirmed(key));
+        self.machine.confirm_repeats(keys);
+        Ok(())
+    }
+
     /// Returns the key of the payment that answers `call`, unless that is a restore.
     fn execute_call(
         &mut self,
-        Call { command, responder, permit }: Call,
+        Call { command, responder, .. }: Call,
         results: &mut Vec<PaymentResult>,
     ) -> Option<(Responder, Result<IdempotencyKey, ServiceError>)> {
         let (machine, name) = (&mut self.machine, &self.record.name);
@@ -221,7 +256,7 @@ impl<'a> Worker<'a> {
             {
                 Err(error)
             }
-            Command::Pay(new) => (self.payments.accept_payment(machine, name, &new, permit))
+            Command::Pay(new) => (self.payments.accept_payment(machine, name, &new))
                 .map(|result| results.extend(result))
                 .map(|()| new.payment.key),
             Command::Cancel(key) => match status {
@@ -244,8 +279,7 @@ impl<'a> Worker<'a> {
 
     async fn record_results(&mut self, results: &[PaymentResult]) -> Result<(), ServiceError> {
         let keys = results.iter().map(|(key, _)| key);
-        let records = self.payments.fetch_records(&self.accounts.store, &self.record.name, keys);
-        self.payments.insert_records(records.await?);
+        self.payments.load_records(&self.accounts.store, &self.record.name, keys).await?;
         let failed_keys = self.payments.record_results(results)?;
         if results.iter().any(|(_, result)| result.is_ok()) {
             self.past_failure_count = self.machine.get_route_failure_count();
@@ -273,17 +307,8 @@ impl<'a> Worker<'a> {
         (self.record.next_sequence, self.record.is_active) = (progress.next_sequence.0, is_active);
         let account = AccountRecord { state: self.view.encode_state(), ..self.record.clone() };
         let (entries, rollback_id) = (entries.unwrap_or_default(), self.view.get_rollback().id);
-        self.accounts
-            .store
-            .commit_account(AccountCommit {
-                account,
-                was_active,
-                rollback_id,
-                entries,
-                payments,
-                votes,
-            })
-            .await?;
+        let commit = AccountCommit { account, was_active, rollback_id, entries, payments, votes };
+        self.record.version = self.accounts.store.commit_step(commit).await?;
         Ok(true)
     }
 }

@@ -65,6 +65,7 @@ pub async fn create_accounts(
     let records: Vec<_> = records.buffered(MAX_CONCURRENT_KEY_LOADS).try_collect().await?;
     let response = AccountsResponse { accounts: records.iter().map(Account::from).collect() };
     accounts.store.database.create_accounts(records).await.map_err(convert_error)?;
+    accounts.store.confirm_reads().await?;
     Ok(Json(response))
 }
 
@@ -112,8 +113,7 @@ pub async fn read_balance(
     let (accounts, record) = (&caller.get_api().accounts, read_record(&caller, path).await?);
     let address = (accounts.network.parse_address(&record.address))
         .map_err(|error| ServiceError::new(ErrorCode::StorageFailure, error))?;
-    let client = accounts.routes.select_client(&address, 0);
-    let state = (client.read_account(address, record.next_sequence).await)
+    let state = (accounts.routes.read_account(address, record.next_sequence).await)
         .map_err(ServiceError::new_unavailable)?;
     Ok(Json(Balance { balance: Amount(state.balance), next_sequence: state.next_sequence.into() }))
 }

@@ -135,9 +135,16 @@ async fn read_record(caller: &Caller, path: PaymentPath) -> Result<PaymentRecord
     let (Path((account, key)), store) = (path?, &caller.get_api().accounts.store);
     check_name("account", &account).and(check_name("key", &key))?;
     if let Some(record) = store.read_payment(&account, &key).await? {
+        // The network keeps a final payment, whatever the store loses.
+        if record.status != PaymentStatus::Final {
+            store.confirm_reads().await?;
+        }
         return Ok(record);
     }
-    caller.get_api().accounts.check_restored(&store.read_account(&account).await?.state)?;
+    caller
+        .get_api()
+        .accounts
+        .check_restored(store.read_account(&account).await?.get_wallet_state())?;
     Err(ServiceError::new_unknown_payment(&account, &key))?
 }
 

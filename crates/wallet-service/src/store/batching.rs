@@ -19,6 +19,8 @@ use crate::ServiceError;
 
 /// A group closes at this number of rows, which take PostgreSQL about 100 ms.
 const MAX_GROUP_ROWS: usize = 8192;
+/// The reads that one account queues at once, so that those of its backlog alternate with other accounts'.
+pub(crate) const MAX_QUEUED_READS: usize = MAX_GROUP_ROWS;
 /// The concurrent groups of each kind of read.
 const READER_COUNT: usize = 2;
 /// A load balancer sends an instance that is not ready no request, whose commit could end the failure.
@@ -95,12 +97,27 @@ impl<Input: Send + 'static, Output: Send + 'static> Batcher<Input, Output> {
     }
 }
 
+type Reader<Key, Value> = Batcher<Key, anyhow::Result<Option<Value>>>;
+
+impl<Key: Send + 'static, Value: Send + 'static> Reader<Key, Value> {
+    /// Queues the read of `account`'s `key` before the result is polled.
+    fn read_value(
+        &self,
+        account: &str,
+        key: Key,
+    ) -> impl Future<Output = Result<Option<Value>, ServiceError>> + use<Key, Value> {
+        let result = self.submit_request(compute_partition(account), key, 1);
+        async { result.await?.map_err(convert_error) }
+    }
+}
+
 pub(crate) struct BatchedStore {
     pub database: Arc<dyn Database>,
-    accounts: Batcher<String, Option<AccountRecord>>,
-    entries: Batcher<(String, Vec<u8>), Option<Vec<u8>>>,
-    payments: Batcher<(String, String), Option<PaymentRecord>>,
+    accounts: Reader<String, AccountRecord>,
+    entries: Reader<(String, Vec<u8>), Vec<u8>>,
+    payments: Reader<(String, String), PaymentRecord>,
     commits: Batcher<AccountCommit, bool>,
+    confirmations: Batcher<(), ()>,
     last_failure: LastFailure,
 }
 
@@ -135,6 +152,9 @@ impl BatchedStore {
                     result
                 })
             }),
+            confirmations: Batcher::start([database.clone()], |db, requests| {
+                Box::pin(async { db.confirm_reads().await.map(|()| requests) })
+            }),
             database,
             last_failure,
         }
@@ -148,7 +168,7 @@ impl BatchedStore {
 
     /// Fails with `unknown_account` unless `name` is created.
     pub async fn read_account(&self, name: &str) -> Result<AccountRecord, ServiceError> {
-        let record = self.accounts.submit_request(compute_partition(name), name.into(), 1).await?;
+        let record = self.accounts.read_value(name, name.into()).await?;
         record.ok_or_else(|| ServiceError::new_unknown_account(name))
     }
 
@@ -159,12 +179,17 @@ impl BatchedStore {
         is_current.then_some(()).ok_or_else(build_fencing_error)
     }
 
+    /// Must precede an answer or an action that relies on reads, unless a commit does.
+    pub async fn confirm_reads(&self) -> Result<(), ServiceError> {
+        self.confirmations.submit_request(0, (), 1).await
+    }
+
     pub fn read_entry(
         &self,
         account: &str,
         key: &[u8],
     ) -> impl Future<Output = Result<Option<Vec<u8>>, ServiceError>> + use<> {
-        self.entries.submit_request(compute_partition(account), (account.into(), key.into()), 1)
+        self.entries.read_value(account, (account.into(), key.into()))
     }
 
     pub fn read_payment(
@@ -172,12 +197,12 @@ impl BatchedStore {
         account: &str,
         key: &str,
     ) -> impl Future<Output = Result<Option<PaymentRecord>, ServiceError>> + use<> {
-        self.payments.submit_request(compute_partition(account), (account.into(), key.into()), 1)
+        self.payments.read_value(account, (account.into(), key.into()))
     }
 
-    pub async fn commit_account(&self, commit: AccountCommit) -> Result<(), ServiceError> {
+    pub(super) async fn commit_account(&self, commit: AccountCommit) -> Result<(), ServiceError> {
         let partition = compute_partition(&commit.account.name);
-        let row_count = 1 + commit.entries.len() + commit.payments.len();
+        let row_count = commit.compute_weight();
         match self.commits.submit_request(partition, commit, row_count).await? {
             true => Ok(()),
             false => Err(build_fencing_error()),

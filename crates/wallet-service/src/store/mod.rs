@@ -2,6 +2,7 @@
 
 mod batching;
 mod embedded;
+mod large_commit;
 mod postgres;
 mod rollback;
 mod watermark;
@@ -18,7 +19,7 @@ use tokio::{task::spawn_blocking, time::timeout};
 use utoipa::ToSchema;
 
 pub(crate) use self::{
-    batching::BatchedStore,
+    batching::{BatchedStore, MAX_QUEUED_READS},
     embedded::EmbeddedDatabase,
     postgres::{Instance, PostgresDatabase, load_root_certificates},
     rollback::RollbackDetector,
@@ -129,6 +130,7 @@ pub(crate) struct Finality {
 }
 
 /// One of a wallet's keys, with its new value.
+#[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Entry {
     pub key: Vec<u8>,
     pub value: Option<Vec<u8>>,
@@ -203,7 +205,10 @@ pub(crate) struct Leases {
     pub defect: Option<String>,
 }
 
-/// Reads see only durable data, and return one result for each argument. A write that fails may still take
+/// The result of each read of a group. One that fails, as for a damaged row, leaves the others valid.
+pub(crate) type ReadResults<T> = Result<Vec<Result<Option<T>>>>;
+
+/// Reads see only data that a crash keeps, and return one result for each argument. A write that fails may still take
 /// effect, at any later time.
 #[async_trait]
 pub(crate) trait Database: Send + Sync + 'static {
@@ -215,18 +220,20 @@ pub(crate) trait Database: Send + Sync + 'static {
 
     async fn initialize_store(&self, identity: Identity) -> Result<()>;
 
-    async fn read_accounts(&self, names: Vec<String>) -> Result<Vec<Option<AccountRecord>>>;
+    async fn read_accounts(&self, names: Vec<String>) -> ReadResults<AccountRecord>;
 
     /// Takes account names and keys. Each value includes its votes.
-    async fn read_entries(&self, keys: Vec<(String, Vec<u8>)>) -> Result<Vec<Option<Vec<u8>>>>;
+    async fn read_entries(&self, keys: Vec<(String, Vec<u8>)>) -> ReadResults<Vec<u8>>;
 
     /// Takes account names and idempotency keys.
-    async fn read_payments(
-        &self,
-        keys: Vec<(String, String)>,
-    ) -> Result<Vec<Option<PaymentRecord>>>;
+    async fn read_payments(&self, keys: Vec<(String, String)>) -> ReadResults<PaymentRecord>;
 
     async fn read_votes(&self, id: Hash) -> Result<Vec<u8>>;
+
+    /// Returns once everything that earlier reads have seen is as durable as a confirmed commit.
+    async fn confirm_reads(&self) -> Result<()> {
+        Ok(())
+    }
 
     /// Durably adds those of `accounts` whose names are unused.
     async fn create_accounts(&self, accounts: Vec<AccountRecord>) -> Result<()>;

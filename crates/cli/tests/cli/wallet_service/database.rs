@@ -51,6 +51,30 @@ async fn commits_that_await_a_standby_stay_within_the_session_limit_and_block_no
 }
 
 #[tokio::test]
+async fn commit_that_is_visible_without_its_standby_is_not_confirmed() {
+    let postgres = PostgresServer::start().await;
+    let service = TestService::start(1, Some(postgres.build_config())).await;
+    service.set_outage(true);
+    postgres.set_parameter("synchronous_standby_names", "absent").await;
+    let payment = service.build_payment("user-0", "order", "1");
+    let send_requests = async {
+        assert_eq!(service.submit_payment(&payment).await.0, 503);
+        assert_eq!(postgres.run_query("SELECT status FROM quorumpay.payments"), "pending");
+        assert_eq!(service.get_json("/v1/accounts/user-0/payments/order").await.0, 503);
+    };
+    let statement =
+        format!("SELECT pg_cancel_backend(pid) {OTHER_SESSIONS} AND wait_event = 'SyncRep'");
+    let cancel_waits = wait_until(async || {
+        postgres.run_query(&statement);
+        None
+    });
+    tokio::select! {
+        () = send_requests => {}
+        () = cancel_waits => {}
+    }
+}
+
+#[tokio::test]
 async fn one_timeout_replaces_every_silent_session() {
     let postgres = PostgresServer::start().await;
     let service = TestService::start(1, Some(postgres.build_config())).await;

@@ -3,7 +3,10 @@
 
 use std::{fs, process::Command, sync::Arc, time::Duration};
 
-use quorumpay_harness::wallet_service::{LoadOptions, ServiceLoad};
+use quorumpay_harness::{
+    process_id::ProcessId,
+    wallet_service::{LoadOptions, ServiceLoad},
+};
 use quorumpay_service::{Readiness, load_key_file};
 use quorumpay_wallet_service::{SeedKeys, WalletService};
 use rustix::process::Signal;
@@ -261,4 +264,24 @@ async fn old_backup_repeats_no_payment() {
     assert_eq!(pay_order("order-3", false).await["status"], "final");
     shell.wait_for_balance("shop", 4);
     assert_eq!(pay_order("order-2", true).await["status"], "final");
+}
+
+#[tokio::test]
+async fn balance_is_read_and_payments_are_made_without_a_gateway() {
+    let service = TestService::start(1, None).await;
+    for index in 0..2 {
+        service.network.cluster.get_process(ProcessId::gateway(index)).kill().await.unwrap();
+    }
+    let (status, balance) = service.get_json("/v1/accounts/user-0/balance").await;
+    assert_eq!((status, &balance["balance"]), (200, &json!("1000000.000000")));
+    let wait_for_route = async |expected| {
+        let fetch_route =
+            || service.network.instances[0].fetch_metric("quorumpay_wallet_service_direct_route");
+        wait_until(async || (fetch_route().await.ok()? == expected).then_some(())).await
+    };
+    wait_for_route(1.0).await;
+    let payment = service.make_payment(&service.build_payment("user-0", "order", "1")).await;
+    assert_eq!(payment["status"], "final");
+    service.network.cluster.get_process(ProcessId::gateway(1)).start().unwrap();
+    wait_for_route(0.0).await;
 }

@@ -1,6 +1,7 @@
 //! `quorumpay wallet-service`, with its embedded store and with a real PostgreSQL.
 
 mod api;
+mod backlogs;
 mod database;
 mod expiry;
 mod faults;

@@ -14,7 +14,7 @@ fn replace_directory(source: &Path, target: &Path) {
 
 impl TestService {
     /// Creates the backup of the store, or with `is_recovery` recovers it. Only an embedded store's instance restarts.
-    async fn copy_store(&mut self, postgres: Option<&mut PostgresServer>, is_recovery: bool) {
+    pub async fn copy_store(&mut self, postgres: Option<&mut PostgresServer>, is_recovery: bool) {
         let backup = self.directory.path().join("backup");
         let copy_files = |store: &Path| match is_recovery {
             true => replace_directory(&backup, store),
@@ -39,7 +39,7 @@ impl TestService {
         instance.start().await.unwrap();
     }
 
-    async fn restore_store(&self) {
+    pub async fn restore_store(&self) {
         let request = self.client.post(format!("{}/v1/restore", self.url));
         assert_eq!(request.bearer_auth(&self.token).send().await.unwrap().status(), 204);
     }

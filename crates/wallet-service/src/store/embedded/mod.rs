@@ -2,11 +2,16 @@
 
 mod engine;
 
-use std::{collections::HashSet, path::Path, sync::Arc};
+use std::{
+    collections::HashSet,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use async_trait::async_trait;
 use borsh::BorshDeserialize;
+use parking_lot::RwLock;
 use quorumpay_crypto::sha256;
 use quorumpay_protocol::Hash;
 use tokio::{sync::Mutex, task::spawn_blocking, time::timeout};
@@ -14,8 +19,8 @@ use tokio::{sync::Mutex, task::spawn_blocking, time::timeout};
 use self::engine::{Batch, Engine};
 use super::{
     AccountCommit, AccountRecord, CommitCounter, CounterReport, Database, GroupResult, Identity,
-    Leases, Owner, PARTITION_COUNT, PaymentRecord, Rollback, STORE_TIMEOUT, compute_partition,
-    run_with_timeout,
+    Leases, Owner, PARTITION_COUNT, PaymentRecord, ReadResults, Rollback, STORE_TIMEOUT,
+    compute_partition, run_with_timeout,
 };
 
 /// One encodes its group while the other syncs.
@@ -40,13 +45,47 @@ const ACTIVE_TAG: u8 = 6;
 const UNFINISHED_TAG: u8 = 7;
 
 pub(crate) struct EmbeddedDatabase {
-    records: Arc<Records>,
+    directory: Arc<Directory>,
     /// Held from the check that a name is unused until its account is durable.
     creation_lock: Arc<Mutex<()>>,
 }
 
+struct Directory {
+    path: PathBuf,
+    /// The error if a reopening has failed.
+    records: RwLock<Result<Records, String>>,
+}
+
 struct Records {
     engine: Engine,
+    /// Whether the replay may have completed a commit that had failed.
+    is_reopened: bool,
+}
+
+impl Directory {
+    fn access_records<T>(&self, task: impl FnOnce(&Records) -> Result<T>) -> Result<T> {
+        task(self.records.read().as_ref().map_err(|error| anyhow!("{error}"))?)
+    }
+
+    /// Fails after a failed write, until the disk accepts writes again. It then opens the store as a start does.
+    fn restore_health(&self) -> Result<()> {
+        let Err(error) = self.access_records(|store| store.engine.check_health()) else {
+            return Ok(());
+        };
+        // Reads continue meanwhile.
+        if !Engine::is_repairable(&error) || Engine::probe_disk(&self.path).is_err() {
+            return Err(error);
+        }
+        tracing::warn!(error = format!("{error:#}"), "reopening the store");
+        let mut records = self.records.write();
+        // This releases the directory's lock.
+        *records = Err(String::new());
+        *records = (Engine::open(&self.path, false))
+            .map(|engine| Records { engine, is_reopened: true })
+            .map_err(|error| format!("cannot reopen the store: {error:#}"));
+        drop(records);
+        self.access_records(|_| Ok(()))
+    }
 }
 
 /// Returns what follows the tag in the keys of `account`. It starts with a hash, which selects the shard and decides
@@ -57,24 +96,26 @@ fn build_row_prefix(account: &str) -> Vec<u8> {
 
 impl EmbeddedDatabase {
     pub fn open(directory: &Path, may_create: bool) -> Result<Self> {
-        let engine = Engine::open(directory, may_create)?;
-        Ok(Self { records: Arc::new(Records { engine }), creation_lock: Arc::default() })
+        let records = Records { engine: Engine::open(directory, may_create)?, is_reopened: false };
+        let directory = Directory { path: directory.into(), records: Ok(records).into() };
+        Ok(Self { directory: directory.into(), creation_lock: Arc::default() })
     }
 
     async fn run_blocking<T: Send + 'static>(
         &self,
         task: impl FnOnce(&Records) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let records = self.records.clone();
-        run_with_timeout(move || task(&records)).await
+        let directory = self.directory.clone();
+        run_with_timeout(move || directory.access_records(task)).await
     }
 
     async fn read_by_keys<Key: Send + 'static, T: Send + 'static>(
         &self,
         keys: Vec<Key>,
-        read: fn(&Records, Key) -> Result<T>,
-    ) -> Result<Vec<T>> {
-        self.run_blocking(move |store| keys.into_iter().map(|key| read(store, key)).collect()).await
+        read: fn(&Records, Key) -> Result<Option<T>>,
+    ) -> ReadResults<T> {
+        self.run_blocking(move |store| Ok(keys.into_iter().map(|key| read(store, key)).collect()))
+            .await
     }
 }
 
@@ -100,6 +141,11 @@ impl Records {
             value.extend_from_slice(&self.read_votes(id)?);
         }
         Ok(Some(value))
+    }
+
+    fn has_previous_version(&self, account: &AccountRecord) -> bool {
+        let stored = self.read_record::<AccountRecord>(ACCOUNT_TAG, &account.name, &[]);
+        matches!(stored, Ok(Some(stored)) if stored.version + 1 == account.version)
     }
 
     fn read_rollback(&self) -> Result<Rollback> {
@@ -165,18 +211,15 @@ impl Database for EmbeddedDatabase {
         self.run_blocking(|store| store.engine.commit_batch(batch)).await
     }
 
-    async fn read_accounts(&self, names: Vec<String>) -> Result<Vec<Option<AccountRecord>>> {
+    async fn read_accounts(&self, names: Vec<String>) -> ReadResults<AccountRecord> {
         self.read_by_keys(names, |store, name| store.read_record(ACCOUNT_TAG, &name, &[])).await
     }
 
-    async fn read_entries(&self, keys: Vec<(String, Vec<u8>)>) -> Result<Vec<Option<Vec<u8>>>> {
+    async fn read_entries(&self, keys: Vec<(String, Vec<u8>)>) -> ReadResults<Vec<u8>> {
         self.read_by_keys(keys, Records::read_entry).await
     }
 
-    async fn read_payments(
-        &self,
-        keys: Vec<(String, String)>,
-    ) -> Result<Vec<Option<PaymentRecord>>> {
+    async fn read_payments(&self, keys: Vec<(String, String)>) -> ReadResults<PaymentRecord> {
         self.read_by_keys(keys, |store, (account, key)| store.read_payment(&account, &key)).await
     }
 
@@ -199,25 +242,34 @@ impl Database for EmbeddedDatabase {
         .await
     }
 
-    /// No version can differ: one worker at a time commits to an account, and no commit follows a failed one. That also
-    /// excludes a timeout. The files go back only while the service is stopped.
+    /// It has no timeout, so a commit takes effect after its failure only by a reopening. Until then no version can differ,
+    /// because one worker at a time commits to an account. The files go back only while the service is stopped.
     async fn commit_accounts(
         &self,
         commits: Vec<AccountCommit>,
         counter: CommitCounter,
     ) -> Result<GroupResult> {
-        let (store, counter_value) = (self.records.clone(), counter.value + 1);
-        spawn_blocking(move || {
-            let (mut batch, mut staged_votes) = (Batch::default(), HashSet::new());
-            commits.iter().for_each(|commit| stage_commit(&mut batch, &mut staged_votes, commit));
+        let (directory, counter_value) = (self.directory.clone(), counter.value + 1);
+        let commit_group = move |store: &Records| {
+            let (mut batch, mut staged_votes, mut are_applied) =
+                (Batch::default(), HashSet::new(), Vec::new());
+            for commit in &commits {
+                let is_current = !store.is_reopened || store.has_previous_version(&commit.account);
+                if is_current {
+                    stage_commit(&mut batch, &mut staged_votes, commit);
+                }
+                are_applied.push(is_current);
+            }
             batch.insert_row(&[&build_counter_key(counter.id)], &counter_value);
             store.engine.commit_batch(batch)?;
-            Ok(GroupResult { are_applied: vec![true; commits.len()], counter_value })
-        })
-        .await?
+            Ok(GroupResult { are_applied, counter_value })
+        };
+        spawn_blocking(move || directory.access_records(commit_group)).await?
     }
 
     async fn verify_counters(&self, counters: Vec<CommitCounter>) -> Result<CounterReport> {
+        let directory = self.directory.clone();
+        run_with_timeout(move || directory.restore_health()).await?;
         self.run_blocking(move |store| {
             let stored_ids: Vec<i64> =
                 store.engine.read_row(&[COUNTER_IDS_TAG])?.unwrap_or_default();
@@ -285,9 +337,8 @@ impl Database for EmbeddedDatabase {
         .await
     }
 
-    /// The directory's lock excludes other instances. This fails after a failed write.
+    /// The directory's lock excludes other instances.
     async fn renew_leases(&self) -> Result<Leases> {
-        self.run_blocking(|store| store.engine.check_health()).await?;
         Ok(Leases {
             owners: vec![Owner::Local; PARTITION_COUNT],
             has_acquired: false,

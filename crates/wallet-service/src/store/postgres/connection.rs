@@ -61,7 +61,7 @@ impl Connections {
         let query =
             async { client.query(&client.prepare_cached(statement).await?, parameters).await };
         let error = match timeout(STORE_TIMEOUT, query).await {
-            Ok(Ok(rows)) => return Ok(rows),
+            Ok(Ok(rows)) => return connection.check_replication().map(|()| rows),
             Ok(Err(error)) => error.into(),
             Err(_) => {
                 self.0.manager().connector.retire_generation(&connection);

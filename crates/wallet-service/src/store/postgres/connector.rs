@@ -1,9 +1,13 @@
 //! Opens sessions. Every assumption about the server is set or checked here, for each session.
 
 use std::{
+    future::poll_fn,
     net::SocketAddr,
     path::PathBuf,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -16,7 +20,7 @@ use tokio::{
     sync::Mutex,
     time::{sleep, timeout},
 };
-use tokio_postgres::{Config, config::Host, tls::MakeTlsConnect};
+use tokio_postgres::{AsyncMessage, Config, config::Host, tls::MakeTlsConnect};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::options::{build_tls_connector, load_options};
@@ -39,6 +43,18 @@ const COUNT_SESSIONS: &str = "SELECT count(*) FILTER (WHERE CASE \
 pub(super) struct Session {
     pub client: ClientWrapper,
     generation: u64,
+    is_unreplicated: Arc<AtomicBool>,
+}
+
+impl Session {
+    /// Fails after a commit whose wait for the synchronous standby was cancelled, which the server reports as a success.
+    pub fn check_replication(&self) -> Result<()> {
+        ensure!(
+            !self.is_unreplicated.load(Relaxed),
+            "the wait for the synchronous standby was cancelled"
+        );
+        Ok(())
+    }
 }
 
 pub(super) struct Connector {
@@ -74,7 +90,9 @@ impl Connector {
     }
 
     pub fn is_usable(&self, session: &Session) -> bool {
-        session.generation == self.generation.load(Relaxed) && !session.client.is_closed()
+        session.generation == self.generation.load(Relaxed)
+            && !session.client.is_closed()
+            && session.check_replication().is_ok()
     }
 
     /// Follows a timeout of `session`. The others of its generation may be half-open too.
@@ -99,19 +117,15 @@ impl Connector {
         let prefix = format!("{APPLICATION_PREFIX}{pool_name} ");
         for _ in &addresses {
             let address = &addresses[*address_index % addresses.len()];
-            let generation = self.generation.load(Relaxed);
             let attempt = async {
-                let client = self.connect_to(address, format!("{prefix}{generation}")).await?;
-                prepare_session(&client).await?;
-                let count: i64 = client.query_one(COUNT_SESSIONS, &[&prefix]).await?.get(0);
-                anyhow::Ok((client, count as usize))
+                let session = self.connect_to(address, &prefix).await?;
+                prepare_session(&session.client).await?;
+                let count: i64 = session.client.query_one(COUNT_SESSIONS, &[&prefix]).await?.get(0);
+                anyhow::Ok((count as usize <= max_count).then_some(session))
             };
             match timeout(address_timeout, attempt).await {
-                Ok(Ok((client, count))) if count <= max_count => {
-                    return Ok(Session { client, generation });
-                }
-                Ok(Ok((client, _))) => {
-                    drop(client);
+                Ok(Ok(Some(session))) => return Ok(session),
+                Ok(Ok(None)) => {
                     sleep(REFUSAL_DELAY).await;
                     bail!("{max_count} earlier statements are still running at {address}");
                 }
@@ -145,30 +159,42 @@ impl Connector {
     }
 
     /// The driver's own `connect` has no timeout for the handshake, and always starts at the first host.
-    async fn connect_to(&self, address: &ServerAddress, name: String) -> Result<ClientWrapper> {
-        let mut options = self.options.clone();
-        options.application_name(name);
+    async fn connect_to(&self, address: &ServerAddress, name_prefix: &str) -> Result<Session> {
         match address {
             ServerAddress::Tcp { name, address } => {
                 let stream = TcpStream::connect(address).await?;
                 stream.set_nodelay(true)?;
-                self.run_handshake(&options, stream, name).await
+                self.run_handshake(stream, name, name_prefix).await
             }
             ServerAddress::Unix(path) => {
-                self.run_handshake(&options, UnixStream::connect(path).await?, "").await
+                self.run_handshake(UnixStream::connect(path).await?, "", name_prefix).await
             }
         }
     }
 
     async fn run_handshake<Stream: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
         &self,
-        options: &Config,
         stream: Stream,
         host_name: &str,
-    ) -> Result<ClientWrapper> {
+        name_prefix: &str,
+    ) -> Result<Session> {
+        let (mut options, generation) = (self.options.clone(), self.generation.load(Relaxed));
+        options.application_name(format!("{name_prefix}{generation}"));
         let tls = MakeTlsConnect::<Stream>::make_tls_connect(&mut self.tls.clone(), host_name)?;
-        let (client, connection) = options.connect_raw(stream, tls).await?;
-        Ok(ClientWrapper::new(client, tokio::spawn(async { drop(connection.await) })))
+        let (client, mut connection) = options.connect_raw(stream, tls).await?;
+        let is_unreplicated = Arc::new(AtomicBool::new(false));
+        let flag = is_unreplicated.clone();
+        let task = tokio::spawn(async move {
+            while let Some(Ok(message)) = poll_fn(|context| connection.poll_message(context)).await
+            {
+                // The warning has no code of its own, and its text is translated.
+                if matches!(message, AsyncMessage::Notice(notice) if notice.routine() == Some("SyncRepWaitForLSN"))
+                {
+                    flag.store(true, Relaxed);
+                }
+            }
+        });
+        Ok(Session { client: ClientWrapper::new(client, task), generation, is_unreplicated })
     }
 }
 

@@ -28,7 +28,7 @@ use self::{
 pub(crate) use self::{leases::Instance, options::load_root_certificates};
 use super::{
     AccountCommit, AccountRecord, CommitCounter, CounterReport, Database, GroupResult, Identity,
-    Leases, PaymentRecord,
+    Leases, PaymentRecord, ReadResults,
 };
 use crate::PostgresConfig;
 
@@ -75,10 +75,10 @@ impl PostgresDatabase {
         key_columns: &[Column<'_>],
         key_count: usize,
         parse_row: fn(&Row) -> Result<T>,
-    ) -> Result<Vec<Option<T>>> {
-        let mut results = Vec::from_iter((0..key_count).map(|_| None));
+    ) -> ReadResults<T> {
+        let mut results = Vec::from_iter((0..key_count).map(|_| Ok(None)));
         for row in self.readers.query_rows(statement, &borrow_columns(key_columns)).await? {
-            results[row.get::<_, i64>(0) as usize - 1] = Some(parse_row(&row)?);
+            results[row.get::<_, i64>(0) as usize - 1] = parse_row(&row).map(Some);
         }
         Ok(results)
     }
@@ -115,14 +115,14 @@ impl Database for PostgresDatabase {
         Ok(transaction.commit().await?)
     }
 
-    async fn read_accounts(&self, names: Vec<String>) -> Result<Vec<Option<AccountRecord>>> {
+    async fn read_accounts(&self, names: Vec<String>) -> ReadResults<AccountRecord> {
         let statement = "SELECT position, found.* \
              FROM unnest($1::text[]) WITH ORDINALITY AS requested (name, position), \
              LATERAL (SELECT * FROM quorumpay.accounts WHERE name = requested.name LIMIT 1) AS found";
         self.read_by_keys(statement, &[Box::new(&names)], names.len(), parse_account).await
     }
 
-    async fn read_entries(&self, keys: Vec<(String, Vec<u8>)>) -> Result<Vec<Option<Vec<u8>>>> {
+    async fn read_entries(&self, keys: Vec<(String, Vec<u8>)>) -> ReadResults<Vec<u8>> {
         let statement = "SELECT position, CASE WHEN votes_id IS NULL THEN value \
                  ELSE value || (SELECT votes FROM quorumpay.votes WHERE id = votes_id) END \
              FROM unnest($1::text[], $2::bytea[]) WITH ORDINALITY AS requested (account, key, position), \
@@ -135,10 +135,7 @@ impl Database for PostgresDatabase {
         self.read_by_keys(statement, &columns, keys.len(), |row| Ok(row.try_get(1)?)).await
     }
 
-    async fn read_payments(
-        &self,
-        keys: Vec<(String, String)>,
-    ) -> Result<Vec<Option<PaymentRecord>>> {
+    async fn read_payments(&self, keys: Vec<(String, String)>) -> ReadResults<PaymentRecord> {
         let statement = "SELECT position, found.*, amount::text AS amount_text \
              FROM unnest($1::text[], $2::text[]) WITH ORDINALITY AS requested (account, key, position), \
              LATERAL ( \
@@ -157,6 +154,14 @@ impl Database for PostgresDatabase {
             .first()
             .with_context(|| format!("the votes {} are missing", hex::encode(id)))?
             .get(0))
+    }
+
+    /// A commit becomes visible without its synchronous standby if the primary restarts, or ends its session. Locking a
+    /// row writes to the log, so this transaction waits until the standby has all of that log.
+    async fn confirm_reads(&self) -> Result<()> {
+        let statement = "SELECT FROM quorumpay.identity \
+             WHERE current_setting('synchronous_standby_names') <> '' FOR KEY SHARE";
+        self.writers.query_rows(statement, &[]).await.map(drop)
     }
 
     async fn create_accounts(&self, accounts: Vec<AccountRecord>) -> Result<()> {

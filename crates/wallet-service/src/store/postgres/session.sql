@@ -6,6 +6,7 @@ SELECT set_config(
     CASE current_setting('synchronous_commit') WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END,
     false
 );
+SET client_min_messages = warning;
 SET default_transaction_isolation = 'read committed';
 
 -- Every read is an index lookup, also in a table that was empty when its statement was planned.

@@ -8,7 +8,8 @@ mod batch;
 mod tables;
 
 use std::{
-    fs::DirBuilder,
+    fs::{self, DirBuilder, File},
+    io::{self, Read},
     mem::replace,
     ops::Bound,
     os::unix::fs::DirBuilderExt,
@@ -31,7 +32,7 @@ use quorumpay_storage::{
 pub(super) use self::batch::Batch;
 use self::{
     batch::{Index, Memtable},
-    tables::{Tables, is_damage},
+    tables::Tables,
 };
 
 /// The log between two checkpoints. After a start it doubles from the first value to the second, so that the replayed
@@ -156,12 +157,23 @@ impl Engine {
         if let Some(failure) = &writer.failure {
             bail!("{failure}");
         }
-        let result = write(&mut writer);
-        writer.failure = result.as_ref().err().map(|error| match is_damage(error) {
-            true => format!("{error:#}"),
-            false => format!("the service needs a restart after a failed write: {error:#}"),
+        write(&mut writer)
+            .inspect_err(|error| writer.failure = Some(format!("a write has failed: {error:#}")))
+    }
+
+    /// Returns whether another opening can end `error`.
+    pub fn is_repairable(error: &anyhow::Error) -> bool {
+        !format!("{error:#}").contains(RECOVERY_ADVICE)
+    }
+
+    /// Fails unless `directory` can take a further segment.
+    pub fn probe_disk(directory: &Path) -> io::Result<()> {
+        let path = directory.join("probe");
+        let result = File::create(&path).and_then(|mut file| {
+            io::copy(&mut io::repeat(0).take(LOG_CONFIG.segment_size), &mut file)?;
+            file.sync_all()
         });
-        result
+        result.and(fs::remove_file(path))
     }
 }
 

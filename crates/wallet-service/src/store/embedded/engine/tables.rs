@@ -61,7 +61,7 @@ fn explain_damage(error: anyhow::Error) -> anyhow::Error {
     if is_damage(&error) { error.context(RECOVERY_ADVICE) } else { error }
 }
 
-pub(super) fn is_damage(error: &anyhow::Error) -> bool {
+fn is_damage(error: &anyhow::Error) -> bool {
     match error.downcast_ref() {
         Some(lsm_tree::Error::Io(error)) => {
             matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)

@@ -4,7 +4,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use tempfile::TempDir;
 
 use super::*;
-use crate::store::{Database, EmbeddedDatabase};
+use crate::store::{AccountCommit, AccountRecord, CommitCounter, Database, EmbeddedDatabase};
 
 const ROW_TAG: u8 = 1;
 const INDEX_TAG: u8 = 2;
@@ -189,9 +189,38 @@ fn hung_writer_fails_the_renewal_and_the_creation_of_accounts() {
     let directory = TempDir::new().unwrap();
     let database = EmbeddedDatabase::open(directory.path(), true).unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    let _writer = database.records.engine.writer.lock();
-    let calls =
-        async { tokio::join!(database.renew_leases(), database.create_accounts(Vec::new())) };
+    let records = database.directory.records.read();
+    let _writer = records.as_ref().unwrap().engine.writer.lock();
+    let calls = async {
+        tokio::join!(database.verify_counters(Vec::new()), database.create_accounts(Vec::new()))
+    };
     let (renewal, creation) = runtime.block_on(calls);
     assert!(renewal.is_err() && creation.is_err());
+}
+
+#[tokio::test]
+async fn store_is_reopened_after_a_failed_write_and_refuses_an_outdated_version() {
+    let directory = TempDir::new().unwrap();
+    let database = EmbeddedDatabase::open(directory.path(), true).unwrap();
+    let build_record = |version| {
+        let (name, address, state) = ("alice".into(), String::new(), Vec::new());
+        AccountRecord { name, address, version, next_sequence: 0, is_active: false, state }
+    };
+    let commit_version = async |version| {
+        let (account, entries, payments, votes) =
+            (build_record(version), Vec::new(), Vec::new(), Vec::new());
+        let commit =
+            AccountCommit { account, was_active: false, rollback_id: 0, entries, payments, votes };
+        let result =
+            database.commit_accounts(vec![commit], CommitCounter { id: 0, value: 0 }).await;
+        result.ok().map(|result| result.are_applied[0])
+    };
+    database.create_accounts(vec![build_record(0)]).await.unwrap();
+    assert_eq!(commit_version(1).await, Some(true));
+    let fail_write =
+        |store: &crate::store::embedded::Records| store.engine.run_write(|_| bail!("no space"));
+    database.directory.access_records(fail_write).unwrap_err();
+    assert_eq!(commit_version(2).await, None);
+    database.verify_counters(Vec::new()).await.unwrap();
+    assert_eq!((commit_version(1).await, commit_version(2).await), (Some(false), Some(true)));
 }
