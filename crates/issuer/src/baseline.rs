@@ -26,7 +26,7 @@ pub fn list_order_lists(entries: impl IntoIterator<Item = NetworkEntry>) -> Vec<
         match entry {
             NetworkEntry::IssuerConfig(signed) => lists.extend_from_slice(&signed.config.baseline),
             NetworkEntry::Orders(signed) => lists.push(signed.list.clone()),
-            NetworkEntry::KeyChange(_) => {}
+            NetworkEntry::KeyChange(_) | NetworkEntry::SeizureBounds(_) => {}
         }
     }
     lists

@@ -1,14 +1,15 @@
 //! Reads the network's entries, hands new ones to the validators, and collects their acknowledgments.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{collections::{BTreeSet, HashMap}, sync::Arc, time::Duration};
 
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use quorumpay_client::DelegateCredential;
 use quorumpay_protocol::{
     Address, Committee, IncarnationVector, Network, NetworkEntry, NetworkEntryTable, Signed,
     SignedTransfer, Slot, TransferId, ValidatorIndex,
     issuer::{
-        AcknowledgmentQuorum, OrderAcknowledgment, OrderList, OrderState, PendingDebit,
+        AcknowledgmentQuorum, MAX_BOUNDED_ADDRESSES, SeizureBounds, OrderAcknowledgment, OrderList, OrderState, PendingDebit,
         SeizureProof,
     },
     limits::MAX_LIST_LENGTH,
@@ -24,8 +25,10 @@ use crate::{
 };
 
 const INVALID_RESPONSE: &str = "its response is invalid";
+/// For each validator.
+const MAX_CONCURRENT_QUERIES: usize = 8;
 
-/// One validator's acknowledgment for each request of a round.
+/// Those of one validator for each request of a round, or those of each validator for one request.
 type Acknowledgments = Vec<Signed<OrderAcknowledgment>>;
 
 /// The issuer's or an auditor's connection to a network. Each operation has the same timeout.
@@ -79,7 +82,7 @@ impl IssuerClient {
                     && orders.find_config(&signed.config_id).map(|config| config.number)
                         <= last_former_number
             }
-            NetworkEntry::KeyChange(_) => false,
+            NetworkEntry::KeyChange(_) | NetworkEntry::SeizureBounds(_) => false,
         })
     }
 
@@ -96,9 +99,43 @@ impl IssuerClient {
                 .flat_map(|list| list.addresses)
                 .collect(),
         };
+        self.store_seizure_bounds(&addresses).await?;
         let quorums = self.fetch_quorums(&addresses).await?;
         let results = addresses.into_iter().zip(quorums);
         Ok(results.filter(|_| proposal.find_config_id().is_none()).collect())
+    }
+
+    /// Adds a [`SeizureBounds`] entry for those of `addresses` that are seized and have no bound. The next quorum
+    /// of acknowledgments has stored it.
+    pub async fn store_seizure_bounds(&mut self, addresses: &[Address]) -> Result<(), Error> {
+        let is_unbounded = |address: &Address| self.table.get_orders().is_seized(address) && self.table.get_seizure_bound(address).is_none();
+        let mut addresses = Vec::from_iter(addresses.iter().copied().filter(is_unbounded));
+        if addresses.is_empty() {
+            return Ok(());
+        }
+        addresses.extend(self.list_mergeable_addresses());
+        let (_, answers) = self.collect_acknowledgments(&addresses, MAX_BOUNDED_ADDRESSES).await?;
+        let config_id = self.table.get_orders().get_config().map(|(id, _)| id);
+        for (request, acknowledgments) in answers {
+            let current = acknowledgments.iter().filter(|each| each.body.config_id == config_id);
+            let bounds = SeizureBounds::new(request, OrderAcknowledgment::select_compatible(current));
+            self.table.adopt_entry(&self.connections.network, &NetworkEntry::SeizureBounds(bounds.into()))?;
+        }
+        Ok(())
+    }
+
+    /// Returns addresses of small entries of bounds, once there are many. Each entry has a quorum's signatures.
+    fn list_mergeable_addresses(&self) -> Vec<Address> {
+        const MAX_SMALL_ENTRY_COUNT: usize = 16;
+        let lists = self.table.iter_identified_entries().filter_map(|(_, entry)| match entry {
+            NetworkEntry::SeizureBounds(bounds) => Some(bounds.get_addresses()),
+            _ => None,
+        });
+        let small = Vec::from_iter(lists.filter(|list| list.len() < MAX_BOUNDED_ADDRESSES / 2));
+        if small.len() < MAX_SMALL_ENTRY_COUNT {
+            return Vec::new();
+        }
+        Vec::from_iter(BTreeSet::from_iter(small.concat()))
     }
 
     /// Returns a quorum of acknowledgments for each of `addresses`. A validator first gets the entries that it lacks.
@@ -106,7 +143,7 @@ impl IssuerClient {
         &self,
         addresses: &[Address],
     ) -> Result<Vec<AcknowledgmentQuorum>, Error> {
-        Ok(self.collect_acknowledgments(addresses).await?.0)
+        Ok(self.collect_acknowledgments(addresses, MAX_LIST_LENGTH).await?.0)
     }
 
     /// Returns the proof of a seizure, and the quorum in it.
@@ -114,10 +151,11 @@ impl IssuerClient {
         &self,
         address: Address,
     ) -> Result<(SeizureProof, AcknowledgmentQuorum), Error> {
-        let (mut quorums, nonce, last_round) = self.collect_acknowledgments(&[address]).await?;
+        let (mut quorums, mut answers) = self.collect_acknowledgments(&[address], 1).await?;
+        let (ReadRequest { nonce, .. }, last_round) = answers.pop().expect("a round has a request");
         let is_member =
             |signed: &Signed<_>| quorums[0].members.iter().any(|each| each.0 == signed.signer);
-        let acknowledgments = last_round.into_iter().flatten().filter(is_member).collect();
+        let acknowledgments = last_round.into_iter().filter(is_member).collect();
         let proof =
             SeizureProof::new(self.get_network().get_committee(), address, nonce, acknowledgments);
         proof.verify(self.get_network()).or(Err(Error::NotSeized))?;
@@ -154,18 +192,19 @@ impl IssuerClient {
         Some(tokio::time::timeout(TIMEOUT, first).await.ok()?.ok()?.0)
     }
 
-    /// Also returns the nonce and the acknowledgments of the last round.
+    /// Also returns each request of each round, with its acknowledgments. A request has up to `chunk_length` addresses.
     async fn collect_acknowledgments(
         &self,
         addresses: &[Address],
-    ) -> Result<(Vec<AcknowledgmentQuorum>, [u8; 16], Vec<Acknowledgments>), Error> {
+        chunk_length: usize,
+    ) -> Result<(Vec<AcknowledgmentQuorum>, Vec<(ReadRequest, Acknowledgments)>), Error> {
         let (mut quorums, mut rounds) =
             (vec![None; addresses.len()], self.connections.start_rounds());
-        let mut first_sequences = HashMap::new();
+        let (mut first_sequences, mut answers) = (HashMap::new(), Vec::new());
         loop {
             let open = Vec::from_iter((0..addresses.len()).filter(|each| quorums[*each].is_none()));
             let nonce = rand::random();
-            let requests = Vec::from_iter(open.chunks(MAX_LIST_LENGTH).map(|chunk| ReadRequest {
+            let requests = Vec::from_iter(open.chunks(chunk_length).map(|chunk| ReadRequest {
                 nonce,
                 addresses: chunk.iter().map(|index| addresses[*index]).collect(),
             }));
@@ -195,8 +234,12 @@ impl IssuerClient {
                         || sequence > *first_sequences.entry(index).or_insert(sequence) + 1
                 });
             }
+            let mut columns = Vec::from_iter(results.into_iter().map(Vec::into_iter));
+            for request in requests {
+                answers.push((request, columns.iter_mut().filter_map(Iterator::next).collect()));
+            }
             if quorums.iter().all(Option::is_some) {
-                return Ok((quorums.into_iter().flatten().collect(), nonce, results));
+                return Ok((quorums.into_iter().flatten().collect(), answers));
             }
         }
     }
@@ -231,15 +274,12 @@ impl IssuerClient {
         requests: &[ReadRequest],
     ) -> ExchangeResult<Acknowledgments> {
         self.submit_missing_entries(validator).await?;
-        let mut acknowledgments = Vec::new();
-        for request in requests {
-            let response =
-                self.connections.send_request(validator, Request::QueryOrders(request.clone()));
-            let committee = self.get_network().get_committee();
-            let verified = verify_acknowledgment(committee, validator, request, response.await?);
-            acknowledgments.push(verified.ok_or(INVALID_RESPONSE)?);
-        }
-        Ok(acknowledgments)
+        let committee = self.get_network().get_committee();
+        let exchanges = Vec::from_iter(requests.iter().map(|request| async move {
+            let response = self.connections.send_request(validator, Request::QueryOrders(request.clone()));
+            verify_acknowledgment(committee, validator, request, response.await?).ok_or_else(|| INVALID_RESPONSE.to_owned())
+        }));
+        stream::iter(exchanges).buffered(MAX_CONCURRENT_QUERIES).try_collect().await
     }
 
     async fn submit_missing_entries(&self, validator: ValidatorIndex) -> ExchangeResult<()> {

@@ -244,7 +244,7 @@ fn get_signatures_mut(entry: &mut NetworkEntry) -> Option<&mut Vec<KeySignature>
     match entry {
         NetworkEntry::IssuerConfig(signed) => Some(&mut Arc::make_mut(signed).signatures),
         NetworkEntry::Orders(signed) => Some(&mut Arc::make_mut(signed).signatures),
-        NetworkEntry::KeyChange(_) => None,
+        NetworkEntry::KeyChange(_) | NetworkEntry::SeizureBounds(_) => None,
     }
 }
 
@@ -312,8 +312,7 @@ mod tests {
         }));
         for list in lists.clone() {
             let signed = SignedOrders { config_id, list, signatures: Vec::new() };
-            table.insert_entry(
-                test.network.get_id(),
+            table.insert_entry(&test.network,
                 table.get_end(),
                 NetworkEntry::Orders(signed.into()),
             );

@@ -224,7 +224,7 @@ impl LedgerLoader {
                 }
                 SnapshotItem::Deferred(record) => self.deferred_records.push(*record),
                 SnapshotItem::NetworkEntry(position, entry) => {
-                    local.network_entries.insert_entry(network.get_id(), position, entry)
+                    local.network_entries.insert_entry(network, position, entry)
                 }
                 SnapshotItem::Checkpoints(table) => local.checkpoints = *table,
             }
@@ -348,7 +348,7 @@ impl LedgerLoader {
             }
             LogEntry::CountedNetworkEntry(entry) | LogEntry::NetworkEntry(entry) => {
                 let table = &mut self.ledger.local.network_entries;
-                table.insert_entry(self.ledger.network.get_id(), table.get_end(), entry);
+                table.insert_entry(&self.ledger.network, table.get_end(), entry);
             }
             LogEntry::Network(id) => self.check_network_id(id)?,
             LogEntry::Checkpoints(table) => {

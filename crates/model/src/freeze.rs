@@ -25,6 +25,7 @@ pub const STRANDED_BALANCE: &str = "a seized account keeps its stranded amount";
 pub const APPLICABLE_CERTIFICATE: &str = "every validator applies a frozen account's certificate";
 pub const CLOSABLE_SLOT: &str = "the owner can close a slot that a quorum has not locked";
 pub const REACHABLE_PROMISE: &str = "a quorum with one order can acknowledge it at any sequences";
+pub const LASTING_STRANDED_AMOUNT: &str = "a later quorum proves no less than a stored one";
 /// Any device of the key completes a stored proposal after the unfreeze.
 pub const NO_FROZEN_PROPOSAL: &str = "an attempt during a freeze leaves no proposal";
 
@@ -66,6 +67,8 @@ pub enum Rule {
     /// The stranded amount starts from the (f + 1)-th highest balance, and not from the highest.
     DiscardHighestBalances,
     SubtractPendingTotal,
+    /// An acknowledgment omits a lock that a stored quorum has excluded. Recoveries spread such a lock.
+    OmitExcludedLocks,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,6 +101,8 @@ pub struct FreezeModel {
     pub losses: &'static [usize],
     /// How many of its first slots the owner may close.
     pub closable_count: u8,
+    /// Whether the issuer stores the first proof of a seizure at the validators, and collects another.
+    pub stores_bound: bool,
     pub removed_rule: Option<Rule>,
 }
 
@@ -130,6 +135,7 @@ pub enum Action {
     ProposeInFreeze {
         validator: usize,
     },
+    StoreBound,
     LoseDisk,
     Report {
         validator: usize,
@@ -158,6 +164,8 @@ struct Promise {
     order: usize,
     certifiable: IndexSet,
     stranded: u8,
+    /// `None` if the acknowledgments differ in it.
+    sequence: Option<u8>,
 }
 
 /// The global state.
@@ -173,6 +181,8 @@ pub struct State {
     has_frozen_proposal: bool,
     kept_acknowledgment: Option<(u8, Validator)>,
     promise: Option<Promise>,
+    /// An earlier promise that every validator has. Without it, a validator shows only more locks.
+    bound: Option<Promise>,
     loss_count: u8,
     /// During a recovery, the honest validators that have reported.
     reporters: Option<IndexSet>,
@@ -292,9 +302,13 @@ impl FreezeModel {
         }
         let is_unbounded = self.has_rule(Rule::AbstentionIsUnbounded)
             && pair.iter().any(|each| each.locks.len() > 1);
+        let bound = state.bound.filter(|bound| {
+            bound.sequence <= Some(lowest_sequence) && self.has_rule(Rule::OmitExcludedLocks)
+        });
         let pending = self.select_transfers(|index, transfer| {
-            (is_unbounded && transfer.sequence == sequence)
-                || pair.iter().any(|each| each.locks.contains(index))
+            ((is_unbounded && transfer.sequence == sequence)
+                || pair.iter().any(|each| each.locks.contains(index)))
+                && bound.is_none_or(|bound| bound.certifiable.contains(index))
         });
         let pending_total = pending.iter().map(|index| self.transfers[index].amount).max();
         let pending_total = pending_total.filter(|_| self.has_rule(Rule::SubtractPendingTotal));
@@ -318,6 +332,7 @@ impl FreezeModel {
                 Order::Seize => balance.saturating_sub(pending_total.unwrap_or(0)),
                 _ => 0,
             },
+            sequence: (!is_mixed).then_some(sequence),
         })
     }
 
@@ -373,6 +388,7 @@ impl Model for FreezeModel {
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         let subject = self.find_subject(state);
         actions.extend((state.signed_order_count < self.orders.len()).then_some(Action::SignOrder));
+        actions.extend((self.stores_bound && state.bound.is_none()).then_some(Action::StoreBound));
         actions.extend(HONEST_PAIRS.map(|voters| Action::CloseSlot { voters }));
         for validator in 0..HONEST_COUNT {
             let orders = 0..state.signed_order_count;
@@ -464,6 +480,9 @@ impl Model for FreezeModel {
                 next.has_frozen_proposal |= funded.contains(self.transfers.len() - 1)
                     && !self.has_rule(Rule::RefuseFrozenProposal);
             }
+            Action::StoreBound => {
+                next.bound = Some(next.promise.take().filter(|promise| promise.sequence.is_some())?);
+            }
             Action::LoseDisk => {
                 next.loss_count += 1;
                 next.reporters = Some(IndexSet::EMPTY);
@@ -519,6 +538,11 @@ impl Model for FreezeModel {
                             || model.compute_promise(state, *pair).is_some()
                     },
                 )
+            }),
+            Property::always(LASTING_STRANDED_AMOUNT, |_, state: &State| {
+                state.bound.zip(state.promise).is_none_or(|(bound, later)| {
+                    later.sequence < bound.sequence || later.stranded >= bound.stranded
+                })
             }),
             Property::always(NO_FROZEN_PROPOSAL, |_, state: &State| !state.has_frozen_proposal),
             Property::sometimes("a promise includes a certified transfer", |_, state: &State| {

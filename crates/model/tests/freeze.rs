@@ -3,7 +3,7 @@
 use std::num::NonZeroUsize;
 
 use quorumpay_model::freeze::{
-    APPLICABLE_CERTIFICATE, Action, CLOSABLE_SLOT, FREEZE_PROMISE, FreezeModel, NO_FROZEN_PROPOSAL,
+    APPLICABLE_CERTIFICATE, Action, CLOSABLE_SLOT, FREEZE_PROMISE, FreezeModel, LASTING_STRANDED_AMOUNT, NO_FROZEN_PROPOSAL,
     Order::*, REACHABLE_PROMISE, Rule, STRANDED_BALANCE, Transfer, check_freeze,
 };
 use quorumpay_model::{Outcome, Search};
@@ -19,6 +19,7 @@ const FREEZE: FreezeModel = FreezeModel {
     orders: &[Freeze],
     losses: &[0],
     closable_count: 0,
+    stores_bound: false,
     removed_rule: None,
 };
 const SEIZURE: FreezeModel = FreezeModel { orders: &[Seize], ..FREEZE };
@@ -29,6 +30,7 @@ const NEW_CONFIG: FreezeModel = FreezeModel { orders: &[Seize, Reconfigure], ..F
 const KEY_CHANGE: FreezeModel = FreezeModel { orders: &[Seize, ChangeKeys], ..FREEZE };
 const EQUIVOCATION: FreezeModel = FreezeModel { transfers: ONE_SLOT, ..SEIZURE };
 const CLOSED_SLOTS: FreezeModel = FreezeModel { closable_count: 2, ..SEIZURE };
+const STORED_BOUND: FreezeModel = FreezeModel { stores_bound: true, ..SEIZURE };
 const TWO_LOSSES: FreezeModel = FreezeModel { losses: &[0, 1], ..SEIZURE };
 
 fn check_model(model: FreezeModel) -> Outcome<Action> {
@@ -48,6 +50,7 @@ fn promises_hold_with_a_byzantine_validator_and_disk_losses() {
         KEY_CHANGE,
         EQUIVOCATION,
         CLOSED_SLOTS,
+        STORED_BOUND,
         TWO_LOSSES,
     ] {
         let outcome = check_model(model);
@@ -79,6 +82,7 @@ fn each_rule_is_needed() {
         (Rule::AbstentionIsUnbounded, EQUIVOCATION, STRANDED_BALANCE),
         (Rule::DiscardHighestBalances, SEIZURE, STRANDED_BALANCE),
         (Rule::SubtractPendingTotal, SEIZURE, STRANDED_BALANCE),
+        (Rule::OmitExcludedLocks, STORED_BOUND, LASTING_STRANDED_AMOUNT),
     ] {
         let outcome = check_model(FreezeModel { removed_rule: Some(rule), ..model });
         assert_eq!(outcome.violated_invariant, Some(expected), "{rule:?}");

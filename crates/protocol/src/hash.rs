@@ -53,6 +53,7 @@ pub enum Domain {
     Orders = 43,
     OrderAcknowledgment = 44,
     RecoveryRequest = 45,
+    SeizureBounds = 46,
     Approval = 48,
     KeyProposal = 49,
     KeyContents = 50,

@@ -12,9 +12,9 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    EntryId, KeyChange, KeyChangeError, Network, NetworkId,
+    Address, EntryId, KeyChange, KeyChangeError, Network, NetworkId,
     codec::get_encoded_length,
-    issuer::{IssuerError, OrderTable, SignedConfig, SignedOrders},
+    issuer::{BoundTable, IssuerError, OrderTable, SeizureBound, SeizureBounds, SignedConfig, SignedOrders},
     limits::{MAX_LIST_LENGTH, TARGET_LIST_BYTES},
 };
 
@@ -23,6 +23,7 @@ pub enum NetworkEntry {
     IssuerConfig(Arc<SignedConfig>),
     Orders(Arc<SignedOrders>),
     KeyChange(Arc<KeyChange>),
+    SeizureBounds(Arc<SeizureBounds>),
 }
 
 /// The log, snapshots and reports share this encoding, so variants are only appended.
@@ -33,6 +34,7 @@ enum EncodedEntry {
     KeyChange(Arc<KeyChange>),
     /// A configuration, and its `keeps_seizures_from`.
     KeepingConfig(Arc<SignedConfig>, u64),
+    SeizureBounds(Arc<SeizureBounds>),
 }
 
 impl BorshSerialize for NetworkEntry {
@@ -44,6 +46,7 @@ impl BorshSerialize for NetworkEntry {
             },
             Self::Orders(signed) => EncodedEntry::Orders(signed),
             Self::KeyChange(change) => EncodedEntry::KeyChange(change),
+            Self::SeizureBounds(bounds) => EncodedEntry::SeizureBounds(bounds),
         };
         encoded.serialize(writer)
     }
@@ -55,6 +58,7 @@ impl BorshDeserialize for NetworkEntry {
             EncodedEntry::IssuerConfig(signed) => Self::IssuerConfig(signed),
             EncodedEntry::Orders(signed) => Self::Orders(signed),
             EncodedEntry::KeyChange(change) => Self::KeyChange(change),
+            EncodedEntry::SeizureBounds(bounds) => Self::SeizureBounds(bounds),
             EncodedEntry::KeepingConfig(mut signed, number) => {
                 Arc::make_mut(&mut signed).config.keeps_seizures_from = Some(number);
                 Self::IssuerConfig(signed)
@@ -70,6 +74,7 @@ impl NetworkEntry {
             Self::IssuerConfig(signed) => signed.config.compute_id(network_id),
             Self::Orders(signed) => signed.compute_id(),
             Self::KeyChange(change) => EntryId(change.proposal.hash_contents()),
+            Self::SeizureBounds(bounds) => bounds.compute_id(),
         }
     }
 
@@ -104,12 +109,17 @@ pub struct NetworkEntryTable {
     entries: BTreeMap<u64, (EntryId, NetworkEntry)>,
     ids: HashSet<EntryId>,
     orders: OrderTable,
+    bounds: BoundTable,
 }
 
 impl NetworkEntryTable {
     #[inline]
     pub fn get_orders(&self) -> &OrderTable {
         &self.orders
+    }
+
+    pub fn get_seizure_bound(&self, address: &Address) -> Option<SeizureBound> {
+        self.bounds.get_bound(address).filter(|_| self.orders.is_seized(address))
     }
 
     /// Returns the position of the next entry, which is 0 while the table is empty. It never decreases,
@@ -151,17 +161,27 @@ impl NetworkEntryTable {
             NetworkEntry::Orders(signed) => {
                 self.orders.find_config_of_new_orders(signed).map(|config| signed.verify(config))
             }
+            NetworkEntry::SeizureBounds(bounds) => {
+                let committee = network.get_committee();
+                bounds.check_shape(committee)?;
+                let is_kept = bounds.get_config_id().is_some_and(|id| self.orders.find_config(&id).is_some());
+                (is_kept && !self.bounds.list_new_bounds(committee, bounds).is_empty()).then(|| bounds.verify(committee))
+            }
         };
         Ok(verification.transpose()?.is_some())
     }
 
     /// Adds an `entry` that [`Self::check_entry`] has accepted, now or before it was stored. `position` is
     /// at least [`Self::get_end`].
-    pub fn insert_entry(&mut self, network_id: &NetworkId, position: u64, entry: NetworkEntry) {
-        let id = entry.compute_id(network_id);
+    pub fn insert_entry(&mut self, network: &Network, position: u64, entry: NetworkEntry) {
+        let id = entry.compute_id(network.get_id());
         let superseded = match &entry {
             NetworkEntry::KeyChange(_) => Default::default(),
-            NetworkEntry::IssuerConfig(signed) => self.orders.install_config(position, id, signed),
+            NetworkEntry::IssuerConfig(signed) => {
+                let orders = self.orders.install_config(position, id, signed);
+                [orders, self.bounds.retain_configs(|id| self.orders.find_config(id).is_some())].concat()
+            }
+            NetworkEntry::SeizureBounds(bounds) => self.bounds.insert_bounds(network.get_committee(), position, bounds),
             NetworkEntry::Orders(signed) => self.orders.insert_orders(position, signed),
         };
         for (id, _) in superseded.iter().filter_map(|position| self.entries.remove(position)) {
@@ -179,7 +199,7 @@ impl NetworkEntryTable {
     ) -> Result<bool, EntryError> {
         let is_new = self.check_entry(network, entry)?;
         if is_new {
-            self.insert_entry(network.get_id(), self.get_end(), entry.clone());
+            self.insert_entry(network, self.get_end(), entry.clone());
         }
         Ok(is_new)
     }

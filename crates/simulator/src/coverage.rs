@@ -110,6 +110,7 @@ pub enum Counter {
     AcknowledgedFreezes,
     FreezesWithLocks,
     FreezesAcrossSequences,
+    SeizureBounds,
     IssuerReconfigurations,
 }
 

@@ -1,10 +1,10 @@
 //! `quorumpay issuer` on running processes.
 
-use std::{fs, time::Duration};
+use std::{collections::BTreeSet, fs, time::Duration};
 
 use quorumpay_harness::{cluster::ClusterOptions, faults::disk::wipe_data};
 use quorumpay_protocol::{
-    Amount, Sequence,
+    Amount, NetworkEntry, Sequence,
     message::{RefusalReason, Request, Response},
     proposal::{Ballot, Proposal, ProposalTerms, ProposedTransfer},
     recovery::Phase,
@@ -339,6 +339,43 @@ async fn locked_account_gets_back_all_but_its_higher_transfer() {
     shell.run_command(&format!("{freeze} --permit {transfer_id}"));
     test.settle_transfer(half_locked).await;
     assert_eq!(shell.run_command(&recover)["reissued"], Amount(91).to_string());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stranded_amount_outlasts_a_recovery_that_abstains() {
+    let (test, shell) = (TestCluster::start(&[1000, 100, 1]).await, Shell::new());
+    configure_issuer(&test, &shell);
+    let transfers = [5, 7].map(|units| test.keys.sign_transfer(1, 0, &[(2, units)]));
+    for index in 0..4 {
+        test.get_relay(index).kill().await.unwrap();
+    }
+    for index in 0..4 {
+        test.request_vote(index, &transfers[index / 2]).await;
+    }
+    // The entries of single seizures are merged.
+    for account in (1..2).chain(10..27) {
+        let address = format_address(&test, account);
+        shell.run_command(&format!("issuer seize {address} --reference case-16 {KEYS}"));
+    }
+    for index in 0..4 {
+        test.get_relay(index).start().unwrap();
+    }
+    for index in 0..2 {
+        let validator = test.get_validator(index);
+        validator.kill().await.unwrap();
+        wipe_data(validator.get_setup()).await.unwrap();
+        validator.start().unwrap();
+        test.wait_for_status(index, |status| status.phase == Phase::Active).await;
+    }
+    let status = shell.run_command(&format!("issuer status {}", format_address(&test, 1)));
+    assert_eq!(status["accounts"][0]["stranded"], Amount(93).to_string());
+    let response = test.send_request(0, Request::ListNetworkEntries { start: 0 }).await;
+    let Response::NetworkEntries { entries, .. } = response else { panic!("{response:?}") };
+    let counts = entries.iter().filter_map(|(_, entry)| match entry {
+        NetworkEntry::SeizureBounds(bounds) => Some(bounds.get_addresses().len()),
+        _ => None,
+    });
+    assert_eq!(BTreeSet::from_iter(counts), [1, 17].into());
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -22,13 +22,15 @@ pub enum PendingDebit {
     },
     /// Any: the validator abstains, or cannot identify its lock.
     Unbounded,
+    /// Any up to this total, which a [`super::SeizureBound`] proves.
+    AtMost(Amount),
 }
 
 impl PendingDebit {
     pub fn get_total(&self) -> Amount {
         match self {
             Self::None => Amount::ZERO,
-            Self::Locked { total, .. } => *total,
+            Self::Locked { total, .. } | Self::AtMost(total) => *total,
             Self::Unbounded => Amount(u64::MAX),
         }
     }
@@ -193,13 +195,21 @@ impl SeizureProof {
     pub fn verify(&self, network: &Network) -> Result<Amount, SeizureError> {
         let (committee, acknowledgments) = (network.get_committee(), &self.acknowledgments);
         committee.add_key_changes(&self.key_changes)?;
-        let hash = ReadRequest { nonce: self.nonce, addresses: vec![self.address] }.compute_hash();
-        let signatures = prepare_quorum(committee, &hash, acknowledgments, |body| &body.view)?;
-        if !committee.get_prepared_keys().verify_batch(&signatures) {
-            return Err(CertificateError::InvalidSignature.into());
-        }
+        let request = ReadRequest { nonce: self.nonce, addresses: vec![self.address] };
+        verify_acknowledgments(committee, &request, acknowledgments)?;
         AcknowledgmentQuorum::select(committee, acknowledgments.iter(), 0)
             .and_then(|quorum| quorum.compute_stranded(committee))
             .ok_or(SeizureError::NotSeized)
     }
+}
+
+/// Succeeds if `acknowledgments` answer `request`, ascend by signer, and are a compatible quorum.
+pub(super) fn verify_acknowledgments(
+    committee: &Committee,
+    request: &ReadRequest,
+    acknowledgments: &[Signed<OrderAcknowledgment>],
+) -> Result<(), CertificateError> {
+    let signatures = prepare_quorum(committee, &request.compute_hash(), acknowledgments, |body| &body.view)?;
+    let is_valid = committee.get_prepared_keys().verify_batch(&signatures);
+    is_valid.then_some(()).ok_or(CertificateError::InvalidSignature)
 }

@@ -4,6 +4,7 @@
 //! checkpoint depends on them.
 
 mod acknowledgment;
+mod bounds;
 mod config;
 mod order;
 mod signers;
@@ -16,6 +17,8 @@ pub use acknowledgment::{
     AccountAcknowledgment, AcknowledgmentQuorum, OrderAcknowledgment, PendingDebit, SeizureError,
     SeizureProof,
 };
+pub(crate) use bounds::BoundTable;
+pub use bounds::{MAX_BOUNDED_ADDRESSES, SeizureBound, SeizureBounds};
 pub use config::{IssuerConfig, MAX_BASELINE_BYTES, SignedConfig};
 pub use order::{MAX_REFERENCE_BYTES, Order, OrderList, OrderState, SignedOrders};
 pub use signers::{KeySignature, MAX_SIGNER_KEYS, Signers};
@@ -39,4 +42,8 @@ pub enum IssuerError {
     InvalidReference(usize),
     #[error("the baseline has {0} bytes, and the limit is {MAX_BASELINE_BYTES}")]
     BaselineTooLarge(usize),
+    #[error("the acknowledgments are not for one configuration and at most {MAX_BOUNDED_ADDRESSES} addresses")]
+    InvalidBounds,
+    #[error("the acknowledgments are no valid quorum: {0}")]
+    InvalidQuorum(#[from] crate::CertificateError),
 }

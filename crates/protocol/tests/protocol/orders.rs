@@ -14,7 +14,7 @@ fn list_states(test: &TestNetwork, entries: &[&NetworkEntry]) -> [Option<OrderSt
     }
     for (position, entry) in table.iter_entries(0) {
         let decoded = codec::decode(&codec::encode(&entry)).unwrap();
-        reloaded.insert_entry(test.network.get_id(), position, decoded);
+        reloaded.insert_entry(&test.network, position, decoded);
     }
     std::array::from_fn(|account| {
         let (address, orders) = (TestNetwork::derive_address(account), table.get_orders());

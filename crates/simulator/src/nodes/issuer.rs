@@ -11,10 +11,10 @@ use std::{
 
 use quorumpay_driver::Operation;
 use quorumpay_protocol::{
-    Address, Amount, Batch, NetworkEntry, Sequence, Signed, SignedTransfer, Slot, TransferId,
+    Address, Amount, Batch, NetworkEntry, NetworkEntryTable, Sequence, Signed, SignedTransfer, Slot, TransferId,
     expiry::{ExpiryRequest, Revocation},
     issuer::{
-        AcknowledgmentQuorum, Order, OrderAcknowledgment, OrderList, OrderState, PendingDebit,
+        AcknowledgmentQuorum, Order, OrderAcknowledgment, OrderList, OrderState, PendingDebit, SeizureBounds,
     },
     message::{Envelope, ReadRequest, RefusalReason, Request, Response},
     proposal::{Ballot, Proposal, ProposalTerms, ProposedTransfer},
@@ -65,6 +65,7 @@ pub struct IssuerNode {
     /// Each with the index of its target.
     promises: Vec<(usize, AcknowledgmentQuorum)>,
     transfers: Vec<(TransferId, SignedTransfer)>,
+    bound_count: usize,
     has_final_orders: bool,
     end_time: Option<Duration>,
     next_request_id: u64,
@@ -97,6 +98,7 @@ impl IssuerNode {
             acknowledgments: BTreeMap::new(),
             promises: Vec::new(),
             transfers: Vec::new(),
+            bound_count: 0,
             has_final_orders: false,
             end_time: None,
             next_request_id: 0,
@@ -360,6 +362,18 @@ impl IssuerNode {
                     false => held[held.len() - 1].clone(),
                 },
             ));
+        let compatible = OrderAcknowledgment::select_compatible(held.iter());
+        let bounds = NetworkEntry::SeizureBounds(SeizureBounds::new(self.query.clone(), compatible).into());
+        let mut table = NetworkEntryTable::default();
+        // The final orders are submitted with every entry, so their number is limited.
+        if self.bound_count < 3 && self.find_stranded().is_some() {
+            table.insert_entry(&scenario.network, 0, self.config.clone());
+            if table.check_entry(&scenario.network, &bounds) == Ok(true) {
+                self.bound_count += 1;
+                self.entries.push(bounds);
+                scheduler.coverage.increment(Counter::SeizureBounds);
+            }
+        }
         let count = random.draw_item(&[scenario.get_honest_quorum(), held.len()]);
         let mut drawn = random.draw_items(&held, count);
         let Some(mut forged) = drawn.first().cloned() else { return };
@@ -418,7 +432,7 @@ impl IssuerNode {
                 let is_shown = quorum.members.iter().any(|(_, account)| match account.pending {
                     PendingDebit::None => false,
                     PendingDebit::Locked { transfer_id, .. } => transfer_id == id,
-                    PendingDebit::Unbounded => sequence == account.next_sequence,
+                    PendingDebit::Unbounded | PendingDebit::AtMost(_) => sequence == account.next_sequence,
                 });
                 let is_permitted =
                     first.order.is_some_and(|order| order.state == OrderState::Permitted(id));

@@ -9,7 +9,7 @@ use quorumpay_protocol::{
     issuer::{
         AccountAcknowledgment, OrderAcknowledgment, OrderState,
         OrderState::{Frozen, Permitted, Seized, Unfrozen},
-        PendingDebit, SeizureError, SeizureProof,
+        PendingDebit, SeizureBounds, SeizureError, SeizureProof,
     },
     message::{ReadRequest, RefusalReason, Rejection, Request, Response},
     proposal::{Ballot, Proposal, ProposalTerms, ProposedTransfer},
@@ -224,6 +224,50 @@ fn routine_configuration_keeps_seizures_across_a_restart_and_a_recovery() {
         [0, 1, 2].map(|index| cluster.offer_transfer(index, &cluster.sign_transfer(0, 1))),
         [FROZEN; 3]
     );
+}
+
+#[test]
+fn stored_quorum_limits_the_locks_that_a_recovery_spreads() {
+    for (early_amounts, expected) in [(&[][..], BALANCE), (&[5], BALANCE - 5), (&[5, 7], BALANCE - 7)] {
+        let (mut cluster, config) = start_cluster();
+        let seizure = cluster.sign_order(&config, 1, Seized);
+        for (index, amount) in early_amounts.iter().enumerate() {
+            cluster.collect_votes(&[index], &cluster.sign_transfer(0, *amount));
+        }
+        cluster.submit_entry(&[0, 1], &seizure);
+        let [a, b] = [0, 1].map(|index| cluster.fetch_acknowledgment(index));
+        let c = cluster.forge_statement(3, &build_query().compute_hash(), a.body.clone());
+        let bounds = NetworkEntry::SeizureBounds(SeizureBounds::new(build_query(), [&a, &b, &c]).into());
+        cluster.submit_entry(&[1], &bounds);
+
+        // Validator 2 gets a transfer before the order.
+        cluster.collect_votes(&[2], &cluster.sign_transfer(0, BALANCE));
+        cluster.wipe_and_recover(0, &[1, 2]);
+        cluster.restart_node(0);
+        cluster.pass_start_up_check(0);
+        [seizure, bounds].iter().for_each(|entry| cluster.submit_entry(&[2], entry));
+        let later = [0, 1, 2].map(|index| cluster.fetch_acknowledgment(index));
+        assert_eq!(cluster.verify_seizure(&later), Ok(Amount(expected)));
+
+        // A configuration that ends the seizure ends its bound.
+        let list = TestNetwork::build_order_list(1, Seized, [0]);
+        cluster.submit_entry(&[2], &cluster.test.sign_issuer_config(2, vec![list]));
+        assert_eq!(cluster.fetch_acknowledgment(2).body.accounts[0].pending.get_total(), Amount(BALANCE));
+    }
+}
+
+#[test]
+fn bound_needs_a_quorum_of_valid_signatures() {
+    let (mut cluster, config) = start_cluster();
+    cluster.collect_votes(&[2], &cluster.sign_transfer(0, 5));
+    cluster.submit_order(&config, 1, Seized);
+    let [a, b, mut altered] = [0, 1, 2].map(|index| cluster.fetch_acknowledgment(index));
+    altered.body.accounts[0].pending = PendingDebit::None;
+    for acknowledgments in [&[&a, &b][..], &[&a, &b, &b], &[&a, &b, &altered]] {
+        let bounds = SeizureBounds::new(build_query(), acknowledgments.iter().copied());
+        cluster.send_request(2, Request::SubmitNetworkEntries(vec![NetworkEntry::SeizureBounds(bounds.into())]));
+        assert_eq!(cluster.fetch_acknowledgment(2).body.accounts[0].pending.get_total(), Amount(5));
+    }
 }
 
 #[test]

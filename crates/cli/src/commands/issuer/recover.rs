@@ -96,6 +96,7 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
         if let Some(reference) = arguments.reference.as_ref().filter(|_| !is_seized) {
             seize_account(&mut client, address, reference, &keys).await?;
         }
+        client.store_seizure_bounds(&[address]).await?;
         let (proof, quorum) = client.fetch_seizure_proof(address).await?;
         if let Some(path) = &arguments.proof {
             write_output_file(path, proof.encode_file())?;

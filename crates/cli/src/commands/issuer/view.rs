@@ -210,7 +210,7 @@ impl AccountView {
         let pending = quorum.members.iter().map(|(_, account)| account.pending);
         let locks = BTreeMap::from_iter(pending.clone().filter_map(|pending| match pending {
             PendingDebit::Locked { transfer_id, total } => Some((transfer_id, total)),
-            PendingDebit::None | PendingDebit::Unbounded => None,
+            PendingDebit::None | PendingDebit::Unbounded | PendingDebit::AtMost(_) => None,
         }));
         Self {
             address: network.format_address(address),
@@ -221,7 +221,7 @@ impl AccountView {
             locks: (locks.into_iter())
                 .map(|(transfer_id, total)| LockView { transfer_id, total, outputs: Vec::new() })
                 .collect(),
-            has_unknown_lock: pending.into_iter().any(|pending| pending == PendingDebit::Unbounded),
+            has_unknown_lock: pending.into_iter().any(|pending| matches!(pending, PendingDebit::Unbounded | PendingDebit::AtMost(_))),
         }
     }
 
