@@ -20,9 +20,12 @@ Only `--discard all` starts anew, and lists the seizures to keep. A baseline tha
 
 `--discard all` skips a number, so that a routine draft of the same time neither wins nor is kept later.
 
+The first version let a routine configuration take effect alone. In simulator seed 441, a validator missed a `--discard all` that had kept a seizure in its baseline, and got its successor first. That ended the
+earlier seizure there. A successor now waits for such a baseline, which every source lists before it.
+
 ## Tests
 
-`KeepEarlierSeizures` and `AdoptEarlierSeizures` each have a counterexample in `crates/model/tests/freeze.rs`. The simulator's issuer built each baseline from its own perfect knowledge, and now lists no seizure in three of four.
+`KeepEarlierSeizures`, `AdoptEarlierSeizures` and `RequireLastBaseline` each have a counterexample in `crates/model/tests/freeze.rs`. The simulator's issuer built each baseline from its own perfect knowledge, and now lists no seizure in three of four.
 `seizures_outlast_routine_configurations_in_any_order_of_arrival`, `routine_configuration_keeps_seizures_across_a_restart_and_a_recovery`, `keys_change_after_60_000_single_seizures` and, on processes,
 `new_configuration_keeps_or_discards_the_orders` show the fix.
 

@@ -1,6 +1,10 @@
 //! Reads the network's entries, hands new ones to the validators, and collects their acknowledgments.
 
-use std::{collections::{BTreeSet, HashMap}, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -9,8 +13,8 @@ use quorumpay_protocol::{
     Address, Committee, IncarnationVector, Network, NetworkEntry, NetworkEntryTable, Signed,
     SignedTransfer, Slot, TransferId, ValidatorIndex,
     issuer::{
-        AcknowledgmentQuorum, MAX_BOUNDED_ADDRESSES, SeizureBounds, OrderAcknowledgment, OrderList, OrderState, PendingDebit,
-        SeizureProof,
+        AcknowledgmentQuorum, MAX_BOUNDED_ADDRESSES, OrderAcknowledgment, OrderList, OrderState,
+        PendingDebit, SeizureBounds, SeizureProof,
     },
     limits::MAX_LIST_LENGTH,
     message::{ReadRequest, Request, Response, SlotStatus},
@@ -108,7 +112,10 @@ impl IssuerClient {
     /// Adds a [`SeizureBounds`] entry for those of `addresses` that are seized and have no bound. The next quorum
     /// of acknowledgments has stored it.
     pub async fn store_seizure_bounds(&mut self, addresses: &[Address]) -> Result<(), Error> {
-        let is_unbounded = |address: &Address| self.table.get_orders().is_seized(address) && self.table.get_seizure_bound(address).is_none();
+        let is_unbounded = |address: &Address| {
+            self.table.get_orders().is_seized(address)
+                && self.table.get_seizure_bound(address).is_none()
+        };
         let mut addresses = Vec::from_iter(addresses.iter().copied().filter(is_unbounded));
         if addresses.is_empty() {
             return Ok(());
@@ -118,8 +125,12 @@ impl IssuerClient {
         let config_id = self.table.get_orders().get_config().map(|(id, _)| id);
         for (request, acknowledgments) in answers {
             let current = acknowledgments.iter().filter(|each| each.body.config_id == config_id);
-            let bounds = SeizureBounds::new(request, OrderAcknowledgment::select_compatible(current));
-            self.table.adopt_entry(&self.connections.network, &NetworkEntry::SeizureBounds(bounds.into()))?;
+            let bounds =
+                SeizureBounds::new(request, OrderAcknowledgment::select_compatible(current));
+            self.table.adopt_entry(
+                &self.connections.network,
+                &NetworkEntry::SeizureBounds(bounds.into()),
+            )?;
         }
         Ok(())
     }
@@ -276,8 +287,10 @@ impl IssuerClient {
         self.submit_missing_entries(validator).await?;
         let committee = self.get_network().get_committee();
         let exchanges = Vec::from_iter(requests.iter().map(|request| async move {
-            let response = self.connections.send_request(validator, Request::QueryOrders(request.clone()));
-            verify_acknowledgment(committee, validator, request, response.await?).ok_or_else(|| INVALID_RESPONSE.to_owned())
+            let response =
+                self.connections.send_request(validator, Request::QueryOrders(request.clone()));
+            verify_acknowledgment(committee, validator, request, response.await?)
+                .ok_or_else(|| INVALID_RESPONSE.to_owned())
         }));
         stream::iter(exchanges).buffered(MAX_CONCURRENT_QUERIES).try_collect().await
     }

@@ -312,10 +312,7 @@ mod tests {
         }));
         for list in lists.clone() {
             let signed = SignedOrders { config_id, list, signatures: Vec::new() };
-            table.insert_entry(&test.network,
-                table.get_end(),
-                NetworkEntry::Orders(signed.into()),
-            );
+            table.insert_entry(&test.network, table.get_end(), NetworkEntry::Orders(signed.into()));
         }
         for (discard, kept_lists) in [(Discard::Freezes, Vec::new()), (Discard::All, lists)] {
             let IssuerConfig { number, keeps_seizures_from, baseline, .. } =

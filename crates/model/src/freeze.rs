@@ -42,6 +42,8 @@ pub enum Rule {
     KeepEarlierSeizures,
     /// A validator that has such a configuration still adopts those seizures, also from a report.
     AdoptEarlierSeizures,
+    /// A routine configuration has no effect before the last one that has replaced all seizures.
+    RequireLastBaseline,
     RefuseLockedTransfer,
     RefuseEndorsedTransfer,
     /// An order removes no lock.
@@ -78,9 +80,9 @@ pub enum Order {
     /// Freezes, except for the first transfer.
     Permit,
     Seize,
-    /// A new configuration, whose baseline has an earlier seizure. It is the last order.
+    /// A new configuration, whose baseline has an earlier seizure. No order follows it, except a routine configuration.
     Reconfigure,
-    /// A routine configuration that was drafted before every other order, and so has an empty baseline.
+    /// A routine configuration with an empty baseline. It keeps the seizures from any [`Self::Reconfigure`] on.
     ChangeKeys,
 }
 
@@ -244,6 +246,11 @@ impl FreezeModel {
         };
         let is_new =
             match [validator.order, order].map(|each| Some(self.orders[usize::from(each?)])) {
+                [Some(Order::Seize), Some(Order::ChangeKeys)]
+                    if self.orders.contains(&Order::Reconfigure) =>
+                {
+                    !self.has_rule(Rule::RequireLastBaseline)
+                }
                 [Some(Order::Seize), Some(Order::ChangeKeys)] => {
                     !self.has_rule(Rule::KeepEarlierSeizures)
                 }
@@ -481,7 +488,8 @@ impl Model for FreezeModel {
                     && !self.has_rule(Rule::RefuseFrozenProposal);
             }
             Action::StoreBound => {
-                next.bound = Some(next.promise.take().filter(|promise| promise.sequence.is_some())?);
+                next.bound =
+                    Some(next.promise.take().filter(|promise| promise.sequence.is_some())?);
             }
             Action::LoseDisk => {
                 next.loss_count += 1;

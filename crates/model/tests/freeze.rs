@@ -3,8 +3,9 @@
 use std::num::NonZeroUsize;
 
 use quorumpay_model::freeze::{
-    APPLICABLE_CERTIFICATE, Action, CLOSABLE_SLOT, FREEZE_PROMISE, FreezeModel, LASTING_STRANDED_AMOUNT, NO_FROZEN_PROPOSAL,
-    Order::*, REACHABLE_PROMISE, Rule, STRANDED_BALANCE, Transfer, check_freeze,
+    APPLICABLE_CERTIFICATE, Action, CLOSABLE_SLOT, FREEZE_PROMISE, FreezeModel,
+    LASTING_STRANDED_AMOUNT, NO_FROZEN_PROPOSAL, Order::*, REACHABLE_PROMISE, Rule,
+    STRANDED_BALANCE, Transfer, check_freeze,
 };
 use quorumpay_model::{Outcome, Search};
 
@@ -28,6 +29,8 @@ const PERMIT: FreezeModel = FreezeModel { orders: &[Freeze, Permit], ..FREEZE };
 const UNFROZEN_SEIZURE: FreezeModel = FreezeModel { orders: &[Seize, Unfreeze], ..FREEZE };
 const NEW_CONFIG: FreezeModel = FreezeModel { orders: &[Seize, Reconfigure], ..FREEZE };
 const KEY_CHANGE: FreezeModel = FreezeModel { orders: &[Seize, ChangeKeys], ..FREEZE };
+const SKIPPED_CONFIG: FreezeModel =
+    FreezeModel { orders: &[Seize, Reconfigure, ChangeKeys], ..FREEZE };
 const EQUIVOCATION: FreezeModel = FreezeModel { transfers: ONE_SLOT, ..SEIZURE };
 const CLOSED_SLOTS: FreezeModel = FreezeModel { closable_count: 2, ..SEIZURE };
 const STORED_BOUND: FreezeModel = FreezeModel { stores_bound: true, ..SEIZURE };
@@ -48,6 +51,7 @@ fn promises_hold_with_a_byzantine_validator_and_disk_losses() {
         UNFROZEN_SEIZURE,
         NEW_CONFIG,
         KEY_CHANGE,
+        SKIPPED_CONFIG,
         EQUIVOCATION,
         CLOSED_SLOTS,
         STORED_BOUND,
@@ -66,6 +70,7 @@ fn each_rule_is_needed() {
         (Rule::InstallBaseline, NEW_CONFIG, STRANDED_BALANCE),
         (Rule::KeepEarlierSeizures, KEY_CHANGE, STRANDED_BALANCE),
         (Rule::AdoptEarlierSeizures, KEY_CHANGE, STRANDED_BALANCE),
+        (Rule::RequireLastBaseline, SKIPPED_CONFIG, STRANDED_BALANCE),
         (Rule::RefuseLockedTransfer, FREEZE, FREEZE_PROMISE),
         (Rule::RefuseEndorsedTransfer, FREEZE, FREEZE_PROMISE),
         (Rule::KeepLocks, FREEZE, FREEZE_PROMISE),

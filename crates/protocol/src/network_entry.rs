@@ -14,7 +14,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{
     Address, EntryId, KeyChange, KeyChangeError, Network, NetworkId,
     codec::get_encoded_length,
-    issuer::{BoundTable, IssuerError, OrderTable, SeizureBound, SeizureBounds, SignedConfig, SignedOrders},
+    issuer::{
+        BoundTable, IssuerError, OrderTable, SeizureBound, SeizureBounds, SignedConfig,
+        SignedOrders,
+    },
     limits::{MAX_LIST_LENGTH, TARGET_LIST_BYTES},
 };
 
@@ -164,8 +167,10 @@ impl NetworkEntryTable {
             NetworkEntry::SeizureBounds(bounds) => {
                 let committee = network.get_committee();
                 bounds.check_shape(committee)?;
-                let is_kept = bounds.get_config_id().is_some_and(|id| self.orders.find_config(&id).is_some());
-                (is_kept && !self.bounds.list_new_bounds(committee, bounds).is_empty()).then(|| bounds.verify(committee))
+                let is_kept =
+                    bounds.get_config_id().is_some_and(|id| self.orders.find_config(&id).is_some());
+                (is_kept && !self.bounds.list_new_bounds(committee, bounds).is_empty())
+                    .then(|| bounds.verify(committee))
             }
         };
         Ok(verification.transpose()?.is_some())
@@ -179,9 +184,12 @@ impl NetworkEntryTable {
             NetworkEntry::KeyChange(_) => Default::default(),
             NetworkEntry::IssuerConfig(signed) => {
                 let orders = self.orders.install_config(position, id, signed);
-                [orders, self.bounds.retain_configs(|id| self.orders.find_config(id).is_some())].concat()
+                [orders, self.bounds.retain_configs(|id| self.orders.find_config(id).is_some())]
+                    .concat()
             }
-            NetworkEntry::SeizureBounds(bounds) => self.bounds.insert_bounds(network.get_committee(), position, bounds),
+            NetworkEntry::SeizureBounds(bounds) => {
+                self.bounds.insert_bounds(network.get_committee(), position, bounds)
+            }
             NetworkEntry::Orders(signed) => self.orders.insert_orders(position, signed),
         };
         for (id, _) in superseded.iter().filter_map(|position| self.entries.remove(position)) {

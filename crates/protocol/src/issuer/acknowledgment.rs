@@ -209,7 +209,8 @@ pub(super) fn verify_acknowledgments(
     request: &ReadRequest,
     acknowledgments: &[Signed<OrderAcknowledgment>],
 ) -> Result<(), CertificateError> {
-    let signatures = prepare_quorum(committee, &request.compute_hash(), acknowledgments, |body| &body.view)?;
+    let signatures =
+        prepare_quorum(committee, &request.compute_hash(), acknowledgments, |body| &body.view)?;
     let is_valid = committee.get_prepared_keys().verify_batch(&signatures);
     is_valid.then_some(()).ok_or(CertificateError::InvalidSignature)
 }

@@ -50,9 +50,11 @@ impl SeizureBound {
         let shown = quorum.members.iter().map(|(_, account)| account.pending);
         let highest = shown.clone().max_by_key(PendingDebit::get_total)?;
         let is_only = shown.into_iter().all(|each| each == highest || each == PendingDebit::None);
-        (is_seized && !quorum.spans_sequences() && highest != PendingDebit::Unbounded).then(|| Self {
-            sequence: quorum.members[0].1.next_sequence,
-            pending: if is_only { highest } else { PendingDebit::AtMost(highest.get_total()) },
+        (is_seized && !quorum.spans_sequences() && highest != PendingDebit::Unbounded).then(|| {
+            Self {
+                sequence: quorum.members[0].1.next_sequence,
+                pending: if is_only { highest } else { PendingDebit::AtMost(highest.get_total()) },
+            }
         })
     }
 
@@ -78,7 +80,10 @@ impl SeizureBounds {
         for Signed { signer, body, signature } in acknowledgments {
             match groups.iter_mut().find(|group| group.body == *body) {
                 Some(group) => group.signatures.push((*signer, *signature)),
-                None => groups.push(SignerGroup { body: body.clone(), signatures: vec![(*signer, *signature)] }),
+                None => groups.push(SignerGroup {
+                    body: body.clone(),
+                    signatures: vec![(*signer, *signature)],
+                }),
             }
         }
         Self { request, groups }
@@ -103,7 +108,9 @@ impl SeizureBounds {
         let is_valid = address_count <= MAX_BOUNDED_ADDRESSES
             && signer_count <= committee.get_size()
             && self.groups.iter().all(|SignerGroup { body, signatures }| {
-                !signatures.is_empty() && body.accounts.len() == address_count && body.config_id == self.get_config_id()
+                !signatures.is_empty()
+                    && body.accounts.len() == address_count
+                    && body.config_id == self.get_config_id()
             });
         is_valid.then_some(()).ok_or(IssuerError::InvalidBounds)
     }
@@ -115,7 +122,11 @@ impl SeizureBounds {
     fn list_acknowledgments(&self) -> Vec<Signed<OrderAcknowledgment>> {
         let mut list = Vec::new();
         for SignerGroup { body, signatures } in &self.groups {
-            list.extend(signatures.iter().map(|&(signer, signature)| Signed { signer, body: body.clone(), signature }));
+            list.extend(signatures.iter().map(|&(signer, signature)| Signed {
+                signer,
+                body: body.clone(),
+                signature,
+            }));
         }
         list.sort_by_key(|signed| signed.signer);
         list
@@ -152,7 +163,11 @@ impl BoundTable {
         self.bounds.get(address).map(|(bound, _)| *bound)
     }
 
-    pub fn list_new_bounds(&self, committee: &Committee, entry: &SeizureBounds) -> Vec<(Address, SeizureBound)> {
+    pub fn list_new_bounds(
+        &self,
+        committee: &Committee,
+        entry: &SeizureBounds,
+    ) -> Vec<(Address, SeizureBound)> {
         let mut bounds = entry.list_bounds(committee);
         bounds.retain(|(address, new)| {
             self.bounds.get(address).is_none_or(|(old, position)| {
@@ -164,10 +179,16 @@ impl BoundTable {
     }
 
     /// Returns the positions of the entries that this supersedes.
-    pub fn insert_bounds(&mut self, committee: &Committee, position: u64, entry: &SeizureBounds) -> Vec<u64> {
+    pub fn insert_bounds(
+        &mut self,
+        committee: &Committee,
+        position: u64,
+        entry: &SeizureBounds,
+    ) -> Vec<u64> {
         let bounds = HashMap::<_, _>::from_iter(self.list_new_bounds(committee, entry));
         let (config_id, address_count) = (entry.get_config_id(), entry.get_addresses().len());
-        self.sources.insert(position, BoundSource { config_id, address_count, bound_count: bounds.len() });
+        self.sources
+            .insert(position, BoundSource { config_id, address_count, bound_count: bounds.len() });
         let mut superseded = Vec::new();
         for (address, bound) in bounds {
             if let Some((_, old)) = self.bounds.insert(address, (bound, position)) {
@@ -181,7 +202,10 @@ impl BoundTable {
 
     /// Removes the bounds of every configuration whose seizures have ended, and returns their positions.
     pub fn retain_configs(&mut self, is_kept: impl Fn(&EntryId) -> bool) -> Vec<u64> {
-        let ended = self.sources.iter().filter(|(_, source)| !source.config_id.as_ref().is_some_and(&is_kept));
+        let ended = self
+            .sources
+            .iter()
+            .filter(|(_, source)| !source.config_id.as_ref().is_some_and(&is_kept));
         let positions = self.remove_sources(ended.map(|(position, _)| *position).collect());
         self.bounds.retain(|_, (_, position)| self.sources.contains_key(position));
         positions
@@ -189,8 +213,8 @@ impl BoundTable {
 
     fn remove_sources(&mut self, positions: Vec<u64>) -> Vec<u64> {
         for position in &positions {
- self.sources.remove(position);
-}
+            self.sources.remove(position);
+        }
         positions
     }
 }

@@ -42,7 +42,9 @@ pub enum IssuerError {
     InvalidReference(usize),
     #[error("the baseline has {0} bytes, and the limit is {MAX_BASELINE_BYTES}")]
     BaselineTooLarge(usize),
-    #[error("the acknowledgments are not for one configuration and at most {MAX_BOUNDED_ADDRESSES} addresses")]
+    #[error(
+        "the acknowledgments are not for one configuration and at most {MAX_BOUNDED_ADDRESSES} addresses"
+    )]
     InvalidBounds,
     #[error("the acknowledgments are no valid quorum: {0}")]
     InvalidQuorum(#[from] crate::CertificateError),

@@ -80,7 +80,20 @@ impl OrderTable {
     pub(crate) fn is_new_config(&self, id: EntryId, config: &IssuerConfig) -> bool {
         let is_kept =
             self.get_config().is_some_and(|(_, own)| own.keeps_seizures_of(config.number));
-        self.is_highest_config(id, config) || (is_kept && self.find_config(&id).is_none())
+        match self.is_highest_config(id, config) {
+            true => config
+                .keeps_seizures_from
+                .is_none_or(|number| self.has_complete_baseline_from(number)),
+            false => is_kept && self.find_config(&id).is_none(),
+        }
+    }
+
+    /// Returns whether a configuration with at least `number` has listed every seizure that it keeps. Without
+    /// that one, its successor would end those seizures here.
+    fn has_complete_baseline_from(&self, number: u64) -> bool {
+        let mut configs =
+            self.config.iter().chain(self.earlier_configs.values()).map(|each| &each.signed.config);
+        configs.any(|config| config.keeps_seizures_from.is_none() && config.number >= number)
     }
 
     fn is_highest_config(&self, id: EntryId, config: &IssuerConfig) -> bool {

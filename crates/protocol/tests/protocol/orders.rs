@@ -45,8 +45,11 @@ fn seizures_outlast_routine_configurations_in_any_order_of_arrival() {
         let interleaved = (0..3).flat_map(|step| order.map(|group| &groups[group][step]));
         let sequential = order.iter().flat_map(|group| &groups[*group]);
         for entries in [Vec::from_iter(interleaved), Vec::from_iter(sequential)] {
-            let seized = Some(Seized);
-            assert_eq!(list_states(&test, &entries), [seized, None, seized, seized, seized]);
+            // Every source lists the first configuration before its successors.
+            let (entries, seized) = ([vec![&first], entries].concat(), Some(Seized));
+            let expected = [seized, None, seized, seized, seized];
+            assert_eq!(list_states(&test, &entries), expected);
+            assert_eq!(list_states(&test, &[&entries[..], &[&last]].concat()), expected);
             for later in [[&discarding, &last], [&last, &discarding]] {
                 let all = [&entries[..], &later, &entries].concat();
                 assert_eq!(list_states(&test, &all), [None, None, seized, None, None]);

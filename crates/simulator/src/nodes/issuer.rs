@@ -11,10 +11,12 @@ use std::{
 
 use quorumpay_driver::Operation;
 use quorumpay_protocol::{
-    Address, Amount, Batch, NetworkEntry, NetworkEntryTable, Sequence, Signed, SignedTransfer, Slot, TransferId,
+    Address, Amount, Batch, NetworkEntry, NetworkEntryTable, Sequence, Signed, SignedTransfer,
+    Slot, TransferId,
     expiry::{ExpiryRequest, Revocation},
     issuer::{
-        AcknowledgmentQuorum, Order, OrderAcknowledgment, OrderList, OrderState, PendingDebit, SeizureBounds,
+        AcknowledgmentQuorum, Order, OrderAcknowledgment, OrderList, OrderState, PendingDebit,
+        SeizureBounds,
     },
     message::{Envelope, ReadRequest, RefusalReason, Request, Response},
     proposal::{Ballot, Proposal, ProposalTerms, ProposedTransfer},
@@ -363,7 +365,8 @@ impl IssuerNode {
                 },
             ));
         let compatible = OrderAcknowledgment::select_compatible(held.iter());
-        let bounds = NetworkEntry::SeizureBounds(SeizureBounds::new(self.query.clone(), compatible).into());
+        let bounds =
+            NetworkEntry::SeizureBounds(SeizureBounds::new(self.query.clone(), compatible).into());
         let mut table = NetworkEntryTable::default();
         // The final orders are submitted with every entry, so their number is limited.
         if self.bound_count < 3 && self.find_stranded().is_some() {
@@ -432,7 +435,9 @@ impl IssuerNode {
                 let is_shown = quorum.members.iter().any(|(_, account)| match account.pending {
                     PendingDebit::None => false,
                     PendingDebit::Locked { transfer_id, .. } => transfer_id == id,
-                    PendingDebit::Unbounded | PendingDebit::AtMost(_) => sequence == account.next_sequence,
+                    PendingDebit::Unbounded | PendingDebit::AtMost(_) => {
+                        sequence == account.next_sequence
+                    }
                 });
                 let is_permitted =
                     first.order.is_some_and(|order| order.state == OrderState::Permitted(id));

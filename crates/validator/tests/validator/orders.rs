@@ -228,7 +228,9 @@ fn routine_configuration_keeps_seizures_across_a_restart_and_a_recovery() {
 
 #[test]
 fn stored_quorum_limits_the_locks_that_a_recovery_spreads() {
-    for (early_amounts, expected) in [(&[][..], BALANCE), (&[5], BALANCE - 5), (&[5, 7], BALANCE - 7)] {
+    for (early_amounts, expected) in
+        [(&[][..], BALANCE), (&[5], BALANCE - 5), (&[5, 7], BALANCE - 7)]
+    {
         let (mut cluster, config) = start_cluster();
         let seizure = cluster.sign_order(&config, 1, Seized);
         for (index, amount) in early_amounts.iter().enumerate() {
@@ -237,7 +239,8 @@ fn stored_quorum_limits_the_locks_that_a_recovery_spreads() {
         cluster.submit_entry(&[0, 1], &seizure);
         let [a, b] = [0, 1].map(|index| cluster.fetch_acknowledgment(index));
         let c = cluster.forge_statement(3, &build_query().compute_hash(), a.body.clone());
-        let bounds = NetworkEntry::SeizureBounds(SeizureBounds::new(build_query(), [&a, &b, &c]).into());
+        let bounds =
+            NetworkEntry::SeizureBounds(SeizureBounds::new(build_query(), [&a, &b, &c]).into());
         cluster.submit_entry(&[1], &bounds);
 
         // Validator 2 gets a transfer before the order.
@@ -252,7 +255,10 @@ fn stored_quorum_limits_the_locks_that_a_recovery_spreads() {
         // A configuration that ends the seizure ends its bound.
         let list = TestNetwork::build_order_list(1, Seized, [0]);
         cluster.submit_entry(&[2], &cluster.test.sign_issuer_config(2, vec![list]));
-        assert_eq!(cluster.fetch_acknowledgment(2).body.accounts[0].pending.get_total(), Amount(BALANCE));
+        assert_eq!(
+            cluster.fetch_acknowledgment(2).body.accounts[0].pending.get_total(),
+            Amount(BALANCE)
+        );
     }
 }
 
@@ -265,7 +271,10 @@ fn bound_needs_a_quorum_of_valid_signatures() {
     altered.body.accounts[0].pending = PendingDebit::None;
     for acknowledgments in [&[&a, &b][..], &[&a, &b, &b], &[&a, &b, &altered]] {
         let bounds = SeizureBounds::new(build_query(), acknowledgments.iter().copied());
-        cluster.send_request(2, Request::SubmitNetworkEntries(vec![NetworkEntry::SeizureBounds(bounds.into())]));
+        cluster.send_request(
+            2,
+            Request::SubmitNetworkEntries(vec![NetworkEntry::SeizureBounds(bounds.into())]),
+        );
         assert_eq!(cluster.fetch_acknowledgment(2).body.accounts[0].pending.get_total(), Amount(5));
     }
 }

@@ -221,7 +221,9 @@ impl AccountView {
             locks: (locks.into_iter())
                 .map(|(transfer_id, total)| LockView { transfer_id, total, outputs: Vec::new() })
                 .collect(),
-            has_unknown_lock: pending.into_iter().any(|pending| matches!(pending, PendingDebit::Unbounded | PendingDebit::AtMost(_))),
+            has_unknown_lock: pending.into_iter().any(|pending| {
+                matches!(pending, PendingDebit::Unbounded | PendingDebit::AtMost(_))
+            }),
         }
     }
 

@@ -41,13 +41,16 @@ pub(crate) fn acknowledge_orders(
     };
     let locks = ledger.get_locks().locate_locks(&request.addresses);
     let table = ledger.get_network_entries();
-    let bounds = Vec::from_iter(locks.iter().map(|(_, identity, _)| table.get_seizure_bound(&identity.slot.sender)));
+    let bounds = Vec::from_iter(
+        locks.iter().map(|(_, identity, _)| table.get_seizure_bound(&identity.slot.sender)),
+    );
     let (signer, announcements) = (signer.clone(), ledger.get_incarnations().get_announcements());
     server.queue_query_after_commit(context, permit, move |archives| {
         for ((index, identity, location), bound) in locks.into_iter().zip(bounds) {
             let lock = read_pending_debit(archives, signer.network.get_id(), &identity, location);
             let pending = lock.unwrap_or(PendingDebit::Unbounded);
-            body.accounts[index].pending = bound.map_or(pending, |bound| bound.limit_pending(identity.slot.sequence, pending));
+            body.accounts[index].pending =
+                bound.map_or(pending, |bound| bound.limit_pending(identity.slot.sequence, pending));
         }
         let acknowledgment = signer.sign_statement(&request.compute_hash(), body).into();
         Ok(Response::Orders { acknowledgment, announcements })
