@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, fs, time::Duration};
 
 use quorumpay_harness::{cluster::ClusterOptions, faults::disk::wipe_data};
+use quorumpay_issuer::IssuerClient;
 use quorumpay_protocol::{
     Amount, NetworkEntry, Sequence,
     message::{RefusalReason, Request, Response},
@@ -369,9 +370,10 @@ async fn stranded_amount_outlasts_a_recovery_that_abstains() {
     }
     let status = shell.run_command(&format!("issuer status {}", format_address(&test, 1)));
     assert_eq!(status["accounts"][0]["stranded"], Amount(93).to_string());
-    let response = test.send_request(0, Request::ListNetworkEntries { start: 0 }).await;
-    let Response::NetworkEntries { entries, .. } = response else { panic!("{response:?}") };
-    let counts = entries.iter().filter_map(|(_, entry)| match entry {
+    let credential = test.cluster.load_auditor_credential().unwrap();
+    let network = test.cluster.get_network().clone();
+    let client = IssuerClient::connect(network, credential, Duration::from_secs(60)).await.unwrap();
+    let counts = client.get_table().iter_entries(0).filter_map(|(_, entry)| match entry {
         NetworkEntry::SeizureBounds(bounds) => Some(bounds.get_addresses().len()),
         _ => None,
     });
