@@ -8,6 +8,9 @@ use url::{Host, Url};
 /// Replaces `Authorization` for a QuorumPay credential, where a proxy needs that header for itself.
 pub const CREDENTIAL_HEADER: &str = "quorumpay-authorization";
 
+/// A shorter part of a URL is no key, and replacing it would garble a message.
+const MIN_SECRET_BYTES: usize = 8;
+
 /// No variant quotes the URL.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum UrlError {
@@ -17,6 +20,10 @@ pub enum UrlError {
     UnsupportedScheme,
     #[error("the URL has a fragment; write `#` in a password or an API key as %23")]
     Fragment,
+    #[error(
+        "the URL has `@` after its host; write `/`, `?` and `@` in a password as %2F, %3F and %40"
+    )]
+    MisplacedUserInformation,
     #[error("the URL has a malformed `#partition=`: {0}")]
     Partition(#[from] PartitionError),
     #[error(
@@ -32,6 +39,8 @@ pub struct ServerUrl {
     /// Without user information.
     url: Url,
     basic_authorization: Option<String>,
+    /// The parts that a server may quote, longest first.
+    secrets: Vec<String>,
 }
 
 impl ServerUrl {
@@ -46,8 +55,17 @@ impl ServerUrl {
             let bytes = Vec::from_iter(percent_decode_str(&user_information));
             format!("Basic {}", BASE64_STANDARD.encode(bytes))
         });
-        url.set_username("").and(url.set_password(None)).expect("an HTTP URL has a host");
-        Ok(Self { url, basic_authorization })
+        let values = url.query().unwrap_or_default().split('&');
+        let values = values.map(|pair| pair.split_once('=').map_or(pair, |(_, value)| value));
+        let parts = (url.path().split('/').chain(values).chain([url.username()]))
+            .chain(url.password())
+            .chain(basic_authorization.iter().filter_map(|text| text.strip_prefix("Basic ")))
+            .flat_map(|part| [part.into(), percent_decode_str(part).decode_utf8_lossy().into()]);
+        let mut secrets =
+            Vec::from_iter(parts.filter(|part: &String| part.len() >= MIN_SECRET_BYTES));
+        secrets.sort_by_key(|part| std::cmp::Reverse(part.len()));
+        remove_user_information(&mut url);
+        Ok(Self { url, basic_authorization, secrets })
     }
 
     pub fn is_plaintext(&self) -> bool {
@@ -68,16 +86,17 @@ impl ServerUrl {
         if self.is_plaintext() { builder.tls_certs_only([]) } else { builder }
     }
 
-    /// Removes this URL's path and query from `text`, in which a server may have quoted the request.
+    /// Removes this URL's path, query and their parts from `text`, in which a server may have quoted the request.
     pub fn redact_text(&self, text: &str) -> String {
         let text = match self.url.query() {
             None | Some("") => text.into(),
             Some(query) => text.replace(query, "..."),
         };
-        match self.url.path().trim_end_matches('/') {
+        let text = match self.url.path().trim_end_matches('/') {
             "" => text,
             prefix => text.replace(&format!("{prefix}/v1/"), "/.../v1/"),
-        }
+        };
+        self.secrets.iter().fold(text, |text, secret| text.replace(secret, "..."))
     }
 
     /// Returns the URL without its user information, for a request to that URL itself.
@@ -109,6 +128,32 @@ pub fn redact_url(text: &str) -> String {
     format!("{}{suffix}", url.origin().ascii_serialization())
 }
 
+/// Returns `text` without its user information and query, or `None` if it is invalid. The path stays,
+/// because a server may be under a prefix.
+pub fn remove_credentials(text: &str) -> Option<String> {
+    let mut url = parse_http_url(text).ok()?;
+    if url.username().is_empty() && url.password().is_none() && url.query().is_none() {
+        return Some(text.into());
+    }
+    remove_user_information(&mut url);
+    url.set_query(None);
+    let partition = text.find(Partition::URL_MARKER).map_or("", |index| &text[index..]);
+    Some(format!("{}{partition}", url.as_str().trim_end_matches('/')))
+}
+
+fn remove_user_information(url: &mut Url) {
+    url.set_username("").and(url.set_password(None)).expect("an HTTP URL has a host");
+}
+
+/// Returns whether an unescaped `/` or `?` may have ended the user information early, so that the host
+/// and the port are a part of it. A path such as `https://chat.example/a@b` is ordinary.
+fn has_misplaced_user_information(url: &Url) -> bool {
+    url[url::Position::BeforePath..].contains('@')
+        && (url.port().is_some()
+            || !url.username().is_empty()
+            || url.domain().is_some_and(|domain| !domain.contains('.')))
+}
+
 fn has_loopback_host(url: &Url) -> bool {
     match url.host() {
         Some(Host::Ipv4(address)) => address.is_loopback(),
@@ -126,6 +171,9 @@ fn parse_http_url(mut text: &str) -> Result<Url, UrlError> {
     let url = Url::parse(text)?;
     match url.scheme() {
         "http" | "https" if url.fragment().is_some() => Err(UrlError::Fragment),
+        "http" | "https" if has_misplaced_user_information(&url) => {
+            Err(UrlError::MisplacedUserInformation)
+        }
         "http" | "https" => Ok(url),
         _ => Err(UrlError::UnsupportedScheme),
     }
@@ -171,6 +219,29 @@ mod tests {
     }
 
     #[test]
+    fn redacted_text_has_no_part_of_the_url() {
+        let text = "https://shop:password-1@pay.example/v3/path%20secret?a=1&key=query-secret";
+        let url = ServerUrl::parse(text, false).unwrap();
+        let message =
+            "v3: path secret, path%20secret, query-secret, password-1, c2hvcDpwYXNzd29yZC0x";
+        assert_eq!(url.redact_text(message), "v3: ..., ..., ..., ..., ...");
+    }
+
+    #[test]
+    fn published_url_has_no_credentials() {
+        for (text, expected) in [
+            ("https://pay.example/a/", "https://pay.example/a/"),
+            ("https://shop:secret@pay.example", "https://pay.example"),
+            (
+                "https://pay.example/a?key=1#partition=0000-3fff",
+                "https://pay.example/a#partition=0000-3fff",
+            ),
+        ] {
+            assert_eq!(remove_credentials(text).unwrap(), expected);
+        }
+    }
+
+    #[test]
     fn redacted_url_has_only_the_origin() {
         for (text, expected) in [
             ("https://pay.example:8443/", "https://pay.example:8443"),
@@ -180,6 +251,10 @@ mod tests {
             ("shop:secret@pay.example", "(invalid URL)"),
             ("https://shop:1#secret@pay.example", "(invalid URL)"),
             ("https://shop:secret/@pay.example", "(invalid URL)"),
+            ("https://shop:123/secret@pay.example", "(invalid URL)"),
+            ("https://shop:a@b.c?secret@pay.example", "(invalid URL)"),
+            ("https://secret/secret@pay.example", "(invalid URL)"),
+            ("https://pay.example/a@b", "https://pay.example/..."),
         ] {
             assert_eq!(redact_url(text), expected);
         }

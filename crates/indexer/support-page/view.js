@@ -77,7 +77,7 @@ function renderMemo(hex) {
   const escaped = text
     .replaceAll("\\", "\\\\")
     .replace(
-      /[\p{Cc}\p{Cf}\p{Zl}\p{Zp}\p{Default_Ignorable_Code_Point}]/gu,
+      /[\p{Cc}\p{Cf}\p{Zl}\p{Zp}\p{Default_Ignorable_Code_Point}\u2800]/gu,
       (character) => `\\u{${(character.codePointAt(0) ?? 0).toString(16)}}`,
     );
   return createElement("bdi", "memo", escaped);

@@ -2,9 +2,15 @@
 
 use std::{borrow::Cow, fmt::Write};
 
-use unicode_properties::{GeneralCategory, UnicodeGeneralCategory};
+use icu_properties::{
+    CodePointMapData, CodePointSetData,
+    props::{DefaultIgnorableCodePoint, GeneralCategory},
+};
 
-/// Replaces each control, format or separator character other than LF and tab with its `\uXXXX`
+/// It is a symbol, but has no dots.
+const BRAILLE_BLANK: char = '\u{2800}';
+
+/// Replaces each control, format, separator or invisible character other than LF and tab with its `\uXXXX`
 /// escape, so that `text` cannot move a terminal's cursor, reorder a line or hide characters.
 ///
 /// `serde_json` writes such characters only inside strings, so a serialized document keeps its value.
@@ -30,10 +36,11 @@ pub fn escape_controls(text: &str) -> Cow<'_, str> {
 fn needs_escape(character: char) -> bool {
     use GeneralCategory::{Control, Format, LineSeparator, ParagraphSeparator};
     !matches!(character, ' '..='~' | '\n' | '\t')
-        && matches!(
-            character.general_category(),
+        && (matches!(
+            CodePointMapData::<GeneralCategory>::new().get(character),
             Control | Format | LineSeparator | ParagraphSeparator
-        )
+        ) || CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(character)
+            || character == BRAILLE_BLANK)
 }
 
 /// Keeps at most `max_bytes` of `text`, and replaces the middle with the number of omitted bytes.

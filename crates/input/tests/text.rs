@@ -8,6 +8,10 @@ fn controls_are_escaped_and_other_text_is_unchanged() {
         escape_controls("\x1b\r\x7f\u{9b}\u{202e}\u{2066}\u{200b}\u{2028}\u{e0041}"),
         r"\u001b\u000d\u007f\u009b\u202e\u2066\u200b\u2028\udb40\udc41"
     );
+    assert_eq!(
+        escape_controls("\u{3164}\u{115f}\u{ffa0}\u{2800}\u{34f}\u{fe0f}"),
+        r"\u3164\u115f\uffa0\u2800\u034f\ufe0f"
+    );
     let text = "José\t給与 שלום 🎉 \\ \"\n";
     assert_eq!(escape_controls(text), text);
 }

@@ -180,7 +180,7 @@ impl NetworkFunction {
                 Value::Payment(Payment::new(network, &PaymentUri::parse(network, &uri)?.into()))
             }
             Self::ComputeTransferId { transfer } => {
-                Value::from_bytes(transfer.parse()?.compute_id(network.get_id()).0)
+                Value::from_bytes(transfer.parse_certified()?.compute_id(network.get_id()).0)
             }
             Self::FormatTransferJson { transfer } => Value::Text(serde_json::to_string(
                 &schema::Transfer::new(network, &transfer.parse()?),

@@ -22,6 +22,9 @@ const UNAUTHORIZED: u16 = 401;
 /// Bounds the delay by a gateway that keeps asking for queries for other times.
 const CLOCK_RETRY_TIMEOUT: Duration = Duration::from_secs(15);
 
+/// The codes of the SDK's own failures. A wallet acts on them, so no server may state one.
+const LOCAL_CODES: [&str; 4] = ["signer_failed", "unreachable", "invalid_reply", "reply_too_large"];
+
 /// Signs for one account.
 #[derive(Clone)]
 pub enum Signer {
@@ -193,6 +196,9 @@ impl Transport<'_> {
         }
         // The problem `superseded` has the certificate of the slot.
         match problem.filter(|problem| problem.code != "superseded") {
+            Some(Problem { code, .. }) if LOCAL_CODES.contains(&&*code) => {
+                Err(self.report_invalid(format_args!("no server has the problem code {code:?}")))
+            }
             Some(Problem { code, detail, .. }) => {
                 Err(RequestError::new(&code, format_args!("{:?}", self.redact_text(detail))))
             }

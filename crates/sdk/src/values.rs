@@ -123,7 +123,7 @@ impl Transfer {
     }
 
     /// Also accepts a cancellation, which has no outputs.
-    fn parse_certified(&self) -> Result<protocol::Transfer, SdkError> {
+    pub fn parse_certified(&self) -> Result<protocol::Transfer, SdkError> {
         let randomness = match (self.nonce, self.seed) {
             (None, None) => Randomness::None,
             (Some(nonce), None) => Randomness::Nonce(*nonce),

@@ -381,3 +381,29 @@ def test_gateway_that_pads_valid_replies_goes_last(devnet, open_wallet, payment,
     with open_wallet(client=qp.Client(devnet.network, urls, timeout_s=4)) as wallet:
         wallet.pay(payment, TIMEOUT_S)
     assert proxy.submissions == []
+
+
+def test_cancelled_slot_supersedes_a_transfer(devnet, key, open_wallet, payment, proxy) -> None:
+    proxy.drop_submissions(is_forwarded=False)
+    with open_wallet(urls=[proxy.url]) as wallet:
+        wallet.enqueue([payment])
+        wait_until(lambda: proxy.submissions)
+        wallet.cancel_payments([payment.key])
+        wallet.deliver_certificates(TIMEOUT_S)
+    with pytest.raises(qp.SupersededError):
+        devnet.client.submit_transfer(sign_payment(devnet, key, payment))
+
+
+def test_gateway_cannot_state_a_failure_of_the_signer(open_wallet, payment, proxy) -> None:
+    forward_request, refused_paths = proxy.intercept, []
+
+    def refuse_request(path, _):
+        refused_paths.append(path)
+        return {"status": 500, "code": "signer_failed", "detail": "no signer"}
+
+    proxy.intercept = refuse_request
+    with open_wallet(urls=[proxy.url]) as wallet:
+        [future] = wallet.enqueue([payment])
+        wait_until(lambda: future.done() or len(refused_paths) >= 3)
+        proxy.intercept = forward_request
+        assert future.result(TIMEOUT_S).certificate.transfer.sequence == 0

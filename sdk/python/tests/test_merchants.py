@@ -166,3 +166,24 @@ def test_slow_reader_misses_nothing_and_resumes_from_its_cursor(
         return len((await anext(aiter(feed))).payments)
 
     assert asyncio.run(count_first_payments()) == 40
+
+
+def test_credit_has_the_certificate_of_its_own_output(devnet, key, open_wallet, payment) -> None:
+    address = devnet.network.format_address(key.public_key)
+    payments = [replace(payment, key=str(n), recipient=address, amount=n) for n in (500, 5)]
+    with open_wallet() as wallet:
+        receipts = [future.result(TIMEOUT_S) for future in wallet.enqueue(payments)]
+        wallet.deliver_certificates(TIMEOUT_S)
+    assert receipts[0].transfer_id == receipts[1].transfer_id
+    history = qp.read_history(devnet.client, key)
+    credits = [each for each in history if each.direction == "credit" and each.amount != BALANCE]
+    files = [qp.decode_certificate_file(each.certificate_file) for each in credits]
+    assert [list(file.get_outputs()) for file in files] == [[each.output_index] for each in credits]
+    assert len(credits) == 2
+
+
+def test_only_a_feed_takes_several_addresses(devnet) -> None:
+    addresses = [devnet.create_address(), devnet.create_address()]
+    for open_reader in (qp.read_history, qp.search_payments, qp.read_daily_totals):
+        with pytest.raises(qp.FormatError, match="only a feed"):
+            list(open_reader(devnet.client, addresses))

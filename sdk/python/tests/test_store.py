@@ -249,3 +249,19 @@ def test_failed_read_fails_only_its_call(devnet, key, payment):
             wallet.get_progress()
         store.is_reachable = True
         assert wallet.pay(payment, TIMEOUT_S).output_index == 0
+
+
+def test_opening_commits_what_it_has_read(devnet, key, proxy) -> None:
+    """A commit whose process was killed before its sync is visible, but not durable."""
+
+    class CachingStore(MemoryStore):
+        def commit_batch(self, batch):
+            self.update(batch)
+            self.durable = dict(self)
+
+    proxy.intercept = lambda *_: None
+    client, store = qp.Client(devnet.network, [proxy.url]), CachingStore()
+    qp.Wallet(client, key, store, origin="generated").close()
+    store.durable = {}
+    with qp.Wallet(client, key, store):
+        assert store.durable == store

@@ -66,5 +66,10 @@ test(
     );
     assert.equal(await payOrder(second), transferId);
     await devnet.waitForCredits(recipient, 100n, 1n);
+    assert.deepEqual(await second.evaluate(() => bundle.reopenLostStore()), [
+      "corrupt_store",
+      "corrupt_store",
+      "0 keys",
+    ]);
   },
 );

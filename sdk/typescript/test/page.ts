@@ -1,10 +1,28 @@
 /** The script of the page that `browser.test.ts` opens. */
 
+import { deleteDB } from "idb";
+
 import { IndexedDbStore } from "../src/browser.js";
 import * as qp from "../src/index.js";
 
 export async function openStore(allowEviction?: boolean): Promise<void> {
   await (await IndexedDbStore.open("test", { allowEviction })).close();
+}
+
+/** Returns the result of opening a store after the browser has emptied it, and after its deletion. */
+export async function reopenLostStore(): Promise<string[]> {
+  const store = await IndexedDbStore.open("lost");
+  await store.commitBatch(new Map([["key", "value"]]));
+  await store.close();
+  await deleteDB("lost");
+  const reopen = () =>
+    IndexedDbStore.open("lost").then(
+      async (each) => `${(await each.listKeys()).length} keys`,
+      (error: unknown) => (error as qp.WalletError).code,
+    );
+  const results = [await reopen(), await reopen()];
+  await IndexedDbStore.deleteStore("lost");
+  return [...results, await reopen()];
 }
 
 /** Opens the wallet, pays one order, and leaves the wallet open. Returns the transfer id. */

@@ -79,3 +79,27 @@ async fn refunds_never_exceed_their_payment() {
     assert_eq!(entries, [(Debit, 5), (Debit, 15), (Credit, 20), (Credit, 100)]);
     assert!(history.read_page().await.unwrap().is_none());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn indexer_cannot_select_the_refunded_payment() {
+    let shell = Shell::start_devnet();
+    let shop = shell.create_funded_wallet("shop", 1);
+    shell.write_file("rows.csv", format!("address,amount\n{shop},5\n{shop},500\nTotal,505"));
+    shell.run_command(
+        "wallet payroll rows.csv --wallet devnet/wallets/treasury --run-id 1 --yes --certificates rows",
+    );
+    let name = format!("rows/row-3-{shop}.certificate");
+    let id = shell.run_command(&format!("certificate verify {name}"))["transfer_id"].clone();
+    let certificate = std::fs::read(shell.get_path(&name)).unwrap();
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let network = Network::load(&shell.get_path("devnet/network.toml")).unwrap();
+    let mut file = network.get_file().clone();
+    file.indexers = vec![format!("http://{}", listener.local_addr().unwrap())];
+    shell.write_file("devnet/network.toml", file.to_toml());
+    let router = axum::Router::new().fallback(move || std::future::ready(certificate.clone()));
+    tokio::spawn(axum::serve(listener, router).into_future());
+
+    let refund = format!("wallet refund --wallet shop --transfer-id {}", id.as_str().unwrap());
+    assert!(shell.expect_error(7, &refund).contains("for another output"));
+    assert_eq!(shell.run_command(&format!("{refund} --output-index 1"))["amount"], "500.000000");
+}

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{Amount, Bytes32, FieldError, Integer, Signature, SignedTransfer};
+use crate::server_url::remove_credentials;
 
 /// An account that was never credited has zeros.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -245,7 +246,8 @@ impl NetworkDescription {
             name: entry.name.clone(),
             public_key: Bytes32(entry.public_key),
         });
-        let urls = file.gateways.iter().filter_map(|entry| entry.http_url.clone());
+        let urls =
+            file.gateways.iter().filter_map(|entry| remove_credentials(entry.http_url.as_ref()?));
         Self {
             network_id: Bytes32(network.get_id().0),
             version: file.version,
@@ -261,7 +263,7 @@ impl NetworkDescription {
             },
             validators: validators.collect(),
             gateways: urls.map(|http_url| Gateway { http_url }).collect(),
-            indexers: file.indexers.clone(),
+            indexers: file.indexers.iter().filter_map(|url| remove_credentials(url)).collect(),
         }
     }
 }

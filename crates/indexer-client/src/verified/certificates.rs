@@ -1,10 +1,12 @@
 //! Checks an indexer's payments against a sequence of certificates, which omit repeated votes.
 
+use std::sync::OnceLock;
+
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 use quorumpay_protocol::{
-    BatchId, CertificateFile, IndexSet, Network, Output, Slot, TransferHeader, TransferId,
-    verify_votes,
+    BatchId, CertificateFile, IndexSet, Network, Output, PaymentCertificate, Slot, TransferHeader,
+    TransferId, verify_votes,
 };
 
 use super::VerifiedPayment;
@@ -19,6 +21,8 @@ pub(super) struct VerifiedCertificate {
     pub header: TransferHeader,
     /// With its votes.
     file: CertificateFile,
+    /// One for each output, if `file` is a whole transfer with several.
+    payments: OnceLock<Vec<PaymentCertificate>>,
     vote_time: Timestamp,
     batch_id: BatchId,
     /// The leaves of the batch that a quorum of the votes accepts.
@@ -52,7 +56,7 @@ impl VerifiedCertificate {
         };
         ensure!(certified.contains(proof.index.into()), "no quorum accepts transfer {id}");
         let vote_time = compute_vote_time(proof);
-        Ok(Self { id, header, file, vote_time, batch_id, certified })
+        Ok(Self { id, header, file, payments: OnceLock::new(), vote_time, batch_id, certified })
     }
 
     /// Succeeds if the certificate proves every field of `payment`.
@@ -78,7 +82,7 @@ impl VerifiedCertificate {
             format!("its entry for output {output_index} of transfer {transfer_id} differs from the certificate")
         })?;
         let certificate = (direction == Direction::Credit)
-            .then(|| self.file.clone().with_key_changes(network.get_committee()));
+            .then(|| self.extract_output(output_index).with_key_changes(network.get_committee()));
         let date = self.vote_time;
         Ok(VerifiedPayment {
             direction,
@@ -89,6 +93,18 @@ impl VerifiedCertificate {
             date,
             certificate,
         })
+    }
+
+    /// Returns a certificate of the existing output `index` alone. A refund takes a file's first output,
+    /// and the indexer chooses between the two forms.
+    fn extract_output(&self, index: u16) -> CertificateFile {
+        match &self.file {
+            CertificateFile::Transfer(whole) if whole.transfer.get_outputs().len() > 1 => {
+                let payments = self.payments.get_or_init(|| whole.iter_payments().collect());
+                CertificateFile::Payment(payments[usize::from(index)].clone())
+            }
+            file => file.clone(),
+        }
     }
 
     fn find_output(&self, index: u16) -> Option<&Output> {

@@ -75,6 +75,11 @@ impl Reader {
         let &first = addresses
             .first()
             .ok_or(SdkError::report_malformed("the list of addresses is empty"))?;
+        if addresses.len() > 1 && !matches!(kind, ReaderKind::Feed { .. }) {
+            let cause =
+                format!("only a feed takes several addresses, and {} were given", addresses.len());
+            return Err(SdkError::report_malformed(cause));
+        }
         let name = select_name("indexer_urls", "indexerUrls");
         if token.is_some() && indexer_urls.is_none() {
             let cause = format!("`token` needs `{name}`, so that other operators do not get it");

@@ -149,27 +149,32 @@ impl HostStore {
     /// Makes the buffered commits durable, in one commit of the host's store. Fails if another writer has
     /// committed, even without changes: the step has answered from the cache.
     pub async fn flush_changes(&self) -> Result<(), WalletError> {
+        if self.has_unflushed_changes() {
+            return self.force_commit().await;
+        }
+        self.check_fence().await?;
+        self.cache.lock().trie.evict_entries();
+        Ok(())
+    }
+
+    /// Flushes, and commits even without changes. That makes everything durable that was read: a process
+    /// that is killed before its sync leaves a commit that is visible until the next power loss.
+    pub async fn force_commit(&self) -> Result<(), WalletError> {
         let changes = take(&mut self.cache.lock().unflushed);
-        if changes.is_empty() {
+        self.repeat_until_cached(|| {
+            let Cache { trie, misses, .. } = &mut *self.cache.lock();
+            misses.extend(
+                changes.keys().filter_map(|key| trie.find_checksum(compute_checksum(key)).err()),
+            );
+        })
+        .await?;
+        if !self.has_fencing {
             self.check_fence().await?;
-        } else {
-            self.repeat_until_cached(|| {
-                let Cache { trie, misses, .. } = &mut *self.cache.lock();
-                misses.extend(
-                    changes
-                        .keys()
-                        .filter_map(|key| trie.find_checksum(compute_checksum(key)).err()),
-                );
-            })
-            .await?;
-            if !self.has_fencing {
-                self.check_fence().await?;
-            }
-            match self.host.send_request(self.build_commit(&changes)).await {
-                Response::Committed(true) => {}
-                Response::Committed(false) => return Err(WalletError::Fenced),
-                response => return Err(convert_failure(response)),
-            }
+        }
+        match self.host.send_request(self.build_commit(&changes)).await {
+            Response::Committed(true) => {}
+            Response::Committed(false) => return Err(WalletError::Fenced),
+            response => return Err(convert_failure(response)),
         }
         self.cache.lock().trie.evict_entries();
         Ok(())

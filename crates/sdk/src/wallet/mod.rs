@@ -123,7 +123,7 @@ impl Wallet {
         let mut machine = store.repeat_until_cached(open_machine).await??;
         options.device.map(|device| machine.set_device(device)).transpose()?;
         machine.commit_changes()?;
-        store.flush_changes().await?;
+        store.force_commit().await?;
 
         let (dispatcher, handle) = Dispatcher::new(machine);
         let wallet = Arc::new(Self { client, signer, handle, stop_request: Notify::new() });

@@ -61,15 +61,16 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let recipient = arguments.to.map(|text| network.parse_address(&text)).transpose()?;
     arguments.options.check_paths()?;
     let mut machine = session.open_machine()?;
+    let mut output_index = arguments.output_index;
     let certificate = match (arguments.payment, arguments.transfer_id, machine.get_key()) {
         (Some(path), ..) => read_certificate_file(&path)?,
         (None, Some(id), AccountKey::Local(key)) => {
-            let output_index = arguments.output_index.unwrap_or(0);
+            let output_index = *output_index.get_or_insert(0);
             session.run_future(fetch_certificate(&session, key, id, output_index))?
         }
         _ => unreachable!("a payment is required, and a wallet directory has a local key"),
     };
-    let mut refund = Refund::new(network, &certificate, arguments.output_index)?;
+    let mut refund = Refund::new(network, &certificate, output_index)?;
     if let Some(key) = arguments.idempotency_key {
         let amount = amount.unwrap_or(refund.get_payment().output.amount);
         refund = refund.with_amount(key, amount);
@@ -106,6 +107,8 @@ async fn fetch_certificate(
             let mut file = client.read_payment_certificate(&address, id, output_index).await?;
             attach_key_changes(network, file.get_proof_mut()).await;
             ensure!(file.verify(network)? == id, "its certificate is for another transfer");
+            let has_output = file.iter_outputs().any(|(index, _)| index == output_index);
+            ensure!(has_output, "its certificate is for another output");
             Ok(file)
         };
         let error = match fetch.await {
