@@ -23,5 +23,7 @@ pub const ONE_OWNER: &str = "at most one store owns the slot";
 pub const NO_ACCOUNT_LOCK: &str = "some store can close the slot with the honest validators";
 pub const INDEPENDENT_STORES: &str =
     "each store alone can close the slot with the honest validators";
+pub const NEVER_PAID: &str =
+    "a payment that a store has reported as cancelled or expired is not made";
 pub const UNPAID_REPORT: &str =
     "a transfer that the original has signed before its backup's check gets no certificate";

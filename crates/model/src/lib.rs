@@ -61,6 +61,7 @@ mod scenario;
 mod search;
 mod state;
 mod symmetry;
+pub mod unpaid_reports;
 
 pub use action::Action;
 pub use checker::check_model;

@@ -2,7 +2,9 @@
 
 use std::num::NonZeroUsize;
 
-use quorumpay_model::invariant::{INDEPENDENT_STORES, NO_ACCOUNT_LOCK, ONE_OWNER, UNPAID_REPORT};
+use quorumpay_model::invariant::{
+    INDEPENDENT_STORES, NEVER_PAID, NO_ACCOUNT_LOCK, ONE_OWNER, UNPAID_REPORT,
+};
 use quorumpay_model::ownership::{Action, OwnershipModel, Rule, check_ownership};
 use quorumpay_model::{Outcome, Search};
 
@@ -58,5 +60,23 @@ fn each_rule_is_needed() {
     ] {
         let outcome = check_model(OwnershipModel { removed_rule: Some(rule), ..model });
         assert_eq!(outcome.violated_invariant, Some(expected), "{rule:?}");
+    }
+}
+
+#[test]
+fn payment_that_is_reported_as_unpaid_is_never_made_and_each_rule_is_needed() {
+    use quorumpay_model::unpaid_reports::{Rule::*, UnpaidReportModel, check_unpaid_reports};
+
+    let outcome = check_unpaid_reports(UnpaidReportModel { removed_rule: None });
+    assert!(outcome.is_success(), "{outcome:?}");
+    for rule in [
+        RequireOwnBallot,
+        CloseSlotAfterPromise,
+        MarkCancellation,
+        BlockAfterClosedSlot,
+        ReadAfterExpiry,
+    ] {
+        let outcome = check_unpaid_reports(UnpaidReportModel { removed_rule: Some(rule) });
+        assert_eq!(outcome.violated_invariant, Some(NEVER_PAID), "{rule:?}");
     }
 }
