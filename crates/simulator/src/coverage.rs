@@ -91,6 +91,7 @@ pub enum Counter {
     RelayProofs,
     RelayDecisions,
     WalletCrashes,
+    WalletBackupRestores,
     WalletPayments,
     DevicePayments,
     /// Submissions by a device that owns the slot.

@@ -100,8 +100,9 @@ pub enum WalletError {
     /// The payment stays queued, and the wallet can still make it.
     #[error(
         "payment {0:?} stays queued, because a transfer whose certificate is missing may have made \
-         it. The wallet can still make it, so never use a new idempotency key: restore the wallet \
-         with an indexer, confirm the repeat, or cancel the payment"
+         it, or another store has closed a slot and may have cancelled it. The wallet can still make it, so \
+         never use a new idempotency key: confirm the repeat, cancel the payment, or for a missing \
+         certificate restore the wallet with an indexer"
     )]
     Blocked(IdempotencyKey),
     /// The call has queued nothing. [`confirm_repeats`](crate::WalletHandle::confirm_repeats) confirms it.

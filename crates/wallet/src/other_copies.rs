@@ -11,8 +11,8 @@ use crate::{
     worker::perform_action,
 };
 
-/// Completes the check that [`WalletMachine::prepare_cancellation`] has started. It closes the slot if a cancelled
-/// payment is signed or the check needs that, which can make the slot's transfer final. It finishes no other
+/// Completes the check that [`WalletMachine::prepare_cancellation`] has started. It closes the slot if the cancellation
+/// or the check needs that, which can make the slot's transfer final. It finishes no other
 /// payment of a current wallet, and needs a local key.
 pub async fn run_copy_check<S: Store>(
     mut machine: WalletMachine<S>,
@@ -31,7 +31,7 @@ pub async fn run_copy_check<S: Store>(
         };
         run_actions(&mut machine, client.clone(), poll_check, WalletMachine::is_checking_copies)
             .await?;
-        if !has_new_revocation(&machine) {
+        if !has_new_revocation(&machine) && !machine.needs_closed_slot() {
             return machine.discard_uncommitted_changes();
         }
     }

@@ -21,21 +21,46 @@ impl<S: Store> WalletMachine<S> {
         let statuses = payments.iter().zip(self.state.read_statuses(payments)?);
         let unresolved = BTreeMap::from_iter(self.iter_unresolved());
         statuses
-            .map(|(payment, status)| {
-                match self.state.queue.get_provisional().get_payment(&payment.key) {
-                    None => Ok(unresolved.get(&payment.key).cloned().unwrap_or(status)),
-                    Some(queued) if queued == payment => Ok(PaymentStatus::Unfinished),
-                    Some(_) => Err(WalletError::KeyConflict(payment.key.clone())),
+            .map(|(payment, status)| match self.find_unnumbered_payment(&payment.key) {
+                None => Ok(unresolved.get(&payment.key).cloned().unwrap_or(status)),
+                Some(detached)
+                    if detached == payment && self.is_possibly_cancelled(&payment.key) =>
+                {
+                    Ok(PaymentStatus::Blocked)
                 }
+                Some(queued) if queued == payment => Ok(PaymentStatus::Unfinished),
+                Some(_) => Err(WalletError::KeyConflict(payment.key.clone())),
             })
             .collect()
+    }
+
+    /// Returns the provisional or detached payment with `key`.
+    pub(super) fn find_unnumbered_payment(&self, key: &IdempotencyKey) -> Option<&Payment> {
+        let detached = self.state.detached.get_entry(key).map(|entry| &entry.payment);
+        detached.or(self.state.queue.get_provisional().get_payment(key))
+    }
+
+    /// Returns whether the payment with `key` waits for the user, because a newer copy may have cancelled it.
+    pub fn is_possibly_cancelled(&self, key: &IdempotencyKey) -> bool {
+        self.state.detached.has_state(key, PaymentState::is_blocked)
+    }
+
+    /// A cancellation frees its key, so a repeat is a new request even if a newer copy has cancelled the payment.
+    fn queue_possibly_cancelled(&mut self, payments: &[Payment], statuses: &mut [PaymentStatus]) {
+        let keys = payments.iter().map(|payment| &payment.key).zip(statuses);
+        for (key, status) in Vec::from_iter(keys.filter(|(key, _)| self.is_possibly_cancelled(key)))
+        {
+            self.state.advance_detached(key, PaymentEvent::Unblock);
+            *status = PaymentStatus::Unfinished;
+        }
     }
 
     /// Queues all of the payments whose keys are unused or, on an error, none of them. Returns each
     /// payment's earlier status. The next poll makes them durable in one commit.
     pub fn enqueue(&mut self, payments: &[Payment]) -> Result<Vec<PaymentStatus>, WalletError> {
-        let statuses = self.read_statuses(payments)?;
+        let mut statuses = self.read_statuses(payments)?;
         let new_payments = self.select_new_payments(payments, &statuses)?.into_iter().cloned();
+        self.queue_possibly_cancelled(payments, &mut statuses);
         for Payment { key, .. } in payments {
             self.state.apply_to_provisional(key, PaymentEvent::RemoveDeadline);
         }
@@ -59,6 +84,7 @@ impl<S: Store> WalletMachine<S> {
         let payments = std::slice::from_ref(payment);
         let mut statuses = self.read_statuses(payments)?;
         let is_new = !self.select_new_payments(payments, &statuses)?.is_empty();
+        self.queue_possibly_cancelled(payments, &mut statuses);
         if is_new || self.state.queue.get_provisional().get_payment(&payment.key).is_some() {
             self.state.push_provisional(payment.clone(), deadline);
         }
@@ -94,14 +120,16 @@ impl<S: Store> WalletMachine<S> {
     /// Ends the unsigned payments that `is_repeat` selects, unless the user has confirmed their keys.
     pub(super) fn refuse_repeats(&mut self, is_repeat: impl Fn(&QueuedPayment) -> bool) {
         let missing_transfer_count = self.state.count_missing_transfers();
-        self.state.apply_to_selected(
-            usize::MAX,
-            |each| is_repeat(each) && !self.confirmed_keys.contains(&each.payment.key),
-            &PaymentEvent::DetectRepeat { missing_transfer_count },
-        );
+        let is_refused = |each: &QueuedPayment| {
+            is_repeat(each) && !self.confirmed_keys.contains(&each.payment.key)
+        };
+        let event = PaymentEvent::DetectRepeat { missing_transfer_count };
+        self.state.apply_to_selected(usize::MAX, is_refused, &event);
+        self.state.apply_to_detached(is_refused, &event);
     }
 
-    /// Takes a closed slot by which a newer copy may have cancelled any payment that the store had at its opening.
+    /// Takes a closed slot by which a newer copy may have cancelled any payment that the store had at its opening,
+    /// and detaches those.
     pub(super) fn refuse_loaded_payments(&mut self, is_selected: impl Fn(PaymentState) -> bool) {
         let is_refused = |each: &QueuedPayment| {
             each.is_loaded
@@ -115,7 +143,12 @@ impl<S: Store> WalletMachine<S> {
     /// transfer blocks continue once all of their keys are exempt. An [`UnconfirmedPayment`](crate::UnconfirmedPayment)
     /// is confirmed for good.
     pub fn confirm_repeats(&mut self, keys: impl IntoIterator<Item = IdempotencyKey>) {
-        self.confirmed_keys.extend(keys);
+        for key in keys {
+            if self.is_possibly_cancelled(&key) {
+                self.state.advance_detached(&key, PaymentEvent::Unblock);
+            }
+            self.confirmed_keys.insert(key);
+        }
         self.state.retain_unconfirmed_keys(|key| !self.confirmed_keys.contains(key));
         self.unblock_payments();
     }
@@ -181,7 +214,10 @@ impl<S: Store> WalletMachine<S> {
             }
         }
         self.check_confirmations(payments)?;
-        let queue_length = self.state.queue.count_unfinished() + new_payments.len();
+        let detached_count =
+            self.state.detached.count_cancelling() + self.state.detached.count_blocked();
+        let queue_length =
+            self.state.queue.count_unfinished() + detached_count + new_payments.len();
         if queue_length > MAX_QUEUED_PAYMENTS {
             return Err(WalletError::QueueFull(queue_length));
         }

@@ -20,14 +20,15 @@ use crate::{
 };
 
 impl<S: Store> WalletMachine<S> {
-    /// Returns the unfinished payments in the order in which they will be made.
+    /// Returns the unfinished payments in the order in which they will be made, and then the detached ones.
     pub fn list_unfinished(&self) -> Vec<UnfinishedPayment> {
         let describe = |each: &QueuedPayment| UnfinishedPayment {
             payment: each.payment.clone(),
             is_signed: each.state.is_signed(),
             expires_at: each.lifetime.get_expiry(),
         };
-        self.state.queue.iter_entries().map(describe).collect()
+        let detached = self.state.detached.select_entries(|_| true);
+        self.state.queue.iter_entries().chain(detached).map(describe).collect()
     }
 
     /// Returns the stored payments that have failed, oldest first. Each stays until
@@ -39,12 +40,23 @@ impl<S: Store> WalletMachine<S> {
     /// Returns whether the payment with `key` is never signed or sent, and awaits the end of its cancellation.
     pub fn is_cancelling(&self, key: &IdempotencyKey) -> bool {
         let queue = &self.state.queue;
-        queue.get_cancelling_keys().contains(key) || queue.get_revoking_keys().contains(key)
+        queue.get_cancelling_keys().contains(key)
+            || queue.get_revoking_keys().contains(key)
+            || self.state.detached.has_state(key, PaymentState::is_cancelling)
     }
 
     /// Returns whether the wallet is still trying to get a result for the prepared cancellation of `keys`.
     pub fn is_cancellation_running(&self, keys: &[IdempotencyKey]) -> bool {
         let is_signed = keys.iter().any(|key| self.state.queue.get_revoking_keys().contains(key));
+        let is_verified = self.get_copy_status() == CopyStatus::Verified;
+        let awaits_evidence = |key| {
+            self.is_cancelling(key)
+                && self.lacks_unpaid_evidence(key)
+                && (is_verified || self.state.detached.get_entry(key).is_some())
+        };
+        if self.revoker.has_attempts() && keys.iter().any(awaits_evidence) {
+            return true;
+        }
         // A revocation precedes the check.
         match is_signed || self.is_revoking() {
             true => {
@@ -65,9 +77,7 @@ impl<S: Store> WalletMachine<S> {
     /// copy if that is needed. From the next commit on, none of them is signed or sent, even after a restart. Call
     /// [`Self::cancel_payments`] for the result once [`Self::is_cancellation_running`] is false.
     pub fn prepare_cancellation(&mut self, keys: &[IdempotencyKey]) -> Result<(), WalletError> {
-        let selected = self.select_cancellable_keys(&BTreeSet::from_iter(keys));
-        let is_selected = |each: &QueuedPayment| selected.contains(&each.payment.key);
-        self.state.apply_to_selected(usize::MAX, is_selected, &PaymentEvent::RequestCancellation);
+        self.request_cancellation(keys);
         self.revoker.start_attempts();
         // A newer copy may also have used a key that this store lacks.
         if keys.iter().any(|key| self.is_cancelling(key))
@@ -77,6 +87,22 @@ impl<S: Store> WalletMachine<S> {
             self.start_copy_check();
         }
         Ok(())
+    }
+
+    fn request_cancellation(&mut self, keys: &[IdempotencyKey]) {
+        for key in keys {
+            if self.is_possibly_cancelled(key) {
+                self.state.advance_detached(key, PaymentEvent::Unblock);
+            }
+        }
+        let selected = self.select_cancellable_keys(&BTreeSet::from_iter(keys));
+        let is_selected = |each: &QueuedPayment| selected.contains(&each.payment.key);
+        // No backup has a provisional payment.
+        let stored = self.state.queue.get_stored().iter();
+        for entry in stored.filter(|each| is_selected(each) && !each.state.is_ending()) {
+            self.unpaid_reports.record_cancellation(entry.payment.key.clone());
+        }
+        self.state.apply_to_selected(usize::MAX, is_selected, &PaymentEvent::RequestCancellation);
     }
 
     /// Revokes the next slot if its transfer has a payment that is expired or cancelled.
@@ -114,10 +140,11 @@ impl<S: Store> WalletMachine<S> {
     /// | first case that applies | error |
     /// | --- | --- |
     /// | A payment is final, or may be. The others are cancelled all the same | [`WalletError::AlreadySigned`] |
-    /// | A payment is signed, or the status is [`CopyStatus::Unchecked`], so the cancellation is only prepared | [`WalletError::CancellationUnconfirmed`] |
+    /// | A payment is signed or lacks the evidence that it is never made, so the cancellation is only prepared | [`WalletError::CancellationUnconfirmed`] |
     /// | A payment is indeterminate, or this copy is or may be outdated | [`WalletError::Indeterminate`] |
     /// | Another copy or device may have paid an unused key | [`WalletError::UnknownKey`] |
     pub fn cancel_payments(&mut self, keys: &[IdempotencyKey]) -> Result<(), WalletError> {
+        self.request_cancellation(keys);
         let selected = self.select_cancellable_keys(&BTreeSet::from_iter(keys));
         let result = self.end_cancelled_payments(keys, &selected);
         let mut other_keys = keys.iter().filter(|key| !selected.contains(key));
@@ -148,11 +175,24 @@ impl<S: Store> WalletMachine<S> {
         let is_newest_copy = self.copy_check.is_newest_copy(self.state.header.next_sequence);
         let is_outdated = (status == CopyStatus::UnknownTransfer && !is_newest_copy)
             || self.state.header.needs_restore;
-        let event = PaymentEvent::Cancel { is_verified: status == CopyStatus::Verified };
+        let is_verified = status == CopyStatus::Verified;
+        let waiting_keys = BTreeSet::from_iter(
+            selected.iter().copied().filter(|key| is_verified && self.lacks_unpaid_evidence(key)),
+        );
+        let is_waiting = |each: &QueuedPayment| {
+            waiting_keys.contains(&each.payment.key) && !each.state.is_blocked()
+        };
+        self.state.apply_to_selected(usize::MAX, is_waiting, &PaymentEvent::AwaitEvidence);
         let is_selected = |each: &QueuedPayment| selected.contains(&each.payment.key);
-        // A provisional payment is stored first, so that the list of failures has an indeterminate one.
-        self.state.apply_to_selected(usize::MAX, is_selected, &PaymentEvent::RequestCancellation);
-        self.state.apply_to_selected(usize::MAX, is_selected, &event);
+        self.state.apply_to_selected(
+            usize::MAX,
+            is_selected,
+            &PaymentEvent::Cancel { is_verified },
+        );
+        self.finish_unpaid_reports();
+        if keys.iter().any(|key| self.is_cancelling(key)) {
+            return Err(WalletError::CancellationUnconfirmed(self.get_retry_reason()));
+        }
         self.unblock_payments();
         if let Some(key) =
             keys.iter().find(|key| is_outdated || self.has_indeterminate_failure(key))
@@ -176,6 +216,7 @@ impl<S: Store> WalletMachine<S> {
         (self.state.queue.iter_entries())
             .filter(|each| each.state != PaymentState::Unresolved && !is_repeat(each))
             .filter_map(|each| keys.get(&each.payment.key).copied())
+            .chain(keys.iter().copied().filter(|key| self.state.detached.get_entry(key).is_some()))
             .collect()
     }
 
@@ -205,6 +246,13 @@ impl<S: Store> WalletMachine<S> {
 
     pub fn get_copy_status(&self) -> CopyStatus {
         self.copy_check.get_status(self.describe_next_slot())
+    }
+
+    /// Like [`Self::start_copy_check`], for a machine that makes no payment and reports none as unpaid. Its checks
+    /// close no slot, and so miss a transfer that is still in transit.
+    pub fn start_read_only_check(&mut self) {
+        self.copy_check.is_read_only = true;
+        self.start_copy_check();
     }
 
     /// Starts the check for a newer copy, unless its result is final.
@@ -241,7 +289,9 @@ impl<S: Store> WalletMachine<S> {
             let (status, seed) = (self.get_copy_status(), self.nonce_generator.random());
             let blocked_count = self.state.queue.count_blocked();
             let cancelling_count = self.state.queue.get_cancelling_keys().len();
+            let unpaid_reports = self.unpaid_reports;
             self = Self::open(self.network, self.key, self.state.into_store(), seed)?;
+            self.unpaid_reports = unpaid_reports;
             let has_skipped_slots = blocked_count > self.state.queue.count_blocked();
             // The check ends an unsigned payment only if another wallet's transfer has its output.
             let has_ended_payments =
@@ -263,21 +313,25 @@ impl<S: Store> WalletMachine<S> {
         if !self.is_slot_unlocked {
             return self.start_slot_request();
         }
-        // Validators answer no proposal of an empty account. At most f have signed a balance, which may be false.
+        // Validators answer no proposal of an address without a credit. At most f have signed a balance, which may be false.
         if self.state.header.proven_balance == Amount::ZERO && self.state.get_pending().is_none() {
             self.preflights.needs_exact_balance = true;
             return self.start_preflight(true, Vec::new());
         }
         // Devices start at round 1, so this ballot preempts none.
-        let ballot = self.draw_ballot(0);
+        let mut ballot = self.draw_ballot(0);
+        let min_nonce = self.copy_check.min_query_nonce;
+        if ballot.nonce[..] < min_nonce[..] {
+            ballot.nonce[..min_nonce.len()].copy_from_slice(&min_nonce);
+        }
         let (slot, terms) = (self.get_next_slot(), ProposalTerms::default());
         let proposal = Proposal { slot, ballot, transfer: None, terms, openings: None };
         self.in_flight = Some(InFlight::QueryProposals(proposal.clone()));
         Action::Propose { proposal, awaits_all: true, expires_at: None }
     }
 
-    /// Any transfer that a validator has accepted can still be chosen, unless a quorum has accepted a higher
-    /// ballot. So each must be the wallet's open transfer or another device's.
+    /// Only a quorum that grants the query's own ballot proves that no copy has proposed a transfer. Any other
+    /// answer may be a replay, and any higher round may have a second phase in transit, so the wallet closes the slot.
     pub(super) fn handle_proposal_query(
         &mut self,
         proposal: &Proposal,
@@ -294,6 +348,25 @@ impl<S: Store> WalletMachine<S> {
             .map(|transfer| Transfer::clone(transfer));
         let other_device_id =
             self.foreign_proposal.as_ref().map(|each| each.compute_id(self.network.get_id()));
+        if report.transfer.as_ref().is_some_and(|last| self.is_from_other_copy(last)) {
+            self.copy_check.set_status(CopyStatus::UnknownTransfer);
+            return Err(RetryReason::CompetingDevice);
+        }
+        let highest_ballot = report.find_highest_ballot().unwrap_or(proposal.ballot);
+        if self.may_have_owning_copy() || (highest_ballot.round > 0 && self.can_check_close_slot())
+        {
+            self.close_owned_slot();
+            return Ok(());
+        }
+        if highest_ballot.round == 0 && highest_ballot != proposal.ballot {
+            let [prefix @ .., _, _, _, _, _, _, _, _] = highest_ballot.nonce;
+            self.copy_check.min_query_nonce =
+                u64::from_be_bytes(prefix).saturating_add(1).to_be_bytes();
+            self.is_slot_unlocked = true;
+            return Ok(());
+        }
+        // Without a closed slot, any accepted transfer can still be chosen, unless a quorum has accepted a higher
+        // ballot. So each must be the wallet's open transfer or another device's.
         let own_id =
             self.state.get_open_transfer().map(|own| own.compute_id(self.network.get_id()));
         let headers = report.states.iter().filter_map(|state| state.body.accepted);
@@ -304,16 +377,6 @@ impl<S: Store> WalletMachine<S> {
             .filter(|header| Some(header.ballot) >= chosen_ballot)
             .filter_map(|header| header.transfer_id);
         let is_verified = ids.all(|id| [own_id, other_device_id].contains(&Some(id)));
-        // The report has only the last of several accepted transfers. A certificate excludes the others.
-        let is_last_known = report.transfer.is_some_and(|last| !self.is_from_other_copy(&last));
-        if !is_verified && is_last_known && self.state.queue.has_overdue_payments() {
-            self.revoke_next_slot();
-            return Err(RetryReason::CompetingDevice);
-        }
-        if is_verified && self.may_have_owning_copy() {
-            self.close_owned_slot();
-            return Ok(());
-        }
         self.copy_check.set_status(if is_verified {
             CopyStatus::Verified
         } else {

@@ -31,10 +31,14 @@ pub(super) struct CopyCheck {
     first_sequence: Option<Sequence>,
     /// The last slot that a quorum showed without an unknown lock while the wallet had a pending transfer.
     pending_sequence: Option<Sequence>,
-    /// The owned slot that the check has found unused, and then revoked.
+    /// The slot that the check has found unused, and then revoked.
     revoked_sequence: Option<Sequence>,
     /// The first slot that a quorum has shown without a revocation or a decision.
     undecided_sequence: Option<Sequence>,
+    /// The first bytes of a nonce above that of each query that the validators have shown.
+    pub min_query_nonce: [u8; 8],
+    /// Whether the check only reads the status, as a dry run does. It then closes no slot.
+    pub is_read_only: bool,
     /// Present while the check runs.
     attempts: Option<Attempts>,
 }

@@ -45,9 +45,12 @@ impl<S: Store> WalletMachine<S> {
         let is_repeat_in_flight = matches!(self.in_flight, Some(InFlight::Submit))
             && statuses.contains(&PaymentStatus::Unfinished);
         let old_expiry = is_repeat_in_flight.then(|| self.find_transfer_expiry());
-        for PaymentRequest { payment, expires_at } in requests {
-            if let Some(expires_at) = *expires_at {
-                self.state.set_expiry(&payment.key, expires_at)?;
+        for (PaymentRequest { payment, expires_at }, status) in requests.iter().zip(&statuses) {
+            if let Some(expires_at) = *expires_at
+                && self.state.set_expiry(&payment.key, expires_at)?
+                && *status != PaymentStatus::Absent
+            {
+                self.unpaid_reports.record_earlier_expiry(payment.key.clone());
             }
         }
         // The next poll then replaces the submission by one with the earlier time.
@@ -76,7 +79,9 @@ impl<S: Store> WalletMachine<S> {
         if std::mem::take(&mut self.is_submission_outdated) {
             self.in_flight.take_if(|action| matches!(action, InFlight::Submit));
         }
-        if self.state.expire_payments((now + unix_time).saturating_sub(time)) {
+        let keys = self.state.expire_payments((now + unix_time).saturating_sub(time));
+        if !keys.is_empty() {
+            keys.into_iter().for_each(|key| self.unpaid_reports.record_expiry(key));
             self.start_copy_check();
         }
     }

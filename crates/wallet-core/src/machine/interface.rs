@@ -194,6 +194,11 @@ pub enum RetryReason {
          accept the missing history"
     )]
     MissingHistory,
+    #[error(
+        "{0} stored payment(s) wait, because another store has closed a slot, and may have cancelled them: \
+         repeat, confirm or cancel each"
+    )]
+    PossiblyCancelled(usize),
     #[error(transparent)]
     Unconfirmed(super::UnconfirmedPayment),
     #[error("the queued payments wait until the wallet is restored")]
@@ -228,6 +233,8 @@ pub struct Progress {
     /// A lower bound of the balance, before the unfinished payments.
     pub proven_balance: Amount,
     pub unfinished_count: usize,
+    /// Further unfinished payments, which wait for the user because a newer copy may have cancelled them.
+    pub possibly_cancelled_count: usize,
     /// Transfers of another copy whose outputs are unknown. While there is one, every new payment
     /// needs confirmation.
     pub missing_transfer_count: u64,

@@ -36,6 +36,7 @@ mod revocation;
 mod state;
 mod state_query;
 mod unconfirmed;
+mod unpaid_reports;
 mod unreported;
 mod used_slots;
 
@@ -72,6 +73,7 @@ pub use state::{
 use state::{QueueEnds, State};
 pub use state_query::{StateQuery, StateReply, verify_slot_report};
 pub use unconfirmed::UnconfirmedPayment;
+use unpaid_reports::UnpaidReports;
 use used_slots::CertificateSearch;
 
 use crate::{
@@ -141,6 +143,7 @@ pub struct WalletMachine<S> {
     needs_state_query: bool,
     preflights: PreflightPolicy,
     copy_check: CopyCheck,
+    unpaid_reports: UnpaidReports,
     conflict_check: ConflictCheck,
     funds_check: FundsCheck,
     wall_clock: WallClock,
@@ -206,6 +209,7 @@ impl<S: Store> WalletMachine<S> {
             needs_state_query: true,
             preflights: PreflightPolicy::default(),
             copy_check: CopyCheck::default(),
+            unpaid_reports: UnpaidReports::default(),
             conflict_check: ConflictCheck::default(),
             funds_check: FundsCheck::default(),
             wall_clock: WallClock::default(),
@@ -231,6 +235,7 @@ impl<S: Store> WalletMachine<S> {
         if !machine.state.queue.get_cancelling_keys().is_empty() {
             machine.start_copy_check();
         }
+        machine.load_unpaid_reports();
         Ok(machine)
     }
 
@@ -274,7 +279,9 @@ impl<S: Store> WalletMachine<S> {
         Progress {
             next_sequence: header.next_sequence,
             proven_balance: header.proven_balance,
-            unfinished_count: self.state.queue.count_unfinished(),
+            unfinished_count: self.state.queue.count_unfinished()
+                + self.state.detached.count_cancelling(),
+            possibly_cancelled_count: self.state.detached.count_blocked(),
             missing_transfer_count: self.state.count_missing_transfers(),
             missing_sequences: self.state.get_missing_sequences().to_vec(),
             undelivered_count: self.get_undelivered_count(),
@@ -304,6 +311,10 @@ impl<S: Store> WalletMachine<S> {
             return Some(RetryReason::Unconfirmed(self.describe_unconfirmed(key)));
         }
         match (self.retry_reason.clone(), self.state.get_pending()) {
+            (None, _) if self.state.queue.count_unfinished() == 0 => {
+                let count = self.state.detached.count_blocked();
+                (count > 0).then_some(RetryReason::PossiblyCancelled(count))
+            }
             (None, _) => {
                 (self.state.queue.count_blocked() > 0).then_some(RetryReason::MissingHistory)
             }
@@ -380,8 +391,10 @@ impl<S: Store> WalletMachine<S> {
         self.end_overdue_payments(now);
         self.expire_payments(now);
         self.revoke_cancelled_payments();
-        self.abandon_revoked_action();
         self.finish_cancellations()?;
+        self.finish_unpaid_reports();
+        self.request_unpaid_evidence(now);
+        self.abandon_revoked_action();
         self.refresh_pauses(now);
         // `accept_missing_history` can close a used slot while a proposal or a signature for it is in flight.
         let may_sign = self.state.get_pending().is_none()
@@ -471,6 +484,7 @@ impl<S: Store> WalletMachine<S> {
 
     fn start_action(&mut self, now: Duration) -> Result<Action, WalletError> {
         self.action_start_time = now;
+        self.unpaid_reports.record_action();
         // A delivery would outdate the state query that has just permitted a submission.
         let is_urgent = self.is_submission_due
             && self.state.get_pending().is_some()
@@ -559,6 +573,7 @@ impl<S: Store> WalletMachine<S> {
     fn build_funded_transfer(&mut self) -> Result<Option<Transfer>, WalletError> {
         let (mut outputs, fee) = self.select_funded_outputs()?;
         Ok((!outputs.is_empty()).then(|| {
+            self.unpaid_reports.record_built_transfer();
             let payment_count = outputs.len();
             outputs.extend(fee);
             let random_bytes = self.draw_random_bytes(payment_count, &outputs);

@@ -66,13 +66,17 @@ impl<S: Store> WalletMachine<S> {
 
     /// Returns whether the check for a newer copy must close the next slot. An owner's transfer is in no ballot,
     /// and a silent validator, a Byzantine validator or a gateway can hold it, so no replies prove its absence. A wallet that
-    /// always agrees closes no slot just to read the status, as a dry run does.
+    /// always agrees closes it only for a payment.
     pub(super) fn may_have_owning_copy(&self) -> bool {
         self.get_slot_access() == SlotAccess::Owned
             && self.requested_device.is_none()
             && self.state.is_number_automatic()
-            && !self.restore.is_stopped()
+            && self.can_check_close_slot()
             && !(self.is_agreement_required && self.state.queue.get_cancelling_keys().is_empty())
+    }
+
+    pub(super) fn can_check_close_slot(&self) -> bool {
+        !self.restore.is_stopped() && !self.copy_check.is_read_only
     }
 
     /// Returns whether that check needs only a preflight before it closes the slot. Every validator's lock and
@@ -86,7 +90,7 @@ impl<S: Store> WalletMachine<S> {
             && self.state.queue.has_overdue_payments()
     }
 
-    /// Ends the check for a newer copy by a certificate for the owned slot.
+    /// Ends the check for a newer copy by a certificate for the next slot.
     pub(super) fn close_owned_slot(&mut self) {
         self.revoke_next_slot();
         self.revoker.start_attempts();

@@ -17,7 +17,8 @@ pub(crate) enum PaymentState {
     Provisional,
     /// It is stored.
     Queued,
-    /// A missing transfer may have made it. All later payments wait too.
+    /// A missing transfer may have made it, and all later payments wait too. Or it is detached, because a newer copy
+    /// may have cancelled it.
     Blocked,
     /// It is never signed: its cancellation awaits the check for a newer copy.
     Cancelling { is_blocked: bool },
@@ -88,6 +89,8 @@ pub(crate) enum PaymentEvent {
     DetectCancellation,
     /// The user has cancelled it, or its expiry time has passed.
     RequestCancellation,
+    /// No newer copy has made it, but its report needs more evidence.
+    AwaitEvidence,
     /// If `is_verified`, no newer copy has made it.
     Cancel {
         is_verified: bool,
@@ -106,6 +109,8 @@ pub(crate) enum PaymentOutcome {
     Expired(Option<Arc<Certificate>>),
     /// Only the waiting calls get this error.
     Dropped(WalletError),
+    /// It stays unfinished, outside the queue.
+    Detached,
 }
 
 pub(crate) enum Transition {
@@ -192,7 +197,8 @@ impl QueuedPayment {
             (Queued | Blocked | Cancelling { .. }, DetectRepeat { .. }) => {
                 End(Failed(FailureCause::PossibleRepeat))
             }
-            (Queued | Blocked, DetectCancellation) => End(indeterminate),
+            (Queued | Blocked, DetectCancellation)
+            | (Cancelling { is_blocked: false }, AwaitEvidence) => End(Detached),
 
             (Provisional | Queued | Blocked | Cancelling { .. }, RequestCancellation) => {
                 Enter(Cancelling { is_blocked: state.is_blocked() })

@@ -314,6 +314,13 @@ impl<S: Store> WalletMachine<S> {
         }
         (self.preflights.is_suspended, self.preflights.needs_exact_balance) =
             (false, self.preflights.needs_exact_balance && self.needs_state_query);
+        let is_own_or_none = |own: Option<&SignedTransfer>| {
+            own.is_none_or(|own| !self.is_from_other_device(&own.transfer))
+                && verified.transfers.iter().all(|each| Some(each) == own)
+        };
+        if is_own_or_none(self.state.get_pending()) {
+            self.unpaid_reports.record_open_slot();
+        }
         let is_cancelling = self.is_checking_copies();
         self.copy_check.record_open_slot(self.describe_next_slot(), balances[0]);
         self.is_slot_unlocked |= self.is_checking_copies();
@@ -323,6 +330,9 @@ impl<S: Store> WalletMachine<S> {
         // At least one of the f + 1 highest replies is honest, and only credits can follow it.
         let balance = balances[max_faulty].max(self.state.header.proven_balance);
         self.state.header.proven_balance = balance;
+        if !self.has_account() {
+            self.unpaid_reports.record_unused_address();
+        }
         if !is_cancelling {
             self.refuse_unfunded_payments(now, balance, queue_ends);
         }
@@ -385,6 +395,7 @@ impl<S: Store> WalletMachine<S> {
         let transfer = &certificate.transfer;
         let is_from_other_device = self.is_from_other_device(transfer);
         let may_be_cancellation_of_copy = self.may_be_cancellation_of_copy(transfer);
+        self.record_unpaid_evidence(transfer);
         // If the wallet has built the transfer since its opening, no earlier copy has got past its slot.
         if (self.state.get_open_transfer() == Some(transfer) || transfer.is_cancellation())
             && self.count_signed_payments() > self.state.queue.count_loaded()
@@ -450,6 +461,7 @@ impl<S: Store> WalletMachine<S> {
         self.state.apply_to_signed(&PaymentEvent::Abandon);
         self.state.set_proposal(None);
         self.state.apply_to_leading(usize::MAX, |_| PaymentEvent::Outdate);
+        self.state.apply_to_detached(|_| true, &PaymentEvent::Outdate);
     }
 
     /// Succeeds if a quorum has signed a next sequence beyond `slot`.

@@ -60,6 +60,11 @@ impl Revoker {
         self.attempts = Some(Attempts::default());
     }
 
+    /// From then on, failures count as attempts.
+    pub fn record_action(&mut self, now: Duration) {
+        self.attempts.iter_mut().for_each(|attempts| attempts.record_action(now));
+    }
+
     pub fn has_attempts(&self) -> bool {
         self.attempts.is_some()
     }
@@ -134,10 +139,20 @@ impl<S: Store> WalletMachine<S> {
         }
     }
 
-    /// Like [`Self::poll`] at [`Self::get_next_timeout`], but only closes the slot of the signed payments that
+    /// Like [`Self::poll`] at [`Self::get_next_timeout`], but only closes the slot for the payments that
     /// [`Self::prepare_cancellation`] has taken. Returns `None` once it is closed, or the attempts are used up.
     pub fn poll_revocation(&mut self, now: Duration) -> Result<Option<Action>, WalletError> {
         self.revoke_cancelled_payments();
+        if self.needs_closed_slot() && !self.is_revoking() {
+            if !self.can_close_slot() {
+                self.revoker.record_action(now);
+                self.unpaid_reports.record_action();
+                self.is_submission_due &= self.is_next_slot_used();
+                let action = self.start_slot_request();
+                return self.commit_changes().map(|()| Some(action));
+            }
+            self.revoke_next_slot();
+        }
         let is_running = self.is_revoking() && self.revoker.has_attempts();
         let action = is_running.then(|| self.start_revocation_action(now));
         self.commit_changes().map(|()| action)
@@ -146,6 +161,7 @@ impl<S: Store> WalletMachine<S> {
     pub(super) fn start_revocation_action(&mut self, now: Duration) -> Action {
         self.revoke_next_slot();
         self.action_start_time = now;
+        self.unpaid_reports.record_action();
         // Validators that lack the last certificate refuse every request for the next slot.
         let is_delivery_due = self.get_undelivered_count() > 0 && self.delivery_time <= now;
         self.follows_delivery =
@@ -153,7 +169,7 @@ impl<S: Store> WalletMachine<S> {
         if self.follows_delivery {
             return self.start_delivery();
         }
-        self.revoker.attempts.iter_mut().for_each(|attempts| attempts.record_action(now));
+        self.revoker.record_action(now);
         let (slot, decision) = (self.get_next_slot(), self.state.get_decision().cloned());
         if self.is_next_slot_used() {
             // Either submission only fetches the certificate.
@@ -258,12 +274,16 @@ impl<S: Store> WalletMachine<S> {
             Step::Promise { candidate, .. } => {
                 if report.transfer.is_none() {
                     self.copy_check.record_undecided_slot(proposal.slot.sequence);
+                    if candidate.is_cancellation() {
+                        self.unpaid_reports.record_open_slot();
+                    }
                 }
                 let decision = report.transfer.unwrap_or(candidate);
                 self.advance_revocation(Step::Accept(proposal.ballot, decision));
             }
             _ => {
                 self.state.set_revocation(proposal.transfer);
+                self.unpaid_reports.record_decision();
                 self.advance_revocation(Step::Revoke);
             }
         }

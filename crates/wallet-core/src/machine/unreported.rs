@@ -13,9 +13,7 @@ impl<S: Store> WalletMachine<S> {
         for key in self.state.get_unreported() {
             match self.state.read_number(key)? {
                 Some(number) => payments.push(self.state.read_payment(number)?.0),
-                None => {
-                    payments.extend(self.state.queue.get_provisional().get_payment(key).cloned())
-                }
+                None => payments.extend(self.find_unnumbered_payment(key).cloned()),
             }
         }
         self.state.set_unreported(payments.iter().map(|payment| payment.key.clone()).collect());

@@ -109,6 +109,7 @@ impl<S: Store> WalletMachine<S> {
             (RestoreState::Needed, 0, 0);
         self.state.apply_to_signed(&PaymentEvent::ReportUnknownOutcome);
         self.state.apply_to_selected(usize::MAX, is_provisional, &PaymentEvent::Outdate);
+        self.state.apply_to_detached(|each| each.state.is_cancelling(), &PaymentEvent::Outdate);
     }
 
     /// Ends the calls that wait for the payments of [`Self::iter_unresolved`].
@@ -138,6 +139,7 @@ impl<S: Store> WalletMachine<S> {
         let (signed_count, start) = (self.count_signed_payments(), self.state.header.next_sequence);
         self.state.record_unresolved(self.network.get_id());
         self.state.apply_to_signed(&PaymentEvent::Abandon);
+        self.state.apply_to_detached(|_| true, &PaymentEvent::Outdate);
         self.state.skip_to_sequence(self.proven_sequence);
         self.state.header.proven_balance = Amount::ZERO;
         let may_be_own = signed_count > 0 && self.proven_sequence == start + 1;

@@ -22,4 +22,5 @@ mod refunds;
 mod repeats;
 mod restore;
 mod signer;
+mod unpaid_reports;
 mod upgrade;

@@ -75,7 +75,8 @@ fn device_that_completes_an_interrupted_payroll_drops_its_own_rows() {
 fn check_of_a_dry_run_shows_the_proposal_of_another_device_and_sends_no_transfer() {
     let (mut model, [mut first, mut second]) = create_devices();
     model.propose_payment(&mut first, &build_row(1, 1), 0..VALIDATOR_COUNT);
-    model.check_copies(&mut second);
+    second.start_read_only_check();
+    model.complete_copy_check(&mut second, Model::perform_action);
     let rows = [build_row(1, 2), build_row(2, 2)];
     assert_eq!(second.select_proposed_repeats(&rows), [&rows[0]]);
     assert!(model.certified.is_empty());

@@ -41,7 +41,7 @@ pub struct CancelArguments {
     /// The idempotency keys, as `wallet pending` prints them.
     #[arg(value_name = "KEY", required_unless_present = "all")]
     keys: Vec<IdempotencyKey>,
-    /// Cancel every unfinished payment.
+    /// Cancel every unfinished payment, and any transfer that another device has only proposed.
     #[arg(long, conflicts_with = "keys")]
     all: bool,
 }
@@ -53,6 +53,8 @@ struct UnfinishedView {
     output: OutputView,
     is_signed: bool,
     is_cancelling: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    is_blocked: bool,
 }
 
 impl WalletArguments {
@@ -85,6 +87,11 @@ pub fn cancel_payments(arguments: CancelArguments, console: Console) -> CommandR
     let mut result = check_finished_keys(&machine, other_keys);
     let keys = Vec::from_iter(payments.iter().map(|each| each.payment.key.clone()));
     machine.prepare_cancellation(&keys)?;
+    if arguments.all && keys.is_empty() {
+        // The check closes a slot for which another device has left a proposal.
+        machine.require_agreement();
+        machine.start_copy_check();
+    }
     let mut machine = check_other_copies(machine, route)?;
     match machine.cancel_payments(&keys) {
         Ok(()) => {}
@@ -154,13 +161,21 @@ fn print_payments(
     for UnfinishedPayment { payment, is_signed, .. } in payments {
         let output = OutputView::new(machine.get_network(), &payment.output);
         let (is_cancelling, idempotency_key) = (machine.is_cancelling(&payment.key), payment.key);
+        let is_blocked = machine.is_possibly_cancelled(&idempotency_key);
         let state = match (is_signed, is_cancelling) {
+            _ if is_blocked => "blocked, because another store may have cancelled it",
             (true, false) => "signed",
             (_, true) => "being cancelled",
             (false, false) => "not signed",
         };
         write!(text, "\n{idempotency_key:?}, {state}: {output}")?;
-        views.push(UnfinishedView { idempotency_key, output, is_signed, is_cancelling });
+        views.push(UnfinishedView {
+            idempotency_key,
+            output,
+            is_signed,
+            is_cancelling,
+            is_blocked,
+        });
     }
     let mut document = json!({ status: views });
     if machine.get_account_lock().is_some() {

@@ -6,7 +6,7 @@ use anyhow::anyhow;
 use quorumpay_protocol::{Amount, Network, Sequence, TransferId};
 use quorumpay_wallet::{
     Conflict, FailedPayment, FileStore, IdempotencyKey, Payment, PaymentStatus, Receipt,
-    RestoreState, Wallet, WalletError, WalletMachine,
+    RestoreState, RetryReason, Wallet, WalletError, WalletMachine,
 };
 use serde::Serialize;
 use serde_json::json;
@@ -15,7 +15,11 @@ use super::{
     session::{Session, SessionArguments},
     unreported::mark_reported,
 };
-use crate::{console::Console, error::CommandResult, text::OutputView};
+use crate::{
+    console::Console,
+    error::{CommandError, CommandResult, ErrorKind},
+    text::OutputView,
+};
 
 /// An interrupted payroll leaves many payments; its own results file lists them all.
 const MAX_LISTED_PAYMENTS: usize = 20;
@@ -24,7 +28,7 @@ const MAX_LISTED_PAYMENTS: usize = 20;
 pub struct Arguments {
     #[command(flatten)]
     session: SessionArguments,
-    /// Also make the unfinished payments that wait because they may repeat an earlier payment.
+    /// Also make the unfinished payments that wait because they may repeat an earlier payment, or may be cancelled.
     #[arg(long)]
     allow_repeat: bool,
 }
@@ -109,7 +113,12 @@ pub fn run_after_payments(
         for (pending, payment) in wallet.enqueue(payments.clone()).await?.into_iter().zip(payments)
         {
             let error = match session.wait_for(wallet, pending.wait_for_receipt()).await {
-                Ok(Err(error @ WalletError::Blocked(_))) => error.into(),
+                // Later payments pass one that is possibly cancelled.
+                Ok(Err(error @ WalletError::Blocked(_)))
+                    if wallet.get_progress()?.possibly_cancelled_count == 0 =>
+                {
+                    error.into()
+                }
                 Err(timeout) => timeout,
                 Ok(result) => {
                     results.push((payment, result));
@@ -238,7 +247,7 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let mut machine = session.open_machine()?;
     if arguments.allow_repeat {
         machine.confirm_repeats(Vec::from_iter(
-            machine.iter_unfinished().map(|each| each.key.clone()),
+            machine.list_unfinished().into_iter().map(|each| each.payment.key),
         ));
         // A restore waits for a signed repeat too.
         machine.commit_changes()?;
@@ -266,6 +275,14 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
             true => session.wait_for(wallet, wallet.synchronize()).await??,
             false => wallet.get_progress()?,
         };
+        if progress.possibly_cancelled_count > 0 {
+            console.print_notice(text);
+            let cause = RetryReason::PossiblyCancelled(progress.possibly_cancelled_count);
+            let message = format!(
+                "{cause}. `quorumpay wallet pending` lists them, and --allow-repeat makes them"
+            );
+            return Err(CommandError::new(ErrorKind::NeedsRestore, message));
+        }
         if results.is_empty() {
             text = "no payment is unfinished".into();
             if let Some(last) = last_certificate

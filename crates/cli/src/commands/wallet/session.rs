@@ -135,7 +135,7 @@ impl Session {
     ) -> CommandResult {
         let deadline = std::time::Instant::now() + retry_timeout;
         loop {
-            machine.start_copy_check();
+            machine.start_read_only_check();
             self.runtime.block_on(complete_copy_check(machine, self.client.clone()))?;
             let progress = machine.get_progress();
             if !progress.has_unfetched_transfers

@@ -1,6 +1,7 @@
 //! A wallet, and an application that repeats its payments after every crash.
 
 mod actions;
+mod backups;
 
 use std::{collections::BTreeSet, io, time::Duration};
 
@@ -75,6 +76,9 @@ pub struct WalletNode {
     account: usize,
     pub device: Option<Device>,
     contents: MemoryStore,
+    /// A copy of `contents`, which a restart may restore.
+    backup: Option<MemoryStore>,
+    has_restored_backup: bool,
     machine: WalletMachine<FailingStore>,
     clock: Clock,
     /// The gateways that it uses, or its own direct client.
@@ -155,6 +159,8 @@ impl WalletNode {
             account,
             device,
             contents,
+            backup: None,
+            has_restored_backup: false,
             machine,
             clock,
             gateways,
@@ -201,6 +207,7 @@ impl WalletNode {
     pub fn restart_process(&mut self, environment: &mut Environment) {
         trace!(environment.scheduler, "wallet {} restarts", self.index);
         environment.scheduler.coverage.increment(Counter::WalletCrashes);
+        self.draw_backup_restore(environment);
         (self.machine, self.clock) =
             open_machine(environment, self.index, self.account, self.device, &self.contents);
         (self.action, self.enqueued_count) = (None, 0);
@@ -209,9 +216,10 @@ impl WalletNode {
         self.loaded_keys = self.machine.iter_unfinished().map(|each| each.key.clone()).collect();
     }
 
-    /// Restores an imported key, with the checker as the indexer. No store of a simulation has a copy, so a
-    /// restore is never needed again.
+    /// Restores an imported key, with the checker as the indexer. A store needs that again only as a backup.
     fn advance_restore(&mut self, checker: &Checker) {
+        self.is_restored &=
+            !(self.has_restored_backup && self.machine.get_progress().restore.is_stopped());
         if self.is_restored {
             return;
         }
@@ -235,6 +243,8 @@ impl WalletNode {
     pub fn poll_machine(&mut self, environment: &mut Environment) -> Checked {
         let (now, local_time) =
             (environment.scheduler.now, self.clock.get_time(&environment.scheduler));
+        let enqueued_count = self.enqueued_count;
+        self.advance_restore(&environment.checker);
         while self.get_next_order().is_some_and(|order| order.time <= now) {
             let order = &self.orders[self.enqueued_count];
             let request =
@@ -242,12 +252,24 @@ impl WalletNode {
             let statuses = match order.timeout {
                 // The key of a cancelled payment is free.
                 _ if order.is_dropped && order.cancel_time.is_some() => Ok(Vec::new()),
+                // A backup lacks the result.
+                _ if order.is_finished && self.has_restored_backup => Ok(Vec::new()),
                 Some(timeout) => self
                     .machine
                     .enqueue_with_deadline(&order.payment, local_time + timeout)
                     .map(|status| vec![status]),
                 None => self.machine.enqueue_requests(&[request]),
             };
+            if self.has_restored_backup
+                && matches!(
+                    statuses.as_deref(),
+                    Ok([PaymentStatus::Indeterminate]) | Err(WalletError::PossibleRepeat { .. })
+                )
+            {
+                self.orders[self.enqueued_count].is_finished = true;
+                self.enqueued_count += 1;
+                continue;
+            }
             require!(
                 statuses.is_ok(),
                 Liveness,
@@ -296,6 +318,9 @@ impl WalletNode {
             let position = self.orders.iter().position(|order| order.payment.key == key);
             self.finish_order(environment, position.expect("the key was enqueued"), result)?;
         }
+        if self.enqueued_count > enqueued_count {
+            self.draw_backup(environment);
+        }
         if let Some(action) = effects.action {
             self.start_action(environment, action)?;
         }
@@ -320,6 +345,13 @@ impl WalletNode {
         let Order { payment, is_finished, is_dropped, cancel_time, expires_at, .. } =
             &mut self.orders[position];
         let counter = match &result {
+            // The lost store may have made it. The checker finds a second payment, or one of a dropped order.
+            Err(
+                WalletError::Indeterminate(_)
+                | WalletError::NeedsRestore
+                | WalletError::PossibleRepeat { .. },
+            ) if self.has_restored_backup => Counter::WalletRefusals,
+            Err(WalletError::Blocked(_)) if *is_finished => return Ok(()),
             Ok(receipt) => {
                 let certified = environment.checker.find_payment(&payment.output.memo);
                 require!(
@@ -342,6 +374,10 @@ impl WalletNode {
             }
             Err(WalletError::NotSent(_) | WalletError::Unavailable(_)) => {
                 let statuses = self.machine.enqueue(std::slice::from_ref(payment));
+                if self.has_restored_backup && statuses.is_err() {
+                    *is_finished = true;
+                    return Ok(());
+                }
                 let is_unused = matches!(statuses.as_deref(), Ok([PaymentStatus::Absent]));
                 require!(is_unused, ExactlyOnce, "the unsent {:?} has {statuses:?}", payment.key);
                 return Ok(());
@@ -373,14 +409,14 @@ impl WalletNode {
                 *is_dropped = true;
                 Counter::WalletRefusals
             }
-            // Another device has cancelled a slot before the opening, so the application repeats the payment.
-            Err(WalletError::Indeterminate(key))
+            // Another store has cancelled a slot before the opening, so the application repeats the payment.
+            Err(WalletError::Blocked(key))
                 if self.device.is_some() && self.loaded_keys.remove(key) =>
             {
                 let request = PaymentRequest { payment: payment.clone(), expires_at: *expires_at };
                 let statuses = self.machine.enqueue_requests(&[request]);
-                let is_unused = matches!(statuses.as_deref(), Ok([PaymentStatus::Absent]));
-                require!(is_unused, ExactlyOnce, "the repeated {key:?} has {statuses:?}");
+                let is_kept = matches!(statuses.as_deref(), Ok([PaymentStatus::Unfinished]));
+                require!(is_kept, ExactlyOnce, "the repeated {key:?} has {statuses:?}");
                 return Ok(());
             }
             Err(error) => {

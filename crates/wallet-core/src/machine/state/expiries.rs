@@ -23,31 +23,33 @@ pub(super) struct StoredRevocation {
 
 impl<S: Store> State<S> {
     /// Makes the payment with `key` expire at the Unix time `expires_at`, unless it is finished, is being
-    /// cancelled or expires earlier.
+    /// cancelled or expires earlier. Returns whether that has changed the payment.
     pub fn set_expiry(
         &mut self,
         key: &IdempotencyKey,
         expires_at: Duration,
-    ) -> Result<(), WalletError> {
+    ) -> Result<bool, WalletError> {
         let numbers = self.get_queue_numbers();
         let Some(number) = self.read_number(key)?.filter(|number| numbers.contains(number)) else {
-            return Ok(());
+            return Ok(false);
         };
         // The store has milliseconds.
         let expires_at =
             Duration::from_millis(expires_at.as_millis().try_into().unwrap_or(u64::MAX));
-        self.update_entry((number - numbers.start) as usize, |entry| {
-            let is_earlier = entry.lifetime.get_expiry().is_none_or(|time| expires_at < time);
-            if is_earlier && !entry.state.is_ending() {
-                entry.lifetime = Lifetime::Until(expires_at);
-            }
-        });
+        let index = (number - numbers.start) as usize;
+        let entry = &self.queue.get_stored()[index];
+        let is_changed = !entry.state.is_ending()
+            && entry.lifetime.get_expiry().is_none_or(|time| expires_at < time);
+        if is_changed {
+            self.update_entry(index, |entry| entry.lifetime = Lifetime::Until(expires_at));
+        }
         self.raise_version();
-        Ok(())
+        Ok(is_changed)
     }
 
-    /// Requests the cancellation of the payments that are due at `unix_time`, and returns whether there is one.
-    pub fn expire_payments(&mut self, unix_time: Duration) -> bool {
+    /// Requests the cancellation of the payments that are due at `unix_time`, and returns their keys.
+    pub fn expire_payments(&mut self, unix_time: Duration) -> Vec<IdempotencyKey> {
+        let mut keys = Vec::new();
         let due_count = self.queue.count_due(unix_time);
         let is_due = |entry: &QueuedPayment| matches!(entry.lifetime, Lifetime::Until(time) if time <= unix_time);
         let entries = self.queue.get_stored().iter().enumerate().filter(|(_, entry)| is_due(entry));
@@ -55,10 +57,11 @@ impl<S: Store> State<S> {
             self.update_entry(index, |entry| {
                 let expires_at = entry.lifetime.get_expiry().unwrap_or_default();
                 entry.lifetime = Lifetime::Over { expires_at, certificate: None };
+                keys.push(entry.payment.key.clone());
             });
             self.advance_stored(index, PaymentEvent::RequestCancellation);
         }
-        due_count > 0
+        keys
     }
 
     /// Takes the `certificate` that closes the slot of the signed payments without them.

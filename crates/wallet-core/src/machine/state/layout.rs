@@ -88,6 +88,10 @@ pub(super) enum StoreKey<'a> {
     ForeignRefundAmount([u8; 8]),
     /// The distinct recipients and amounts of this store's latest transfers, since it has recorded a tag.
     RecentPayments,
+    /// The number of entries of [`Self::Detached`].
+    DetachedCount,
+    /// The number, the [`Payment`](crate::Payment) and the status of the detached payment at this index.
+    Detached([u8; 8]),
 }
 
 #[derive(Default)]

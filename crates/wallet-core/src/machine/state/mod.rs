@@ -4,6 +4,7 @@
 //! payments that arrived meanwhile and the next signed transfer. Opening reads only the unfinished
 //! and the failed payments, whatever the length of the history.
 
+mod detached;
 mod expiries;
 mod failures;
 mod foreign_transfers;
@@ -22,6 +23,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use detached::DetachedPayments;
 use expiries::{EXPIRED_NUMBER, StoredRevocation};
 use failures::Failures;
 use layout::{StagedValues, StoreKey};
@@ -151,6 +153,7 @@ pub(crate) struct State<S> {
     failures: Failures,
     /// The unfinished payments. If `pending` exists, its outputs are the first of them.
     pub queue: PaymentQueue,
+    pub detached: DetachedPayments,
     /// The results of the payments that have finished since the last poll.
     pub results: Vec<(IdempotencyKey, Result<Receipt, WalletError>)>,
     unconfirmed_keys: Option<BTreeSet<IdempotencyKey>>,
@@ -205,6 +208,7 @@ impl<S: Store> State<S> {
             unreported: staged.read(&store, StoreKey::Unreported)?.unwrap_or_default(),
             failures: Failures::default(),
             queue: PaymentQueue::default(),
+            detached: DetachedPayments::default(),
             results: Vec::new(),
             unconfirmed_keys: staged.read(&store, StoreKey::UnconfirmedKeys)?,
             pending: staged.read(&store, StoreKey::Pending)?,
@@ -237,6 +241,7 @@ impl<S: Store> State<S> {
             return Err(WalletError::Corrupt("its ranges of missing sequences are invalid".into()));
         }
         state.load_queue()?;
+        state.load_detached()?;
         state.load_failures()?;
         state.finish_payment_taken_for_fee()?;
         state.load_signed_states()?;
@@ -397,7 +402,9 @@ impl<S: Store> State<S> {
     pub fn iter_payments(&self) -> impl Iterator<Item = Result<Payment, WalletError>> {
         let keys = (0..self.header.queue_end).map(|number| StoreKey::Payment(number.to_be_bytes()));
         let entries = keys.filter_map(|key| self.staged.read(&self.store, key).transpose());
-        entries.map(|entry| entry.map(|(payment, _): (_, StoredStatus)| payment))
+        let detached = self.detached.select_entries(|_| true).into_iter();
+        (entries.map(|entry| entry.map(|(payment, _): (_, StoredStatus)| payment)))
+            .chain(detached.map(|entry| Ok(entry.payment.clone())))
     }
 
     pub fn read_payment(&self, number: u64) -> Result<(Payment, StoredStatus), WalletError> {

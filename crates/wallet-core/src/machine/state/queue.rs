@@ -136,26 +136,37 @@ impl<S: Store> State<S> {
         for (index, number) in self.get_queue_numbers().enumerate() {
             let (payment, status) = self.read_payment(number)?;
             let is_blocked = index < self.committed_restrictions.blocked_count;
-            let state = match status {
-                StoredStatus::Cancelling | StoredStatus::Overdue { .. } => {
-                    PaymentState::Cancelling { is_blocked }
-                }
-                _ if is_blocked => PaymentState::Blocked,
-                _ => PaymentState::Queued,
-            };
-            let lifetime = match status {
-                StoredStatus::Expiring { expires_at_ms } => {
-                    Lifetime::Until(Duration::from_millis(expires_at_ms))
-                }
-                StoredStatus::Overdue { expires_at_ms, sequence } => Lifetime::Over {
-                    expires_at: Duration::from_millis(expires_at_ms),
-                    certificate: self.read_proof(sequence, cache)?,
-                },
-                _ => Lifetime::Unlimited,
-            };
-            self.queue.push_stored(QueuedPayment { payment, state, is_loaded: true, lifetime });
+            let entry = self.build_loaded_entry(payment, status, is_blocked, cache)?;
+            self.queue.push_stored(entry);
         }
         Ok(())
+    }
+
+    pub(super) fn build_loaded_entry(
+        &self,
+        payment: Payment,
+        status: StoredStatus,
+        is_blocked: bool,
+        cache: &mut CertificateCache,
+    ) -> Result<QueuedPayment, WalletError> {
+        let state = match status {
+            StoredStatus::Cancelling | StoredStatus::Overdue { .. } => {
+                PaymentState::Cancelling { is_blocked }
+            }
+            _ if is_blocked => PaymentState::Blocked,
+            _ => PaymentState::Queued,
+        };
+        let lifetime = match status {
+            StoredStatus::Expiring { expires_at_ms } => {
+                Lifetime::Until(Duration::from_millis(expires_at_ms))
+            }
+            StoredStatus::Overdue { expires_at_ms, sequence } => Lifetime::Over {
+                expires_at: Duration::from_millis(expires_at_ms),
+                certificate: self.read_proof(sequence, cache)?,
+            },
+            _ => Lifetime::Unlimited,
+        };
+        Ok(QueuedPayment { payment, state, is_loaded: true, lifetime })
     }
 
     pub(super) fn load_signed_states(&mut self) -> Result<(), WalletError> {
@@ -328,7 +339,7 @@ impl<S: Store> State<S> {
         self.queue.update_indexes(index, true);
     }
 
-    fn push_entry(&mut self, entry: QueuedPayment) {
+    pub(super) fn push_entry(&mut self, entry: QueuedPayment) {
         let (payment, number) = (&entry.payment, self.header.queue_end);
         let status = entry.to_stored_status();
         self.remove_failure(&payment.key);
@@ -359,9 +370,12 @@ impl<S: Store> State<S> {
     }
 
     /// Reports an `entry` that has left the queue.
-    fn finish_payment(&mut self, entry: QueuedPayment, outcome: PaymentOutcome) {
+    pub(super) fn finish_payment(&mut self, entry: QueuedPayment, outcome: PaymentOutcome) {
         let QueuedPayment { payment, state, .. } = entry;
         let cause = match outcome {
+            PaymentOutcome::Detached => {
+                return self.detach_entry(QueuedPayment { payment, ..entry });
+            }
             PaymentOutcome::Final(receipt) => return self.results.push((payment.key, Ok(receipt))),
             PaymentOutcome::Dropped(error) => return self.results.push((payment.key, Err(error))),
             PaymentOutcome::Cancelled => {
@@ -385,7 +399,7 @@ impl<S: Store> State<S> {
 }
 
 impl QueuedPayment {
-    fn to_stored_status(&self) -> StoredStatus {
+    pub(super) fn to_stored_status(&self) -> StoredStatus {
         let to_milliseconds = |time: &Duration| time.as_millis() as u64;
         match &self.lifetime {
             Lifetime::Over { expires_at, certificate } => StoredStatus::Overdue {
@@ -410,7 +424,11 @@ impl PaymentOutcome {
                 output_index: receipt.output_index as u16,
             }),
             Self::Abandoned => Some(StoredStatus::Indeterminate),
-            Self::Failed(_) | Self::Cancelled | Self::Expired(_) | Self::Dropped(_) => None,
+            Self::Failed(_)
+            | Self::Cancelled
+            | Self::Expired(_)
+            | Self::Dropped(_)
+            | Self::Detached => None,
         }
     }
 }

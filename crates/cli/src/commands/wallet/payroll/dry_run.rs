@@ -64,7 +64,7 @@ impl Run<'_> {
         if !proposed.is_empty() && !self.arguments.allow_repeat {
             let message = format!(
                 "another device has proposed a transfer with {} row(s), or their addresses in this run. \
-                 The account's next payment completes it{}",
+                 The account's next payment completes it, unless `quorumpay wallet cancel --all` precedes that{}",
                 proposed.len(),
                 list_payments(&self.session.network, proposed),
             );

@@ -1,0 +1,207 @@
+//! No store makes a payment that one has reported as cancelled or expired.
+
+use std::time::Duration;
+
+use quorumpay_wallet::*;
+
+use crate::{devices::*, model::*};
+
+const EXPIRY: Duration = Duration::from_secs(600);
+
+fn build_request(expires_at: Option<Duration>) -> PaymentRequest {
+    PaymentRequest { payment: build_payment("a", 1), expires_at }
+}
+
+/// Returns a device that has paid since its opening and has then stored `request`, and a backup of its store.
+fn back_up_request(model: &mut Model, request: PaymentRequest) -> (Machine, MemoryStore) {
+    let store = create_store(KeyOrigin::Generated);
+    let mut machine = open_device(model, store.clone(), 0);
+    pay_key(model, &mut machine, "earlier").unwrap();
+    machine.enqueue_requests(&[request]).unwrap();
+    machine.commit_changes().unwrap();
+    (machine, store.copy_contents())
+}
+
+/// Expires "a" if it has an expiry time, and otherwise cancels it.
+fn end_payment(model: &mut Model, machine: &mut Machine, expires_at: Option<Duration>) {
+    match expires_at {
+        Some(time) => model.now = time,
+        None => machine.prepare_cancellation(&["a".parse().unwrap()]).unwrap(),
+    }
+}
+
+fn is_reported_unpaid(results: &PaymentResults) -> bool {
+    (results.iter()).any(|(_, result)| {
+        matches!(result, Err(WalletError::Cancelled(_) | WalletError::Expired(_)))
+    })
+}
+
+#[test]
+fn backup_makes_no_payment_that_was_cancelled_or_got_an_expiry_time_since() {
+    for (expires_at, is_busy) in [(None, false), (None, true), (Some(EXPIRY), false)] {
+        let mut model = Model::new(100);
+        let (mut newer, backup) = back_up_request(&mut model, build_request(None));
+        newer.enqueue_requests(&[build_request(expires_at)]).unwrap();
+        if is_busy {
+            newer.enqueue(&[build_payment("b", 1)]).unwrap();
+        }
+        end_payment(&mut model, &mut newer, expires_at);
+        assert!(is_reported_unpaid(&model.run_machine(&mut newer)));
+        // The next transfer of a busy wallet replaces the closed slot.
+        assert_eq!(model.certified.len(), 2);
+        assert_eq!(model.certified[&1].transfer.is_cancellation(), !is_busy);
+        model.run_machine(&mut model.open_default(backup));
+        assert!(!model.get_paid_memos().contains(&"a"), "{expires_at:?}, {is_busy}");
+    }
+}
+
+#[test]
+fn expiry_time_that_is_stored_with_its_payment_closes_no_slot() {
+    let mut model = Model::new(100);
+    let (mut machine, _) = back_up_request(&mut model, build_request(Some(EXPIRY)));
+    model.now = EXPIRY;
+    assert!(is_reported_unpaid(&model.run_machine(&mut machine)));
+    assert_eq!(model.certified.len(), 1);
+}
+
+#[test]
+fn offline_cancellation_keeps_its_key_and_closes_a_slot_after_a_restart() {
+    let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+    let mut machine = open_device(&mut model, store.clone(), 0);
+    pay_key(&mut model, &mut machine, "earlier").unwrap();
+    machine.enqueue(&[build_payment("a", 1)]).unwrap();
+    let result = machine.cancel_payments(&["a".parse().unwrap()]);
+    assert!(matches!(result, Err(WalletError::CancellationUnconfirmed(_))), "{result:?}");
+    machine.commit_changes().unwrap();
+
+    let mut machine = model.open_default(store);
+    assert!(matches!(machine.enqueue(&[build_payment("a", 2)]), Err(WalletError::KeyConflict(_))));
+    assert_eq!(machine.get_progress().unfinished_count, 1);
+    assert!(is_reported_unpaid(&model.run_machine(&mut machine)));
+    assert!(model.certified[&1].transfer.is_cancellation() && machine.list_unfinished().is_empty());
+}
+
+#[test]
+fn backup_ends_no_payment_that_a_delayed_or_hidden_proposal_then_makes() {
+    for (expires_at, is_replay) in
+        [(None, false), (None, true), (Some(EXPIRY), false), (Some(EXPIRY), true)]
+    {
+        let mut model = Model::new(100);
+        let (mut newer, backup) = back_up_request(&mut model, build_request(expires_at));
+        let mut first_answer = None;
+        let second_phase = loop {
+            match newer.poll(model.now).unwrap().action.unwrap() {
+                Action::Propose { proposal, .. } if proposal.transfer.is_some() => break proposal,
+                action => {
+                    let result = first_answer.insert(model.perform_action(action));
+                    newer.handle_result(model.now, result.clone());
+                }
+            }
+        };
+        if is_replay {
+            model.submit_proposal(second_phase.clone());
+        }
+        let mut machine = model.open_default(backup);
+        end_payment(&mut model, &mut machine, expires_at);
+        let mut results = Vec::new();
+        while results.is_empty() {
+            model.now = model.now.max(machine.get_next_timeout().unwrap());
+            let effects = machine.poll(model.now).unwrap();
+            results = effects.results;
+            let result = match effects.action {
+                Some(Action::Propose { proposal, .. })
+                    if is_replay && proposal.ballot.round == 0 =>
+                {
+                    first_answer.clone().unwrap()
+                }
+                Some(action) => model.perform_action(action),
+                None => continue,
+            };
+            machine.handle_result(model.now, result);
+        }
+        assert!(is_reported_unpaid(&results), "{results:?}");
+        model.submit_proposal(second_phase);
+        let mut other = open_device(&mut model, create_store(KeyOrigin::Generated), 1);
+        pay_key(&mut model, &mut other, "b").unwrap();
+        assert_eq!(model.get_paid_memos(), ["earlier", "b"], "{expires_at:?}, {is_replay}");
+    }
+}
+
+#[test]
+fn open_wallet_does_not_report_a_payment_of_another_device_as_expired() {
+    for is_signed in [false, true] {
+        let (mut model, [store, other_store]) = defaults::create_phones();
+        let (mut owner, mut other) = (model.open_default(store), model.open_default(other_store));
+        defaults::restore_wallet(&mut model, &mut other);
+        pay_key(&mut model, &mut owner, "earlier").unwrap();
+        pay_key(&mut model, &mut other, "a").unwrap();
+        owner.enqueue_requests(&[build_request(Some(EXPIRY))]).unwrap();
+        if is_signed {
+            model.sign_payments(&mut owner, &[]);
+        }
+        model.now = EXPIRY;
+        let results = model.run_machine(&mut owner);
+        assert!(
+            matches!(results[..], [(_, Err(WalletError::PossibleRepeat { .. }))]),
+            "{results:?}"
+        );
+    }
+}
+
+#[test]
+fn fence_of_another_device_blocks_stored_payments_until_the_user_decides() {
+    let (mut model, [store, other_store]) = defaults::create_phones();
+    let (mut owner, mut other) =
+        (model.open_default(store.clone()), model.open_default(other_store));
+    defaults::restore_wallet(&mut model, &mut other);
+    let payments = ["repeated", "confirmed", "cancelled", "kept"].map(|key| build_payment(key, 1));
+    owner.enqueue(&payments).unwrap();
+    owner.commit_changes().unwrap();
+    pay_key(&mut model, &mut other, "fence").unwrap();
+    model.run_machine(&mut model.open_default(store.clone()));
+
+    let mut owner = model.open_default(store.clone());
+    assert!(owner.list_unfinished().iter().map(|each| &each.payment).eq(&payments));
+    assert_eq!(owner.read_statuses(&payments).unwrap(), [const { PaymentStatus::Blocked }; 4]);
+    pay_key(&mut model, &mut owner, "later").unwrap();
+    assert_eq!(owner.get_progress().obstacle, Some(RetryReason::PossiblyCancelled(4)));
+    pay_key(&mut model, &mut owner, "repeated").unwrap();
+    owner.confirm_repeats([payments[1].key.clone()]);
+    owner.prepare_cancellation(&[payments[2].key.clone()]).unwrap();
+    assert!(is_reported_unpaid(&model.run_machine(&mut owner)));
+    assert_eq!(model.get_paid_memos(), ["fence", "later", "repeated", "confirmed"]);
+    let unfinished = model.open_default(store).list_unfinished();
+    assert!(unfinished.iter().map(|each| &each.payment).eq(&payments[3..]));
+}
+
+#[test]
+#[should_panic(expected = "known issue: no transfer names an expired key")]
+fn known_issue_second_device_pays_a_key_that_has_expired_on_the_first() {
+    let mut model = Model::new(100);
+    let (mut first, _) = back_up_request(&mut model, build_request(Some(EXPIRY)));
+    model.now = EXPIRY;
+    assert!(is_reported_unpaid(&model.run_machine(&mut first)));
+    let mut second = open_device(&mut model, create_store(KeyOrigin::Generated), 1);
+    assert!(
+        pay_key(&mut model, &mut second, "a").is_err(),
+        "known issue: no transfer names an expired key"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: an address without a credit closes no slot")]
+fn known_issue_backup_makes_a_payment_that_was_cancelled_before_the_first_credit() {
+    let (mut model, store) = (Model::new(0), create_store(KeyOrigin::Generated));
+    let mut newer = model.open_default(store.clone());
+    newer.enqueue(&[build_payment("a", 1)]).unwrap();
+    newer.commit_changes().unwrap();
+    let backup = store.copy_contents();
+    end_payment(&mut model, &mut newer, None);
+    assert!(is_reported_unpaid(&model.run_machine(&mut newer)));
+    model.credit_wallet(10);
+    model.run_machine(&mut model.open_default(backup));
+    assert!(
+        model.get_paid_memos().is_empty(),
+        "known issue: an address without a credit closes no slot"
+    );
+}
