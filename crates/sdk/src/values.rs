@@ -460,11 +460,13 @@ impl UnfinishedPayment {
 }
 
 #[derive(Serialize)]
+#[cfg_attr(target_family = "wasm", serde(rename_all = "camelCase"))]
 pub struct FailedPayment {
     key: String,
     recipient: String,
     amount: u64,
     memo: ByteBuf,
+    expires_at_ms: Option<f64>,
     pub error: SdkError,
 }
 
@@ -476,6 +478,7 @@ impl FailedPayment {
             recipient: network.format_address(&output.recipient),
             amount: output.amount.0,
             memo: ByteBuf::from(output.memo.as_bytes()),
+            expires_at_ms: failed.expires_at.map(|time| time.as_millis() as f64),
             error: failed.to_error().into(),
         }
     }

@@ -145,7 +145,7 @@ impl<S: Store> Dispatcher<S> {
                     requests.iter().for_each(|each| state.prefetch_payment(&each.payment))
                 }
                 Command::EnqueueWithDeadline(payment, _) => state.prefetch_payment(payment),
-                Command::Refund(refund) => state.prefetch_refund(&refund.payment),
+                Command::Refund(refund) => state.prefetch_payment(&refund.payment),
                 Command::Cancel(keys) => keys.iter().for_each(|key| state.prefetch_number(key)),
                 Command::Import(certificates) => (certificates.iter())
                     .for_each(|each| state.prefetch_unresolved(each.transfer.get_slot().sequence)),

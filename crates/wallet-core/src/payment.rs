@@ -1,7 +1,7 @@
 //! Payments, their idempotency keys and their receipts.
 
 use std::{
-    fmt,
+    fmt, io,
     str::FromStr,
     sync::Arc,
     time::{Duration, SystemTime, UNIX_EPOCH},
@@ -156,6 +156,26 @@ pub struct UnfinishedPayment {
 pub struct FailedPayment {
     pub payment: Payment,
     pub(crate) cause: FailureCause,
+    /// A Unix time. A repeat needs it too, so convert this to a [`PaymentRequest`].
+    #[borsh(serialize_with = "write_trailing_time", deserialize_with = "read_trailing_time")]
+    pub expires_at: Option<Duration>,
+}
+
+/// Writes nothing for `None`, as releases up to 0.5.0 have.
+fn write_trailing_time(time: &Option<Duration>, writer: &mut impl io::Write) -> io::Result<()> {
+    time.iter().try_for_each(|time| borsh::to_writer(&mut *writer, &(time.as_millis() as u64)))
+}
+
+fn read_trailing_time(reader: &mut impl io::Read) -> io::Result<Option<Duration>> {
+    let mut bytes = Vec::new();
+    reader.read_to_end(&mut bytes)?;
+    (!bytes.is_empty()).then(|| borsh::from_slice(&bytes).map(Duration::from_millis)).transpose()
+}
+
+impl From<FailedPayment> for PaymentRequest {
+    fn from(FailedPayment { payment, expires_at, .. }: FailedPayment) -> Self {
+        Self { payment, expires_at }
+    }
 }
 
 /// The stored form of the [`WalletError`] of the same name.

@@ -65,3 +65,13 @@ def test_signed_payment_is_cancelled_unless_it_is_final(open_wallet, payment, pr
 def test_expiry_needs_a_datetime_with_a_time_zone(open_wallet, payment, expires_at: object) -> None:
     with open_wallet() as wallet, pytest.raises(qp.FormatError, match=r"^expires_at .* time zone"):
         wallet.pay(replace(payment, expires_at=expires_at))
+
+
+def test_failed_payment_keeps_its_expiry_time(open_wallet, payment) -> None:
+    unfunded = expire_after(replace(payment, amount=BALANCE + 1), 3600)
+    unbounded = replace(unfunded, key="unbounded", expires_at=datetime.max.replace(tzinfo=UTC))
+    with open_wallet() as wallet:
+        for each in (unfunded, unbounded):
+            with expect_error("insufficient_funds"):
+                wallet.pay(each, TIMEOUT_S)
+        assert wallet.list_failed()[0].expires_at == unfunded.expires_at

@@ -199,7 +199,7 @@ export class Wallet {
   async listFailed(): Promise<FailedPayment[]> {
     const values: (Omit<FailedPayment, "error"> & { error: CoreError })[] =
       await this.executeCall("list_failed");
-    return values.map((value) => ({ ...value, error: buildError(value.error) }));
+    return values.map((value) => ({ ...restoreExpiry(value), error: buildError(value.error) }));
   }
 
   /** Removes these payments from `listFailed`, as storing a payment with their key does. */

@@ -199,7 +199,7 @@ impl<S: Store> WalletMachine<S> {
 
     /// Returns one payment for each unused key, or an error if any of them cannot be queued.
     fn select_new_payments<'a>(
-        &self,
+        &mut self,
         payments: &'a [Payment],
         statuses: &[PaymentStatus],
     ) -> Result<Vec<&'a Payment>, WalletError> {
@@ -223,6 +223,7 @@ impl<S: Store> WalletMachine<S> {
         }
         Payment::check_outputs(&new_payments)?;
         self.check_repeats(new_payments.iter().copied())?;
+        self.record_refunds(&new_payments)?;
         Ok(new_payments)
     }
 }

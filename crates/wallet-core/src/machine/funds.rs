@@ -66,7 +66,7 @@ impl FundsCheck {
         let is_unfunded = Some(payment.output.amount) > balance.checked_sub(opening_fee);
         let cause = FailureCause::InsufficientFunds { opening_fee, balance };
         (number < provisional_end && is_unfunded)
-            .then(|| FailedPayment { payment: payment.clone(), cause }.to_error())
+            .then(|| FailedPayment { payment: payment.clone(), cause, expires_at: None }.to_error())
     }
 }
 

@@ -130,8 +130,6 @@ pub struct WalletMachine<S> {
     pub(crate) state: State<S>,
     /// The keys whose possible repeat the user has confirmed since the opening.
     confirmed_keys: BTreeSet<IdempotencyKey>,
-    /// The refunds that were registered with such a key.
-    confirmed_refunds: Vec<Payment>,
     /// The last transfer of another device that the check for a newer copy has found accepted.
     foreign_proposal: Option<Transfer>,
     recipients: Recipients,
@@ -199,7 +197,6 @@ impl<S: Store> WalletMachine<S> {
             key,
             state,
             confirmed_keys: BTreeSet::new(),
-            confirmed_refunds: Vec::new(),
             foreign_proposal: None,
             recipients: Recipients::default(),
             nonce_generator: ChaCha20Rng::from_seed(seed),

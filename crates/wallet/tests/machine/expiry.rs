@@ -333,3 +333,18 @@ fn action_is_not_polled_again_after_its_expiry_time() {
     assert!(matches!(action.now_or_never(), Some(ActionResult::Expired)));
     assert_eq!(poll_count.get(), 1);
 }
+
+#[test]
+fn repeat_of_a_failed_payment_expires_at_its_original_time() {
+    let (mut model, store) = (Model::new(0), create_store(KeyOrigin::Generated));
+    let mut machine = model.open_default(store.clone());
+    machine.enqueue_requests(&[build_expiring("a")]).unwrap();
+    model.run_machine(&mut machine);
+    model.credit_wallet(10);
+    model.now = EXPIRY;
+    let mut machine = model.open_default(store);
+    let failed = machine.list_failed().remove(0);
+    assert!(matches!(failed.to_error(), WalletError::InsufficientFunds { .. }));
+    machine.enqueue_requests(&[failed.into()]).unwrap();
+    expect_expiry(&model.run_machine(&mut machine), "a");
+}

@@ -150,3 +150,19 @@ fn confirmation_does_not_cover_a_refund_that_the_device_has_yet_to_follow() {
     second.confirm_repeats(["b".parse().unwrap()]);
     assert_refundable(enqueue_part(&mut second, &whole, "b", 40), 20);
 }
+
+#[test]
+fn failed_refund_that_is_repeated_as_a_payment_still_counts() {
+    let mut model = Model::new(10);
+    let mut machine = model.open_default(create_store(KeyOrigin::Generated));
+    let whole = build_refund(&model, 0);
+    for key in ["a", "b"] {
+        enqueue_part(&mut machine, &whole, key, 30).unwrap();
+        model.run_machine(&mut machine).remove(0).1.unwrap_err();
+    }
+    let failed = Vec::from_iter(machine.list_failed().into_iter().map(|each| each.payment));
+    assert_refundable(machine.enqueue(&failed).map(drop), 20);
+    machine.enqueue(&failed[..1]).unwrap();
+    assert_refundable(machine.enqueue(&failed[1..]).map(drop), 20);
+    assert_refundable(machine.register_refund(&whole), 20);
+}

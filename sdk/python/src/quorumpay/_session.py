@@ -27,6 +27,9 @@ _MAX_SIGNER_CALLS = 64
 # By the `id` of the store, which need not be hashable.
 _store_owners: WeakValueDictionary[int, "Session"] = WeakValueDictionary()
 
+# The last second of the year 9999. `datetime.max` rounds up beyond it.
+_MAX_UNIX_TIME_S = 253_402_300_799
+
 
 @dataclass(frozen=True, kw_only=True)
 class Payment:
@@ -178,7 +181,10 @@ class Session:
 
     async def list_failed(self) -> list[FailedPayment]:
         values = await self.execute_call("list_failed")
-        return [FailedPayment(**each | {"error": build_error(each["error"])}) for each in values]
+        return [
+            FailedPayment(**restore_expiry(each) | {"error": build_error(each["error"])})
+            for each in values
+        ]
 
     async def send_keys(self, name: str, keys: Sequence[str]) -> None:
         if isinstance(keys, str):
@@ -254,5 +260,5 @@ def convert_expiry(expires_at: datetime | None) -> float | None:
 def restore_expiry(value: dict[str, Any]) -> dict[str, Any]:
     """Replaces `expires_at_ms` in the core's form of a payment."""
     if (time_ms := value.pop("expires_at_ms")) is not None:
-        value["expires_at"] = datetime.fromtimestamp(time_ms / 1000, UTC)
+        value["expires_at"] = datetime.fromtimestamp(min(time_ms / 1000, _MAX_UNIX_TIME_S), UTC)
     return value

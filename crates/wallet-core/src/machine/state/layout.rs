@@ -92,6 +92,8 @@ pub(super) enum StoreKey<'a> {
     DetachedCount,
     /// The number, the [`Payment`](crate::Payment) and the status of the detached payment at this index.
     Detached([u8; 8]),
+    /// The amount of the received payment that this memo names.
+    RefundLimit(&'a Memo),
 }
 
 #[derive(Default)]

@@ -329,12 +329,16 @@ impl<S: Store> State<S> {
     /// Reads or announces the entries that admitting `payment` needs, as far as the store has them.
     pub fn prefetch_payment(&self, payment: &Payment) {
         self.prefetch_value(StoreKey::ForeignOutput(&payment.output));
-        self.prefetch_foreign_refund(&payment.output.memo);
+        self.prefetch_refunds(&payment.output.memo);
         for tag in self.iter_tags(&payment.key) {
             self.prefetch_value(StoreKey::TaggedOutput(tag, &payment.output));
         }
         self.build_recipient_key(payment).into_iter().for_each(|key| self.prefetch_value(key));
         self.prefetch_account(&payment.output.recipient);
+        self.prefetch_status(payment);
+    }
+
+    fn prefetch_status(&self, payment: &Payment) {
         if let Ok(true) = self.is_expired_key(&payment.key) {
             drop(self.read_expired_status(payment, &mut CertificateCache::new()));
         } else if let Ok(Some(number)) = self.read_number(&payment.key)

@@ -390,7 +390,7 @@ impl<S: Store> State<S> {
             PaymentOutcome::Abandoned => FailureCause::Indeterminate,
             PaymentOutcome::Failed(cause) => cause,
         };
-        let failed = FailedPayment { payment, cause };
+        let failed = FailedPayment { payment, cause, expires_at: entry.lifetime.get_expiry() };
         self.results.push((failed.payment.key.clone(), Err(failed.to_error())));
         if state != PaymentState::Provisional {
             self.record_failure(failed);

@@ -15,6 +15,18 @@ impl<S: Store> State<S> {
         self.staged.write(StoreKey::Refunds(memo), &refunds);
     }
 
+    /// Returns the amount of the received payment that `memo` names, if a refund of it was registered.
+    pub fn read_refund_limit(&self, memo: &Memo) -> Result<Option<Amount>, WalletError> {
+        match is_refund_memo(memo) {
+            true => self.staged.read(&self.store, StoreKey::RefundLimit(memo)),
+            false => Ok(None),
+        }
+    }
+
+    pub fn write_refund_limit(&mut self, memo: &Memo, limit: Amount) {
+        self.staged.write(StoreKey::RefundLimit(memo), &limit);
+    }
+
     /// Takes a `transfer` of another copy or device.
     pub(super) fn record_foreign_refunds(&mut self, transfer: &Transfer) {
         let memos = transfer.get_outputs().iter().map(|output| &output.memo);
@@ -53,18 +65,12 @@ impl<S: Store> State<S> {
             && self.staged.read(&self.store, StoreKey::ForeignRefund(memo))?.unwrap_or(false))
     }
 
-    pub(super) fn prefetch_foreign_refund(&self, memo: &Memo) {
+    /// Announces the entries that the checks of a refund with `memo` read.
+    pub(super) fn prefetch_refunds(&self, memo: &Memo) {
         if is_refund_memo(memo) {
-            self.prefetch_value(StoreKey::ForeignRefund(memo));
-        }
-    }
-
-    /// Announces the entries that the check of the refund `payment` reads.
-    pub fn prefetch_refund(&self, payment: &Payment) {
-        let memo = &payment.output.memo;
-        drop(self.read_foreign_refunds(memo));
-        for each in self.read_refunds(memo).iter().flatten().chain([payment]) {
-            self.prefetch_payment(each);
+            self.prefetch_value(StoreKey::RefundLimit(memo));
+            drop(self.read_foreign_refunds(memo));
+            self.read_refunds(memo).iter().flatten().for_each(|each| self.prefetch_status(each));
         }
     }
 }
