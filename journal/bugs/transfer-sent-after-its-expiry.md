@@ -19,4 +19,13 @@ of its turns. A repeat that shortens the expiry time replaces the submission in 
 
 **Cost.** One read of the clock per poll of an action that has an expiry time, and one allocation per action in Rust. A caller that runs `WalletMachine` with `perform_action` must give it the real Unix time.
 
-**Limit.** Bytes that a socket has already taken can still arrive late.
+## Bytes that a socket has taken
+
+**Symptom.** Another model cut the link under an open connection. The wallet wrote the transfer, expired it and exited, and the payment became final when the link returned, 11 s after its deadline.
+
+**Cause.** After a normal close, the kernel keeps retransmitting. The Rust client also closed only the operation's last gateway.
+
+**Fix.** The Rust client's and Python's connections have `SO_LINGER` 0 from the start, which also covers a killed process. An abort resets every silent gateway too.
+`fetch` has no such option, so a TypeScript wallet can still be paid late in this way. It then gets the receipt, and never `expired`.
+
+**Tests.** `closed_client_resets_its_connection_to_a_gateway`, `abort_resets_the_silent_gateway_that_the_operation_has_left`, and `test_abandoned_request_resets_its_connection` in Python.

@@ -29,8 +29,11 @@ const LINK_OPTIONS: ConnectionOptions = ConnectionOptions {
 
 /// A full socket accepts further bytes only after 64 KiB or more have left, which takes at least 8 s at a
 /// quarter of 256 kbit/s. The receive timeout still detects a silent validator.
-const SLOW_LINK_OPTIONS: ConnectionOptions =
-    ConnectionOptions { send_timeout: LINK_OPTIONS.frame_timeout, ..LINK_OPTIONS };
+const SLOW_LINK_OPTIONS: ConnectionOptions = ConnectionOptions {
+    send_timeout: LINK_OPTIONS.frame_timeout,
+    resets_on_close: true,
+    ..LINK_OPTIONS
+};
 
 /// In one task, the owner waits for input, handles the queued events, polls the driver and sends its frames.
 pub struct ValidatorLinks {

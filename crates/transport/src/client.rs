@@ -76,6 +76,9 @@ async fn perform_handshake(
 ) -> Result<(FrameReceiver, FrameSender), TransportError> {
     socket.set_nodelay(true)?;
     limit_unsent_bytes(&socket)?;
+    if options.resets_on_close {
+        socket2::SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
+    }
     // The server name is neither sent nor verified: the key identifies the server.
     let mut stream = TlsConnector::from(config)
         .connect(Ipv4Addr::UNSPECIFIED.into(), socket)

@@ -30,6 +30,9 @@ pub struct ConnectionOptions {
     /// Whether this end sends with BBR, whatever the system's congestion control is. A listener always does
     /// for its `listed_keys`.
     pub selects_bbr: bool,
+    /// Whether an outgoing connection ends with a reset, also when its process is killed. The kernel otherwise
+    /// retransmits unacknowledged bytes for minutes after that.
+    pub resets_on_close: bool,
     /// Between its attempts, a link of [`Links`](crate::Links) waits at least as long as its slowest failed
     /// handshake has taken, up to this.
     pub max_busy_backoff: Duration,
@@ -55,6 +58,7 @@ impl ConnectionOptions {
             // For gateways, whose rate survives packet loss with it. Other clients send little, and may lack the
             // kernel module (journal/lossy-routes.md).
             selects_bbr: false,
+            resets_on_close: false,
             max_busy_backoff: Duration::ZERO,
         }
     }

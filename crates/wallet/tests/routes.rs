@@ -226,3 +226,23 @@ async fn transfer_does_not_leave_after_its_expiry_time() {
     client.read_account(TestNetwork::derive_address(0), 0).await.unwrap();
     assert!(matches!(client.submit(other).await, Outcome::Final(_)));
 }
+
+#[tokio::test]
+async fn closed_client_resets_its_connection_to_a_gateway() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, public_key) =
+        (listener.local_addr().unwrap(), SigningKey::from_seed(&[7; 32]).get_public_key());
+    for (endpoint, http_url) in
+        [(address.to_string(), None), (String::new(), Some(format!("http://{address}")))]
+    {
+        let mut file = TestNetwork::new(4, &[100]).network.get_file().clone();
+        file.gateways = vec![GatewayEntry { public_key, endpoint, http_url, validator: None }];
+        let config = ClientConfig { home_gateway: Some(0), ..ClientConfig::new(Route::Gateways) };
+        let client = Client::connect(Network::new(file).unwrap().into(), config);
+        let (mut socket, _) = listener.accept().await.unwrap();
+        socket.readable().await.unwrap();
+        drop(client);
+        let result = tokio::io::AsyncReadExt::read_to_end(&mut socket, &mut Vec::new()).await;
+        assert_eq!(result.unwrap_err().kind(), std::io::ErrorKind::ConnectionReset);
+    }
+}

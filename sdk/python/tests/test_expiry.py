@@ -1,5 +1,6 @@
 """Payments with `expires_at`, and the cancellation of signed ones."""
 
+import socket
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 
@@ -75,3 +76,13 @@ def test_failed_payment_keeps_its_expiry_time(open_wallet, payment) -> None:
             with expect_error("insufficient_funds"):
                 wallet.pay(each, TIMEOUT_S)
         assert wallet.list_failed()[0].expires_at == unfunded.expires_at
+
+
+def test_abandoned_request_resets_its_connection(devnet) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        url = f"http://127.0.0.1:{server.getsockname()[1]}"
+        with qp.Client(devnet.network, [url], timeout_s=1) as client:
+            with pytest.raises(qp.GatewayError):
+                client.read_account(devnet.create_address())
+            with server.accept()[0] as connection, pytest.raises(ConnectionResetError):
+                connection.makefile("rb", buffering=0).readall()

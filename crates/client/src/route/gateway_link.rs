@@ -17,8 +17,11 @@ use super::{http_api::HttpApi, http_link::HttpLink};
 use crate::stream::CLIENT_OPTIONS;
 
 /// With jitter, the 25,000 clients of a busy gateway then make 4,200 attempts per second.
-const STREAM_OPTIONS: ConnectionOptions =
-    ConnectionOptions { max_busy_backoff: Duration::from_secs(4), ..CLIENT_OPTIONS };
+const STREAM_OPTIONS: ConnectionOptions = ConnectionOptions {
+    max_busy_backoff: Duration::from_secs(4),
+    resets_on_close: true,
+    ..CLIENT_OPTIONS
+};
 /// A firewall may drop the packets of the binary port. Its handshake takes three round trips.
 const HTTP_FALLBACK_DELAY: Duration = Duration::from_secs(1);
 

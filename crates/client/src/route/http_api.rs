@@ -51,7 +51,9 @@ pub struct HttpApi {
 
 impl HttpApi {
     pub fn new(url: ServerUrl) -> Result<Self, HttpError> {
-        let builder = url.configure_client().connect_timeout(CONNECT_TIMEOUT);
+        // After a normal close, the kernel would still deliver an expired transfer.
+        let builder =
+            url.configure_client().connect_timeout(CONNECT_TIMEOUT).tcp_linger(Duration::ZERO);
         Ok(Self {
             client: builder.timeout(CLIENT_OPTIONS.frame_timeout).build()?,
             url,

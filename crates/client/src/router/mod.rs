@@ -158,10 +158,18 @@ impl GatewayRouter {
     /// Drops the operations whose caller's tag `is_aborted` accepts. Returns the gateways that have yet to
     /// acknowledge one, whose connections would deliver it after an outage unless the caller resets them.
     pub fn abort_operations(&mut self, is_aborted: impl Fn(u64) -> bool) -> BTreeSet<usize> {
-        let mut gateways = BTreeSet::new();
+        let (mut gateways, open_count) = (BTreeSet::new(), self.operations.len());
         for (_, mut open) in self.operations.extract_if(|_, open| is_aborted(open.caller_tag)) {
             gateways.extend(open.is_uploading(&mut self.set).then_some(open.gateway));
             open.detach_from_flow(&mut self.set);
+        }
+        // An operation has left each silent gateway, whose connection may still hold it.
+        if self.operations.len() < open_count {
+            for (index, gateway) in self.set.gateways.iter_mut().enumerate() {
+                gateways.extend(
+                    gateway.get_connection().is_some_and(|each| each.is_silent()).then_some(index),
+                );
+            }
         }
         self.reset_gateways.extend(&gateways);
         gateways

@@ -1,8 +1,8 @@
 //! The abort of one operation, on a connection that several wallets share.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use quorumpay_client::{ClientConfig, GatewayRouter, Operation, Route, RouterEvent};
+use quorumpay_client::{ClientConfig, GatewayRouter, Operation, Route, RouterAction, RouterEvent};
 use quorumpay_protocol::{
     Amount, Sequence,
     preflight::{Predicate, Preflight},
@@ -32,4 +32,29 @@ fn reset_after_an_abort_ends_no_preflight_but_a_later_disconnection_does() {
     assert_eq!(count_completions(&mut router, RouterEvent::Disconnected(0)), 0);
     assert_eq!(count_completions(&mut router, RouterEvent::Connected(0)), 0);
     assert_eq!(count_completions(&mut router, RouterEvent::Disconnected(0)), 1);
+}
+
+#[test]
+fn abort_resets_the_silent_gateway_that_the_operation_has_left() {
+    let mut router = GatewayRouter::new(build_network(2), &ClientConfig::new(Route::Gateways), 1);
+    let transfer = TestNetwork::new(4, &[1]).sign_transfer(0, 0, &[(1, 1)]);
+    let submission = Operation::Submit { transfer, notify_spendable: false };
+    let (mut now, mut recipients) = (Duration::ZERO, BTreeSet::new());
+    router.submit_operations(now, vec![(0, submission)]);
+    while recipients.len() < 2 {
+        let actions = router.poll(now).actions;
+        if actions.is_empty() {
+            now = router.get_next_timeout().unwrap();
+        }
+        for action in actions {
+            match action {
+                RouterAction::Connect(index) => {
+                    router.handle_event(now, RouterEvent::Connected(index))
+                }
+                RouterAction::Send(index, _) => drop(recipients.insert(index)),
+                RouterAction::Close(_) => {}
+            }
+        }
+    }
+    assert_eq!(router.abort_operations(|tag| tag == 0), recipients);
 }

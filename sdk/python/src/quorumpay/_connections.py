@@ -1,10 +1,14 @@
 """The HTTP connections of one client."""
 
 import logging
+import socket
+import struct
+import sys
 from collections import defaultdict
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager
 from contextvars import ContextVar
+from typing import Any
 from urllib.parse import urlsplit
 
 import httpx
@@ -17,6 +21,18 @@ _MAX_IDLE_PER_SERVER = 32
 _IS_SDK_TASK = ContextVar("is_sdk_task", default=False)
 for _name in ("httpx", "httpcore.http11"):
     logging.getLogger(_name).addFilter(lambda _: not _IS_SDK_TASK.get())
+
+
+async def configure_socket(event_name: str, arguments: dict[str, Any]) -> None:
+    """Is the `trace` extension of a request. It makes a new connection end with a reset.
+
+    After a normal close, the kernel would still deliver an expired transfer. A transport's
+    `socket_options` would disable the proxies of the environment.
+    """
+    if event_name.endswith(".connect_tcp.complete"):
+        linger = struct.pack("HH" if sys.platform == "win32" else "ii", 1, 0)
+        connection = arguments["return_value"].get_extra_info("socket")
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
 
 
 class ConnectionPool:

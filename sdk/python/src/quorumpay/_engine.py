@@ -8,7 +8,7 @@ from itertools import count
 from typing import Any
 
 from . import _native
-from ._connections import ConnectionPool
+from ._connections import ConnectionPool, configure_socket
 from ._core import build_error, call_native
 from ._receipts import PaymentResults, ReceiptFuture, settle_futures
 from ._runtime import check_process, get_runtime
@@ -125,7 +125,9 @@ class Engine:
         method = "POST" if body else "GET"
         async with (
             self.connections.acquire_connection(url, request["is_loopback"]) as connection,
-            connection.stream(method, url, content=body, headers=headers) as response,
+            connection.stream(
+                method, url, content=body, headers=headers, extensions={"trace": configure_socket}
+            ) as response,
         ):
             head = {"status": response.status_code, "headers": response.headers.multi_items()}
             send_response({"head": head})
