@@ -93,8 +93,8 @@ pub enum WalletError {
     Indeterminate(IdempotencyKey),
     /// A cancellation named a key that the store lacks. It has dropped the payments of its other keys.
     #[error(
-        "this store has no payment with the key {0:?}, but another copy of this wallet may have made \
-         one. Check the account's history"
+        "this store has no payment with the key {0:?}, but another copy or device of this wallet may \
+         hold or have made one. Cancel it in the store that got it, and check the account's history"
     )]
     UnknownKey(IdempotencyKey),
     /// The payment stays queued, and the wallet can still make it.
@@ -116,7 +116,8 @@ pub enum WalletError {
     AccountLocked { conflict: Box<Conflict>, indeterminate_key: Option<IdempotencyKey> },
     #[error(
         "only {reply_count} of {validator_count} validators answered; one of the others may hold \
-         a pending transfer of this account, which a new transfer would conflict with"
+         a pending transfer of this account, which a new transfer would conflict with. The wallet \
+         signs nothing until a restore succeeds"
     )]
     RestoreUnconfirmed { reply_count: usize, validator_count: usize },
     #[error("invalid certificate: {0}")]

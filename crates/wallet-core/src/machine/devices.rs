@@ -28,7 +28,7 @@ const DEVICE_MARKER: u8 = 0xde;
 const CHECKSUM_RANGE: Range<usize> = 5..8;
 /// The number of a store until a restore or [`WalletMachine::set_device`] changes it. It is constant, so
 /// that a backup from before the first state query recognizes its newer copy.
-const INITIAL_NUMBER: u8 = 0;
+pub(super) const INITIAL_NUMBER: u8 = 0;
 /// The numbers that a restore draws. The transfers of the lower ones above [`INITIAL_NUMBER`] never claim, so the
 /// random bytes of a 0.4.0 device with such a number cause no fence, whose cancellation it could not decode.
 const DRAWN_NUMBERS: RangeInclusive<u8> = 16..=u8::MAX;

@@ -582,12 +582,21 @@ fn device_cancels_no_key_that_only_an_unnumbered_wallet_has_paid() {
 }
 
 #[test]
-fn device_cancels_an_unused_key_after_a_transfer_of_another_device() {
+fn device_that_knows_of_another_cancels_only_keys_that_it_has_had() {
     let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
     open_device(&mut model, store.clone(), 0);
     let mut other = open_device(&mut model, create_store(KeyOrigin::Generated), 1);
     pay_key(&mut model, &mut other, "b").unwrap();
+    assert!(!cancel_after_opening(&mut model, store.clone()));
+
+    let mut machine = model.open_default(store.clone());
+    pay_key(&mut model, &mut machine, "c").unwrap();
+    machine.enqueue_with_deadline(&build_payment("a", 1), model.now).unwrap();
+    assert!(matches!(model.run_machine(&mut machine)[..], [(_, Err(WalletError::NotSent(_)))]));
     assert!(cancel_after_opening(&mut model, store));
+
+    let (mut model, [_, imported]) = crate::devices::defaults::create_phones();
+    assert!(!cancel_after_opening(&mut model, imported));
 }
 
 #[test]

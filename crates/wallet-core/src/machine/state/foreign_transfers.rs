@@ -5,7 +5,7 @@ use std::ops::Range;
 use quorumpay_protocol::{Output, Sequence, Transfer};
 
 use super::{State, StoreKey};
-use crate::{IdempotencyKey, Store, WalletError};
+use crate::{IdempotencyKey, Store, WalletError, machine::devices::INITIAL_NUMBER};
 
 impl<S: Store> State<S> {
     pub fn record_foreign_outputs(&mut self, transfer: &Transfer) {
@@ -35,12 +35,18 @@ impl<S: Store> State<S> {
         if self.foreign_revision > 0 {
             self.staged.write(StoreKey::Cancellation(key), &self.foreign_revision);
         }
-        if !self.tag_prefix_lengths.is_empty() {
-            self.staged.write(StoreKey::CancellationSequence(key), &self.header.next_sequence);
-        }
+        self.staged.write(StoreKey::CancellationSequence(key), &self.header.next_sequence);
     }
 
-    /// Returns whether a missing or recorded transfer of another copy or device may have paid the unused `key`.
+    /// Returns whether the store has seen a transfer of another device, or a restore has drawn its number.
+    pub(super) fn has_other_devices(&self) -> bool {
+        let is_drawn = self.is_number_automatic
+            && self.device.is_some_and(|each| each.number != INITIAL_NUMBER);
+        is_drawn || !self.tag_prefix_lengths.is_empty()
+    }
+
+    /// Returns whether a missing or recorded transfer of another copy or device may have paid the unused `key`,
+    /// or another device may hold it unsigned.
     pub fn may_be_foreign_key(&self, key: &IdempotencyKey) -> Result<bool, WalletError> {
         if self.count_missing_transfers() > 0 || self.is_tagged_key(key)? {
             return Ok(true);

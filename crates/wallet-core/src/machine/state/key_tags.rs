@@ -15,7 +15,6 @@ impl<S: Store> State<S> {
         if self.tag_prefix_lengths.insert(tag.prefix_length) {
             self.staged.write(StoreKey::TagPrefixLengths, &self.tag_prefix_lengths);
         }
-        self.staged.write(StoreKey::KeyTag(tag), &true);
         self.staged.write(StoreKey::TagSequence(tag), &transfer.get_slot().sequence);
         self.record_foreign_refunds(transfer);
         self.record_tagged_recipients(transfer, tag);
@@ -85,11 +84,11 @@ impl<S: Store> State<S> {
         self.has_any_entry(self.iter_tags(key).map(|tag| StoreKey::TaggedOutput(tag, output)))
     }
 
-    /// Returns whether another device may have paid `key`, since its cancellation if it has had one.
+    /// Returns whether another device may have `key`. If this store has ended it unpaid, only a later transfer counts.
     pub(super) fn is_tagged_key(&self, key: &IdempotencyKey) -> Result<bool, WalletError> {
         let read_sequence = |key| self.staged.read::<Sequence>(&self.store, key);
         let Some(start) = read_sequence(StoreKey::CancellationSequence(key))? else {
-            return self.has_any_entry(self.iter_tags(key).map(StoreKey::KeyTag));
+            return Ok(self.has_other_devices());
         };
         self.iter_tags(key).try_fold(false, |is_tagged, tag| {
             Ok(is_tagged || read_sequence(StoreKey::TagSequence(tag))? >= Some(start))

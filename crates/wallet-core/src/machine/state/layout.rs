@@ -55,11 +55,12 @@ pub(super) enum StoreKey<'a> {
     Cancellation(&'a IdempotencyKey),
     /// Whether the wallet has chosen the number of the [`Device`](super::Device). Release 0.4.0 has only the user's.
     IsNumberAutomatic,
-    /// The prefix lengths of all entries of [`Self::KeyTag`].
+    /// The prefix lengths of all recorded tags.
     TagPrefixLengths,
-    /// Present if a transfer of another device has this tag.
+    /// Release 0.5.0 has this in place of [`Self::TagSequence`].
+    #[expect(dead_code, reason = "it keeps the indexes of the later variants")]
     KeyTag(KeyTag),
-    /// Present if such a transfer has this output.
+    /// Present if a transfer of another device has this tag and this output.
     TaggedOutput(KeyTag, &'a Output),
     /// The keys of the queued payments that need confirmation. Absent unless there has been one.
     UnconfirmedKeys,
@@ -77,7 +78,7 @@ pub(super) enum StoreKey<'a> {
     ForeignRefund(&'a Memo),
     /// The sequence of the last recorded transfer with this tag.
     TagSequence(KeyTag),
-    /// The next sequence when the payment with this key was cancelled, if a tag was recorded then.
+    /// The next sequence when the payment with this key was cancelled, or has ended unpaid beside other devices.
     CancellationSequence(&'a IdempotencyKey),
     /// The sequence and the output with which another device or copy has last paid this recipient, under this tag
     /// of a whole key.

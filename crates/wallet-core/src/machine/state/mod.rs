@@ -358,7 +358,6 @@ impl<S: Store> State<S> {
         self.prefetch_value(StoreKey::Cancellation(key));
         self.prefetch_value(StoreKey::CancellationSequence(key));
         for tag in self.iter_tags(key) {
-            self.prefetch_value(StoreKey::KeyTag(tag));
             self.prefetch_value(StoreKey::TagSequence(tag));
         }
     }

@@ -372,6 +372,18 @@ impl<S: Store> State<S> {
     /// Reports an `entry` that has left the queue.
     pub(super) fn finish_payment(&mut self, entry: QueuedPayment, outcome: PaymentOutcome) {
         let QueuedPayment { payment, state, .. } = entry;
+        let is_unpaid = match &outcome {
+            PaymentOutcome::Dropped(error) => {
+                matches!(error, WalletError::NotSent(_) | WalletError::InsufficientFunds { .. })
+            }
+            PaymentOutcome::Failed(cause) => {
+                !matches!(cause, FailureCause::Indeterminate | FailureCause::PossibleRepeat)
+            }
+            _ => false,
+        };
+        if is_unpaid && self.has_other_devices() {
+            self.record_cancellation(&payment.key);
+        }
         let cause = match outcome {
             PaymentOutcome::Detached => {
                 return self.detach_entry(QueuedPayment { payment, ..entry });
