@@ -182,20 +182,28 @@ async fn signer_error_fails_that_payment_alone() {
 
 #[tokio::test]
 async fn cancellation_ends_the_waiting_call() {
-    let (cluster, client, mut machine) =
+    let (_cluster, client, mut machine) =
         open_machine(Outcome::Overloaded, TestNetwork::derive_account_key(0).into());
     // An owner would sign at once.
     machine.require_agreement();
     let wallet = Wallet::start(machine, client);
     wallet.cancel_payments(vec!["unused".parse().unwrap()]).await.unwrap();
-    drop(cluster);
+    // The three calls share one step, so the payment is never proposed.
     let payment = build_payment("a");
-    let pending = wallet.enqueue(vec![payment.clone()]).await.unwrap().remove(0);
-    let expected =
-        UnfinishedPayment { payment: payment.clone(), is_signed: false, expires_at: None };
-    assert_eq!(wallet.list_unfinished().await.unwrap(), [expected]);
-    wallet.cancel_payments(vec![payment.key]).await.unwrap();
-    assert!(matches!(pending.wait_for_receipt().await, Err(WalletError::Cancelled(_))));
+    let (pending, unfinished, result) = tokio::join!(
+        wallet.enqueue(vec![payment.clone()]),
+        wallet.list_unfinished(),
+        wallet.cancel_payments(vec![payment.key.clone()]),
+    );
+    assert_eq!(
+        unfinished.unwrap(),
+        [UnfinishedPayment { payment, is_signed: false, expires_at: None }]
+    );
+    result.unwrap();
+    assert!(matches!(
+        pending.unwrap().remove(0).wait_for_receipt().await,
+        Err(WalletError::Cancelled(_))
+    ));
 }
 
 #[tokio::test]
@@ -239,10 +247,10 @@ async fn closed_client_resets_its_connection_to_a_gateway() {
         file.gateways = vec![GatewayEntry { public_key, endpoint, http_url, validator: None }];
         let config = ClientConfig { home_gateway: Some(0), ..ClientConfig::new(Route::Gateways) };
         let client = Client::connect(Network::new(file).unwrap().into(), config);
-        let (mut socket, _) = listener.accept().await.unwrap();
+        let (socket, _) = listener.accept().await.unwrap();
         socket.readable().await.unwrap();
         drop(client);
-        let result = tokio::io::AsyncReadExt::read_to_end(&mut socket, &mut Vec::new()).await;
-        assert_eq!(result.unwrap_err().kind(), std::io::ErrorKind::ConnectionReset);
+        // Only a reset causes an error.
+        timeout(TIMEOUT, socket.ready(tokio::io::Interest::ERROR)).await.unwrap().unwrap();
     }
 }

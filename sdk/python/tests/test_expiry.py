@@ -25,9 +25,9 @@ def test_checkout_without_a_link_expires_and_the_account_pays_again(
         wallet.deliver_certificates(TIMEOUT_S)
         proxy.intercept = lambda *_: None
         checkout = expire_after(payment, 3)
-        with expect_error("timeout" if is_signed else "expired"):
+        with expect_error("timeout"):
             wallet.pay(checkout, 4)
-        unfinished = [qp.UnfinishedPayment(**vars(checkout), is_signed=True)] if is_signed else []
+        unfinished = [qp.UnfinishedPayment(**vars(checkout), is_signed=is_signed)]
         assert wallet.list_unfinished() == unfinished
     proxy.intercept, submission_count = forward_request, len(proxy.submissions)
 
@@ -84,5 +84,5 @@ def test_abandoned_request_resets_its_connection(devnet) -> None:
         with qp.Client(devnet.network, [url], timeout_s=1) as client:
             with pytest.raises(qp.GatewayError):
                 client.read_account(devnet.create_address())
-            with server.accept()[0] as connection, pytest.raises(ConnectionResetError):
-                connection.makefile("rb", buffering=0).readall()
+            with server.accept()[0] as connection:
+                wait_until(lambda: connection.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR))

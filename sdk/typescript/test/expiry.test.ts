@@ -19,6 +19,11 @@ for (const isSigned of [false, true]) {
     const expiresAt = new Date(Date.now() + 3000);
     const [receipt] = await first.enqueue([{ ...payment, expiresAt }]);
     assert.deepEqual((await first.listUnfinished())[0]?.expiresAt, expiresAt);
+    if (!isSigned) {
+      // The result needs a read of the account, because another device may have paid.
+      await assert.rejects(first.pay(payment, { timeoutMs: 4000 }), { code: "timeout" });
+      proxy.droppedPath = undefined;
+    }
     await assert.rejects(Promise.resolve(receipt), { code: "expired" });
     await first.close();
     proxy.droppedPath = undefined;

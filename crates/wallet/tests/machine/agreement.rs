@@ -334,9 +334,10 @@ fn payment_that_arrives_during_the_first_phase_is_not_proposed_without_its_fee()
             }
         };
         if is_replacement {
-            device.cancel_payments(&[first.key]).unwrap();
+            device.prepare_cancellation(&[first.key]).unwrap();
         }
         device.enqueue(&[build_payment_to(10, "late", 1)]).unwrap();
+        assert!(device.poll(model.now).unwrap().action.is_none());
         device.handle_result(model.now, model.perform_action(first_phase));
         model.run_machine(&mut device);
         let flags = Vec::from_iter(device.list_unfinished().iter().map(|each| each.is_signed));

@@ -148,25 +148,25 @@ fn backup_makes_no_payment_that_its_newer_copy_may_have_cancelled() {
         backup.enqueue(&[build_payment("b", 1)]).unwrap();
         let results = model.run_machine(&mut backup);
         assert!(
-            matches!(results[..], [(_, Err(WalletError::Indeterminate(_))), (_, Ok(_))]),
+            matches!(results[..], [(_, Err(WalletError::Blocked(_))), (_, Ok(_))]),
             "flags={flags}: {results:?}"
         );
         assert_eq!(model.get_paid_memos(), ["b"], "flags={flags}");
-        assert_eq!(backup.list_failed()[0].payment, build_payment("a", 1));
-        // The key is free, as in the newer copy.
+        assert_eq!(backup.list_unfinished()[0].payment, build_payment("a", 1));
+        // A repeat makes it, as in the newer copy.
         pay_key(&mut model, &mut backup, "a").unwrap();
     }
 }
 
 #[test]
-fn imported_cancellation_ends_the_blocked_payment_of_a_backup() {
+fn imported_cancellation_does_not_release_the_blocked_payment_of_a_backup() {
     let mut model = Model::new(100);
     let mut backup = cancel_after_backup(&mut model, false);
     (model.is_pruned, model.has_indexer) = (true, false);
     assert!(matches!(model.run_machine(&mut backup)[..], [(_, Err(WalletError::Blocked(_)))]));
     backup.import_certificate(&model.certified[&0]).unwrap();
     let results = model.run_machine(&mut backup);
-    assert!(matches!(results[..], [(_, Err(WalletError::Indeterminate(_)))]), "{results:?}");
+    assert!(matches!(results[..], [(_, Err(WalletError::Blocked(_)))]), "{results:?}");
     assert!(model.get_paid_memos().is_empty());
 }
 

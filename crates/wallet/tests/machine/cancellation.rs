@@ -23,7 +23,7 @@ fn unsigned_payments_are_cancelled_behind_a_signed_one_and_their_keys_are_free_a
     machine.enqueue_with_deadline(&build_payment("d", 1), Duration::MAX).unwrap();
     let flags = Vec::from_iter(machine.list_unfinished().iter().map(|each| each.is_signed));
     assert_eq!(flags, [true, false, false, false, false]);
-    cancel_keys(&mut machine, &["b", "d", "unused"]).unwrap();
+    model.cancel_payments(&mut machine, &["b", "d", "unused"]).unwrap();
     assert!(matches!(
         machine.poll(model.now).unwrap().results[..],
         [(_, Err(WalletError::Cancelled(_))), (_, Err(WalletError::Cancelled(_)))]
@@ -107,7 +107,8 @@ fn cancellation_exposes_no_later_payment_to_an_old_balance() {
     let old_replies = model.perform_action(machine.poll(model.now).unwrap().action.unwrap());
     model.credit_wallet(1000);
     machine.enqueue(&[build_payment("funded", 300)]).unwrap();
-    cancel_keys(&mut machine, &["cancelled"]).unwrap();
+    machine.prepare_cancellation(&["cancelled".parse().unwrap()]).unwrap();
+    machine.poll(model.now).unwrap();
     machine.handle_result(model.now, old_replies);
     model.run_machine(&mut machine);
     assert_eq!(model.get_paid_memos(), ["funded"]);
@@ -283,7 +284,10 @@ fn cancellation_that_a_crash_interrupts_continues_after_the_opening() {
     let mut machine = model.open_machine(store).unwrap();
     let results = model.run_machine(&mut machine);
     assert_eq!(model.get_paid_memos(), ["c"]);
-    assert!(matches!(results[0].1, Err(WalletError::Cancelled(_))), "{results:?}");
+    assert!(
+        matches!(results[..], [(_, Ok(_)), (_, Err(WalletError::Cancelled(_)))]),
+        "{results:?}"
+    );
     pay_key(&mut model, &mut machine, "b").unwrap();
 }
 
@@ -366,10 +370,11 @@ fn offline_cancellation_pays_nothing_and_ends_once_a_quorum_answers() {
 }
 
 #[test]
-fn wallet_that_has_paid_since_its_opening_has_definite_results_offline() {
+fn wallet_that_has_paid_since_its_opening_has_definite_results_offline_unless_it_has_stored_the_payment()
+ {
     for is_owner in [false, true] {
         let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
-        let mut machine = model.open_machine(store).unwrap();
+        let mut machine = model.open_machine(store.clone()).unwrap();
         if !is_owner {
             machine.require_agreement();
         }
@@ -377,8 +382,12 @@ fn wallet_that_has_paid_since_its_opening_has_definite_results_offline() {
         machine.enqueue_with_deadline(&build_payment("b", 1), model.now).unwrap();
         let results = machine.poll(model.now).unwrap().results;
         assert!(matches!(results[..], [(_, Err(WalletError::NotSent(_)))]), "{results:?}");
-        machine.enqueue(&[build_payment("a", 1)]).unwrap();
+        let mut machine = model.open_default(store);
+        pay_key(&mut model, &mut machine, "second").unwrap();
+        machine.enqueue_with_deadline(&build_payment("a", 1), Duration::MAX).unwrap();
         assert!(cancel_after_check(&mut model, &mut machine, fail_action));
+        machine.enqueue(&[build_payment("a", 1)]).unwrap();
+        assert_unconfirmed(&mut model, &mut machine, fail_action);
     }
 }
 
@@ -423,9 +432,11 @@ fn queue_behind_own_pruned_transfer(model: &mut Model) -> (Machine, MemoryStore)
 }
 
 #[test]
-fn checked_wallet_cancels_behind_its_own_pruned_transfer() {
+fn checked_wallet_cancels_behind_its_own_pruned_transfer_once_it_can_close_the_next_slot() {
     let mut model = Model::new(100).with_agreement();
     let (mut machine, _) = queue_behind_own_pruned_transfer(&mut model);
+    assert_unconfirmed(&mut model, &mut machine, Model::perform_action);
+    model.is_indexer_down = false;
     assert!(cancel_after_check(&mut model, &mut machine, Model::perform_action));
 }
 
@@ -725,40 +736,21 @@ fn cancel_beside_lower_ballot(acceptors: Range<usize>, is_from_copy: bool) -> bo
     }
     model.propose_payment(&mut other, &build_payment("other", 3), 0..1);
     model.reachable = 1..VALIDATOR_COUNT;
-    model.propose_payment(&mut machine, &build_payment("proposed", 2), acceptors.clone());
+    model.propose_payment(&mut machine, &build_payment("proposed", 2), acceptors);
     model.reachable = 0..VALIDATOR_COUNT;
     let mut machine = model.open_machine(store).unwrap();
     let is_cancelled = cancel_after_check(&mut model, &mut machine, Model::perform_action);
     model.reachable = 0..QUORUM;
     model.run_actions(&mut other, 50).unwrap();
-    let expected = match acceptors.len() {
-        QUORUM.. => "proposed",
-        _ if is_from_copy => "a",
-        _ => "other",
-    };
-    assert_eq!(model.get_paid_memos()[0], expected);
+    assert_eq!(model.get_paid_memos(), ["other"]);
     is_cancelled
 }
 
 #[test]
-fn proposal_below_a_chosen_one_does_not_prevent_a_cancellation() {
+fn wallet_closes_a_slot_with_several_proposals_and_none_of_them_makes_the_cancelled_payment() {
     for is_from_copy in [false, true] {
-        for start in [1, VALIDATOR_COUNT - QUORUM] {
+        for start in [1, VALIDATOR_COUNT - QUORUM, QUORUM] {
             assert!(cancel_beside_lower_ballot(start..VALIDATOR_COUNT, is_from_copy));
         }
     }
-}
-
-#[test]
-fn device_cancels_no_payment_of_a_copy_that_another_device_has_proposed_again() {
-    assert!(!cancel_beside_lower_ballot(QUORUM..VALIDATOR_COUNT, true));
-}
-
-#[test]
-#[should_panic(expected = "known issue: a lower proposal may be a copy's")]
-fn known_issue_two_unchosen_proposals_make_a_cancellation_indeterminate() {
-    assert!(
-        cancel_beside_lower_ballot(QUORUM..VALIDATOR_COUNT, false),
-        "known issue: a lower proposal may be a copy's"
-    );
 }

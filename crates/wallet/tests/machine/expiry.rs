@@ -94,16 +94,21 @@ fn unsigned_payment_expires_after_a_restart_and_keeps_its_key() {
 }
 
 #[test]
-fn checked_wallet_ends_an_unsigned_payment_without_the_network() {
+fn checked_wallet_stops_an_unsigned_payment_in_time_and_reports_it_after_a_read() {
     let mut model = Model::new(100);
     let (_, mut machine) = open_device(&model, 1);
     machine.enqueue(&[build_payment("a", 1)]).unwrap();
     model.run_machine(&mut machine);
     machine.enqueue_requests(&[build_expiring("b")]).unwrap();
-    assert!(machine.poll(model.now).unwrap().action.is_some());
+    let earlier_result = model.perform_action(machine.poll(model.now).unwrap().action.unwrap());
     machine.set_unix_time(model.now, EXPIRY - Duration::from_secs(3));
     assert_eq!(machine.get_next_timeout(), Some(model.now + Duration::from_secs(3)));
-    expect_expiry(&machine.poll(model.now + Duration::from_secs(3)).unwrap().results, "b");
+    model.now += Duration::from_secs(3);
+    assert!(machine.poll(model.now).unwrap().results.is_empty());
+    assert!(machine.is_cancelling(&"b".parse().unwrap()));
+    machine.handle_result(model.now, earlier_result);
+    assert!(model.run_actions(&mut machine, 1).unwrap().is_empty());
+    expect_expiry(&model.run_machine(&mut machine), "b");
 }
 
 #[test]

@@ -76,7 +76,8 @@ fn open_transfer_and_cancellation_of_release_0_4_0_finish() {
         let results = model.run_machine(&mut machine);
         assert!(matches!(
             results[..],
-            [(_, Err(WalletError::Cancelled(_))), (_, Ok(_)), (_, Ok(_))]
+            [(_, Ok(_)), (_, Ok(_)), (_, Err(WalletError::Cancelled(_)))]
+                | [(_, Err(WalletError::Cancelled(_))), (_, Ok(_)), (_, Ok(_))]
         ));
         assert_eq!(model.get_paid_memos(), ["paid", "first", "queued"]);
     }

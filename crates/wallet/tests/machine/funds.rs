@@ -76,7 +76,7 @@ fn cancellation_does_not_shorten_the_wait_of_a_later_payment() {
         model.run_machine(&mut machine);
         machine.enqueue(&[build_payment("a", 500)]).unwrap();
         model.run_actions(&mut machine, 3).unwrap();
-        machine.cancel_payments(&["a".parse().unwrap()]).unwrap();
+        model.cancel_payments(&mut machine, &["a"]).unwrap();
         model.now += 2 * CREDIT_TIMEOUT;
         let start_time = model.now;
         machine.enqueue(&[build_payment("b", 500)]).unwrap();

@@ -166,6 +166,18 @@ impl Model {
         self.complete_copy_check(machine, Self::perform_action);
     }
 
+    /// Cancels the payments with `keys` as the command line does, without making another.
+    pub fn cancel_payments(
+        &mut self,
+        machine: &mut WalletMachine<impl Store>,
+        keys: &[&str],
+    ) -> Result<(), WalletError> {
+        let keys = Vec::from_iter(keys.iter().map(|key| key.parse().unwrap()));
+        machine.prepare_cancellation(&keys)?;
+        self.complete_copy_check(machine, Self::perform_action);
+        machine.cancel_payments(&keys)
+    }
+
     /// Runs a started check with `perform_action`, and closes the slot if the check needs that.
     pub fn complete_copy_check(
         &mut self,

@@ -200,10 +200,11 @@ fn three_phones_pay_each_key_once_in_any_interleaving() {
         model.apply_certificates();
         for phone in &mut phones {
             model.run_actions(phone, 200).unwrap();
-            // A fence before an opening ends the stored payments, and the application repeats them.
-            for failed in phone.list_failed() {
-                assert!(matches!(failed.to_error(), WalletError::Indeterminate(_)), "seed={seed}");
-                assert_eq!(phone.enqueue(&[failed.payment]).unwrap(), [PaymentStatus::Absent]);
+            // A fence before an opening blocks the stored payments, and the application repeats them.
+            assert_eq!(phone.list_failed(), [], "seed={seed}");
+            for blocked in phone.list_unfinished() {
+                assert!(phone.is_possibly_cancelled(&blocked.payment.key), "seed={seed}");
+                assert_eq!(phone.enqueue(&[blocked.payment]).unwrap(), [PaymentStatus::Unfinished]);
             }
             model.run_actions(phone, 200).unwrap();
         }

@@ -183,8 +183,7 @@ fn store_without_checksums_makes_only_signed_or_confirmed_payments() {
     machine.confirm_repeats([payments[2].key.clone()]);
     model.run_machine(&mut machine);
     assert_eq!(model.get_paid_memos(), ["signed"]);
-    model.check_copies(&mut machine);
-    machine.cancel_payments(&[payments[1].key.clone()]).unwrap();
+    model.cancel_payments(&mut machine, &["cancelled"]).unwrap();
     model.run_machine(&mut machine);
     machine.enqueue(&payments[1..2]).unwrap();
     model.run_machine(&mut machine);
@@ -207,8 +206,7 @@ fn restore_cancellation_and_other_device_confirm_no_payment() {
         let paid_count = model.get_paid_memos().len();
         let mut machine = model.open_machine(store.clone()).unwrap();
         machine.enqueue(&[build_payment("cancelled", 1)]).unwrap();
-        model.check_copies(&mut machine);
-        machine.cancel_payments(&["cancelled".parse().unwrap()]).unwrap();
+        model.cancel_payments(&mut machine, &["cancelled"]).unwrap();
         machine.request_restore(RestorePolicy::AllValidators);
         model.run_machine(&mut machine);
         assert_eq!(model.get_paid_memos().len(), paid_count);

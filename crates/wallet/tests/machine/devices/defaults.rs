@@ -132,7 +132,7 @@ fn payment_that_was_stored_before_the_first_state_query_follows_another_phone() 
     pay_key(&mut model, &mut other, "b").unwrap();
     // The fence precedes the opening, so the payment needs a repeat, but no restore.
     let mut phone = model.open_machine(first).unwrap();
-    assert!(matches!(model.run_machine(&mut phone)[..], [(_, Err(WalletError::Indeterminate(_)))]));
+    assert!(matches!(model.run_machine(&mut phone)[..], [(_, Err(WalletError::Blocked(_)))]));
     pay_key(&mut model, &mut phone, "a").unwrap();
     assert_eq!(model.get_paid_memos(), ["b", "a"]);
 }
