@@ -144,6 +144,6 @@ async fn wallet_cancels_a_payment_at_the_url_of_its_environment() {
     // A payment with an expiry time is stored, although the provider refuses every request.
     let payment = format!("pay --to {recipient} --amount 1 --idempotency-key order");
     run_command(&format!("{payment} --expires-in 1 --timeout 1"), "wrong-secret", 6);
-    let result = run_command("cancel order", PASSWORD, 0);
-    assert_eq!(result["cancelled"][0]["idempotency_key"], "order");
+    run_command("cancel order", "wrong-secret", 7);
+    assert_eq!(run_command("cancel order", PASSWORD, 16)["error"]["kind"], "expired");
 }

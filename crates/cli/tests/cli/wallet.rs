@@ -319,9 +319,8 @@ fn pending_lists_payments_and_cancel_all_ends_the_signed_one_too() {
         &shell,
         &format!("wallet pay --wallet alice --to {bob} --amount 1 --idempotency-key signed"),
     );
-    enqueue_payments(&shell, "alice", &bob, &["a", "b", "c"]);
+    enqueue_payments(&shell, "alice", &bob, &["a", "b"]);
 
-    assert!(shell.expect_error(3, "wallet cancel --wallet alice c typo").contains("typo"));
     let list_payments = |command: &str, member: &str| {
         let document = shell.run_command(&format!("wallet {command} --wallet alice"));
         let payments = document[member].as_array().unwrap().iter();
@@ -331,8 +330,16 @@ fn pending_lists_payments_and_cancel_all_ends_the_signed_one_too() {
         list_payments("pending", "unfinished"),
         json!([["signed", true], ["a", false], ["b", false]])
     );
-    assert_eq!(list_payments("cancel a", "cancelled"), json!([["a", false]]));
-    assert_eq!(list_payments("cancel --all", "cancelled"), json!([["signed", true], ["b", false]]));
+    copy_wallet(&shell, "alice", "original");
+    assert_eq!(
+        list_payments("cancel --all", "cancelled"),
+        json!([["signed", true], ["a", false], ["b", false]])
+    );
+    enqueue_payments(&shell, "alice", &bob, &["c", "d"]);
+    assert!(shell.expect_error(3, "wallet cancel --wallet alice c typo").contains("typo"));
+    assert_eq!(list_payments("cancel d", "cancelled"), json!([["d", false]]));
+    // The copy from before the cancellations makes none of the payments either.
+    shell.expect_error(9, "wallet resume --wallet original --direct");
     shell.run_command("wallet resume --wallet alice --direct");
     assert_eq!(shell.run_command("wallet balance --wallet bob --direct")["balance"], "20.000000");
 }

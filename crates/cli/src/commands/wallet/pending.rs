@@ -83,7 +83,8 @@ pub fn cancel_payments(arguments: CancelArguments, console: Console) -> CommandR
         keys.extend(payments.iter().map(|each| each.payment.key.clone()));
     }
     let mut other_keys = BTreeSet::from_iter(&keys);
-    payments.retain(|each| other_keys.remove(&each.payment.key));
+    let unnamed = payments.extract_if(.., |each| !other_keys.remove(&each.payment.key));
+    let signed = Vec::from_iter(unnamed.filter(|each| each.is_signed).map(|each| each.payment));
     let mut result = check_finished_keys(&machine, other_keys);
     let keys = Vec::from_iter(payments.iter().map(|each| each.payment.key.clone()));
     machine.prepare_cancellation(&keys)?;
@@ -111,6 +112,10 @@ pub fn cancel_payments(arguments: CancelArguments, console: Console) -> CommandR
             result = Err(WalletError::Expired(expiry.clone()).into());
         }
     }
+    // Closing the slot can complete a signed payment, which stays the target of a retry until a command prints it.
+    let completed = (machine.read_statuses(&signed)?.into_iter().zip(signed))
+        .filter_map(|(status, each)| matches!(status, PaymentStatus::Final(_)).then_some(each.key));
+    machine.mark_unreported(completed.collect());
     machine.forget_failed(&keys);
     machine.commit_changes()?;
     for (payment, status) in named.iter().zip(statuses).filter(|_| result.is_err()) {
