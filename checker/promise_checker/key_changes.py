@@ -30,7 +30,8 @@ async def replace_key(cluster: Cluster, network: Network, seat: int) -> None:
         for index, approval in zip(approvers, approvals, strict=True):
             options = f"--validator-key={keys[index]}", f"--output={approval}"
             tasks.create_task(run_committee("approve", f"--proposal={proposal}", *options))
-    await run_committee("submit", f"--proposal={proposal}", *approvals)
+    # A round with liars exceeds f faults.
+    await run_committee("submit", "--force", f"--proposal={proposal}", *approvals)
     await run_committee("update")
 
     new_key.replace(keys[seat])

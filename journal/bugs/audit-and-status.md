@@ -9,8 +9,7 @@
   still only get a line: evidence never expires, and the network tolerates them.
 - With no validator running, `audit --json` had the verdict `passed`, beside exit code 1. It is now `inconclusive`.
 
-Two related limits have no fix. `status` cannot tell whether a validator that calls itself active would vote, since a liar can answer a probe and refuse the next payment
-(`known_issue_status_counts_a_validator_that_refuses_every_vote`).
+Two related limits have no fix. `status` cannot tell whether a validator that calls itself active would vote, since a liar can answer a probe and refuse the next payment ([gateways can](status-counts-a-refusing-validator.md)).
 And validators have no common state under traffic, so `audit` says `inconclusive`; certified checkpoints are the comparison for that case.
 
 **Tests:** `crates/cli/tests/cli/audit.rs`. **Cost:** a very slow honest validator is reported as not audited.

@@ -1,4 +1,4 @@
-# Two recoveries on a wrong path cannot be undone (open)
+# Two recoveries on a wrong path cannot be undone
 
 **Found by** models that tested [missing files](../missing-files.md) and [returning logs](../returning-log.md). In both cases, no rule can let the old log resume.
 
@@ -27,11 +27,17 @@ The model finds two certificates with `--without record-only-own-range --misplac
 
 **Expected failure.** `known_issue_log_does_not_return_after_a_wrong_key_path`.
 
-## Prevention is incomplete
+## Prevention
 
-Each directory could record the paths of the others. Neither use of that record was built:
+A model that tested release 0.5.0 showed both cases again, as stopped networks. We had rejected a record of the paths because it is incomplete, but it covers the likeliest mistake.
 
-| use | flaw |
-| --- | --- |
-| Start no recovery while the recorded paths hold the intact log | An unmounted volume has the recorded path, and looks like a new disk. A start with all paths wrong finds no record. |
-| Leave a long standby on the recorded paths | The operator believes that the wrong directory is unused. If f + 1 delete it, the network ends. A mount also hides it. |
+Each start now writes its three directories to `last-paths`, in the key directory and in the data directory. A validator with unusable files starts no recovery while the recorded paths differ
+and are intact. A lost disk has no intact files, so it still recovers by itself.
+
+**Test.** `wrong_path_starts_no_recovery_while_the_last_paths_are_intact`.
+
+**Cost.** A start on other paths writes two small files. One that enters the standby also reads the log at the recorded paths.
+
+**What is left.** An unmounted volume has the recorded path, and looks like a new disk. A start with both the key and the data directory wrong finds no record. The expected failures above remain for those.
+
+Leaving a long standby on the recorded paths was rejected: the operator believes that the wrong directory is unused, and if f + 1 delete it, the network ends.

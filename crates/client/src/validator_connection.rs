@@ -10,7 +10,7 @@ use std::{
 
 use parking_lot::Mutex;
 use quorumpay_protocol::{
-    KeyChangeError, Network, SigningKey, ValidatorEntry, ValidatorIndex,
+    KeyChange, KeyChangeError, Network, SigningKey, ValidatorIndex,
     codec::{self, DecodeError},
     limits::{KEY_CHANGE_PAGE_LENGTH, MAX_FRAME_BYTES},
     message::{Envelope, Rejection, Request, Response, VALIDATOR_PROTOCOL},
@@ -71,7 +71,17 @@ impl ValidatorConnection {
         validator: ValidatorIndex,
         identity: Option<&SigningKey>,
     ) -> Result<Self, ConnectionError> {
-        let ValidatorEntry { endpoint, public_key, .. } = get_entry(network, validator)?;
+        Self::connect_to_endpoint(network, validator, None, identity).await
+    }
+
+    /// [`Self::connect`], with a `fixed_endpoint` that no key change moves, as its own operator's servers have.
+    pub async fn connect_to_endpoint(
+        network: &Network,
+        validator: ValidatorIndex,
+        fixed_endpoint: Option<&str>,
+        identity: Option<&SigningKey>,
+    ) -> Result<Self, ConnectionError> {
+        let (endpoint, public_key) = get_address(network, validator, fixed_endpoint)?;
         let result = Self::connect_to_key(&endpoint, public_key, identity).await;
         let Some(actual_key) = find_actual_key(&result) else { return result };
         let fetch = async {
@@ -81,10 +91,26 @@ impl ValidatorConnection {
                 .await
         };
         tokio::time::timeout(VALIDATOR_OPTIONS.handshake_timeout, fetch).await.ok();
-        match get_entry(network, validator)? {
-            entry if entry.public_key == public_key => result,
-            entry => Self::connect_to_key(&entry.endpoint, entry.public_key, identity).await,
+        match get_address(network, validator, fixed_endpoint)? {
+            (_, key) if key == public_key => result,
+            (endpoint, key) => Self::connect_to_key(&endpoint, key, identity).await,
         }
+    }
+
+    /// [`Self::connect_to_endpoint`], which also accepts a replaced key of the seat. Returns whether the server has one.
+    pub async fn connect_to_holder(
+        network: &Network,
+        validator: ValidatorIndex,
+        fixed_endpoint: Option<&str>,
+    ) -> Result<(Self, bool), ConnectionError> {
+        let result = Self::connect_to_endpoint(network, validator, fixed_endpoint, None).await;
+        let is_of_seat =
+            |key: &_| network.get_committee().find_key(key).is_some_and(|id| id.seat == validator);
+        let Some(key) = find_actual_key(&result).filter(is_of_seat) else {
+            return Ok((result?, false));
+        };
+        let (endpoint, _) = get_address(network, validator, fixed_endpoint)?;
+        Ok((Self::connect_to_key(&endpoint, key, None).await?, true))
     }
 
     /// Connects to the validator's endpoint without authenticating it.
@@ -92,7 +118,7 @@ impl ValidatorConnection {
         network: &Network,
         validator: ValidatorIndex,
     ) -> Result<Self, ConnectionError> {
-        let ValidatorEntry { endpoint, public_key, .. } = get_entry(network, validator)?;
+        let (endpoint, public_key) = get_address(network, validator, None)?;
         let result = Self::connect_to_key(&endpoint, public_key, None).await;
         match find_actual_key(&result) {
             Some(actual_key) => Self::connect_to_key(&endpoint, actual_key, None).await,
@@ -150,6 +176,21 @@ impl ValidatorConnection {
         }
     }
 
+    /// Has the validator store `changes`, which are in an order in which they verify.
+    pub async fn submit_key_changes(
+        &self,
+        changes: &[Arc<KeyChange>],
+    ) -> Result<(), ConnectionError> {
+        for page in changes.chunks(KEY_CHANGE_PAGE_LENGTH) {
+            match self.send_request(Request::SubmitKeyChanges(page.into())).await? {
+                Response::Done => {}
+                Response::Rejected(rejection) => return Err(rejection.into()),
+                _ => return Err(Rejection::Unsupported.into()),
+            }
+        }
+        Ok(())
+    }
+
     /// Returns whether part of a response that is still incomplete has arrived since the last call.
     pub fn take_response_progress(&self) -> bool {
         self.sender.take_frame_progress()
@@ -171,8 +212,14 @@ impl ValidatorConnection {
     }
 }
 
-fn get_entry(network: &Network, seat: ValidatorIndex) -> Result<ValidatorEntry, ConnectionError> {
-    network.get_validator(seat).ok_or(ConnectionError::UnknownValidator(seat))
+/// Returns the endpoint and the current key of `seat`.
+fn get_address(
+    network: &Network,
+    seat: ValidatorIndex,
+    fixed_endpoint: Option<&str>,
+) -> Result<(String, [u8; 32]), ConnectionError> {
+    let entry = network.get_validator(seat).ok_or(ConnectionError::UnknownValidator(seat))?;
+    Ok((fixed_endpoint.map_or(entry.endpoint, Into::into), entry.public_key))
 }
 
 /// Returns the key that the server has presented in place of the expected one.

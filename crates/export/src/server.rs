@@ -58,7 +58,13 @@ pub async fn run_export(config: &Config, readiness: Readiness) -> Result<Infalli
     counter!("quorumpay_exporter_records_total").increment(0);
     counter!("quorumpay_exporter_discontinuities_total").increment(0);
     let connect_source = async || {
-        let connect = ValidatorConnection::connect(&store.network, config.validator, Some(&key));
+        let endpoint = config.validator_endpoint.as_deref();
+        let connect = ValidatorConnection::connect_to_endpoint(
+            &store.network,
+            config.validator,
+            endpoint,
+            Some(&key),
+        );
         let connection = connect.await.context("cannot connect to the validator")?;
         anyhow::Ok(Source { network: store.network.clone(), connection })
     };

@@ -13,6 +13,16 @@ const HORIZON: Duration = Duration::from_secs(10);
 /// The tail is the slowest one in this many records: 100 of a busy gateway's 2,000.
 const RECORDS_PER_TAIL_RECORD: usize = 20;
 
+/// Two seconds of traffic. One refusal of an honest validator makes it unhealthy for a second at most.
+const MIN_UNHEALTHY_SAMPLE_COUNT: usize = 40;
+
+/// The samples since the last healthy one.
+#[derive(Clone, Copy, Default)]
+struct UnhealthyRun {
+    sample_count: usize,
+    end_time: Duration,
+}
+
 struct Sample {
     time: Duration,
     validator: ValidatorIndex,
@@ -24,11 +34,21 @@ pub struct VoterMonitor {
     /// Both oldest first. The validator of a record is the one that completed its quorum.
     votes: VecDeque<Sample>,
     records: VecDeque<Sample>,
+    unhealthy_runs: Vec<UnhealthyRun>,
 }
 
 impl VoterMonitor {
     pub fn new(validator_count: usize) -> Self {
-        Self { validator_count, votes: VecDeque::new(), records: VecDeque::new() }
+        let unhealthy_runs = vec![UnhealthyRun::default(); validator_count];
+        Self { validator_count, votes: VecDeque::new(), records: VecDeque::new(), unhealthy_runs }
+    }
+
+    /// Takes a periodic sample of a validator that has had recent batches.
+    pub fn record_health(&mut self, now: Duration, validator: ValidatorIndex, is_refusing: bool) {
+        let run = &mut self.unhealthy_runs[usize::from(validator)];
+        let previous_count = if now < run.end_time + HORIZON { run.sample_count } else { 0 };
+        let sample_count = if is_refusing { previous_count + 1 } else { 0 };
+        *run = UnhealthyRun { sample_count, end_time: now };
     }
 
     pub fn record_vote_latency(
@@ -54,12 +74,16 @@ impl VoterMonitor {
         for sample in &self.votes {
             latencies[usize::from(sample.validator)].push(sample.latency.as_micros() as u32);
         }
-        let mut voters = Vec::from_iter(latencies.into_iter().map(|mut latencies| {
-            let middle = latencies.len() / 2;
-            let latency_us =
-                (!latencies.is_empty()).then(|| *latencies.select_nth_unstable(middle).1);
-            VoterEntry { latency_us, tail_record_count: 0 }
-        }));
+        let mut voters = Vec::from_iter(latencies.into_iter().zip(&self.unhealthy_runs).map(
+            |(mut latencies, run)| {
+                let middle = latencies.len() / 2;
+                let latency_us =
+                    (!latencies.is_empty()).then(|| *latencies.select_nth_unstable(middle).1);
+                let is_refusing =
+                    run.sample_count >= MIN_UNHEALTHY_SAMPLE_COUNT && now < run.end_time + HORIZON;
+                VoterEntry { latency_us, tail_record_count: 0, is_refusing }
+            },
+        ));
         let mut records = Vec::from_iter(&self.records);
         records.sort_unstable_by_key(|record| record.latency);
         for record in records.iter().rev().take(records.len().div_ceil(RECORDS_PER_TAIL_RECORD)) {

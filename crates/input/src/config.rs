@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 
 use crate::{read_file, truncate_middle};
 
-/// Five times the largest network file: 256 validators and gateways with 253-byte host names.
+/// Five times a list of 256 validators and gateways with 253-byte host names.
 const MAX_TOML_BYTES: usize = 1 << 20;
 /// Fits the list of a table's valid keys, which the message about an unknown key includes.
 const MAX_MESSAGE_BYTES: usize = 600;
@@ -69,7 +69,16 @@ pub fn parse_toml<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, TomlError> {
 /// Reads a TOML file of up to 1 MiB, which errors call `kind`. Give `T` and its tables
 /// `#[serde(deny_unknown_fields)]`, so that a misspelled key is an error.
 pub fn load_toml<T: DeserializeOwned>(kind: &'static str, path: &Path) -> Result<T, ConfigError> {
-    let bytes = read_file(path, MAX_TOML_BYTES).map_err(|error| ConfigError::Read {
+    load_large_toml(kind, path, MAX_TOML_BYTES)
+}
+
+/// [`load_toml`] for a file of up to `max_bytes`.
+pub fn load_large_toml<T: DeserializeOwned>(
+    kind: &'static str,
+    path: &Path,
+    max_bytes: usize,
+) -> Result<T, ConfigError> {
+    let bytes = read_file(path, max_bytes).map_err(|error| ConfigError::Read {
         kind,
         path: path.into(),
         error,

@@ -4,6 +4,8 @@ mod config;
 mod file;
 mod text;
 
-pub use config::{ConfigError, TomlError, load_config, load_toml, parse_toml, resolve_path};
+pub use config::{
+    ConfigError, TomlError, load_config, load_large_toml, load_toml, parse_toml, resolve_path,
+};
 pub use file::{read_file, read_to_limit};
 pub use text::{escape_controls, truncate_middle};

@@ -1,8 +1,11 @@
-//! One seat with several keys, whose holders all run at once and never hand anything over.
+//! One seat with several keys, whose holders may all run at once.
 //!
 //! There are four seats, of which one is Byzantine and has no state, as in the crate root. Seat 0 has its
 //! genesis key and two new ones, which quorums have approved with the same counter. An owner has signed two
-//! transfers for one slot, and both must never be certified. No holder ever learns that it is replaced.
+//! transfers for one slot, and both must never be certified. An active holder never learns that it is replaced.
+//!
+//! A new holder starts with an empty disk and recovers, or succeeds another holder on that one's log. A successor
+//! needs only q - 1 attestations, so any number of seats can rotate their keys at once.
 //!
 //! A disk loss is followed by an incarnation above all earlier ones of that key, which the model of the
 //! crate root establishes.
@@ -34,6 +37,12 @@ pub enum Rule {
     NewHolderRecovers,
     /// A quorum counts each seat once, whatever keys it has.
     SeatCountsOnce,
+    /// A successor counts only attesters that have stored its key change.
+    AttesterStoresChange,
+    /// A successor recovers if an attester knows a later incarnation of the seat than the log does.
+    LaterIncarnationEndsSuccession,
+    /// A report carries the key changes, and a holder that learns of a later key abandons its recovery.
+    LaterKeyEndsRecovery,
 }
 
 /// The bounds of one check.
@@ -50,6 +59,10 @@ pub struct KeyChangeModel {
 pub enum Action {
     /// A new holder starts with an empty disk.
     Start { process: usize },
+    /// `predecessor` stops, and the new holder `process` starts on its log.
+    Succeed { process: usize, predecessor: usize },
+    /// `attester` stores the key change of the successor `process`, and attests to its view.
+    Attest { process: usize, attester: usize },
     /// `process` loses its disk, and announces its next incarnation.
     LoseDisk { process: usize },
     /// `reporter` records the incarnation of `process`, and reports its locks and its view.
@@ -61,6 +74,11 @@ pub enum Action {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Process {
     is_started: bool,
+    is_stopped: bool,
+    /// Whether it is a successor that waits for an honest attestation. The Byzantine seat gives the other.
+    is_checking: bool,
+    /// The highest key version of seat 0 that it stores.
+    known_version: u8,
     /// `None` once it is active.
     reports: Option<MessageSet>,
     locks: [bool; 2],
@@ -75,6 +93,12 @@ pub struct State {
     /// By transfer, the processes whose votes are in `votes`.
     voters: [[bool; SEATS.len()]; 2],
     loss_count: u8,
+}
+
+impl Process {
+    fn is_active(&self) -> bool {
+        self.is_started && !self.is_stopped && !self.is_checking && self.reports.is_none()
+    }
 }
 
 impl State {
@@ -92,8 +116,42 @@ impl KeyChangeModel {
         if !self.has_rule(Rule::VersionInIncarnation) {
             return state.processes[1].view.0[0].max(state.processes[2].view.0[0]) + 1;
         }
+        self.get_version(process) * COUNTS_PER_VERSION + 1
+    }
+
+    fn get_version(&self, process: usize) -> u8 {
         let has_higher_hash = process > FIRST_NEW_HOLDER && self.has_rule(Rule::DistinctVersions);
-        (1 + u8::from(has_higher_hash)) * COUNTS_PER_VERSION + 1
+        u8::from(process >= FIRST_NEW_HOLDER) + u8::from(has_higher_hash)
+    }
+
+    fn list_starts(&self, state: &State, process: usize, actions: &mut Vec<Action>) {
+        actions.push(Action::Start { process });
+        for (predecessor, other) in state.processes.iter().enumerate() {
+            if SEATS[predecessor] == SEATS[process]
+                && other.is_active()
+                && self.get_version(predecessor) < self.get_version(process)
+            {
+                actions.push(Action::Succeed { process, predecessor });
+            }
+        }
+    }
+
+    fn apply_attestation(&self, state: &mut State, process: usize, attester: usize) {
+        let version = self.get_version(process);
+        let other = &mut state.processes[attester];
+        if self.has_rule(Rule::AttesterStoresChange) {
+            other.known_version = other.known_version.max(version);
+        }
+        let (view, first) = (other.view, self.choose_first_incarnation(state, process));
+        let own = &mut state.processes[process];
+        own.is_checking = false;
+        if view.0[0] > own.view.0[0] && self.has_rule(Rule::LaterIncarnationEndsSuccession) {
+            own.reports = Some(MessageSet::default());
+            own.view.record_incarnation(0, first);
+        } else {
+            own.view.merge_view(view);
+            own.view.record_incarnation(0, version * COUNTS_PER_VERSION);
+        }
     }
 }
 
@@ -111,7 +169,14 @@ impl Model for KeyChangeModel {
         for (process, own) in state.processes.iter().enumerate() {
             let seat = SEATS[process];
             if !own.is_started {
-                actions.push(Action::Start { process });
+                self.list_starts(state, process, actions);
+                continue;
+            } else if own.is_stopped {
+                continue;
+            } else if own.is_checking {
+                let attesters =
+                    (1..FIRST_NEW_HOLDER).filter(|index| state.processes[*index].is_active());
+                actions.extend(attesters.map(|attester| Action::Attest { process, attester }));
                 continue;
             }
             if state.loss_count < self.max_loss_count {
@@ -119,7 +184,7 @@ impl Model for KeyChangeModel {
             }
             if let Some(reports) = own.reports {
                 for (reporter, other) in state.processes.iter().enumerate() {
-                    if (other.is_started && other.reports.is_none())
+                    if other.is_active()
                         && (SEATS[reporter] != seat && !reports.signers[SEATS[reporter]])
                         && other.view.0[seat] <= own.view.0[seat]
                         && reports.is_compatible(SEATS[reporter], other.view)
@@ -150,13 +215,24 @@ impl Model for KeyChangeModel {
         let restart = |process: usize, incarnation, reports| {
             let mut view = View::default();
             view.record_incarnation(SEATS[process], incarnation);
-            Process { is_started: true, reports, locks: [false; 2], view }
+            let known_version = self.get_version(process);
+            Process { is_started: true, known_version, reports, view, ..Process::default() }
         };
         match action {
             Action::Start { process } => {
                 let reports = self.has_rule(Rule::NewHolderRecovers).then(MessageSet::default);
                 let incarnation = self.choose_first_incarnation(previous, process);
                 state.processes[process] = restart(process, incarnation, reports);
+            }
+            Action::Succeed { process, predecessor } => {
+                let known_version = self.get_version(process);
+                state.processes[process] =
+                    Process { is_checking: true, known_version, ..previous.processes[predecessor] };
+                state.processes[predecessor] =
+                    Process { is_started: true, is_stopped: true, ..Process::default() };
+            }
+            Action::Attest { process, attester } => {
+                self.apply_attestation(&mut state, process, attester)
             }
             Action::LoseDisk { process } => {
                 let incarnation = previous.processes[process].view.0[SEATS[process]] + 1;
@@ -166,10 +242,14 @@ impl Model for KeyChangeModel {
             Action::Report { process, reporter } => {
                 let incarnation = previous.processes[process].view.0[SEATS[process]];
                 state.processes[reporter].view.record_incarnation(SEATS[process], incarnation);
-                let Process { locks, view, .. } = state.processes[reporter];
+                let Process { locks, view, known_version, .. } = state.processes[reporter];
                 let own = &mut state.processes[process];
                 own.locks = [0, 1].map(|transfer| own.locks[transfer] || locks[transfer]);
                 own.view.merge_view(view);
+                own.known_version = own.known_version.max(known_version);
+                own.is_stopped = SEATS[process] == 0
+                    && own.known_version > self.get_version(process)
+                    && self.has_rule(Rule::LaterKeyEndsRecovery);
                 own.reports.as_mut()?.add_message(SEATS[reporter], view);
                 own.reports.take_if(|reports| reports.count_signers() == HONEST_QUORUM);
             }
@@ -189,6 +269,10 @@ impl Model for KeyChangeModel {
             }),
             Property::sometimes("a certificate has a new holder's vote", |_, state: &State| {
                 state.is_certified(0) && state.voters[0][FIRST_NEW_HOLDER]
+            }),
+            Property::sometimes("a successor votes without a recovery", |_, state: &State| {
+                state.voters[0][FIRST_NEW_HOLDER]
+                    && state.processes[FIRST_NEW_HOLDER].view.0[0] == COUNTS_PER_VERSION
             }),
             Property::sometimes("two holders vote for different transfers", |_, state: &State| {
                 state.voters[0][0] && state.voters[1][FIRST_NEW_HOLDER]

@@ -21,13 +21,15 @@ pub struct VoteLatencies {
     pub validators: Vec<VoteLatency>,
 }
 
-/// Each field is `None` if no gateway has had recent traffic for it.
+/// Each option is `None` if no gateway has had recent traffic for it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct VoteLatency {
     /// The median of the gateways' medians.
     pub latency_us: Option<u32>,
     /// The share of the slowest records for which its vote completed the quorum, as the mean of the gateways.
     pub tail_share: Option<f64>,
+    /// Whether over half of the gateways with traffic for it get no useful vote, although it claims to be active.
+    pub is_refusing: bool,
 }
 
 impl VoteLatencies {
@@ -50,7 +52,10 @@ impl VoteLatencies {
                 Vec::from_iter(reports.iter().filter_map(|report| report.voters[index].latency_us));
             latencies.sort_unstable();
             let share_sum: f64 = shares.iter().map(|shares| shares[index]).sum();
+            let refusal_count =
+                reports.iter().filter(|report| report.voters[index].is_refusing).count();
             VoteLatency {
+                is_refusing: 2 * refusal_count > latencies.len(),
                 latency_us: latencies.get(latencies.len() / 2).copied(),
                 tail_share: (!shares.is_empty()).then(|| share_sum / shares.len() as f64),
             }
@@ -71,6 +76,7 @@ mod tests {
         let build_entry = |&(latency_us, tail_record_count)| VoterEntry {
             latency_us: Some(latency_us),
             tail_record_count,
+            is_refusing: latency_us == u32::MAX,
         };
         VoterStatistics { voters: entries.iter().map(build_entry).collect() }
     }
@@ -89,6 +95,7 @@ mod tests {
             Vec::from_iter(merged.validators.iter().map(|entry| entry.latency_us)),
             [Some(10), Some(90)]
         );
+        assert!(!merged.validators[0].is_refusing);
     }
 
     #[test]

@@ -13,6 +13,8 @@ use quorumpay_protocol::{
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::latency::VoteLatencies;
+
 /// Covers an intercontinental round trip and a slow commit many times over.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// The transport's limit for one frame.
@@ -87,6 +89,18 @@ pub struct NetworkStatus {
     pub validators: Vec<ValidatorStatus>,
 }
 
+impl NetworkStatus {
+    /// Stops counting the validators that claim to vote, and that the gateways see refusing.
+    pub fn subtract_refusing(&mut self, votes: &VoteLatencies) {
+        let refusing = self.validators.iter().zip(&votes.validators).filter(|(entry, vote)| {
+            vote.is_refusing && entry.status.as_ref().is_some_and(is_voting)
+        });
+        let count = refusing.count();
+        self.voting_count -= count;
+        self.tolerated_failures -= count as i64;
+    }
+}
+
 #[derive(Clone, Debug, Serialize)]
 pub struct ValidatorStatus {
     pub index: ValidatorIndex,
@@ -111,11 +125,15 @@ struct Probe {
     release: Option<Release>,
 }
 
-async fn probe_validator(connection: &ValidatorConnection) -> Result<Probe> {
+async fn probe_validator((connection, is_replaced): (ValidatorConnection, bool)) -> Result<Probe> {
     let start_time = Instant::now();
-    let status = request_status(connection).await?;
+    let mut status = request_status(&connection).await?;
     let round_trip = start_time.elapsed();
-    let release = match query_validator(connection, Request::GetRelease).await {
+    // It may have missed its key change.
+    if is_replaced {
+        status.phase = Phase::Replaced;
+    }
+    let release = match query_validator(&connection, Request::GetRelease).await {
         Ok(Response::Release(release)) => Some(release),
         _ => None,
     };
@@ -126,10 +144,10 @@ async fn probe_validator(connection: &ValidatorConnection) -> Result<Probe> {
 pub async fn fetch_network_status(network: &Network) -> NetworkStatus {
     let committee = network.get_committee();
     // Connecting first keeps the handshakes' different durations out of the lag.
-    let connect = |validator| ValidatorConnection::connect(network, validator, None);
+    let connect = |validator| ValidatorConnection::connect_to_holder(network, validator, None);
     let connections = join_all(committee.iter_indexes().map(connect)).await;
     let requests =
-        connections.into_iter().map(async |connection| probe_validator(&connection?).await);
+        connections.into_iter().map(async |connection| probe_validator(connection?).await);
     let results: Vec<Result<Probe>> = join_all(requests).await;
 
     let statuses = results.iter().flatten().map(|probe| &probe.status);

@@ -79,6 +79,7 @@ impl Request {
             | Self::ListLocks { .. }
             | Self::Announce(_)
             | Self::Attest(_)
+            | Self::AttestKey(_)
             | Self::Report { .. }
             | Self::ReportEntries { .. }
             | Self::Recover(_)
@@ -171,6 +172,7 @@ fn estimate_reply_cost(request: &Request) -> usize {
         | Request::SubmitKeyChanges(_)
         | Request::Announce(_)
         | Request::Attest(_)
+        | Request::AttestKey(_)
         | Request::Recover(_)
         | Request::GetStatus
         | Request::GetHintDemand

@@ -57,6 +57,7 @@ pub enum Domain {
     Approval = 48,
     KeyProposal = 49,
     KeyContents = 50,
+    KeyAttestation = 51,
     StateReport = 52,
     StateReportNode = 53,
 }

@@ -46,3 +46,5 @@ pub fn count_covered_outputs(fee: &OpeningFee, sender: &Address, balance: Amount
     let max_fee_count = (MAX_OUTPUTS / OUTPUTS_PER_OPENING_FEE) as u64;
     (balance.0 / fee.amount.0).clamp(1, max_fee_count) as usize * OUTPUTS_PER_OPENING_FEE
 }
+/// Holds [`MAX_KEY_CHANGES`] with the approvals of 40 seats, a name and an endpoint each.
+pub const MAX_NETWORK_FILE_BYTES: usize = 32 << 20;

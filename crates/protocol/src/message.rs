@@ -28,8 +28,8 @@ use crate::{
     preflight::{PrefixedPreflights, PreflightBatch, PreflightReply, ProposalBatch},
     proposal::{AcceptorReport, SignedProposal},
     recovery::{
-        ArchiveCursor, Attestation, Challenge, EntryPage, EntryQuery, Phase, RecoveryInput,
-        RecoveryTask, ReportPage,
+        ArchiveCursor, Attestation, Challenge, EntryPage, EntryQuery, KeyAttestation, Phase,
+        RecoveryInput, RecoveryTask, ReportPage,
     },
     repair::{Damage, Replacement},
 };
@@ -208,6 +208,8 @@ pub enum Request {
     GetRelease,
     /// [`Request::Preflight`] with truncated addresses. It may also get [`Rejection::UnresolvedPrefix`].
     PrefixedPreflight(PrefixedPreflights),
+    /// Answered by [`Response::KeyAttestation`].
+    AttestKey(Challenge),
 }
 
 impl Request {
@@ -324,6 +326,7 @@ pub enum Response {
     /// Each follows those that its verification needs.
     KeyChanges(#[borsh(deserialize_with = "KeyChange::read_page")] Vec<Arc<KeyChange>>),
     Release(Release),
+    KeyAttestation(Box<Signed<KeyAttestation>>),
 }
 
 impl CutQuery {

@@ -6,14 +6,14 @@ use std::{
     sync::Arc,
 };
 
-use quorumpay_input::{ConfigError, TomlError, load_toml, parse_toml};
+use quorumpay_input::{ConfigError, TomlError, load_large_toml, parse_toml};
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::{
     Address, AddressError, AddressPrefix, Amount, Committee, Domain, KeyChange, KeyChangeError,
     KeyVersion, NetworkId, OpeningFee, ValidatorIndex, codec,
     genesis::GenesisSummary,
-    limits::{MAX_VALIDATORS, MIN_VALIDATORS},
+    limits::{MAX_NETWORK_FILE_BYTES, MAX_VALIDATORS, MIN_VALIDATORS},
 };
 
 /// The contents of `network.toml`. Endpoints, gateways, indexers and the fee are outside the network id.
@@ -164,9 +164,10 @@ impl Network {
         Self::new(parse_toml(text.as_bytes()).map_err(NetworkError::Malformed)?)
     }
 
-    /// Reads and validates a network file of up to 1 MiB. It is this crate's only I/O.
+    /// Reads and validates a network file of up to [`MAX_NETWORK_FILE_BYTES`]. It is this crate's only I/O.
     pub fn load(path: &Path) -> Result<Self, NetworkError> {
-        let file = load_toml("network file", path).map_err(NetworkError::Unreadable)?;
+        let file = load_large_toml("network file", path, MAX_NETWORK_FILE_BYTES)
+            .map_err(NetworkError::Unreadable)?;
         Self::new(file)
             .map_err(|error| NetworkError::InvalidFile { path: path.into(), error: error.into() })
     }

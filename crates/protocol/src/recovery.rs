@@ -60,6 +60,23 @@ impl Statement for Attestation {
     type Context = Challenge;
 }
 
+/// What a new key needs from q - 1 others to resume on the log of its predecessor.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct KeyAttestation {
+    pub phase: Phase,
+    /// The subject's highest key version that the signer stores durably. Its later reports carry that change.
+    pub key_version: KeyVersion,
+    pub latest_vote: Option<(BatchId, Vote)>,
+    /// The signer's view, with the signature that proves each entry.
+    #[borsh(deserialize_with = "read_validator_list")]
+    pub announcements: Vec<Announcement>,
+}
+
+impl Statement for KeyAttestation {
+    const DOMAIN: Domain = Domain::KeyAttestation;
+    type Context = Challenge;
+}
+
 /// A position in one validator's archive.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ArchiveCursor {
@@ -259,6 +276,12 @@ pub enum RecoveryTask {
         entry_end: u64,
         has_damage: bool,
     },
+    /// Fetch a [`KeyAttestation`] from each validator in `missing`.
+    AttestKey {
+        challenge: Challenge,
+        #[borsh(deserialize_with = "read_validator_list")]
+        missing: Vec<ValidatorIndex>,
+    },
 }
 
 /// What one incomplete report needs next.
@@ -295,6 +318,7 @@ pub enum RecoveryInput {
         ids: Vec<RecordId>,
     },
     Entries(Box<Signed<EntryPage>>),
+    KeyAttestation(Box<Signed<KeyAttestation>>),
 }
 
 impl RecoveryTask {

@@ -298,7 +298,7 @@ impl RecoveryClient {
             | RecoveryTask::Halted
             | RecoveryTask::Repair
             | RecoveryTask::Spread { .. } => None,
-            RecoveryTask::Attest { missing, .. } => {
+            RecoveryTask::Attest { missing, .. } | RecoveryTask::AttestKey { missing, .. } => {
                 missing.contains(&peer).then_some(Step::Attestation)
             }
             RecoveryTask::Report { .. } => Some(match *self.find_report_step(peer)? {
@@ -317,6 +317,7 @@ impl RecoveryClient {
     fn build_request(&self, step: Step) -> Option<Request> {
         Some(match (self.task.as_ref()?, step) {
             (RecoveryTask::Attest { challenge, .. }, _) => Request::Attest(*challenge),
+            (RecoveryTask::AttestKey { challenge, .. }, _) => Request::AttestKey(*challenge),
             (
                 RecoveryTask::Report { challenge, announcements, checkpoint, .. },
                 Step::Page { start },
@@ -499,6 +500,9 @@ fn build_input(peer: ValidatorIndex, step: Step, response: Response) -> Option<R
     match (step, response) {
         (Step::Attestation, Response::Attestation(signed)) if signed.signer == peer => {
             Some(RecoveryInput::Attestation(signed))
+        }
+        (Step::Attestation, Response::KeyAttestation(signed)) if signed.signer == peer => {
+            Some(RecoveryInput::KeyAttestation(signed))
         }
         (Step::Page { .. }, Response::Report(page)) if page.signer == peer => {
             Some(RecoveryInput::Page(page))

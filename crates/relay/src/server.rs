@@ -2,9 +2,9 @@
 
 use std::{io, path::PathBuf, pin::pin, sync::Arc, time::Duration};
 
-use quorumpay_client::{FollowerOptions, KeyFollower, list_validator_peers};
+use quorumpay_client::{FollowerOptions, KeyFollower, ValidatorConnection, list_validator_peers};
 use quorumpay_protocol::{
-    Committee, Network, NetworkError, RecordId, ValidatorIndex, codec,
+    Committee, KeyId, Network, NetworkError, RecordId, ValidatorIndex, codec,
     limits::{MAX_FRAME_BYTES, MAX_LIST_LENGTH},
     message::{Envelope, VALIDATOR_PROTOCOL},
 };
@@ -16,7 +16,7 @@ use quorumpay_storage::OsDisk;
 use quorumpay_transport::{
     ConnectionOptions, LinkEvent, Links, Peer, TransportError, limit_events,
 };
-use tokio::sync::watch;
+use tokio::{sync::watch, task::JoinSet};
 
 use crate::{
     CatchUpCursors, Config, Options, OutgoingFrame, Relay,
@@ -102,7 +102,7 @@ pub async fn serve(config: Config, shutdown: impl Future<Output = ()>) -> Result
     let mut delegations = DelegationClient::new(config.validator, key.get_public_key());
     let clock = Clock::new();
     let (mut report_time, mut save_time) = (clock.now(), clock.now() + CURSOR_SAVE_INTERVAL);
-    let mut shutdown = pin!(shutdown);
+    let (mut shutdown, mut replacement_tasks) = (pin!(shutdown), JoinSet::new());
     tracing::info!(validator = %config.validator, "relay started");
     loop {
         let timeout = relay.get_next_timeout().unwrap_or(report_time);
@@ -135,16 +135,24 @@ pub async fn serve(config: Config, shutdown: impl Future<Output = ()>) -> Result
         for frame in relay.poll(now) {
             send_frame(&links, config.validator, frame);
         }
-        update_readiness(
-            &readiness,
-            &relay,
-            network.get_committee().get_quorum(),
-            links.get_last_error(config.validator.into()),
-        );
+        let (committee, link_error) =
+            (network.get_committee(), links.get_last_error(config.validator.into()));
+        let is_replaced = matches!(&link_error, Some(TransportError::ServerKeyMismatch { actual, .. })
+            if committee.find_key(actual).is_some_and(|id| id.seat == config.validator)
+                && committee.find_current_key(actual).is_none());
+        match is_replaced {
+            true => readiness.set_not_ready("a key change has replaced the validator's key"),
+            false => update_readiness(&readiness, &relay, committee.get_quorum(), link_error),
+        }
         if now >= report_time {
             report_time = now + REPORT_INTERVAL;
             relay.get_statistics().export_metrics();
             export_quorum_margin(&relay, network.get_committee());
+            if is_replaced && replacement_tasks.is_empty() {
+                let (network, endpoint) = (network.clone(), config.validator_endpoint.clone());
+                replacement_tasks.spawn(submit_replacement(network, config.validator, endpoint));
+            }
+            replacement_tasks.try_join_next();
         }
         if now >= save_time {
             save_time = now + CURSOR_SAVE_INTERVAL;
@@ -155,6 +163,21 @@ pub async fn serve(config: Config, shutdown: impl Future<Output = ()>) -> Result
     drop(cursors_sender);
     save_task.await.expect("the save task does not panic");
     Ok(())
+}
+
+/// Hands the own validator the change that has replaced its key, which it may have missed. No link accepts that key.
+async fn submit_replacement(network: Arc<Network>, seat: ValidatorIndex, endpoint: Option<String>) {
+    let committee = network.get_committee();
+    let changes =
+        committee.list_required_changes([KeyId { seat, version: committee.get_key_version(seat) }]);
+    let submit = async {
+        let (connection, _) =
+            ValidatorConnection::connect_to_holder(&network, seat, endpoint.as_deref()).await?;
+        connection.submit_key_changes(&changes).await
+    };
+    if let Ok(Err(error)) = tokio::time::timeout(LINK_OPTIONS.handshake_timeout, submit).await {
+        tracing::debug!(%error, "cannot submit the key change to the replaced validator");
+    }
 }
 
 /// Saves the latest cursor set off the relay's thread, until the sender is dropped.

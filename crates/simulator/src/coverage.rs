@@ -40,6 +40,12 @@ pub enum Counter {
     RecoveriesCompleted,
     OverlappingRecoveries,
     KeyChanges,
+    /// Key changes on an intact log while f other validators are not active.
+    OverlappingKeyChanges,
+    /// Starts on the three disks of another seat.
+    ForeignDisks,
+    /// Network-wide entries that a validator has stored in the phase `checking`.
+    EntriesBeforeStartUpCheck,
     ReportedLocks,
     Abstentions,
     /// Recoveries that have kept a certifiable transfer only through its lock votes.

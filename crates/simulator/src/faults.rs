@@ -29,8 +29,13 @@ pub enum Fault {
     Disk(usize, DiskFault),
     /// Skipped if more than f validators would need a recovery, because none could then complete.
     Damage(usize, Damage),
-    /// Skipped like `Damage`. Without damage, the new key keeps the disks.
+    /// Without damage, the new key keeps the disks. Unless they are intact, it is skipped like `Damage`.
     ReplaceKey(usize, Option<Damage>),
+    /// Moves the key of `validator` to the disks of `source`. Skipped like `Damage`.
+    MoveKey {
+        validator: usize,
+        source: usize,
+    },
     SetWrongPath(usize),
     CorrectPath(usize),
     RestartClient {
@@ -59,6 +64,10 @@ enum Kind {
     /// A validator misses some certificates, and its relay returns only after others may have pruned them.
     LongOutage,
     KeyChange,
+    /// Any number of seats rotate their keys at once, perhaps while one recovers.
+    OverlappingKeyChanges,
+    /// A validator starts on the disks of another seat, as after an exchange of two keys.
+    ExchangedKeys,
 }
 
 const KINDS: [Kind; 11] = [
@@ -80,7 +89,7 @@ pub fn draw_damage(random: &mut Random) -> Damage {
 }
 
 /// Schedules the faults of a run. The effect of each ends with the fault period at the latest.
-pub fn schedule_faults(environment: &mut Environment) {
+pub fn schedule_faults(environment: &mut Environment, has_key_mistakes: bool) {
     let period = environment.scenario.fault_period;
     let kinds = environment.scheduler.random.draw_subset(&KINDS);
     let random = &mut environment.scheduler.random;
@@ -89,6 +98,10 @@ pub fn schedule_faults(environment: &mut Environment) {
     faults.extend((0..random.random_range(0..=20)).map(|_| random.draw_item(&kinds)));
     if environment.scenario.has_key_changes {
         faults.extend(vec![Kind::KeyChange; random.random_range(1..=6)]);
+    }
+    if has_key_mistakes {
+        faults.push(Kind::ExchangedKeys);
+        faults.extend(environment.scenario.has_key_changes.then_some(Kind::OverlappingKeyChanges));
     }
     for kind in faults {
         let start = period.mul_f64(environment.scheduler.random.random());
@@ -203,6 +216,17 @@ fn draw_faults(
                     .then(|| (time, Fault::Damage(validator, draw_damage(random)))),
             );
             faults
+        }
+        Kind::OverlappingKeyChanges => {
+            let damage = Fault::Damage(validator, draw_damage(random));
+            let rotations = (random.draw_subset(&scenario.uncompromised).into_iter())
+                .map(|validator| Fault::ReplaceKey(validator, None));
+            let faults = random.random::<bool>().then_some(damage).into_iter().chain(rotations);
+            faults.map(|fault| (start, fault)).collect()
+        }
+        Kind::ExchangedKeys => {
+            let pair = random.draw_items(&scenario.uncompromised, 2);
+            vec![(start, Fault::MoveKey { validator: pair[0], source: pair[1] })]
         }
         Kind::MissingFiles => {
             let list_steps = |validator| {

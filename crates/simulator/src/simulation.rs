@@ -93,7 +93,7 @@ impl Simulation {
         }
         let senders = schedule_traffic(&mut environment);
         if !is_directed {
-            schedule_faults(&mut environment);
+            schedule_faults(&mut environment, seed % 4 == 1);
         }
         let scripts = draw_scripts(&mut environment, directed_damage).into_iter().enumerate();
         let attacks =
@@ -246,7 +246,13 @@ impl Simulation {
                     |index: &usize| !scenario.is_honest(*index) || self.hosts[*index].is_impaired();
                 let must_assist =
                     (0..self.hosts.len()).filter(is_faulty).count() > scenario.get_max_faulty();
-                intercept_request(&mut self.environment, validator, &request.body, must_assist)
+                intercept_request(
+                    &mut self.environment,
+                    &self.hosts,
+                    validator,
+                    &request.body,
+                    must_assist,
+                )
             };
         let environment = &mut self.environment;
         match verdict {
@@ -290,13 +296,12 @@ impl Simulation {
             Fault::SetWrongPath(validator) => self.hosts[validator].set_wrong_path(environment),
             Fault::CorrectPath(validator) => self.hosts[validator].correct_path(environment),
             Fault::Damage(validator, damage) => {
-                let others =
-                    || self.hosts.iter().enumerate().filter(|(index, _)| *index != validator);
-                let impaired_count = others().filter(|(_, host)| host.is_impaired()).count();
+                let impaired_count = count_others(&self.hosts, validator, Host::is_impaired);
                 if environment.scenario.is_honest(validator)
                     && impaired_count < environment.scenario.get_max_faulty()
                 {
-                    let is_overlapping = others().any(|(_, host)| host.is_recovery_due());
+                    let is_overlapping =
+                        count_others(&self.hosts, validator, Host::is_recovery_due) > 0;
                     environment
                         .scheduler
                         .coverage
@@ -305,15 +310,30 @@ impl Simulation {
                 }
             }
             Fault::ReplaceKey(validator, damage) => {
-                let is_impaired =
-                    |index: &usize| *index != validator && self.hosts[*index].is_impaired();
-                let impaired_count = (0..self.hosts.len()).filter(is_impaired).count();
-                if impaired_count < environment.scenario.get_max_faulty()
+                let max_faulty = environment.scenario.get_max_faulty();
+                let keeps_log = damage.is_none() && !self.hosts[validator].is_impaired();
+                if (keeps_log
+                    || count_others(&self.hosts, validator, Host::is_impaired) < max_faulty)
                     && self.hosts[validator].replace_key(environment, damage)
                 {
+                    let inactive_count =
+                        count_others(&self.hosts, validator, |host| !host.is_active());
+                    let is_overlapping = keeps_log && inactive_count >= max_faulty;
+                    environment
+                        .scheduler
+                        .coverage
+                        .add(Counter::OverlappingKeyChanges, is_overlapping.into());
                     // The submission reaches one validator, whose relay spreads it.
                     let receiver = environment.scheduler.random.random_range(0..self.relays.len());
                     self.relays[receiver].key_follower.poll_time = Some(Duration::ZERO);
+                }
+            }
+            Fault::MoveKey { validator, source } => {
+                if count_others(&self.hosts, validator, Host::is_impaired)
+                    < environment.scenario.get_max_faulty()
+                    && let Some(images) = self.hosts[source].copy_intact_disks()
+                {
+                    self.hosts[validator].move_key(environment, &images);
                 }
             }
             Fault::RestartClient { client, downtime } => match client {
@@ -395,4 +415,9 @@ impl Simulation {
         }
         Ok(())
     }
+}
+
+/// Counts the hosts other than that of `validator` for which `is_counted` holds.
+fn count_others(hosts: &[Host], validator: usize, is_counted: impl Fn(&Host) -> bool) -> usize {
+    hosts.iter().enumerate().filter(|(index, host)| *index != validator && is_counted(host)).count()
 }

@@ -9,6 +9,7 @@ use quorumpay_storage::{BackupSummary, Disk, Log, OsDisk, StorageError};
 use crate::{
     Config, Directory, Disks, LedgerStore, OpenError,
     directories::{Directories, DirectoryLocks},
+    last_paths::record_paths,
     machine::{DUPLICATE_MESSAGE, DuplicateMarker},
     store::find_key_id,
 };
@@ -96,8 +97,9 @@ pub fn create_backup(config: &Config, destination: &Path) -> Result<BackupSummar
 /// Replaces the state of a stopped validator with a backup. Its next start is a recovery.
 pub fn restore_backup(config: &Config, backup: &Path) -> Result<BackupSummary> {
     ensure!(backup.is_dir(), "backup {} is not a directory", backup.display());
+    let directories = Directories::new(config)?;
     ensure!(
-        !Directories::new(config)?.list_existing()?.contains(&backup.canonicalize()?),
+        !directories.list_existing()?.contains(&backup.canonicalize()?),
         "backup {} is one of the validator's directories; move it elsewhere first",
         backup.display()
     );
@@ -106,6 +108,7 @@ pub fn restore_backup(config: &Config, backup: &Path) -> Result<BackupSummary> {
     disks
         .restore_backup(Arc::new(OsDisk::open(backup)?), Some(network.get_id()))
         .with_context(|| format!("cannot restore the backup {}", backup.display()))
+        .inspect(|_| record_paths(&directories))
 }
 
 /// Removes the marker and the watermark of a stopped validator that has found a duplicate. Its next

@@ -43,6 +43,17 @@ impl Directories {
         })
     }
 
+    /// The inverse of [`Self::resolve_paths`].
+    pub fn from_paths([data, archive, watermark]: [PathBuf; 3]) -> Self {
+        Self { data, archive, watermark }
+    }
+
+    /// Returns the paths of the data, the archives and the watermark, which are canonical if they exist.
+    pub fn resolve_paths(&self) -> [PathBuf; 3] {
+        [&self.data, &self.archive, &self.watermark]
+            .map(|path| path.canonicalize().unwrap_or_else(|_| path.clone()))
+    }
+
     pub fn get_disks(&self) -> Disks {
         let get_disk = |path: &Path| Arc::new(OsDisk::new(path));
         Disks {

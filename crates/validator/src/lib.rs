@@ -9,6 +9,7 @@ mod config;
 mod consumer;
 mod directories;
 mod disks;
+mod last_paths;
 mod lost_files;
 mod machine;
 mod maintenance;

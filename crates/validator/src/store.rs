@@ -177,7 +177,8 @@ impl LedgerStore {
         );
         // A recovery in the watermark's own log follows a signature that both have missed.
         let is_outdated = log.is_complete() && ledger.get_incarnations().is_recovering();
-        let is_foreign = log.get_owner().is_some_and(|owner| decode_owner(owner).seat != index);
+        let log_owner = log.get_owner().map(decode_owner);
+        let is_foreign = log_owner.is_some_and(|owner| owner.seat != index);
         let recorded_incarnation = log.get_incarnation().filter(|_| !is_outdated && !is_foreign);
         let stored = StoredComponents {
             archives,
@@ -185,9 +186,15 @@ impl LedgerStore {
             marker: DuplicateMarker::open(disks.watermark.clone())?.into(),
             log_bytes,
             recorded_incarnation: recorded_incarnation.map(Incarnation),
+            log_owner,
         };
         let validator = Validator::new(ledger, index, settings, stored, rng);
         Ok(ValidatorComponents { validator, store, maintenance, scrubber })
+    }
+
+    /// Returns shell patterns for the archive files that only a returning log needs.
+    pub fn list_superseded_patterns(&self) -> io::Result<Vec<String>> {
+        self.files.list_superseded_patterns()
     }
 
     fn load(

@@ -113,6 +113,7 @@ impl Generator<'_> {
             },
             15 if self.choose_rarely(2) => self.generate_entry_request(),
             15 => Request::Announce(self.generate_list(Self::generate_announcement)),
+            16 if self.choose_rarely(4) => Request::AttestKey(self.generate_challenge()),
             16 => Request::Attest(self.generate_challenge()),
             17 if self.choose_rarely(2) => Request::ReportEntries {
                 challenge: self.generate_challenge(),

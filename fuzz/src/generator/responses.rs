@@ -2,14 +2,14 @@
 
 use quorumpay_protocol::{
     AccountState, Amount, ArchivePosition, BatchTree, CheckpointRank, HintedBatch, IndexSet,
-    LockPosition, PrefixedBatch, Sequence, Slot, ValidatorIndex,
+    KeyVersion, LockPosition, PrefixedBatch, Sequence, Slot, ValidatorIndex,
     limits::MAX_ARCHIVE_LENGTH,
     message::{
         ApplyResult, ReadReply, RecordIds, RefusalReason, Rejection, Release, Request, Response,
         SlotStatus, VoteReply,
     },
     proposal::{AcceptorReport, AcceptorState, PauseRequest},
-    recovery::{RecoveryTask, ReportStep},
+    recovery::{Attestation, KeyAttestation, RecoveryTask, ReportStep},
 };
 
 use super::{Generator, TEST, build_partial_tree, build_tree};
@@ -165,6 +165,16 @@ impl Generator<'_> {
             },
             Request::Attest(challenge) => {
                 Response::Attestation(self.generate_attestation(signer, challenge))
+            }
+            Request::AttestKey(challenge) => {
+                let Attestation { phase, latest_vote, .. } =
+                    self.generate_attestation(signer, challenge).body;
+                let key_version = KeyVersion(self.generate_integer() as u32);
+                let announcements = self.generate_list(Self::generate_announcement);
+                let attestation = KeyAttestation { phase, key_version, latest_vote, announcements };
+                Response::KeyAttestation(
+                    Self::sign_statement(signer, challenge, attestation).into(),
+                )
             }
             Request::Report { challenge, announcements, .. } => {
                 Response::Report(self.generate_page(signer, challenge, announcements.clone()))

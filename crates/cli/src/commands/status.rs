@@ -57,7 +57,8 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
             list_checkpoints(&network)
         )
     };
-    let (status, votes, double_signers, checkpoints) = Runtime::new()?.block_on(queries);
+    let (mut status, votes, double_signers, checkpoints) = Runtime::new()?.block_on(queries);
+    status.subtract_refusing(&votes);
     let checkpoint = checkpoints
         .unwrap_or_default()
         .first()
@@ -94,14 +95,15 @@ fn format_table(status: &NetworkStatus, votes: &VoteLatencies) -> String {
             }
             Some(status) => {
                 let state = match status.phase {
+                    Phase::Replaced => "replaced",
                     _ if status.is_disk_full => "disk full",
                     Phase::Checking => "checking",
                     Phase::Recovering => "recovering",
+                    Phase::Active if vote.is_refusing => "refusing",
                     Phase::Active if status.is_catching_up => "catching up",
                     Phase::Active => "active",
                     Phase::Standby => "standby",
                     Phase::Duplicate => "duplicate",
-                    Phase::Replaced => "replaced",
                 };
                 let cells = format_cells([
                     entry.release.clone(),

@@ -90,15 +90,21 @@ async fn audit_fails_on_a_wrong_supply() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: `status` counts a Byzantine validator as voting")]
-async fn known_issue_status_counts_a_validator_that_refuses_every_vote() {
+async fn status_does_not_count_a_validator_that_refuses_every_vote() {
     let behavior = Behavior::RefuseEverything;
     let test =
         TestCluster::start_with_faults(4, &[100], &[(FaultKind::Byzantine { behavior }, 1)]).await;
     test.cluster.set_behavior(1, Some(behavior)).unwrap();
-    let status = run_tool(&test, "status", 0).await;
-    let failure_count = status["tolerated_failures"].as_u64().unwrap();
-    assert_eq!(failure_count, 0, "known issue: `status` counts a Byzantine validator as voting");
+    let (client, mut sequences) = (test.connect_client(Route::Gateways), 0..);
+    let status = wait_until(async || {
+        let transfer = test.keys.sign_transfer(0, sequences.next().unwrap(), &[(0, 1)]);
+        settle_transfer(&client, transfer).await;
+        let status = run_tool(&test, "status", 0).await;
+        (status["votes"]["validators"][1]["is_refusing"] == true).then_some(status)
+    })
+    .await;
+    assert_eq!(status["validators"][1]["status"]["phase"], "active");
+    assert_eq!(status["tolerated_failures"], 0);
 }
 
 #[tokio::test]

@@ -3,7 +3,9 @@
 use std::{collections::HashMap, fs};
 
 use quorumpay_harness::cluster::Ports;
-use quorumpay_protocol::{KeyProposal, Network, SigningKey, ValidatorIndex, testing::TestNetwork};
+use quorumpay_protocol::{
+    KeyProposal, Network, SigningKey, ValidatorIndex, limits::MAX_KEY_CHANGES, testing::TestNetwork,
+};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -192,4 +194,96 @@ fn approver_refuses_a_second_proposal_for_a_version_and_a_skipped_counter() {
     let message = shell.expect_error(4, &build_command("last", &last));
     assert!(message.contains("`counter` is 65535, expected 1"), "{message}");
     shell.run_command(&build_command("other", &sign_proposal(1, "other".into())));
+}
+
+#[tokio::test]
+async fn submit_refuses_to_stop_payments_and_overlapping_rotations_resume_on_their_logs() {
+    let shell = Shell::start_devnet();
+    shell.write_file("current.toml", shell.read_file("devnet/network.toml"));
+    let submissions = [2, 3].map(|seat| approve_change(&shell, seat, ""));
+    for _ in 0..2 {
+        assert_eq!(shell.run_command(&submissions[0])["stored_count"], 4);
+    }
+    let message = shell.expect_error(7, &submissions[1]);
+    assert!(
+        message.contains("2 other seats vote, expected 3. Wait for the seats [2]"),
+        "{message}"
+    );
+    assert_eq!(shell.run_command("committee status")["seats"][3]["is_voting"], true);
+    assert_eq!(shell.run_command("status")["validators"][2]["status"]["phase"], "replaced");
+
+    shell.run_command(&format!("{} --force", submissions[1]));
+    let _holders = [2, 3].map(|seat| start_holder(&shell, seat, &[]));
+    for seat in [2, 3] {
+        wait_until_voting(&shell, seat).await;
+    }
+    let address = shell.create_wallet("shop");
+    shell.run_command(&format!(
+        "wallet pay --wallet devnet/wallets/treasury --to {address} --amount 1"
+    ));
+}
+
+#[tokio::test]
+async fn relay_hands_its_validator_the_replacement_that_it_has_missed() {
+    let shell = Shell::start_devnet();
+    shell.write_file("current.toml", shell.read_file("devnet/network.toml"));
+    let submission = approve_change(&shell, 2, "");
+    shell.signal_processes("validator-2", Signal::KILL);
+    assert_eq!(shell.run_command(&submission)["stored_count"], 3);
+    let command = "validator run --config devnet/validator-2/config.toml";
+    let old_holder = shell.spawn_command(command);
+    wait_until(async || {
+        let seat = shell.run_command("committee status")["seats"][2].clone();
+        (seat["stored_count"] == 4).then_some(())
+    })
+    .await;
+
+    drop(old_holder);
+    let _old_holder = shell.spawn_command(command);
+    wait_until(async || {
+        let status = shell.run_command("status")["validators"][2]["status"].clone();
+        (status["phase"] == "replaced").then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn exporter_keeps_its_validator_endpoint_after_a_key_change_with_another() {
+    let shell = Shell::start_devnet();
+    let original = shell.read_file("devnet/network.toml");
+    shell.write_file("current.toml", &original);
+    let key = shell.run_command("delegation keygen --key exporter.key")["public_key"].clone();
+    let path = "devnet/validator-0/config.toml";
+    shell.write_file(path, format!("history_keys = [{key}]\n{}", shell.read_file(path)));
+    let endpoint = Network::from_toml(&original).unwrap().list_validators().remove(0).endpoint;
+    let config = format!(
+        "network = 'devnet/network.toml'\nkey = 'exporter.key'\nvalidator = 0\n\
+         validator_endpoint = {endpoint:?}\nsegment_interval_s = 1\nstore.location = 'export'"
+    );
+    shell.write_file("exporter.toml", config);
+    let address = shell.create_wallet("shop");
+    shell.run_command(&format!(
+        "wallet pay --wallet devnet/wallets/treasury --to {address} --amount 1"
+    ));
+    shell.run_command(&approve_change(&shell, 0, " --endpoint 127.0.0.1:1"));
+    let _holder = start_holder(&shell, 0, &[]);
+
+    shell.run_command("exporter init --config exporter.toml");
+    let _exporter = shell.spawn_command("exporter run --config exporter.toml");
+    wait_until(async || {
+        let summary = shell.run_command("exporter verify --config exporter.toml");
+        (summary["transfer_count"] == 1).then_some(())
+    })
+    .await;
+}
+
+#[test]
+fn network_file_loads_with_the_most_key_changes() {
+    let (shell, test) = (Shell::new(), TestNetwork::new(4, &[1]));
+    let mut file = test.network.get_file().clone();
+    let counters = 1..=MAX_KEY_CHANGES as u16;
+    file.key_changes.extend(counters.map(|counter| test.certify_key_change(0, counter).0));
+    shell.write_file("network.toml", file.to_toml());
+    let network = Network::load(&shell.get_path("network.toml")).unwrap();
+    assert_eq!(network.get_committee().count_key_changes(), MAX_KEY_CHANGES);
 }

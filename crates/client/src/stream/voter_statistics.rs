@@ -24,6 +24,8 @@ pub struct VoterEntry {
     pub latency_us: Option<u32>,
     /// For how many of the gateway's slowest records its vote completed the quorum.
     pub tail_record_count: u32,
+    /// Whether it claims to be active, but has refused or ignored the gateway's recent batches.
+    pub is_refusing: bool,
 }
 
 impl VoterStatistics {

@@ -27,9 +27,9 @@ use quorumpay_protocol::{
         ProposalTerms, ProposedTransfer, SignedProposal,
     },
     recovery::{
-        ArchiveCursor, Attestation, Challenge, EntryCursor, EntryPage, EntryQuery, LockVote, Phase,
-        RecoveryInput, RecoveryTask, ReportEntry, ReportPage, ReportStep, SlotEntry,
-        TransferEntries,
+        ArchiveCursor, Attestation, Challenge, EntryCursor, EntryPage, EntryQuery, KeyAttestation,
+        LockVote, Phase, RecoveryInput, RecoveryTask, ReportEntry, ReportPage, ReportStep,
+        SlotEntry, TransferEntries,
     },
     testing::TestNetwork,
 };
@@ -152,6 +152,7 @@ fn list_requests(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Requ
         Request::Propose(build_proposal(signed)),
         Request::Preflight(preflights::build_batch(Predicate::MinSequence(Sequence(1))).into()),
         Request::PrefixedPreflight(preflights::build_prefixed_batch()),
+        Request::AttestKey(CHALLENGE),
         Request::GetPadding { size_kib: 8 },
         Request::ReportEntries { challenge: CHALLENGE, announcements: vec![], query: ENTRY_QUERY },
         Request::ExpiryVote(Arc::new(
@@ -284,6 +285,12 @@ fn list_responses(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Res
         latest_vote: Some((BatchId([4; 32]), vote.clone())),
         latest_announcement: None,
     };
+    let key_attestation = KeyAttestation {
+        phase: Phase::Checking,
+        key_version: quorumpay_protocol::KeyVersion(0x1_0002),
+        latest_vote: attestation.latest_vote.clone(),
+        announcements: announcements.clone(),
+    };
     let locks = vec![signed.clone()];
     let page = ReportPage {
         start: 1,
@@ -374,6 +381,8 @@ fn list_responses(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Res
         Response::Padding(vec![0; 2]),
         Response::HintDemand { needs_hints: true },
         Response::Release(Release([0, 5, 1])),
+        Response::KeyAttestation(wrap_statement(key_attestation).into()),
+        Response::Task(RecoveryTask::AttestKey { challenge: CHALLENGE, missing: vec![SIGNER] }),
         Response::ReportEntries(wrap_statement(build_entry_page(signed)).into()),
         Response::SlotDetails(vec![build_details(certificate)]),
         Response::SignedSlotDetails {

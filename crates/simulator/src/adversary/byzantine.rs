@@ -5,6 +5,7 @@ use quorumpay_protocol::{
     AccountState, Address, Amount, OpeningFee, RecordId, Sequence,
     limits::MAX_ARCHIVE_LENGTH,
     message::{ApplyResult, Rejection, Request, Response, SlotStatus},
+    recovery::KeyAttestation,
 };
 use quorumpay_testkit::byzantine::{
     CheckpointMutation, ChunkMutation, IdListMutation, Mutation, PreflightMutation,
@@ -18,6 +19,7 @@ use crate::{
     Counter,
     environment::{Draw, Environment},
     network::ClientId,
+    nodes::Host,
     scenario::to_validator_index,
 };
 
@@ -46,12 +48,14 @@ pub enum Verdict {
 /// recovering that none can finish without it, so it gives valid (if empty) attestations and reports.
 pub fn intercept_request(
     environment: &mut Environment,
+    hosts: &[Host],
     validator: usize,
     request: &Request,
     must_assist: bool,
 ) -> Verdict {
-    let is_recovery = matches!(request, Request::Attest(_) | Request::Report { .. });
-    let response = match environment.scenario.behaviors[validator] {
+    let is_recovery =
+        matches!(request, Request::Attest(_) | Request::AttestKey(_) | Request::Report { .. });
+    let mut response = match environment.scenario.behaviors[validator] {
         Behavior::Honest => None,
         Behavior::Colluding => collude(environment, validator, request),
         _ if must_assist && is_recovery => collude(environment, validator, request),
@@ -63,6 +67,18 @@ pub fn intercept_request(
             _ => None,
         },
     };
+    // Without its signer's latest announcement, a key attestation is superseded.
+    if let (Request::AttestKey(challenge), Some(Response::KeyAttestation(signed))) =
+        (request, &mut response)
+    {
+        let ledgers = hosts.iter().filter_map(|host| Some(host.get_validator()?.get_ledger()));
+        let own =
+            ledgers.filter_map(|ledger| ledger.get_incarnations().get_announcement(signed.signer));
+        let announcements =
+            Vec::from_iter(own.max_by_key(|announcement| announcement.body).cloned());
+        let body = KeyAttestation { announcements, ..signed.body.clone() };
+        **signed = environment.scenario.create_mutator(validator).sign_statement(challenge, body);
+    }
     environment.scheduler.coverage.add(Counter::ByzantineResponses, response.is_some().into());
     response.map_or(Verdict::Forward, Verdict::Respond)
 }

@@ -1,6 +1,6 @@
 //! The three disks of a validator, and the faults that they suffer.
 
-use std::sync::Arc;
+use std::{mem, sync::Arc};
 
 use quorumpay_protocol::{KeyId, KeyVersion, ValidatorIndex};
 use quorumpay_storage::{
@@ -71,6 +71,8 @@ pub struct SimulatedDisks {
     images: Vec<[DiskImage; 2]>,
     /// Whether the archive may hold a corrupt entry, which only a read of that entry detects.
     pub has_corrupt_archive: bool,
+    /// Whether they hold another seat's log, whose states the checker does not know for this one.
+    pub has_foreign_log: bool,
 }
 
 impl SimulatedDisks {
@@ -87,6 +89,7 @@ impl SimulatedDisks {
             empty,
             images: Vec::new(),
             has_corrupt_archive: false,
+            has_foreign_log: false,
         };
         let owner = KeyId { seat, version: KeyVersion::GENESIS };
         LedgerStore::create(&disks.get_disks(), owner, random.random())
@@ -109,7 +112,7 @@ impl SimulatedDisks {
         for index in random.draw_subset(&[0, 1]) {
             let substitute = self.machine.create_disk();
             images.inspect(|images| substitute.load_image(&images[index]));
-            let hidden = std::mem::replace([&mut self.data, &mut self.archive][index], substitute);
+            let hidden = mem::replace([&mut self.data, &mut self.archive][index], substitute);
             // `DiskFault::FreeSpace` does not reach a hidden disk.
             hidden.set_capacity(None);
         }
@@ -140,6 +143,12 @@ impl SimulatedDisks {
         [&self.data, &self.archive, &self.watermark, &self.empty].map(MemoryDisk::save_image)
     }
 
+    /// Loads another validator's result of [`Self::read_contents`].
+    pub fn load_foreign_images(&mut self, images: &[DiskImage; 4]) {
+        self.clone_disks().iter().zip(images).for_each(|(disk, image)| disk.load_image(image));
+        self.has_foreign_log = true;
+    }
+
     fn clone_disks(&self) -> [MemoryDisk; 3] {
         [self.data.clone(), self.archive.clone(), self.watermark.clone()]
     }
@@ -156,7 +165,7 @@ impl SimulatedDisks {
 
     fn save_images(&mut self) {
         // An image of a corrupt archive would bring the corruption back unnoticed.
-        if !self.has_corrupt_archive {
+        if !self.has_corrupt_archive && !self.has_foreign_log {
             self.images.push([self.data.save_image(), self.archive.save_image()]);
         }
     }
@@ -190,6 +199,8 @@ impl SimulatedDisks {
 
     pub fn inject_disk_fault(&mut self, scheduler: &mut Scheduler, damage: Damage) {
         let (disks, random) = (self.clone_disks(), &mut scheduler.random);
+        // After a partial loss, a recovery would continue the foreign log.
+        let damage = if mem::take(&mut self.has_foreign_log) { Damage::WipeAll } else { damage };
         let counter = match damage {
             Damage::WipeData | Damage::WipeAll => {
                 let disk_count = if matches!(damage, Damage::WipeAll) { 3 } else { 2 };

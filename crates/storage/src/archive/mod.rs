@@ -21,7 +21,7 @@ use index::{DataLocation, IndexFormat, IndexRecord, MAGIC};
 use layout::Layout;
 pub use layout::{ArchiveStart, Segment};
 pub use reader::{ArchiveEntry, ArchiveReader};
-use reader::{ArchiveState, MAX_OPEN_SEGMENTS, SegmentFiles, create_index};
+use reader::{ArchiveState, MAX_OPEN_SEGMENTS, MAX_UNLINKED_BYTES, SegmentFiles, create_index};
 pub use repair::EntryState;
 
 use crate::disk::{copy_prefix, ignore_absence, open_if_present, open_required, visit_contents};
@@ -258,7 +258,10 @@ impl Archive {
             IndexFormat::Full => number >= MAX_HEAD_ENTRY_COUNT && record.fits(IndexFormat::Short),
             IndexFormat::Short => !record.fits(IndexFormat::Short),
         };
-        if changes_format || ((is_segment_complete || is_requested) && self.end.offset > 0) {
+        // A segment in memory is readable only while it is among the newest.
+        let min_size = if self.reader.0.has_unlinked_segment() { MAX_UNLINKED_BYTES } else { 1 };
+        if changes_format || ((is_segment_complete || is_requested) && self.end.offset >= min_size)
+        {
             record.start = DataLocation { file_number: self.end.file_number + 1, offset: 0 };
             let is_short = record.fits(IndexFormat::Short);
             self.format = if is_short { IndexFormat::Short } else { IndexFormat::Full };

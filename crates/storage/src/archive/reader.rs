@@ -1,8 +1,8 @@
 //! Concurrent reads, syncs and pruning of an archive.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 
@@ -15,6 +15,9 @@ use crate::{Disk, File, OpenMode, Result, StorageError};
 
 /// The newest segments, whose files stay open. Each keeps two descriptors.
 pub(super) const MAX_OPEN_SEGMENTS: usize = 32;
+/// Once this much is in memory, a deleted directory takes no further segment. It is several times the records of
+/// the two seconds in which a validator notices the deletion.
+pub(super) const MAX_UNLINKED_BYTES: u64 = 64 << 20;
 
 /// One entry of an archive.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -124,8 +127,8 @@ pub(super) struct ArchiveState {
     open_segments: Mutex<VecDeque<Arc<SegmentFiles>>>,
     /// The last find of [`ArchiveReader::find_replaced_file`], which may have left `open_segments`.
     replaced_segment: Mutex<Option<Arc<SegmentFiles>>>,
-    /// One segment in memory takes the entries that follow the deletion of the directory.
-    has_unlinked_segment: AtomicBool,
+    /// The first entry of the segments in memory, which follow the deletion of the directory.
+    first_unlinked_entry: OnceLock<u64>,
     pub(super) is_segment_requested: AtomicBool,
     pub(super) unsynced_bytes: AtomicU64,
     /// The first entry of the last read that has failed.
@@ -152,6 +155,17 @@ impl ArchiveState {
         self.open_segments.lock().iter().find(|files| is_match(files)).cloned()
     }
 
+    pub(super) fn has_unlinked_segment(&self) -> bool {
+        self.first_unlinked_entry.get().is_some()
+    }
+
+    fn count_unlinked_bytes(&self) -> u64 {
+        let Some(first_entry) = self.first_unlinked_entry.get() else { return 0 };
+        let layout = self.layout.lock();
+        let unlinked = layout.segments.iter().filter(|each| each.entries.start >= *first_entry);
+        unlinked.map(|segment| segment.byte_count).sum()
+    }
+
     pub(super) fn create_segment(
         &self,
         first_entry: u64,
@@ -163,8 +177,9 @@ impl ArchiveState {
                 Err(error)
                     if error.is_not_found()
                         && !self.disk.is_reachable()
-                        && !self.has_unlinked_segment.swap(true, SeqCst) =>
+                        && self.count_unlinked_bytes() < MAX_UNLINKED_BYTES =>
                 {
+                    self.first_unlinked_entry.get_or_init(|| first_entry);
                     let [index, data]: [Arc<UnlinkedFile>; 2] = Default::default();
                     SegmentFiles { first_entry, file_number, format, index, data }
                 }
@@ -205,7 +220,7 @@ impl ArchiveReader {
             written_files: Mutex::default(),
             open_segments: Mutex::default(),
             replaced_segment: Mutex::default(),
-            has_unlinked_segment: false.into(),
+            first_unlinked_entry: OnceLock::new(),
             is_segment_requested: false.into(),
             unsynced_bytes: 0.into(),
             failed_read: Mutex::default(),

@@ -285,16 +285,19 @@ fn known_issue_older_deleted_segments_are_unreadable() {
 }
 
 #[test]
-fn deleted_directory_takes_one_more_segment_in_memory() {
+fn deleted_directory_takes_64_mib_in_memory_whatever_the_segment_size() {
     let directory = tempfile::tempdir().unwrap();
     let disk = std::sync::Arc::new(OsDisk::new(directory.path()));
     let mut archive = Archive::open(disk, "a", 0).unwrap();
     directory.close().unwrap();
-    append_payloads(&mut archive, &make_payloads(0..1)).unwrap();
-    append_payloads(&mut archive, &make_payloads(1..3)).unwrap();
     archive.set_data_file_size(1);
+    let mut payloads = make_payloads(0..100);
+    payloads.push(vec![1; 64 << 20]);
+    for group in payloads.chunks(3) {
+        append_payloads(&mut archive, group).unwrap();
+    }
     assert!(expect_error(append_payloads(&mut archive, &make_payloads(3..4))).is_not_found());
-    assert_eq!(read_archive(&archive.get_reader()).unwrap(), make_payloads(0..3));
+    assert!(read_archive(&archive.get_reader()).unwrap() == payloads);
 }
 
 #[test]

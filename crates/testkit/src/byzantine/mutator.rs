@@ -8,7 +8,7 @@ use quorumpay_protocol::{
     message::{ReadReply, Request, Response, SlotState, SlotStatus, VoteReply},
     preflight::{PreflightAnswer, PreflightBatch, PreflightReply},
     proposal::{AcceptorReport, AcceptorState},
-    recovery::{Attestation, Challenge, Phase, ReportPage},
+    recovery::{Attestation, Challenge, KeyAttestation, Phase, ReportPage},
     testing::TestNetwork,
 };
 use rand::{RngCore, SeedableRng};
@@ -117,6 +117,7 @@ impl ResponseMutator {
                 SigningContext::Slot((*nonce, query.slot))
             }
             Request::Attest(challenge)
+            | Request::AttestKey(challenge)
             | Request::Report { challenge, .. }
             | Request::ReportEntries { challenge, .. } => SigningContext::Challenge(*challenge),
             _ => SigningContext::Unsigned,
@@ -209,6 +210,15 @@ impl ResponseMutator {
             }
             (Request::Attest(challenge), _) => {
                 Response::Attestation(self.forge_attestation(challenge, None))
+            }
+            (Request::AttestKey(challenge), _) => {
+                let attestation = KeyAttestation {
+                    phase: Phase::Active,
+                    key_version: self.network.get_committee().get_key_version(challenge.subject),
+                    latest_vote: None,
+                    announcements: Vec::new(),
+                };
+                Response::KeyAttestation(self.sign_statement(challenge, attestation).into())
             }
             (Request::Report { challenge, announcements, start, .. }, _) => {
                 // A page without the announcements of its subject and its signer is superseded.

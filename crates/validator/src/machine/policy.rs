@@ -92,9 +92,10 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
         Request::SubmitProofs(_) | Request::ApplyPayment(_) | Request::Announce(_) => {
             (Anyone, Query, AnyPhase, Writes)
         }
-        Request::Attest(_) | Request::ListCheckpoints | Request::CancelDeferred => {
-            (Anyone, Query, AnyPhase, Reads)
-        }
+        Request::Attest(_)
+        | Request::AttestKey(_)
+        | Request::ListCheckpoints
+        | Request::CancelDeferred => (Anyone, Query, AnyPhase, Reads),
         Request::Report { .. } | Request::ReportEntries { .. } => {
             (Delegates, Query, Active, Reports)
         }
@@ -108,9 +109,11 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
         | Request::AcknowledgeRecords(_)
         | Request::Acknowledge(_)
         | Request::Authorize(_) => (Delegates, Query, AnyPhase, Reads),
-        // Their verification needs no prior trust, and a new key has no delegation yet.
-        Request::SubmitKeyChanges(_) => (Anyone, Query, AnyPhase, Writes),
-        Request::ListKeyChanges { .. } => (Anyone, Query, AnyPhase, Reads),
+        // Their verification needs no prior trust, and a new key has no delegation yet. They are few, and
+        // use the reserved space: without them, no checkpoint frees a full disk and no new key gets a report.
+        Request::SubmitKeyChanges(_) | Request::ListKeyChanges { .. } => {
+            (Anyone, Query, AnyPhase, Reads)
+        }
         Request::SubmitNetworkEntries(_) => (Delegates, Query, AnyPhase, Writes),
         Request::ListNetworkEntries { .. } | Request::FindMissingEntries(_) => {
             (Delegates, Query, AnyPhase, Reads)
@@ -124,9 +127,9 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
         | Request::ListDecisions { .. } => (OwnRelay, Query, AnyPhase, Reads),
         Request::Recover(input) => match input {
             // Evidence of a rollback is recorded even in the space that `min_free_bytes` reserves.
-            RecoveryInput::Poll | RecoveryInput::Attestation(_) => {
-                (OwnRelay, Query, AnyPhase, Reads)
-            }
+            RecoveryInput::Poll
+            | RecoveryInput::Attestation(_)
+            | RecoveryInput::KeyAttestation(_) => (OwnRelay, Query, AnyPhase, Reads),
             RecoveryInput::Page(_) | RecoveryInput::Entries(_) | RecoveryInput::Chain { .. } => {
                 (OwnRelay, Query, AnyPhase, Writes)
             }

@@ -34,7 +34,7 @@ use super::{
 };
 use crate::{
     ClientId, Config, ConnectionId, Consumer, Event, IncomingRequest, PublicKey, RequestSource,
-    Role, RoutedResponse, machine::CertificateGroup,
+    Role, RoutedResponse, machine::CertificateGroup, store::find_key_id,
 };
 
 /// A relay keeps several full record lists in flight. A client further behind is disconnected.
@@ -99,11 +99,7 @@ impl Connections {
         let mut listener =
             Listener::bind(config.listen, key, options).context("configuration key `listen`")?;
         tracing::info!(address = %listener.get_local_address(), "listening");
-        let own_index = self
-            .network
-            .get_committee()
-            .find_index(&key.get_public_key())
-            .context("the key is not in the committee of the network file")?;
+        let own_index = find_key_id(&self.network, key)?.seat;
         for connection in 0.. {
             let AcceptedConnection { peer_key, peer_address, mut receiver, sender } = tokio::select! {
                 accepted = listener.accept() => accepted,

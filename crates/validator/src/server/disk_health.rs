@@ -35,14 +35,16 @@ pub struct DiskHealth {
     /// The rest of a commit.
     pub watermark: WorkTimer,
     pub maintenance: WorkTimer,
+    /// [`crate::LedgerStore::list_superseded_patterns`] at the start.
+    pub superseded_patterns: Vec<String>,
     locks: DirectoryLocks,
     loss_description: Mutex<Option<String>>,
 }
 
 impl DiskHealth {
-    pub fn new(locks: DirectoryLocks) -> Self {
+    pub fn new(locks: DirectoryLocks, superseded_patterns: Vec<String>) -> Self {
         let (frame, watermark, maintenance, loss_description) = Default::default();
-        Self { frame, watermark, maintenance, locks, loss_description }
+        Self { frame, watermark, maintenance, superseded_patterns, locks, loss_description }
     }
 
     /// Searches for lost files, and returns the events for the validator.

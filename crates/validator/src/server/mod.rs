@@ -119,7 +119,8 @@ fn run_server(config: &Config, config_path: Option<&Path>) -> Result<()> {
     }
     let connections = Arc::new(connections);
     // The locks outlive every thread.
-    let disk_health = Arc::new(DiskHealth::new(locks));
+    let disk_health =
+        Arc::new(DiskHealth::new(locks, components.store.list_superseded_patterns()?));
     let (threads, state) = Threads::start(
         components,
         &settings,

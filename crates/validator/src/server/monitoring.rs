@@ -148,6 +148,7 @@ impl StatusReporter {
             &validator.get_status(),
             fault.as_deref(),
             is_catch_up_pending,
+            &self.disk_health.superseded_patterns,
             &self.readiness,
         );
         match &fault {
@@ -163,6 +164,7 @@ pub fn record_status(
     status: &Status,
     disk_fault: Option<&str>,
     is_catch_up_pending: bool,
+    superseded_patterns: &[String],
     readiness: &Readiness,
 ) {
     match status.phase {
@@ -171,9 +173,11 @@ pub fn record_status(
         ),
         Phase::Duplicate => readiness.set_not_ready(DUPLICATE_MESSAGE),
         _ if let Some(fault) = disk_fault => readiness.set_not_ready(fault),
-        Phase::Recovering if status.is_disk_full => readiness.set_not_ready(format!(
-            "{DISK_FULL_MESSAGE}; delete `retained.*` only if the lost log cannot return"
-        )),
+        Phase::Recovering if status.is_disk_full && !superseded_patterns.is_empty() => readiness
+            .set_not_ready(format!(
+                "{DISK_FULL_MESSAGE}; only if the lost log cannot return, delete its archives `{}`",
+                superseded_patterns.join("` and `")
+            )),
         _ if status.is_disk_full => readiness
             .set_not_ready(format!("{DISK_FULL_MESSAGE}; {SNAPSHOT_ADVICE}; {HISTORY_ADVICE}")),
         Phase::Checking => readiness.set_not_ready("waiting for its relay to fetch attestations"),
@@ -228,7 +232,7 @@ mod tests {
                 lock_count: 0,
                 proof_count: 0,
             };
-            record_status(&status, None, is_pending, &readiness);
+            record_status(&status, None, is_pending, &[], &readiness);
             assert_eq!(readiness.get_not_ready_reason().is_some(), is_catching_up || is_pending);
         }
     }

@@ -22,6 +22,7 @@ use crate::{
     Config, Directory, Disks, LedgerStore, LossPolicy, OpenError, PublicKey, Settings, Standby,
     ValidatorComponents, check_config,
     directories::{Directories, DirectoryLocks},
+    last_paths::{find_intact_files, record_paths},
     store::find_key_id,
 };
 
@@ -59,10 +60,17 @@ impl StartUp {
             check_config(&self.config)?;
             let cause = format!("{}: {reason}", directories.describe_directory(*directory));
             // A recovery from genesis would set an intact log aside, for a probable misspelling.
-            let needs_operator =
-                *directory == Directory::Archive && !self.config.get_archive_directory().exists();
+            let operator_advice = match *directory == Directory::Archive
+                && !self.config.get_archive_directory().exists()
+            {
+                true => Some("If the archives are lost, create the directory and restart".into()),
+                // Once a recovery has announced itself, the intact files may need one too.
+                false => {
+                    find_intact_files(&directories, find_key_id(&self.network, &self.settings.key)?)
+                }
+            };
             let standby_runtime = start_runtime("standby", 1)?;
-            let standby = standby_runtime.spawn(self.clone().run_standby(cause, needs_operator));
+            let standby = standby_runtime.spawn(self.clone().run_standby(cause, operator_advice));
             let wait_for_quorum = async {
                 tokio::select! { result = standby => Some(result), () = &mut shutdown => None }
             };
@@ -93,6 +101,7 @@ impl StartUp {
                 (self.config.data_directory.display(), self.config.genesis.display());
             format!("cannot load the state from `genesis` {genesis} and `data_directory` {data}")
         })?;
+        record_paths(&directories);
         Ok(Some((components, locks)))
     }
 
@@ -117,14 +126,19 @@ impl StartUp {
         Ok(components)
     }
 
-    /// Serves a [`Standby`] until it has a quorum, or for ever if `needs_operator`.
-    async fn run_standby(self: Arc<Self>, cause: String, needs_operator: bool) -> Result<()> {
+    /// Serves a [`Standby`] until it has a quorum, or for ever with `operator_advice`.
+    async fn run_standby(
+        self: Arc<Self>,
+        cause: String,
+        operator_advice: Option<String>,
+    ) -> Result<()> {
         let (committee, key) = (self.network.get_committee(), &self.settings.key);
         let subject = find_key_id(&self.network, key)?.seat;
         let quorum = committee.get_quorum();
-        let alternative = match needs_operator {
-            true => "If the archives are lost, create the directory and restart".into(),
-            false => format!(
+        let needs_operator = operator_advice.is_some();
+        let alternative = match operator_advice {
+            Some(advice) => advice,
+            None => format!(
                 "The validator writes nothing until {quorum} others attest that they are active, and \
                  then starts recovering"
             ),
@@ -138,7 +152,7 @@ impl StartUp {
             let reason = format!("{advice} ({active_count} of {quorum} have attested)");
             self.readiness.set_not_ready(reason);
         };
-        monitoring::record_status(&Standby::STATUS, None, false, &self.readiness);
+        monitoring::record_status(&Standby::STATUS, None, false, &[], &self.readiness);
         report_progress(0);
 
         let mut standby = Standby::new(self.network.clone(), subject, key.clone(), rand::random());

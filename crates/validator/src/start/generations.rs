@@ -199,6 +199,17 @@ impl Selection {
         }
     }
 
+    /// Returns a shell pattern for the payloads of each generation that pending archives are to replace.
+    pub fn list_superseded_patterns(&self) -> io::Result<Vec<String>> {
+        let numbers = self.directories.get_archive_generations().list_numbers()?;
+        let superseded =
+            numbers.into_iter().filter(|number| self.is_pending && *number < self.archives);
+        let format_suffix = |number| if number == 0 { String::new() } else { format!("@{number}") };
+        Ok(superseded
+            .map(|number| format!("archive.*.data.????????????{}", format_suffix(number)))
+            .collect())
+    }
+
     /// A pending generation 0 is that of an earlier release, which may have kept no other archives.
     fn can_modify_archives(&self) -> bool {
         self.is_pending && self.archives > 0

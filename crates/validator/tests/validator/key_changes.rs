@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use quorumpay_protocol::{
-    Incarnation, KeyChange, Network, SigningKey,
-    message::{Rejection, Request, Response},
+    BatchCertificate, Incarnation, KeyChange, KeyVersion, Network, SigningKey,
+    message::{ApplyResult, Rejection, Request, Response},
     recovery::Phase,
 };
+use quorumpay_storage::MemoryDisk;
+use quorumpay_validator::{Event, LedgerStore};
 
 use crate::support::Cluster;
 
@@ -38,22 +40,50 @@ fn submit_change(cluster: &mut Cluster) -> (KeyChange, SigningKey) {
     (change, key)
 }
 
+/// Stores the next change of `seat` at `receivers`, and restarts that seat's validator with the new key.
+fn rotate_key(cluster: &mut Cluster, seat: usize, receivers: &[usize]) -> KeyVersion {
+    let committee = cluster.test.network.get_committee();
+    let counter = committee.get_key_version(cluster.nodes[seat].index).get_counter() + 1;
+    let (change, key) = cluster.test.certify_key_change(seat, counter);
+    committee.add_key_change(&change).unwrap();
+    for receiver in receivers {
+        send_key_changes(cluster, *receiver);
+    }
+    cluster.test.validator_keys[seat] = key.clone();
+    cluster.nodes[seat].settings.key = key;
+    let file = cluster.test.network.build_current_file();
+    cluster.nodes[seat].network = Network::new(file).unwrap().into();
+    cluster.restart_node(seat);
+    change.proposal.compute_key_id().version
+}
+
+fn send_key_changes(cluster: &mut Cluster, receiver: usize) {
+    let changes = cluster.test.network.get_committee().list_key_changes();
+    assert_eq!(cluster.send_request(receiver, Request::SubmitKeyChanges(changes)), Response::Done);
+}
+
 #[test]
-fn new_holder_inherits_the_locks_and_fences_the_old_key_with_any_disk() {
-    for is_disk_empty in [false, true] {
+fn new_holder_inherits_the_locks_and_fences_the_old_key_without_the_watermarks_log() {
+    let remove_files: [fn(&mut Cluster); 3] = [
+        |cluster| cluster.replace_host(0),
+        |cluster| cluster.nodes[0].watermark.wipe(),
+        // `validator init` with the new key.
+        |cluster| {
+            let node = &cluster.nodes[0];
+            [&node.data, &node.archive, &node.watermark].into_iter().for_each(MemoryDisk::wipe);
+            LedgerStore::create(&node.get_disks(), node.get_key_id(), 1).unwrap();
+        },
+    ];
+    for remove_files in remove_files {
         let mut cluster = start_cluster();
         let [first, second] = cluster.sign_equivocation();
         let other = cluster.sign_transfer(1, 1);
         cluster.collect_votes(&[0, 1], &first);
         cluster.collect_votes(&[0], &other);
-        let (change, key) = submit_change(&mut cluster);
-        cluster.nodes[0].settings.key = key;
-        restart_with_file(&mut cluster, 0, &[&change]);
-        if is_disk_empty {
-            cluster.replace_host(0);
-        }
+        let version = rotate_key(&mut cluster, 0, &[1, 2]);
+        remove_files(&mut cluster);
+        cluster.restart_node(0);
         assert_eq!(cluster.get_phase(0), Phase::Recovering);
-        let version = change.proposal.compute_key_id().version;
         assert_eq!(cluster.recover_node(0, &[1, 2]), Incarnation::new(version, 1000));
 
         assert_eq!(cluster.request_vote(0, &second), None);
@@ -69,6 +99,110 @@ fn new_holder_inherits_the_locks_and_fences_the_old_key_with_any_disk() {
 }
 
 #[test]
+fn all_seats_rotate_their_keys_at_once_and_keep_their_locks() {
+    let mut cluster = start_cluster();
+    let [first, second] = cluster.sign_equivocation();
+    cluster.collect_votes(&[0], &first);
+    let versions = [0, 1, 2].map(|seat| rotate_key(&mut cluster, seat, &[0, 1, 2]));
+    for (seat, version) in versions.into_iter().enumerate() {
+        cluster.deliver_key_attestations(seat, &[(seat + 1) % 3]);
+        let status = cluster.get_status(seat);
+        assert_eq!(
+            (status.phase, status.incarnation),
+            (Phase::Active, Incarnation::new(version, 0))
+        );
+    }
+    assert_eq!(cluster.request_vote(0, &second), None);
+    cluster.collect_votes(&[0, 1], &first);
+    cluster.apply_certificate(2, &first);
+
+    cluster.restart_node(0);
+    cluster.pass_start_up_check(0);
+    assert_eq!(cluster.wipe_and_recover(0, &[1, 2]), Incarnation::new(versions[0], 2));
+}
+
+#[test]
+fn validator_with_a_lost_disk_recovers_after_another_seats_rotation() {
+    let mut cluster = start_cluster();
+    cluster.wipe_node(1);
+    rotate_key(&mut cluster, 0, &[1, 2]);
+    cluster.deliver_key_attestations(0, &[1]);
+    assert_eq!(cluster.get_phase(0), Phase::Checking, "validator 1 may have forgotten its reports");
+    cluster.deliver_key_attestations(0, &[2]);
+    cluster.recover_node(1, &[0, 2]);
+}
+
+#[test]
+fn successor_counts_only_attesters_that_store_its_key_change() {
+    let mut cluster = start_cluster();
+    rotate_key(&mut cluster, 0, &[]);
+    cluster.deliver_key_attestations(0, &[1, 2]);
+    assert_eq!(cluster.get_phase(0), Phase::Checking);
+    send_key_changes(&mut cluster, 1);
+    cluster.deliver_key_attestations(0, &[1]);
+    assert_eq!(cluster.get_phase(0), Phase::Active);
+}
+
+#[test]
+fn successor_discards_the_attestation_of_a_validator_that_has_since_recovered() {
+    let mut cluster = start_cluster();
+    rotate_key(&mut cluster, 0, &[1, 2]);
+    let outdated = cluster.fetch_key_attestation(0, 1).unwrap();
+    cluster.submit_input(0, outdated);
+    let announcement = cluster.forge_statement(1, &(), Incarnation(2));
+    cluster.send_request(2, Request::Announce(vec![announcement]));
+    let current = cluster.fetch_key_attestation(0, 2).unwrap();
+    cluster.submit_input(0, current);
+    assert_eq!(cluster.get_phase(0), Phase::Checking);
+}
+
+#[test]
+fn successor_recovers_on_a_log_that_another_host_has_superseded() {
+    let mut cluster = start_cluster();
+    let ([first, second], images) = (cluster.sign_equivocation(), cluster.save_images(0));
+    cluster.replace_host(0);
+    cluster.recover_node(0, &[1, 2]);
+    cluster.collect_votes(&[0, 1], &first);
+    cluster.load_images(0, &images);
+    let version = rotate_key(&mut cluster, 0, &[1, 2]);
+    cluster.deliver_key_attestations(0, &[2]);
+    assert_eq!(cluster.get_phase(0), Phase::Recovering);
+    assert_eq!(cluster.recover_node(0, &[1, 2]), Incarnation::new(version, 1000));
+    assert_eq!(cluster.request_vote(0, &second), None);
+}
+
+#[test]
+fn successor_recovers_on_a_log_that_lacks_an_attested_vote() {
+    let mut cluster = start_cluster();
+    let (images, transfer) = (cluster.save_images(0), cluster.sign_transfer(0, 1));
+    cluster.collect_votes(&[0, 1], &transfer);
+    cluster.apply_certificate(2, &transfer);
+    cluster.load_images(0, &images);
+    rotate_key(&mut cluster, 0, &[1, 2]);
+    cluster.deliver_key_attestations(0, &[2]);
+    assert_eq!(cluster.get_phase(0), Phase::Recovering);
+}
+
+#[test]
+fn earlier_key_completes_no_recovery_with_a_reporter_that_stores_a_later_one() {
+    let mut cluster = start_cluster();
+    cluster.replace_host(0);
+    cluster
+        .test
+        .network
+        .get_committee()
+        .add_key_change(&cluster.test.certify_key_change(0, 1).0)
+        .unwrap();
+    cluster.deliver_attestations(0, &[1, 2]);
+    send_key_changes(&mut cluster, 2);
+    for _ in 0..3 {
+        cluster.deliver_byzantine_reports(0);
+        cluster.deliver_reports(0, &[1, 2]);
+    }
+    assert_eq!(cluster.get_phase(0), Phase::Replaced);
+}
+
+#[test]
 fn new_key_recovers_after_a_leaked_one_has_announced_the_highest_count() {
     let mut cluster = start_cluster();
     let announcement = cluster.forge_statement(0, &(), Incarnation(u32::MAX.into()));
@@ -78,6 +212,7 @@ fn new_key_recovers_after_a_leaked_one_has_announced_the_highest_count() {
     let (change, key) = submit_change(&mut cluster);
     cluster.nodes[0].settings.key = key;
     restart_with_file(&mut cluster, 0, &[&change]);
+    cluster.deliver_key_attestations(0, &[1]);
     assert_eq!(cluster.recover_node(0, &[1, 2]).get_count(), 1000);
 }
 
@@ -124,5 +259,44 @@ fn key_changes_before_the_start_up_check_do_not_hide_a_rollback() {
         cluster.restart_node(1);
         cluster.deliver_attestations(1, &[2]);
         assert_eq!(cluster.get_phase(1), Phase::Recovering);
+    }
+}
+
+#[test]
+fn certificate_with_an_unknown_key_is_declined_until_its_change_arrives() {
+    let mut cluster = start_cluster();
+    let transfer = cluster.sign_transfer(0, 1);
+    rotate_key(&mut cluster, 0, &[1]);
+    cluster.deliver_key_attestations(0, &[1]);
+    cluster.collect_votes(&[0, 1], &transfer);
+    let mut record = cluster.test.certify_batch(std::slice::from_ref(&transfer));
+    record.votes = cluster.assemble_certificate(&transfer).unwrap().into();
+    let (batch_id, votes) = (cluster.compute_batch_id(&transfer), record.votes.clone());
+    cluster.shorten_request_interval();
+    cluster.collect_votes(&[2], &transfer);
+    for request in [
+        Request::Certify(BatchCertificate { batch_id, votes }),
+        Request::Apply(vec![record.encode()]),
+    ] {
+        assert_eq!(
+            cluster.send_request(2, request),
+            Response::Applied(vec![ApplyResult::Declined])
+        );
+    }
+    send_key_changes(&mut cluster, 2);
+    cluster.apply_certificate(2, &transfer);
+}
+
+#[test]
+fn validator_with_a_full_disk_or_a_lost_log_stores_key_changes() {
+    for event in [Event::DiskFull(true), Event::LogLost(true)] {
+        let mut cluster = start_cluster();
+        let version = rotate_key(&mut cluster, 0, &[]);
+        let now = cluster.now;
+        cluster.nodes[1].get_components().validator.handle_event(now, event);
+        send_key_changes(&mut cluster, 1);
+        restart_with_file(&mut cluster, 1, &[]);
+        let committee = cluster.nodes[1].network.get_committee();
+        assert_eq!(committee.get_key_version(cluster.nodes[0].index), version);
     }
 }

@@ -557,3 +557,27 @@ fn interrupted_start_on_a_copy_never_changes_lock_entries_that_the_original_acce
     }
     assert!(accepted_count > 0);
 }
+
+#[test]
+fn superseded_patterns_name_only_the_archives_of_a_lost_log() {
+    let mut cluster = Cluster::start(4, 1);
+    let list_patterns = |cluster: &mut Cluster| {
+        cluster.restart_node(0);
+        cluster.nodes[0].get_components().store.list_superseded_patterns().unwrap()
+    };
+    let transfer = cluster.sign_transfer(0, 1);
+    cluster.collect_votes(&[0, 1], &transfer);
+    cluster.apply_certificate(0, &transfer);
+    let images = cluster.save_images(0);
+    cluster.nodes[0].watermark.wipe();
+    assert_eq!(list_patterns(&mut cluster), [""; 0]);
+
+    cluster.load_images(0, &images);
+    cluster.nodes[0].data.wipe();
+    assert_eq!(list_patterns(&mut cluster), ["archive.*.data.????????????"]);
+    let mut files = cluster.nodes[0].archive.save_image();
+    assert!(files.remove("archive.records.data.000000000000").is_some());
+    cluster.nodes[0].archive.load_image(&files);
+    cluster.restart_node(0);
+    cluster.recover_node(0, &[1, 2]);
+}

@@ -266,6 +266,37 @@ impl Cluster {
         self.request_interval = interval;
     }
 
+    /// Returns `None` if `subject` asks for no key attestation.
+    pub fn fetch_key_attestation(
+        &mut self,
+        subject: usize,
+        attester: usize,
+    ) -> Option<RecoveryInput> {
+        let RecoveryTask::AttestKey { challenge, .. } = self.get_task(subject) else { return None };
+        let request = Request::AttestKey(challenge);
+        let response = match attester < self.nodes.len() {
+            true => self.send_request(attester, request),
+            false => {
+                ResponseMutator::for_validator(&self.test, attester).forge_response(&request)?
+            }
+        };
+        match response {
+            Response::KeyAttestation(attestation) => {
+                Some(RecoveryInput::KeyAttestation(attestation))
+            }
+            response => panic!("expected a key attestation, got {response:?}"),
+        }
+    }
+
+    /// Like [`Self::deliver_attestations`], for a new key on the log of its predecessor.
+    pub fn deliver_key_attestations(&mut self, subject: usize, attesters: &[usize]) {
+        for attester in [&self.list_byzantine(), attesters].concat() {
+            if let Some(input) = self.fetch_key_attestation(subject, attester) {
+                self.submit_input(subject, input);
+            }
+        }
+    }
+
     pub fn pass_start_up_check(&mut self, subject: usize) {
         let others = Vec::from_iter((0..self.nodes.len()).filter(|index| *index != subject));
         self.deliver_attestations(subject, &others);

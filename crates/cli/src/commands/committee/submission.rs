@@ -10,7 +10,7 @@ use futures::future::join_all;
 use quorumpay_client::{ValidatorConnection, fetch_key_changes};
 use quorumpay_monitor::status::{is_voting, request_status};
 use quorumpay_protocol::{
-    KeyChange, KeyId, Network, ValidatorIndex,
+    Committee, KeyChange, KeyId, Network, ValidatorIndex,
     limits::KEY_CHANGE_PAGE_LENGTH,
     message::{Request, Response},
 };
@@ -38,6 +38,10 @@ pub struct SubmitArguments {
     /// The files that `committee approve` has written, of at least a quorum of seats.
     #[arg(value_name = "APPROVAL", required = true)]
     approvals: Vec<PathBuf>,
+    /// Submit although fewer than a quorum of the other seats vote. Payments then stop until the new key runs on
+    /// the old holder's directories and watermark, or those seats return.
+    #[arg(long)]
+    force: bool,
 }
 
 #[derive(Serialize)]
@@ -60,7 +64,7 @@ struct Answer {
 
 pub fn submit_change(arguments: &SubmitArguments, console: Console) -> CommandResult {
     let (network, runtime) = (Network::load(&arguments.file.network)?, Runtime::new()?);
-    runtime.block_on(ask_validators(&network));
+    let answers = runtime.block_on(ask_validators(&network));
     let (committee, proposal) =
         (network.get_committee(), load_proposal(&network, &arguments.proposal)?);
     let (id, digest) = (proposal.compute_key_id(), proposal.compute_digest(committee));
@@ -70,17 +74,13 @@ pub fn submit_change(arguments: &SubmitArguments, console: Console) -> CommandRe
     committee
         .add_key_change(&KeyChange { proposal, approvals })
         .map_err(|error| CommandError::new(ErrorKind::VerificationFailed, error))?;
+    if id.version > previous.get_committee().get_key_version(id.seat) && !arguments.force {
+        require_reporters(committee, &answers, id.seat)?;
+    }
     let changes = committee.list_required_changes([id]);
     let send_changes = async |seat| {
-        let connection = ValidatorConnection::connect(&previous, seat, None).await?;
-        for page in changes.chunks(KEY_CHANGE_PAGE_LENGTH) {
-            match connection.send_request(Request::SubmitKeyChanges(page.into())).await? {
-                Response::Done => {}
-                Response::Rejected(rejection) => bail!(rejection),
-                _ => bail!("the response is no acknowledgment"),
-            }
-        }
-        Ok(())
+        let (connection, _) = ValidatorConnection::connect_to_holder(&previous, seat, None).await?;
+        Ok(connection.submit_key_changes(&changes).await?)
     };
     let mut stored_count = 0;
     for (seat, result) in
@@ -100,6 +100,28 @@ pub fn submit_change(arguments: &SubmitArguments, console: Console) -> CommandRe
         "seat": id.seat, "key_version": id.version.to_string(), "stored_count": stored_count,
     });
     Ok(console.print_result(&document, text)?)
+}
+
+/// Fails unless the seats other than `changed_seat` suffice for payments and for its new holder's recovery.
+fn require_reporters(
+    committee: &Committee,
+    answers: &[Option<Answer>],
+    changed_seat: ValidatorIndex,
+) -> CommandResult {
+    let is_missing = |seat: &ValidatorIndex| {
+        *seat != changed_seat
+            && !answers[usize::from(*seat)].as_ref().is_some_and(|own| own.is_voting)
+    };
+    let missing = Vec::from_iter(committee.iter_indexes().filter(is_missing).map(|seat| seat.0));
+    let (voting_count, quorum) = (committee.get_size() - 1 - missing.len(), committee.get_quorum());
+    if voting_count < quorum {
+        let message = format!(
+            "nothing was submitted, because the change of seat {changed_seat} would stop payments: \
+             {voting_count} other seats vote, expected {quorum}. Wait for the seats {missing:?}"
+        );
+        return Err(CommandError::new(ErrorKind::Unavailable, message));
+    }
+    Ok(())
 }
 
 pub fn update_file(path: &Path, console: Console) -> CommandResult {
@@ -161,7 +183,8 @@ fn require_answers(network: &Network) -> CommandResult<Vec<Option<Answer>>> {
 async fn ask_validators(network: &Network) -> Vec<Option<Answer>> {
     fetch_key_changes(network).await;
     let ask_validator = async |seat| {
-        let connection = ValidatorConnection::connect(network, seat, None).await?;
+        let (connection, is_replaced) =
+            ValidatorConnection::connect_to_holder(network, seat, None).await?;
         let mut keys = Vec::new();
         loop {
             let request = Request::ListKeyChanges { known: keys.clone() };
@@ -176,7 +199,7 @@ async fn ask_validators(network: &Network) -> Vec<Option<Answer>> {
             if keys.len() < previous_count + KEY_CHANGE_PAGE_LENGTH {
                 return Ok(Answer {
                     keys,
-                    is_voting: is_voting(&request_status(&connection).await?),
+                    is_voting: !is_replaced && is_voting(&request_status(&connection).await?),
                 });
             }
         }

@@ -12,6 +12,7 @@ use quorumpay_protocol::{
     AddressPrefix, Amount, GatewayEntry, Network, NetworkFile, NetworkId, OpeningFee,
     ValidatorEntry,
     genesis::{read_genesis, write_genesis},
+    limits::MAX_NETWORK_FILE_BYTES,
 };
 use quorumpay_table::TableOptions;
 use serde_json::json;
@@ -172,6 +173,8 @@ fn check_overwrite(path: &Path, network: &Network) -> CommandResult {
     let mut entries = existing.get_file().validators.iter().zip(&network.get_file().validators);
     let problem = if existing.get_id() != network.get_id() {
         "describes another network"
+    } else if !existing.get_file().key_changes.is_empty() {
+        "has key changes, which these descriptors lack"
     } else if entries.any(|(old, new)| old.signed_at_ms > new.signed_at_ms) {
         "has newer entries than these descriptors"
     } else {
@@ -294,13 +297,20 @@ pub fn set_fee(arguments: SetFeeArguments, console: Console) -> CommandResult {
 /// An existing file keeps its mode and, if permitted, its owner and ACL, and a symbolic link its target.
 pub fn write_network_file(path: &Path, network: &Network) -> anyhow::Result<()> {
     let path = &path.canonicalize().unwrap_or_else(|_| path.into());
+    let text = network.get_file().to_toml();
+    anyhow::ensure!(
+        text.len() <= MAX_NETWORK_FILE_BYTES,
+        "{} is unchanged: it would have {} bytes, and the limit is {MAX_NETWORK_FILE_BYTES}",
+        path.display(),
+        text.len()
+    );
     let mut file = create_temporary_file(path)?;
     if let Ok(metadata) = path.metadata() {
         fchown(&file, Some(metadata.uid()), Some(metadata.gid())).ok();
         File::open(path).and_then(|existing| copy_acl(&existing, file.as_file())).ok();
         file.as_file().set_permissions(metadata.permissions())?;
     }
-    file.write_all(network.get_file().to_toml().as_bytes())?;
+    file.write_all(text.as_bytes())?;
     persist_file(file, path)
 }
 
@@ -313,7 +323,8 @@ fn create_temporary_file(path: &Path) -> anyhow::Result<NamedTempFile> {
 
 fn persist_file(file: NamedTempFile, path: &Path) -> anyhow::Result<()> {
     file.as_file().sync_all()?;
-    file.persist(path).map(drop).with_context(|| format!("cannot write {}", path.display()))
+    file.persist(path).with_context(|| format!("cannot write {}", path.display()))?;
+    Ok(File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()?)
 }
 
 fn print_network(

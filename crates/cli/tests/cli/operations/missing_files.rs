@@ -135,6 +135,12 @@ fn restart_on_directory(deployment: &mut Deployment, key: &str, name: &str) {
     deployment.start_process(0, "validator");
 }
 
+/// The validator cannot find its intact log, as with an unmounted volume.
+fn restart_on_empty_directory(deployment: &mut Deployment) {
+    deployment.run_script(&get_state_directory(0), "rm keys/last-paths");
+    restart_on_directory(deployment, "data_directory", "misspelled");
+}
+
 /// Waits until the current round of the recovery of host 0 lacks only the report of `host`.
 async fn wait_for_missing_report(deployment: &Deployment, host: usize) {
     let expected = format!("a report from validators [{}]", deployment.get_validator_index(host));
@@ -179,7 +185,7 @@ async fn old_copies_at_f_plus_1_hosts_fail_the_check_and_wait_for_the_originals(
 async fn attestations_from_before_and_after_a_disk_loss_announce_no_recovery() {
     let mut deployment = start_with_snapshots().await;
     deployment.send_signal(3, "validator", Signal::STOP);
-    restart_on_directory(&mut deployment, "data_directory", "misspelled");
+    restart_on_empty_directory(&mut deployment);
     deployment.wait_for_reason(0, "validator", "2 of 3 have").await;
     wipe_host_1(&mut deployment).await;
     deployment.send_signal(3, "validator", Signal::CONT);
@@ -203,7 +209,7 @@ async fn log_returns_after_a_disk_loss_has_stalled_its_announced_recovery() {
     };
     restart_host_3(&mut deployment, i64::MAX);
     deployment.wait_for_reason(3, "validator", "min_free_bytes").await;
-    restart_on_directory(&mut deployment, "data_directory", "misspelled");
+    restart_on_empty_directory(&mut deployment);
     wait_for_missing_report(&deployment, 3).await;
     deployment.wait_for_metric(0, "validator", "records_total", |count| count > 0.0).await;
     deployment.send_signal(0, "relay", Signal::STOP);
@@ -219,6 +225,27 @@ async fn log_returns_after_a_disk_loss_has_stalled_its_announced_recovery() {
     assert_eq!(deployment.fetch_incarnation(0).await, 1);
     deployment.kill_host(3);
     pay_new_wallet(&deployment, "second");
+}
+
+#[tokio::test]
+async fn wrong_path_starts_no_recovery_while_the_last_paths_are_intact() {
+    let mut deployment = start_with_snapshots().await;
+    deployment
+        .run_script(&get_state_directory(0), "mkdir empty copy && cp -p keys/validator.key copy");
+    for (key, wrong_name, right_name) in [
+        ("data_directory", "empty", "data"),
+        ("archive_directory", "empty", "archive"),
+        ("key", "copy/validator.key", "keys/validator.key"),
+    ] {
+        restart_on_directory(&mut deployment, key, wrong_name);
+        deployment
+            .wait_for_reason(0, "validator", "`data_directory`, and restart (3 of 3 have")
+            .await;
+        restart_on_directory(&mut deployment, key, right_name);
+        assert_eq!(deployment.fetch_incarnation(0).await, 0, "{key}");
+    }
+    restart_on_empty_directory(&mut deployment);
+    assert_eq!(deployment.fetch_incarnation(0).await, 2);
 }
 
 #[tokio::test]

@@ -1,6 +1,7 @@
-//! Gives a validator's seat to a new key.
+//! Gives a validator's seat to a new key, or its key to another seat's disks.
 
 use quorumpay_protocol::{Approval, KeyChange, KeyProposal, SigningKey};
+use quorumpay_storage::DiskImage;
 use rand::Rng;
 
 use super::{Crash, Host};
@@ -39,10 +40,20 @@ impl Host {
             None => {
                 let downtime = environment.scheduler.random.draw_ms(1..200);
                 self.crash_process(environment, Crash::Kill, downtime);
-                self.record_loss(environment);
-                self.is_recovery_due = true;
             }
         }
         true
+    }
+
+    /// Returns the disks of an active validator that a restart would resume on.
+    pub fn copy_intact_disks(&self) -> Option<[DiskImage; 4]> {
+        (self.is_active() && !self.is_impaired()).then(|| self.disks.read_contents())
+    }
+
+    /// Restarts the validator on the `images` of another seat, and without its own disks.
+    pub fn move_key(&mut self, environment: &mut Environment, images: &[DiskImage; 4]) {
+        self.damage_disks(environment, Damage::WipeAll);
+        self.disks.load_foreign_images(images);
+        environment.scheduler.coverage.increment(Counter::ForeignDisks);
     }
 }

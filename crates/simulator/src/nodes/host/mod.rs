@@ -6,6 +6,7 @@ mod corrupt_archive;
 mod key_change;
 mod replies;
 mod standby;
+mod start_up_check;
 mod wrong_path;
 
 use std::collections::VecDeque;
@@ -27,7 +28,7 @@ use quorumpay_validator::{
 };
 use rand::Rng;
 
-use self::wrong_path::LostLog;
+use self::{start_up_check::PositionMonitor, wrong_path::LostLog};
 use super::{
     Damage, DiskFault,
     disks::{MisplacedDisks, SimulatedDisks},
@@ -100,6 +101,7 @@ pub struct Host {
     /// What a wrong path hides, until that is corrected or the validator is active without it.
     misplaced: Option<MisplacedDisks>,
     lost_log: Option<LostLog>,
+    positions: PositionMonitor,
 }
 
 impl Host {
@@ -121,6 +123,7 @@ impl Host {
             active_incarnation: Incarnation(0),
             misplaced: None,
             lost_log: None,
+            positions: PositionMonitor::default(),
         };
         host.schedule_event(environment, Duration::ZERO, HostEvent::Start);
         host
@@ -133,6 +136,10 @@ impl Host {
     /// Returns whether the validator counts as faulty for liveness because of damage to its disks.
     pub fn is_impaired(&self) -> bool {
         self.is_recovery_due || self.disks.has_corrupt_archive
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.get_validator().is_some_and(|validator| validator.get_status().phase == Phase::Active)
     }
 
     pub fn is_recovery_due(&self) -> bool {
@@ -271,11 +278,7 @@ impl Host {
             self.misplaced = None;
             self.lost_log.take().filter(has_watermark)
         } else {
-            // An intact log of an earlier key returns too, but starts a recovery at once.
-            let is_earlier = loss_policy == LossPolicy::Refuse
-                && status.incarnation.get_key_version()
-                    < self.network.get_committee().get_key_version(seat);
-            self.lost_log.take_if(|lost| is_earlier && has_watermark(lost))
+            None
         };
         if let Some(lost) = returned_log {
             let ledger = parts.validator.get_ledger();
@@ -285,6 +288,7 @@ impl Host {
         if scenario.is_honest(self.index) {
             environment.checker.check_restart(self.index, parts.validator.get_ledger())?;
         }
+        self.positions.record_start();
         self.process = Some(Process {
             parts,
             clock: match scenario.has_synchronized_clocks {
@@ -400,6 +404,7 @@ impl Host {
             let (now, validator) =
                 (process.clock.get_time(&environment.scheduler), &mut process.parts.validator);
             let has_work = validator.run_step(now);
+            self.positions.check_step(validator, &mut environment.scheduler.coverage)?;
             let record_count = validator.get_ledger().get_log().get_changes().records.len();
             let start = std::mem::replace(&mut process.checked_record_count, record_count);
             if is_honest && start < record_count {

@@ -131,6 +131,7 @@ impl Host {
                 let status = process.parts.validator.get_status();
                 if status.phase == Phase::Active {
                     (self.active_incarnation, self.misplaced) = (status.incarnation, None);
+                    self.disks.has_foreign_log = false;
                 }
                 // Being shown an abandoned, higher announcement would start another recovery.
                 self.is_recovery_due &=

@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use quorumpay_protocol::recovery::Phase;
 use quorumpay_storage::CommitPosition;
 
 use super::{Crash, Host};
@@ -35,8 +34,7 @@ impl Host {
     /// Does nothing unless the validator is active, with intact disks and an uncompromised key. The
     /// adversary would vote in the announced incarnation, which rightly forces a recovery.
     pub fn set_wrong_path(&mut self, environment: &mut Environment) {
-        let phase = self.get_validator().map(|validator| validator.get_status().phase);
-        if phase == Some(Phase::Active)
+        if self.is_active()
             && environment.scenario.uncompromised.contains(&self.index)
             && !self.is_impaired()
             && self.misplaced.is_none()

@@ -26,7 +26,9 @@ use crate::machine::{
     policy::Availability,
     scheduler::{ApplyTask, Scheduler, Task},
     stage_times::Stage,
-    work::certificates::{PendingCertificate, PendingImport, VerifiedRecord, verify_records},
+    work::certificates::{
+        PendingCertificate, PendingImport, VerifiedRecord, has_unknown_key, verify_records,
+    },
 };
 
 struct CertifyRequest {
@@ -165,6 +167,9 @@ impl CertificatePipeline {
             return Ok(ApplyResult::Declined);
         }
         let is_valid = pending.verify_votes(committee).is_some_and(|minimum| minimum <= leaf_count);
+        if !is_valid && has_unknown_key(committee, votes) {
+            return Ok(ApplyResult::Declined);
+        }
         let mut result = ApplyResult::Invalid;
         if is_valid && !certified.is_empty() {
             let CachedBatch { hashed_batch, prepared, tree } = cached;
@@ -284,10 +289,10 @@ pub(crate) fn queue_records(
     let serial = scheduler.push_records(permit, None);
     let accounts = context.ledger.get_accounts().get_shared_finder().clone();
     let work = move || {
-        let mut records = verify_records(records, &network);
+        let (mut records, unresolved) = verify_records(records, &network);
         let finder = accounts.get_latest();
         records.iter_mut().flatten().for_each(|record| record.prepare_transfers(&finder));
-        JobResult::Records(serial, records, PendingImport::default())
+        JobResult::Records(serial, records, unresolved)
     };
     context.outbox.start_job(Job::new(class, work).assign_gateway(gateway));
 }

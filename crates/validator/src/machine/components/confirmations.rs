@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use quorumpay_protocol::{
-    Incarnation, ValidatorIndex,
+    Incarnation, IncarnationVector, ValidatorIndex,
     recovery::{ReportPage, ReportStep},
 };
 
@@ -22,8 +22,17 @@ impl Confirmations {
         if view.get_incarnation(subject)
             == context.ledger.get_incarnations().get_incarnation(subject)
         {
-            self.reporters.insert(reporter, view.get_incarnation(reporter));
+            self.add_reporter(reporter, &view);
         }
+    }
+
+    /// Counts a statement with `view`, whose announcements the ledger has recorded.
+    pub fn add_reporter(&mut self, reporter: ValidatorIndex, view: &IncarnationVector) {
+        self.reporters.insert(reporter, view.get_incarnation(reporter));
+    }
+
+    pub fn contains(&self, reporter: ValidatorIndex) -> bool {
+        self.reporters.contains_key(&reporter)
     }
 
     /// Returns the number of pairwise compatible confirmations. It discards those whose signer has a later
@@ -37,7 +46,7 @@ impl Confirmations {
     }
 
     pub fn get_step(&self, reporter: ValidatorIndex) -> Option<ReportStep> {
-        (!self.reporters.contains_key(&reporter))
+        (!self.contains(reporter))
             .then_some(ReportStep::Page { start: ReportPage::CONFIRMATION_START })
     }
 }

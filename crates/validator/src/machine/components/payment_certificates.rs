@@ -17,7 +17,7 @@ use crate::machine::{
     job::JobResult,
     work::{
         archives::{MeteredArchives, skip_data_loss},
-        certificates::VerifiedRecord,
+        certificates::{VerifiedRecord, has_unknown_key},
     },
 };
 
@@ -56,6 +56,9 @@ fn look_up_payment(
     entry_transfers: Vec<(TransferId, TransferLocation)>,
     payment: PaymentCertificate,
 ) -> anyhow::Result<Lookup> {
+    if has_unknown_key(network.get_committee(), &payment.proof.votes) {
+        return Ok(Lookup::Finished(ApplyResult::Declined));
+    }
     let Ok(id) = payment.verify(network) else { return Ok(Lookup::Finished(ApplyResult::Invalid)) };
     let candidates: Vec<TransferLocation> = match location {
         SlotLocation::Applied => {

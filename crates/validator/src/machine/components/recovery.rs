@@ -14,10 +14,13 @@
 //! A quorum confirms each incarnation before the validator announces a higher one. `incarnation_range.rs`
 //! explains the numbers.
 //!
-//! A new key always takes the last path. Its incarnations exceed all those of the seat's earlier keys.
+//! A new key's incarnations exceed all those of the seat's earlier keys. It takes the first path only on the intact
+//! log of one of those, with the attestations of [`succession`].
 //!
 //! The watermark names the lost log until the recovery completes. If that log returns before then,
 //! it takes the first path, on which the announcements of the abandoned recovery are expected.
+
+mod succession;
 
 use std::{
     collections::{BTreeMap, HashSet},
@@ -27,7 +30,7 @@ use std::{
 
 use quorumpay_ledger::Ledger;
 use quorumpay_protocol::{
-    Announcement, Incarnation, KeyId, KeyVersion, RecordId, Signed, ValidatorIndex, Vote,
+    Announcement, BatchId, Incarnation, KeyId, KeyVersion, RecordId, Signed, ValidatorIndex, Vote,
     message::{Rejection, Response},
     recovery::{Attestation, Challenge, Phase, RecoveryInput, RecoveryTask},
 };
@@ -62,6 +65,11 @@ enum Stage {
     Active,
     /// The start-up check, or the start of a recovery if the incarnation table says so.
     Attesting(AttestationRound),
+    /// The start-up check of a new key.
+    Succeeding {
+        challenge: Challenge,
+        attesters: Confirmations,
+    },
     Confirming {
         challenge: Challenge,
         confirmations: Confirmations,
@@ -102,20 +110,25 @@ impl Recovery {
         context: &mut Context,
         archives: Archives,
         recorded_incarnation: Option<Incarnation>,
+        log_owner: Option<KeyId>,
         duplicate_marker: Arc<DuplicateMarker>,
     ) -> Self {
         let Context { ledger, signer, .. } = context;
         let own_key = signer.network.get_committee().find_key(&signer.key.get_public_key());
         let own_key = own_key.expect("the store has found the key");
         let incarnations = ledger.get_incarnations();
-        if incarnations.get_incarnation(signer.index).get_key_version() < own_key.version
-            && !incarnations.is_recovering()
-        {
+        let logged_version = incarnations.get_incarnation(signer.index).get_key_version();
+        let is_new_key = logged_version < own_key.version && !incarnations.is_recovering();
+        // The owner has a higher version than the log if `validator init` has run with a new key.
+        let is_successor =
+            is_new_key && log_owner.is_some_and(|owner| owner.version <= logged_version);
+        if is_new_key && !is_successor {
             tracing::info!(%own_key, "the key is new; recovering the locks of its seat");
             ledger.set_recovering(true);
         }
+        let range_version = if is_successor { logged_version } else { own_key.version };
         let recorded =
-            recorded_incarnation.filter(|recorded| recorded.get_key_version() == own_key.version);
+            recorded_incarnation.filter(|recorded| recorded.get_key_version() == range_version);
         let mut recovery = Self {
             stage: Stage::Active,
             own_key,
@@ -127,7 +140,12 @@ impl Recovery {
             archives,
             pages: PageQueue::default(),
         };
-        recovery.start_attempt(context);
+        if is_successor {
+            let (challenge, attesters) = (create_challenge(context), Confirmations::default());
+            recovery.stage = Stage::Succeeding { challenge, attesters };
+        } else {
+            recovery.start_attempt(context);
+        }
         recovery
     }
 
@@ -232,6 +250,9 @@ impl Recovery {
             RecoveryInput::Poll => {}
             RecoveryInput::Attestation(attestation) => {
                 self.handle_attestation(context, *attestation)
+            }
+            RecoveryInput::KeyAttestation(attestation) => {
+                self.handle_key_attestation(context, *attestation)
             }
             RecoveryInput::Page(page) => {
                 if let Stage::Confirming { challenge, .. } | Stage::Reporting { challenge, .. } =
@@ -361,6 +382,15 @@ impl Recovery {
         context.ledger.record_announcement(announcement);
     }
 
+    fn check_attested_vote(&mut self, context: &mut Context, latest_vote: Option<(BatchId, Vote)>) {
+        let committee = context.signer.network.get_committee();
+        if latest_vote
+            .is_some_and(|(id, vote)| is_forgotten(context, &vote) && vote.verify(committee, &id))
+        {
+            self.start_recovery(context);
+        }
+    }
+
     fn handle_attestation(&mut self, context: &mut Context, signed: Signed<Attestation>) {
         let (network, own_index) = (context.signer.network.clone(), context.signer.index);
         let committee = network.get_committee();
@@ -371,11 +401,7 @@ impl Recovery {
         // Only the validator's own signatures count as evidence, so an attester can only withhold it.
         let phase = self.get_phase(&context.ledger);
         let Attestation { phase: attester_phase, latest_vote, latest_announcement } = signed.body;
-        if latest_vote
-            .is_some_and(|(id, vote)| is_forgotten(context, &vote) && vote.verify(committee, &id))
-        {
-            self.start_recovery(context);
-        }
+        self.check_attested_vote(context, latest_vote);
         let own = latest_announcement.filter(|announcement| announcement.signer == own_index);
         if let Some(announcement) = own.filter(|announcement| announcement.verify(committee, &())) {
             self.adopt_announcement(context, announcement);
@@ -396,11 +422,10 @@ impl Recovery {
             // too, so it waits until a recovery can complete.
             Phase::Recovering if count == committee.get_quorum() => {
                 // With this one, no announcement of a leaked earlier key can restart the attempt.
-                if self.own_key.version != KeyVersion::GENESIS {
-                    announce_incarnation(context, Incarnation::new(self.own_key.version, 1));
-                }
-                if let Some(recorded) = self.range.recorded {
-                    announce_incarnation(context, recorded);
+                let first = (self.own_key.version != KeyVersion::GENESIS)
+                    .then(|| Incarnation::new(self.own_key.version, 1));
+                if let Some(incarnation) = self.range.recorded.or(first) {
+                    announce_incarnation(context, incarnation);
                 }
                 self.start_confirmations(context, true);
             }
@@ -498,6 +523,10 @@ impl Recovery {
             Stage::Active if has_damage => RecoveryTask::Repair,
             Stage::Active => RecoveryTask::Idle,
             Stage::Attesting(round) => round.build_task(context.signer.network.get_committee()),
+            Stage::Succeeding { challenge, attesters } => {
+                let missing = iter_others(context).filter(|index| !attesters.contains(*index));
+                RecoveryTask::AttestKey { challenge: *challenge, missing: missing.collect() }
+            }
             Stage::Confirming { challenge, confirmations, .. } => {
                 let steps = iter_others(context)
                     .filter_map(|reporter| Some((reporter, confirmations.get_step(reporter)?)));

@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 
 use quorumpay_ledger::{InstallationPlan, Ledger};
 use quorumpay_protocol::{
-    Incarnation, ValidatorIndex,
+    Incarnation, KeyId, ValidatorIndex,
     message::{Rejection, Request, Response, Status},
     recovery::Phase,
 };
@@ -58,6 +58,7 @@ pub(crate) struct StoredComponents {
     /// The size of the log after the snapshot.
     pub log_bytes: u64,
     pub recorded_incarnation: Option<Incarnation>,
+    pub log_owner: Option<KeyId>,
 }
 
 pub struct Validator {
@@ -92,8 +93,14 @@ impl Validator {
         stored: StoredComponents,
         mut rng: ChaCha20Rng,
     ) -> Self {
-        let StoredComponents { archives, evidence, marker, log_bytes, recorded_incarnation } =
-            stored;
+        let StoredComponents {
+            archives,
+            evidence,
+            marker,
+            log_bytes,
+            recorded_incarnation,
+            log_owner,
+        } = stored;
         ledger.set_opening_allowance(settings.opening_allowance);
         let network = ledger.get_network().clone();
         let signer = Arc::new(Signer { network, index, key: settings.key.clone() });
@@ -104,7 +111,13 @@ impl Validator {
         let mut context =
             Context { now: Duration::ZERO, unix_time: None, ledger, signer, rng, outbox };
         Self {
-            recovery: Recovery::start(&mut context, archives.clone(), recorded_incarnation, marker),
+            recovery: Recovery::start(
+                &mut context,
+                archives.clone(),
+                recorded_incarnation,
+                log_owner,
+                marker,
+            ),
             context,
             scheduler: Scheduler::default(),
             vote_pipelines: TrafficClass::ALL

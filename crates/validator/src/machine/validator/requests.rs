@@ -158,6 +158,9 @@ impl Validator {
                 let attestation = recovery.sign_attestation(context, &challenge).into();
                 context.outbox.queue_reply_after_commit(permit, Response::Attestation(attestation));
             }
+            Request::AttestKey(challenge) => {
+                recovery.send_key_attestation(context, server, permit, challenge)
+            }
             Request::Report { challenge, announcements, start, checkpoint } => {
                 match record_request_view(context, recovery, challenge, announcements) {
                     Ok(()) => self

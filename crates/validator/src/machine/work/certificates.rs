@@ -1,7 +1,7 @@
 //! Verifies batch certificates and records.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeSet, VecDeque},
     iter,
     sync::{Arc, OnceLock},
 };
@@ -9,8 +9,8 @@ use std::{
 use parking_lot::Mutex;
 use quorumpay_ledger::{AccountFinder, ImportError, PreparedTransfers, RecordImporter};
 use quorumpay_protocol::{
-    BatchCertificate, Committee, EncodedRecord, HashedRecord, Network, PreparedSignature, Record,
-    RecordId, compact::CompactRecord, prepare_votes,
+    BatchCertificate, Committee, EncodedRecord, HashedRecord, KeyId, KeyVersion, Network,
+    PreparedSignature, Record, RecordId, Vote, compact::CompactRecord, prepare_votes,
 };
 
 /// A certified record.
@@ -105,13 +105,32 @@ impl PendingCertificate {
     }
 }
 
+/// Returns whether a key change that this validator has yet to learn may make `votes` valid.
+pub(crate) fn has_unknown_key(committee: &Committee, votes: &[Vote]) -> bool {
+    votes.iter().any(|vote| {
+        let version = vote.body.view.get_incarnation(vote.signer).get_key_version();
+        version != KeyVersion::GENESIS
+            && committee.contains(vote.signer)
+            && committee.get_public_key(KeyId { seat: vote.signer, version }).is_none()
+    })
+}
+
+/// Returns each valid record, and what is left of the others.
 pub(crate) fn verify_records(
     encoded: Vec<EncodedRecord>,
     network: &Network,
-) -> Vec<Option<VerifiedRecord>> {
-    let records = encoded.into_iter().map(|record| record.decode().ok());
+) -> (Vec<Option<VerifiedRecord>>, PendingImport) {
+    let mut unresolved = PendingImport::default();
+    let records = encoded.into_iter().enumerate().map(|(offset, record)| {
+        let record = record.decode().ok()?;
+        if has_unknown_key(network.get_committee(), &record.votes) {
+            unresolved.unknown_key_offsets.insert(offset);
+        }
+        Some(record)
+    });
     let verified = Record::verify_all(records, network).into_iter();
-    verified.map(|hashed| Some(VerifiedRecord { hashed: hashed?, prepared: None })).collect()
+    let verified = verified.map(|hashed| Some(VerifiedRecord { hashed: hashed?, prepared: None }));
+    (verified.collect(), unresolved)
 }
 
 /// The records of an `ApplyCompact` request that are not verified yet, each with its offset in the request.
@@ -119,6 +138,8 @@ pub(crate) fn verify_records(
 pub(crate) struct PendingImport {
     records: Vec<(usize, (RecordId, CompactRecord))>,
     importer: RecordImporter,
+    /// The records of any request that have a vote with an unknown key.
+    unknown_key_offsets: BTreeSet<usize>,
 }
 
 impl PendingImport {
@@ -130,8 +151,10 @@ impl PendingImport {
         self.records.is_empty()
     }
 
+    /// Returns whether the record at `offset` may be valid once the validator knows more accounts or keys.
     pub fn contains(&self, offset: usize) -> bool {
-        self.records.binary_search_by_key(&offset, |(offset, _)| *offset).is_ok()
+        self.unknown_key_offsets.contains(&offset)
+            || self.records.binary_search_by_key(&offset, |(offset, _)| *offset).is_ok()
     }
 
     /// Stores each valid record at its offset of `results`, and keeps only those with an unknown prefix.
@@ -146,6 +169,9 @@ impl PendingImport {
         self.records.retain(|(offset, (id, compact))| {
             match self.importer.import_record(finder, compact) {
                 Ok((record, prepared)) => {
+                    if has_unknown_key(network.get_committee(), &record.votes) {
+                        self.unknown_key_offsets.insert(*offset);
+                    }
                     records.push(Some(record));
                     expectations.push((*offset, *id, Some(prepared)));
                     false
