@@ -1,21 +1,27 @@
 //! Fetches key changes from validators. A change proves itself, so its source needs no trusted key.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use quorumpay_protocol::{FinalityProof, Network, ValidatorEntry, ValidatorIndex};
 use quorumpay_transport::{Links, Peer, TransportError};
 use rand::seq::IteratorRandom;
 use tokio::{
-    sync::Notify,
+    sync::{Notify, Semaphore},
     time::{Instant, sleep, timeout},
 };
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::ValidatorConnection;
 
-/// Two handshakes and a request to the farthest validator.
+/// Two handshakes with the farthest validator, or the longest pause of a download.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
+/// After a pause of this length, further validators are asked.
+const TURN_TIMEOUT: Duration = Duration::from_millis(500);
+/// Three rounds then reach f + 1 of 40 validators.
+const TURNS_PER_VALIDATOR: usize = 4;
+/// A page with 16 changes of 40 validators at 64 kbit/s.
+const MAX_PAGE_DURATION: Duration = Duration::from_secs(6);
 /// How often the committee and the links are checked for hints. It causes no traffic.
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// The pause after a hint has led to no change, which bounds the handshakes that a Byzantine validator can cause.
@@ -25,10 +31,10 @@ const POLL_INTERVAL: Duration = Duration::from_secs(5);
 /// With a third of the validators faulty, one round in 27 has no honest one.
 const VALIDATORS_PER_HINT: usize = 3;
 
-/// Adds the changes that more than f validators have, or those that arrive within 3 s.
+/// Adds the changes that more than f validators have, or those that arrive before every download stalls.
 pub async fn fetch_key_changes(network: &Network) {
-    let committee = network.get_committee();
-    let requests = committee.iter_indexes().map(|seat| ask_validator(network, seat));
+    let (committee, turns) = (network.get_committee(), Semaphore::new(1));
+    let requests = committee.iter_indexes().map(|seat| ask_validator(network, seat, &turns));
     let answers = FuturesUnordered::from_iter(requests).filter(|has_answered| ready(*has_answered));
     answers.take(committee.get_max_faulty() + 1).count().await;
 }
@@ -41,12 +47,40 @@ pub async fn attach_key_changes(network: &Network, proof: &mut FinalityProof) {
     }
 }
 
-async fn ask_validator(network: &Network, seat: ValidatorIndex) -> bool {
-    let fetch = async {
-        let connection = ValidatorConnection::connect_to_any_key(network, seat).await.ok()?;
-        connection.fetch_key_changes(network).await.ok()
+/// Takes one of `turns` for the download, and adds several once that ends or stalls. So on a slow link, the first
+/// validator sends the changes, and the others only confirm that none is missing.
+async fn ask_validator(network: &Network, seat: ValidatorIndex, turns: &Semaphore) -> bool {
+    let connect = ValidatorConnection::connect_to_any_key(network, seat);
+    let Ok(Ok(connection)) = timeout(FETCH_TIMEOUT, connect).await else { return false };
+    turns.acquire().await.expect("nothing closes the semaphore").forget();
+    let mut fetch = pin!(connection.fetch_key_changes(network));
+    let mut fetch_until_stalled = async |limit| {
+        tokio::select! {
+            result = &mut fetch => Some(result.is_ok()),
+            () = wait_until_stalled(network, &connection, limit) => None,
+        }
     };
-    matches!(timeout(FETCH_TIMEOUT, fetch).await, Ok(Some(())))
+    let result = fetch_until_stalled(TURN_TIMEOUT).await;
+    turns.add_permits(TURNS_PER_VALIDATOR);
+    match result {
+        Some(has_answered) => has_answered,
+        None => fetch_until_stalled(FETCH_TIMEOUT).await == Some(true),
+    }
+}
+
+/// Returns after an interval of `limit` with no new change, and no part of a page that may have one.
+async fn wait_until_stalled(network: &Network, connection: &ValidatorConnection, limit: Duration) {
+    let (committee, mut page_start) = (network.get_committee(), Instant::now());
+    loop {
+        let change_count = committee.count_key_changes();
+        sleep(limit).await;
+        if committee.count_key_changes() > change_count {
+            page_start = Instant::now();
+        } else if !connection.take_response_progress() || page_start.elapsed() >= MAX_PAGE_DURATION
+        {
+            return;
+        }
+    }
 }
 
 /// Returns the current key and endpoint of each seat.
@@ -119,7 +153,11 @@ async fn follow_changes(network: Arc<Network>, options: FollowerOptions, hint: A
             (validator_count, poll_time) = (1, now + POLL_INTERVAL);
         }
         let seats = committee.iter_indexes().choose_multiple(&mut rand::rng(), validator_count);
-        requests.extend(seats.into_iter().map(|seat| ask_validator(&network, seat)));
+        let (network, turns) = (&network, Arc::new(Semaphore::new(1)));
+        requests.extend(seats.into_iter().map(|seat| {
+            let turns = turns.clone();
+            async move { ask_validator(network, seat, &turns).await }
+        }));
     }
 }
 

@@ -6,13 +6,13 @@
 
 mod voter_statistics;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use quorumpay_protocol::{
-    BatchTree, Certificate, Committee, Hash, IndexSet, KeyChange, Record, Transfer, TransferId,
-    VoteList,
+    BatchTree, Certificate, Committee, Hash, IndexSet, KeyChange, KeyId, Record, Transfer,
+    TransferId, VoteList,
     codec::{self, DecodeError, read_list},
     limits::{KEY_CHANGE_PAGE_LENGTH, MAX_FRAME_BYTES, TARGET_LIST_BYTES},
     preflight::{AnswerList, PreflightLeaf, PreflightProof},
@@ -31,6 +31,9 @@ const MAX_CLIENT_FRAME_BYTES: usize = 1 << 20;
 
 /// In a request to `/v1/operations`, the number of key changes that the client has. A gateway with more sends all.
 pub const KEY_CHANGE_COUNT_HEADER: &str = "quorumpay-key-changes";
+
+/// The start of a frame with the keys whose changes the client has: a tag, and the number of no operation.
+pub const KNOWN_KEYS_PREFIX: &[u8] = &[0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xfd];
 
 /// A whole frame, too short for any message, which a gateway returns as soon as it reads it. It shows
 /// that the gateway is alive and has read all earlier frames.
@@ -118,6 +121,11 @@ impl FinalTransfers {
     }
 }
 
+/// Returns the keys of a frame from [`FrameBuilder::push_known_keys`], or `None` for any other frame.
+pub fn decode_known_keys(frame: &[u8]) -> Option<Vec<KeyId>> {
+    read_list(&mut frame.strip_prefix(KNOWN_KEYS_PREFIX)?).ok()
+}
+
 /// Packs messages into frames.
 #[derive(Default)]
 pub struct FrameBuilder {
@@ -147,13 +155,31 @@ impl FrameBuilder {
         self.frames.push(Bytes::from_static(PROBE_FRAME));
     }
 
-    /// Appends the changes of `committee` from the index `start`, and returns the index after the last.
-    pub fn push_key_changes(&mut self, committee: &Committee, start: usize) -> usize {
+    /// Tells the gateway which key changes to omit. It precedes the first operation.
+    pub fn push_known_keys(&mut self, committee: &Committee) {
+        if committee.count_key_changes() > 0 {
+            self.finish_frame();
+            let keys = codec::encode(&committee.list_changed_keys());
+            self.frames.push([KNOWN_KEYS_PREFIX, &keys].concat().into());
+        }
+    }
+
+    /// Appends the changes of `committee` from the index `start`, except those of the `known` keys. Returns the
+    /// index after the last.
+    pub fn push_key_changes(
+        &mut self,
+        committee: &Committee,
+        start: usize,
+        known: &BTreeSet<KeyId>,
+    ) -> usize {
         if start >= committee.count_key_changes() {
             return start;
         }
         let changes = committee.list_key_changes();
-        for page in changes[start..].chunks(KEY_CHANGE_PAGE_LENGTH) {
+        let is_missing =
+            |change: &&Arc<KeyChange>| !known.contains(&change.proposal.compute_key_id());
+        let missing = Vec::from_iter(changes[start..].iter().filter(is_missing).cloned());
+        for page in missing.chunks(KEY_CHANGE_PAGE_LENGTH) {
             self.push_message(&GatewayMessage::KeyChanges(page.into()));
         }
         changes.len()

@@ -12,7 +12,9 @@ use bytes::Bytes;
 use futures::future::{OptionFuture, join};
 use quorumpay_client::{
     Failure, Reply, ValidatorLinks,
-    stream::{GATEWAY_OPTIONS, PROBE_FRAME, STATISTICS_FRAME, decode_operations},
+    stream::{
+        GATEWAY_OPTIONS, PROBE_FRAME, STATISTICS_FRAME, decode_known_keys, decode_operations,
+    },
 };
 use quorumpay_http::HttpListener;
 use quorumpay_protocol::{Network, SigningKey};
@@ -275,11 +277,18 @@ async fn serve_connection(
     let AcceptedConnection { mut receiver, sender, peer_address, peer_key } = connection;
     let origin = Origin::classify_peer(handle.get_network(), peer_key);
     let session = handle.open_session(Sink::Stream(sender.clone()), origin);
+    let mut is_first_frame = true;
     let error = loop {
         let frame = match receiver.receive().await {
             Ok(frame) => frame,
             Err(error) => break error.to_string(),
         };
+        if std::mem::take(&mut is_first_frame)
+            && let Some(keys) = decode_known_keys(&frame)
+        {
+            session.record_known_keys(keys);
+            continue;
+        }
         let immediate_reply = match &frame[..] {
             PROBE_FRAME => Some(PROBE_FRAME.into()),
             STATISTICS_FRAME => Some(voter_statistics.borrow().clone()),

@@ -1,10 +1,10 @@
 //! Where the replies to a connection or a call leave.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, mem, sync::Arc};
 
 use parking_lot::Mutex;
 use quorumpay_client::{Completion, Failure, Outcome, Reply, stream::FrameBuilder};
-use quorumpay_protocol::Network;
+use quorumpay_protocol::{KeyId, Network};
 use quorumpay_transport::{FrameSender, PublicKey, SendError};
 use tokio::sync::{mpsc, oneshot};
 
@@ -49,8 +49,16 @@ pub struct Session {
     pub client: ClientId,
     pub origin: Origin,
     pub network: Arc<Network>,
-    /// The key changes that a stream has been sent. The lock keeps them ahead of every later reply.
-    pub key_change_count: Mutex<usize>,
+    /// The lock keeps the changes ahead of every later reply.
+    key_changes: Mutex<SentKeyChanges>,
+}
+
+#[derive(Default)]
+struct SentKeyChanges {
+    /// How many of the committee's changes a stream has or has been sent.
+    count: usize,
+    /// Those that the client has named, until its first reply.
+    known: BTreeSet<KeyId>,
 }
 
 /// The session of an operation, and the tag that it has there.
@@ -70,7 +78,14 @@ impl ReplyAddress {
 
 impl Session {
     pub fn new(sink: Sink, client: ClientId, origin: Origin, network: Arc<Network>) -> Arc<Self> {
-        Arc::new(Self { sink, client, origin, network, key_change_count: 0.into() })
+        Arc::new(Self { sink, client, origin, network, key_changes: Mutex::default() })
+    }
+
+    /// Omits the changes of `keys` from those that precede the first reply.
+    pub fn record_known_keys(&self, keys: Vec<KeyId>) {
+        let changed = self.network.get_committee().list_changed_keys();
+        self.key_changes.lock().known =
+            keys.into_iter().filter(|id| changed.binary_search(id).is_ok()).collect();
     }
 
     /// Returns false if the connection was closed, because its send queue is full.
@@ -78,8 +93,10 @@ impl Session {
         match &self.sink {
             Sink::Stream(sender) => {
                 let mut builder = FrameBuilder::default();
-                let mut sent_count = self.key_change_count.lock();
-                *sent_count = builder.push_key_changes(self.network.get_committee(), *sent_count);
+                let mut sent = self.key_changes.lock();
+                let known = mem::take(&mut sent.known);
+                sent.count =
+                    builder.push_key_changes(self.network.get_committee(), sent.count, &known);
                 builder.push_replies(replies);
                 for frame in builder.take_frames() {
                     if sender.try_send(frame) == Err(SendError::Full) {

@@ -9,7 +9,7 @@ use anyhow::Result;
 use futures::future::join_all;
 use quorumpay_client::{DelegateCredential, ValidatorConnection};
 use quorumpay_protocol::{
-    Network, ValidatorIndex,
+    KeyVersion, Network, ValidatorIndex,
     evidence::{Accusation, DoubleSigningRequest, EvidenceKind},
     message::{Request, Response},
 };
@@ -25,7 +25,8 @@ pub const FAULT_BOUND_FINDING: &str =
 #[derive(Clone, Debug, Serialize)]
 pub struct DoubleSigner {
     pub index: ValidatorIndex,
-    pub name: String,
+    /// `None` if the evidence may be of a key from before the seat had its name.
+    pub name: Option<String>,
     pub kind: EvidenceKind,
 }
 
@@ -35,7 +36,11 @@ impl fmt::Display for DoubleSigner {
             EvidenceKind::DoubleVote => "has voted for two transfers in one slot",
             EvidenceKind::DuplicateInstance => "has run as two processes at once",
         };
-        write!(formatter, "double signing: validator {}, {:?}, {finding}", self.index, self.name)
+        let name = self
+            .name
+            .as_ref()
+            .map_or("whose seat has changed hands".into(), |name| format!("{name:?}"));
+        write!(formatter, "double signing: validator {}, {name}, {finding}", self.index)
     }
 }
 
@@ -47,12 +52,24 @@ pub async fn find_double_signers(
 ) -> Vec<DoubleSigner> {
     let indexes = network.get_committee().iter_indexes();
     let responses = join_all(indexes.map(|index| fetch_evidence(network, index, credential))).await;
-    let describe = |Accusation { validator, kind }| DoubleSigner {
-        index: validator,
-        name: network.list_validators().swap_remove(validator.into()).name,
-        kind,
+    describe_signers(network, responses.into_iter().flatten())
+}
+
+fn describe_signers(
+    network: &Network,
+    responses: impl IntoIterator<Item = Response>,
+) -> Vec<DoubleSigner> {
+    let changes = network.get_committee().list_key_changes();
+    let describe = |(Accusation { validator, kind }, version)| {
+        let is_renamed = kind == EvidenceKind::DoubleVote
+            && changes.iter().any(|change| {
+                let id = change.proposal.compute_key_id();
+                id.seat == validator && Some(id.version) > version && change.proposal.name.is_some()
+            });
+        let name = network.get_validator(validator).map(|entry| entry.name).filter(|_| !is_renamed);
+        DoubleSigner { index: validator, name, kind }
     };
-    verify_accusations(network, responses.into_iter().flatten()).into_iter().map(describe).collect()
+    verify_accusations(network, responses).into_iter().map(describe).collect()
 }
 
 /// Returns whether so many validators have voted twice that two certificates for one slot may exist.
@@ -61,17 +78,19 @@ pub fn exceeds_fault_bound(network: &Network, signers: &[DoubleSigner]) -> bool 
     voters.count() > network.get_committee().get_max_faulty()
 }
 
+/// Returns the valid accusations, each with the latest key that a double vote proves.
 fn verify_accusations(
     network: &Network,
     responses: impl IntoIterator<Item = Response>,
-) -> BTreeSet<Accusation> {
-    let (mut proven, mut claim_counts) = (BTreeSet::new(), BTreeMap::new());
+) -> BTreeMap<Accusation, Option<KeyVersion>> {
+    let (mut proven, mut claim_counts) = (BTreeMap::new(), BTreeMap::new());
     for response in responses {
         match response {
             Response::Evidence(list) => {
                 for evidence in list {
-                    if !proven.contains(&evidence.get_accusation()) && evidence.verify(network) {
-                        proven.insert(evidence.get_accusation());
+                    let (accusation, version) = evidence.get_identity();
+                    if proven.get(&accusation) < Some(&version) && evidence.verify(network) {
+                        proven.insert(accusation, version);
                     }
                 }
             }
@@ -84,8 +103,7 @@ fn verify_accusations(
         }
     }
     claim_counts.retain(|_, count| *count > network.get_committee().get_max_faulty());
-    proven.extend(claim_counts.into_keys());
-    proven
+    claim_counts.into_keys().map(|accusation| (accusation, None)).chain(proven).collect()
 }
 
 async fn fetch_evidence(
@@ -105,7 +123,7 @@ async fn fetch_evidence(
 #[cfg(test)]
 mod tests {
     use quorumpay_protocol::{
-        BatchTree, VoteBody,
+        BatchTree, Incarnation, KeyChange, KeyProposal, Signed, VoteBody,
         evidence::{Acceptance, Evidence},
         testing::TestNetwork,
     };
@@ -129,8 +147,46 @@ mod tests {
         let expected = Accusation { validator: ValidatorIndex(3), kind: EvidenceKind::DoubleVote };
         assert_eq!(
             verify_accusations(&test.network, [Response::Evidence(list.into())]),
-            BTreeSet::from([expected])
+            BTreeMap::from([(expected, Some(KeyVersion::GENESIS))])
         );
+    }
+
+    #[test]
+    fn renamed_seat_is_named_only_for_evidence_of_its_new_key() {
+        let (test, seat) = (TestNetwork::new(4, &[100]), ValidatorIndex(3));
+        let (committee, key) = (test.network.get_committee(), test.certify_key_change(3, 1).1);
+        let proposal = KeyProposal::sign(committee, seat, 1, &key, Some("successor".into()), None);
+        let (version, approvals) =
+            (proposal.compute_key_id().version, test.approve(&proposal.compute_digest(committee)));
+        committee.add_key_change(&KeyChange { proposal, approvals }).unwrap();
+        let [old, new] = [(&test.validator_keys[3], KeyVersion::GENESIS), (&key, version)].map(
+            |(key, version)| {
+                Evidence::DoubleVote(Box::new([1, 2].map(|amount| {
+                    let transfer = test.sign_transfer(0, 0, &[(0, amount)]).transfer;
+                    let tree = BatchTree::build(&[transfer.compute_id(test.network.get_id())]);
+                    let view = [(seat, Incarnation::new(version, 1))].into_iter().collect();
+                    let body = VoteBody { view, ..VoteBody::default() };
+                    Acceptance::new(
+                        &transfer,
+                        &tree,
+                        0,
+                        Signed::sign(committee, seat, key, &tree.get_batch_id(), body),
+                    )
+                })))
+            },
+        );
+        assert_ne!(old.get_identity(), new.get_identity());
+        for (response, expected) in [
+            (Response::Accusations(vec![new.get_accusation()]), None),
+            (Response::Evidence(vec![old.clone()]), None),
+            (Response::Evidence(vec![new, old]), Some("successor")),
+        ] {
+            let signers = describe_signers(&test.network, vec![response; 2]);
+            assert_eq!(
+                Vec::from_iter(signers.iter().map(|signer| signer.name.as_deref())),
+                [expected]
+            );
+        }
     }
 
     #[test]
@@ -143,7 +199,7 @@ mod tests {
             [vec![expected], vec![expected], vec![framed; 2]].map(Response::Accusations);
         assert_eq!(
             verify_accusations(&TestNetwork::new(4, &[100]).network, responses),
-            BTreeSet::from([expected])
+            BTreeMap::from([(expected, None)])
         );
     }
 }

@@ -7,8 +7,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BatchTree, Domain, Hash, IndexSet, Network, Signed, Statement, Transfer, TransferHeader,
-    TransferId, ValidatorIndex, Vote, codec::read_list, limits::MAX_BATCH_TRANSFERS,
+    BatchTree, Domain, Hash, IndexSet, KeyVersion, Network, Signed, Statement, Transfer,
+    TransferHeader, TransferId, ValidatorIndex, Vote, codec::read_list,
+    limits::MAX_BATCH_TRANSFERS,
 };
 
 /// Identifies one run of a validator process. It is random, so a signature that covers it was made after
@@ -94,7 +95,7 @@ pub enum EvidenceKind {
     DuplicateInstance,
 }
 
-/// What a piece of [`Evidence`] claims. A validator keeps one piece for each.
+/// What a piece of [`Evidence`] claims. A validator keeps one piece for each, and for each key of a double vote.
 #[derive(
     Clone,
     Copy,
@@ -121,6 +122,17 @@ impl Evidence {
             Self::DuplicateInstance(pair) => (pair[0].signer, EvidenceKind::DuplicateInstance),
         };
         Accusation { validator, kind }
+    }
+
+    /// Returns the key of a double vote. Other evidence is valid only for the current key.
+    pub fn get_key_version(&self) -> Option<KeyVersion> {
+        let Self::DoubleVote(pair) = self else { return None };
+        Some(pair[0].vote.get_incarnation().get_key_version())
+    }
+
+    /// Returns what two pieces have in common if one of them suffices.
+    pub fn get_identity(&self) -> (Accusation, Option<KeyVersion>) {
+        (self.get_accusation(), self.get_key_version())
     }
 
     pub fn verify(&self, network: &Network) -> bool {

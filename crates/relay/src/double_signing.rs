@@ -10,7 +10,7 @@ use std::{
 };
 
 use quorumpay_protocol::{
-    Signed, ValidatorIndex,
+    KeyVersion, Signed, ValidatorIndex,
     evidence::{Accusation, DoubleSigningRequest, Evidence, Heartbeat},
     message::{Request, Response},
 };
@@ -27,7 +27,7 @@ pub(crate) enum RequestKind {
     SignHeartbeat { receivers: Vec<ValidatorIndex> },
     ExchangeHeartbeat { signer: ValidatorIndex },
     ListEvidence,
-    SubmitEvidence(Accusation),
+    SubmitEvidence((Accusation, Option<KeyVersion>)),
 }
 
 #[derive(Default)]
@@ -37,7 +37,7 @@ pub(crate) struct DoubleSigningMonitor {
     /// disturb the handshake through another.
     received: BTreeMap<(ValidatorIndex, ValidatorIndex), Signed<Heartbeat>>,
     /// The evidence that each peer has stored or is being sent.
-    submitted: BTreeSet<(ValidatorIndex, Accusation)>,
+    submitted: BTreeSet<(ValidatorIndex, (Accusation, Option<KeyVersion>))>,
 }
 
 impl DoubleSigningMonitor {
@@ -105,10 +105,10 @@ impl DoubleSigningMonitor {
             (RequestKind::ListEvidence, Some(Response::Evidence(list))) => {
                 list.iter().for_each(|evidence| self.distribute_evidence(context, evidence));
             }
-            (RequestKind::SubmitEvidence(accusation), response)
+            (RequestKind::SubmitEvidence(identity), response)
                 if response != Some(Response::Done) =>
             {
-                self.submitted.remove(&(reply.validator, accusation));
+                self.submitted.remove(&(reply.validator, identity));
             }
             _ => {}
         }
@@ -119,11 +119,11 @@ impl DoubleSigningMonitor {
         context: &mut Context<impl From<RequestKind>>,
         evidence: &Evidence,
     ) {
-        let accusation = evidence.get_accusation();
+        let identity = evidence.get_identity();
         for validator in context.network.get_committee().iter_indexes() {
-            if context.is_connected(validator) && self.submitted.insert((validator, accusation)) {
+            if context.is_connected(validator) && self.submitted.insert((validator, identity)) {
                 let request = DoubleSigningRequest::SubmitEvidence(evidence.clone());
-                send_request(context, validator, request, RequestKind::SubmitEvidence(accusation));
+                send_request(context, validator, request, RequestKind::SubmitEvidence(identity));
             }
         }
     }

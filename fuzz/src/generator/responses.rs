@@ -59,6 +59,9 @@ impl Generator<'_> {
                 self.generate_preflight_reply(signer, &batch.to_preflights(TEST.network.get_id()))
             }
             Request::CancelDeferred => Response::Done,
+            Request::GetKeyVersions => Response::KeyVersions(
+                self.generate_list(|this| KeyVersion(this.generate_integer() as u32)),
+            ),
             Request::GetRelease => {
                 Response::Release(Release([0, self.generate_integer() as u16, 0]))
             }

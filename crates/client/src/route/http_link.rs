@@ -30,7 +30,7 @@ use tokio::{
 use super::http_api::{HttpApi, HttpError};
 use crate::{
     Failure, Operation, Outcome, PendingReason, Reply,
-    stream::{FrameBuilder, PROBE_FRAME, TaggedOperation, decode_frame},
+    stream::{FrameBuilder, KNOWN_KEYS_PREFIX, PROBE_FRAME, TaggedOperation, decode_frame},
 };
 
 /// Each takes a connection. Further operations are shed.
@@ -82,7 +82,8 @@ impl HttpLink {
     }
 
     pub fn send_frame(&mut self, frame: &[u8]) {
-        if !self.is_connected {
+        // Each request has a header in place of the known keys.
+        if !self.is_connected || frame.starts_with(KNOWN_KEYS_PREFIX) {
             return;
         }
         if frame == PROBE_FRAME {

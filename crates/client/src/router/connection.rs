@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumpay_protocol::codec;
+use quorumpay_protocol::{Committee, codec};
 use quorumpay_sansio::{Backoff, Timer};
 
 use crate::{Operation, stream::FrameBuilder};
@@ -82,6 +82,10 @@ impl Connection {
     /// Records that the gateway owes a reply again, after a time in which it owed none.
     pub fn start_waiting(&mut self, now: Duration) {
         self.silence_start = now;
+    }
+
+    pub fn queue_known_keys(&mut self, committee: &Committee) {
+        self.unsent.push_known_keys(committee);
     }
 
     /// Queues `operation`, and returns the position of its end.

@@ -181,6 +181,7 @@ impl GatewayRouter {
             RouterEvent::Connected(index) => {
                 let mut connection = Box::<Connection>::default();
                 connection.start_waiting(now);
+                connection.queue_known_keys(self.network.get_committee());
                 self.replace_link(index, Link::Connected(connection));
                 self.failed_gateways.remove(&index);
                 self.reset_gateways.remove(&index);

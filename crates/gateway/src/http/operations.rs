@@ -55,7 +55,7 @@ pub async fn execute_frame(
     let mut builder = FrameBuilder::default();
     let committee = client.handle.get_network().get_committee();
     if committee.count_key_changes() > known_count {
-        builder.push_key_changes(committee, 0);
+        builder.push_key_changes(committee, 0, &Default::default());
     }
     builder.push_replies(replies.into_iter().map(|reply| (tag, reply)));
     Ok((headers, builder.take_frames().concat()))

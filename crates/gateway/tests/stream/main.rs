@@ -6,4 +6,5 @@ mod failover;
 mod http;
 mod http_limits;
 mod http_operations;
+mod key_changes;
 mod server;

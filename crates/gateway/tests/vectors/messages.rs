@@ -10,8 +10,8 @@ use quorumpay_client::{
 use quorumpay_protocol::{
     AccountState, Amount, ArchivePosition, Batch, BatchCertificate, BatchId, Certificate,
     CheckpointRank, EntryId, EquivocationProof, HintedBatch, Incarnation, IndexSet,
-    KEY_PREFIX_BYTES, LockPosition, NetworkEntry, PartialBatch, PrefixedBatch, RecordId, Sequence,
-    Signed, SignedTransfer, TransferId, ValidatorIndex,
+    KEY_PREFIX_BYTES, KeyVersion, LockPosition, NetworkEntry, PartialBatch, PrefixedBatch,
+    RecordId, Sequence, Signed, SignedTransfer, TransferId, ValidatorIndex,
     access::{AccessError, AccountQuery, DelegationBody, SlotProof, SlotQuery},
     compact::CompactRecord,
     evidence::{Acceptance, DoubleSigningRequest, Evidence, Heartbeat, InstanceId},
@@ -153,6 +153,7 @@ fn list_requests(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Requ
         Request::Preflight(preflights::build_batch(Predicate::MinSequence(Sequence(1))).into()),
         Request::PrefixedPreflight(preflights::build_prefixed_batch()),
         Request::AttestKey(CHALLENGE),
+        Request::GetKeyVersions,
         Request::GetPadding { size_kib: 8 },
         Request::ReportEntries { challenge: CHALLENGE, announcements: vec![], query: ENTRY_QUERY },
         Request::ExpiryVote(Arc::new(
@@ -287,7 +288,7 @@ fn list_responses(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Res
     };
     let key_attestation = KeyAttestation {
         phase: Phase::Checking,
-        key_version: quorumpay_protocol::KeyVersion(0x1_0002),
+        key_version: KeyVersion(0x1_0002),
         latest_vote: attestation.latest_vote.clone(),
         announcements: announcements.clone(),
     };
@@ -381,6 +382,7 @@ fn list_responses(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Res
         Response::Padding(vec![0; 2]),
         Response::HintDemand { needs_hints: true },
         Response::Release(Release([0, 5, 1])),
+        Response::KeyVersions(vec![KeyVersion::GENESIS, KeyVersion(0x1_0002)]),
         Response::KeyAttestation(wrap_statement(key_attestation).into()),
         Response::Task(RecoveryTask::AttestKey { challenge: CHALLENGE, missing: vec![SIGNER] }),
         Response::ReportEntries(wrap_statement(build_entry_page(signed)).into()),

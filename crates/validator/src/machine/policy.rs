@@ -77,9 +77,10 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
         Request::Preflight(_) | Request::PrefixedPreflight(_) => (Anyone, Payment, Active, Reads),
         Request::Certify(_) | Request::Apply(_) => (Anyone, Certificate, AnyPhase, Writes),
         Request::ApplyCompact(_) => (OwnRelay, Certificate, AnyPhase, Writes),
-        Request::GetStatus | Request::GetHintDemand | Request::GetRelease => {
-            (Anyone, Status, AnyPhase, Reads)
-        }
+        Request::GetStatus
+        | Request::GetHintDemand
+        | Request::GetRelease
+        | Request::GetKeyVersions => (Anyone, Status, AnyPhase, Reads),
         // A validator that may have forgotten a lock must not report its slot as unlocked.
         Request::QuerySlots(queries) | Request::QuerySlotDetails(queries) => {
             (get_slot_access(queries), Query, Active, Reads)

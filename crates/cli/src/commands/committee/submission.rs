@@ -5,13 +5,12 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, bail};
+use anyhow::Context;
 use futures::future::join_all;
 use quorumpay_client::{ValidatorConnection, fetch_key_changes};
 use quorumpay_monitor::status::{is_voting, request_status};
 use quorumpay_protocol::{
-    Committee, KeyChange, KeyId, Network, ValidatorIndex,
-    limits::KEY_CHANGE_PAGE_LENGTH,
+    Committee, KeyChange, KeyId, KeyVersion, Network, ValidatorIndex,
     message::{Request, Response},
 };
 use serde::Serialize;
@@ -58,7 +57,8 @@ struct SeatStatus {
 
 /// What one validator has answered.
 struct Answer {
-    keys: Vec<KeyId>,
+    /// By seat.
+    versions: Vec<KeyVersion>,
     is_voting: bool,
 }
 
@@ -126,12 +126,14 @@ fn require_reporters(
 
 pub fn update_file(path: &Path, console: Console) -> CommandResult {
     let network = Network::load(path)?;
-    require_answers(&network)?;
+    let answers = require_answers(&network);
     let change_count = network.get_committee().count_key_changes();
     let added_count = change_count - network.get_file().key_changes.len().min(change_count);
     if added_count > 0 {
         write_network_file(path, &Network::new(network.build_current_file())?)?;
     }
+    // The changes prove themselves, and a repeated command need not download them again.
+    answers?;
     let document = json!({ "change_count": change_count, "added_count": added_count });
     let text = format!("key changes in {}: {change_count}, new: {added_count}", path.display());
     Ok(console.print_result(&document, text)?)
@@ -143,7 +145,10 @@ pub fn print_status(path: &Path, console: Console) -> CommandResult {
     let entries = committee.iter_indexes().zip(network.list_validators()).zip(&answers);
     let seats = Vec::from_iter(entries.map(|((seat, entry), answer)| {
         let id = KeyId { seat, version: committee.get_key_version(seat) };
-        let has_key = |answer: &&Answer| id.version.get_counter() == 0 || answer.keys.contains(&id);
+        let has_key = |answer: &&Answer| {
+            id.version.get_counter() == 0
+                || answer.versions.get(usize::from(seat)) == Some(&id.version)
+        };
         SeatStatus {
             seat,
             name: entry.name,
@@ -185,24 +190,13 @@ async fn ask_validators(network: &Network) -> Vec<Option<Answer>> {
     let ask_validator = async |seat| {
         let (connection, is_replaced) =
             ValidatorConnection::connect_to_holder(network, seat, None).await?;
-        let mut keys = Vec::new();
-        loop {
-            let request = Request::ListKeyChanges { known: keys.clone() };
-            let Response::KeyChanges(changes) = connection.send_request(request).await? else {
-                bail!("the validator has listed no key changes");
-            };
-            let previous_count = keys.len();
-            keys.extend(changes.iter().map(|change| change.proposal.compute_key_id()));
-            network.get_committee().add_key_changes(changes)?;
-            keys.sort_unstable();
-            keys.dedup();
-            if keys.len() < previous_count + KEY_CHANGE_PAGE_LENGTH {
-                return Ok(Answer {
-                    keys,
-                    is_voting: !is_replaced && is_voting(&request_status(&connection).await?),
-                });
-            }
-        }
+        connection.fetch_key_changes(network).await?;
+        let versions = match connection.send_request(Request::GetKeyVersions).await? {
+            Response::KeyVersions(versions) => versions,
+            _ => Vec::new(),
+        };
+        let is_voting = !is_replaced && is_voting(&request_status(&connection).await?);
+        Ok(Answer { versions, is_voting })
     };
     run_for_all(network, ask_validator).await.into_iter().map(Result::ok).collect()
 }

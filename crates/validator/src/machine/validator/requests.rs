@@ -119,6 +119,12 @@ impl Validator {
                 let changes = context.signer.network.get_committee().list_missing_changes(&known);
                 send_result(context, permit, Ok(Response::KeyChanges(changes)));
             }
+            Request::GetKeyVersions => {
+                let committee = context.signer.network.get_committee();
+                let versions = committee.iter_indexes().map(|seat| committee.get_key_version(seat));
+                let response = Response::KeyVersions(versions.collect());
+                send_result(context, permit, Ok(response));
+            }
             Request::ListNetworkEntries { start } => {
                 let (entries, next) = context.ledger.get_network_entries().list_entries(start);
                 send_result(context, permit, Ok(Response::NetworkEntries { entries, next }));

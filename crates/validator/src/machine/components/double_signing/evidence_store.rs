@@ -17,7 +17,7 @@ const MAGIC: Magic = *b"QPEV";
 
 pub(crate) struct EvidenceStore {
     disk: Arc<dyn Disk>,
-    /// What the file holds: at most one entry for each validator and kind.
+    /// What the file holds: at most one entry for each key and kind.
     entries: Mutex<Vec<Evidence>>,
 }
 
@@ -49,14 +49,14 @@ impl EvidenceStore {
         }
     }
 
-    /// Returns once evidence for the same accusation is durable.
+    /// Returns once evidence with the same identity is durable.
     pub fn insert_evidence(&self, network: &Network, evidence: Evidence) -> Result<(), Rejection> {
         if !evidence.verify(network) {
             return Err(Rejection::InvalidSignature);
         }
         self.remove_replaced_duplicates(network);
         let (mut entries, accusation) = (self.entries.lock(), evidence.get_accusation());
-        if entries.iter().any(|entry| entry.get_accusation() == accusation) {
+        if entries.iter().any(|entry| entry.get_identity() == evidence.get_identity()) {
             return Ok(());
         }
         let Accusation { validator, kind } = accusation;
