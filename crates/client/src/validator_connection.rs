@@ -10,7 +10,7 @@ use std::{
 
 use parking_lot::Mutex;
 use quorumpay_protocol::{
-    KeyChange, KeyChangeError, Network, SigningKey, ValidatorIndex,
+    KeyChange, KeyChangeError, KeyId, Network, SigningKey, ValidatorIndex,
     codec::{self, DecodeError},
     limits::{KEY_CHANGE_PAGE_LENGTH, MAX_FRAME_BYTES},
     message::{Envelope, Rejection, Request, Response, VALIDATOR_PROTOCOL},
@@ -174,6 +174,12 @@ impl ValidatorConnection {
                 return Ok(());
             }
         }
+    }
+
+    /// Returns the keys whose changes the validator has, unless it does not tell.
+    pub async fn list_changed_keys(&self) -> Result<Option<Vec<KeyId>>, ConnectionError> {
+        let response = self.send_request(Request::ListChangedKeys).await?;
+        Ok(if let Response::ChangedKeys(keys) = response { Some(keys) } else { None })
     }
 
     /// Has the validator store `changes`, which are in an order in which they verify.

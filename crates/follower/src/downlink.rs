@@ -30,6 +30,8 @@ const HEDGE_DELAY_FACTOR: u32 = 8;
 /// A window of requests with large responses.
 pub struct Downlink {
     target_duration: Duration,
+    /// A full window grows after this time for each of its fetches.
+    growth_delay: Duration,
     /// By validator index, when part of a response last arrived.
     progress_times: Vec<Option<Duration>>,
     /// The source and the send time of each unanswered fetch.
@@ -45,9 +47,15 @@ impl Downlink {
         Self { target_duration: TARGET_FETCH_DURATION, ..Self::new(validator_count) }
     }
 
+    /// A report page with one network-wide entry has up to 4 MiB, which take 17 s at 2 Mbit/s.
+    pub fn for_pages(validator_count: usize) -> Self {
+        Self { growth_delay: TARGET_BULK_DURATION, ..Self::new(validator_count) }
+    }
+
     pub fn new(validator_count: usize) -> Self {
         Self {
             target_duration: TARGET_BULK_DURATION,
+            growth_delay: TARGET_FETCH_DURATION,
             progress_times: vec![None; validator_count],
             fetches: Vec::new(),
             window: MIN_WINDOW,
@@ -74,7 +82,7 @@ impl Downlink {
         if self.has_capacity(timer.now) {
             return true;
         }
-        let delay = TARGET_FETCH_DURATION * self.window as u32;
+        let delay = self.growth_delay * self.window as u32;
         if self.fetches.iter().all(|(_, send_time)| timer.now >= *send_time + delay) {
             self.window = self.count_active_fetches(timer.now) + 1;
             return true;
@@ -152,5 +160,21 @@ mod tests {
             downlink.poll_capacity(&mut Timer::new(now))
         });
         assert_eq!(has_capacity, [false, false, true]);
+    }
+
+    #[test]
+    fn window_for_large_pages_grows_only_after_their_target_duration() {
+        let mut downlink = Downlink::for_pages(7);
+        let mut sources = Vec::new();
+        // Two pages of 4 MB take 32 s at 2 Mbit/s, and more than four exceed the limit of 60 s.
+        for now in (0..32).map(Duration::from_secs) {
+            sources.iter().for_each(|source| downlink.record_progress(now, *source));
+            while sources.len() < 7 && downlink.poll_capacity(&mut Timer::new(now)) {
+                let source = ValidatorIndex(sources.len() as u8);
+                downlink.start_fetch(now, source);
+                sources.push(source);
+            }
+        }
+        assert_eq!(sources.len(), 3);
     }
 }

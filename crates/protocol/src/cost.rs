@@ -87,7 +87,7 @@ impl Request {
             | Self::GetStatus
             | Self::GetHintDemand
             | Self::GetRelease
-            | Self::GetKeyVersions
+            | Self::ListChangedKeys
             | Self::Audit { .. }
             | Self::Authorize(_)
             | Self::GetDelegation { .. }
@@ -178,7 +178,7 @@ fn estimate_reply_cost(request: &Request) -> usize {
         | Request::GetStatus
         | Request::GetHintDemand
         | Request::GetRelease
-        | Request::GetKeyVersions
+        | Request::ListChangedKeys
         | Request::Authorize(_)
         | Request::GetDelegation { .. }
         | Request::ListCheckpoints

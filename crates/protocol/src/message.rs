@@ -12,8 +12,8 @@ use strum::EnumCount;
 use crate::{
     AccountState, Acknowledgment, Address, Amount, Announcement, ArchivePosition, Batch,
     BatchCertificate, Certificate, CheckpointRank, Domain, EncodedRecord, EntryId,
-    EquivocationProof, Hash, HintedBatch, Incarnation, IndexSet, KeyChange, KeyId, KeyVersion,
-    LockPosition, NetworkEntry, PartialBatch, PaymentCertificate, PrefixedBatch, RecordId, Signed,
+    EquivocationProof, Hash, HintedBatch, Incarnation, IndexSet, KeyChange, KeyId, LockPosition,
+    NetworkEntry, PartialBatch, PaymentCertificate, PrefixedBatch, RecordId, Signed,
     SignedTransfer, Slot, StateRoot, Statement, Vote,
     access::{AccessError, Delegation, SlotQuery},
     checkpoint::{
@@ -210,8 +210,8 @@ pub enum Request {
     PrefixedPreflight(PrefixedPreflights),
     /// Answered by [`Response::KeyAttestation`].
     AttestKey(Challenge),
-    /// Answered by [`Response::KeyVersions`].
-    GetKeyVersions,
+    /// Answered by [`Response::ChangedKeys`].
+    ListChangedKeys,
 }
 
 impl Request {
@@ -329,8 +329,8 @@ pub enum Response {
     KeyChanges(#[borsh(deserialize_with = "KeyChange::read_page")] Vec<Arc<KeyChange>>),
     Release(Release),
     KeyAttestation(Box<Signed<KeyAttestation>>),
-    /// The highest version that the validator has for each seat.
-    KeyVersions(#[borsh(deserialize_with = "read_validator_list")] Vec<KeyVersion>),
+    /// The key of each change that the validator has, ascending.
+    ChangedKeys(#[borsh(deserialize_with = "read_list")] Vec<KeyId>),
 }
 
 impl CutQuery {

@@ -144,7 +144,7 @@ impl RecoveryClient {
             download_backoff_end: Duration::ZERO,
             poll_time: Some(Duration::ZERO),
             jobs: committee.iter_indexes().map(|_| RetryState::IDLE).collect(),
-            page_window: Downlink::new(committee.get_size()),
+            page_window: Downlink::for_pages(committee.get_size()),
             list_window: Downlink::new(committee.get_size()),
             max_page_bytes: 0,
             keepalive_time: Duration::ZERO,
@@ -273,7 +273,8 @@ impl RecoveryClient {
 
     fn find_window(&mut self, step: Step) -> Option<&mut Downlink> {
         match step {
-            Step::Attestation => None,
+            // They are small, and would open the window for the first pages of all reports.
+            Step::Attestation | Step::Page { start: ReportPage::CONFIRMATION_START } => None,
             Step::Page { .. } | Step::Entries(_) => Some(&mut self.page_window),
             Step::Chain { .. } => Some(&mut self.list_window),
         }

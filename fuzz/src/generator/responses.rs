@@ -1,7 +1,7 @@
 //! The responses of a dishonest validator.
 
 use quorumpay_protocol::{
-    AccountState, Amount, ArchivePosition, BatchTree, CheckpointRank, HintedBatch, IndexSet,
+    AccountState, Amount, ArchivePosition, BatchTree, CheckpointRank, HintedBatch, IndexSet, KeyId,
     KeyVersion, LockPosition, PrefixedBatch, Sequence, Slot, ValidatorIndex,
     limits::MAX_ARCHIVE_LENGTH,
     message::{
@@ -59,9 +59,10 @@ impl Generator<'_> {
                 self.generate_preflight_reply(signer, &batch.to_preflights(TEST.network.get_id()))
             }
             Request::CancelDeferred => Response::Done,
-            Request::GetKeyVersions => Response::KeyVersions(
-                self.generate_list(|this| KeyVersion(this.generate_integer() as u32)),
-            ),
+            Request::ListChangedKeys => Response::ChangedKeys(self.generate_list(|this| KeyId {
+                seat: signer,
+                version: KeyVersion(this.generate_integer() as u32),
+            })),
             Request::GetRelease => {
                 Response::Release(Release([0, self.generate_integer() as u16, 0]))
             }

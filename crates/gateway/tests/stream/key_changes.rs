@@ -19,7 +19,8 @@ async fn gateway_omits_the_key_changes_that_a_client_has_named() {
     let cluster = Cluster::start();
     let gateway = cluster.start_gateway();
     let [known, missing] = [2, 1].map(|counter| cluster.test.certify_key_change(3, counter).0);
-    let (handle, client) = (gateway.get_handle(), cluster.test.network.get_committee());
+    let network = cluster.build_network(&[]);
+    let (handle, client) = (gateway.get_handle(), network.get_committee());
     handle.get_network().get_committee().add_key_changes([&known, &missing]).unwrap();
     client.add_key_change(&known).unwrap();
 

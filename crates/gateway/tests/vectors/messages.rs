@@ -153,7 +153,7 @@ fn list_requests(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Requ
         Request::Preflight(preflights::build_batch(Predicate::MinSequence(Sequence(1))).into()),
         Request::PrefixedPreflight(preflights::build_prefixed_batch()),
         Request::AttestKey(CHALLENGE),
-        Request::GetKeyVersions,
+        Request::ListChangedKeys,
         Request::GetPadding { size_kib: 8 },
         Request::ReportEntries { challenge: CHALLENGE, announcements: vec![], query: ENTRY_QUERY },
         Request::ExpiryVote(Arc::new(
@@ -382,7 +382,7 @@ fn list_responses(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Res
         Response::Padding(vec![0; 2]),
         Response::HintDemand { needs_hints: true },
         Response::Release(Release([0, 5, 1])),
-        Response::KeyVersions(vec![KeyVersion::GENESIS, KeyVersion(0x1_0002)]),
+        Response::ChangedKeys(vec![build_key_change().proposal.compute_key_id()]),
         Response::KeyAttestation(wrap_statement(key_attestation).into()),
         Response::Task(RecoveryTask::AttestKey { challenge: CHALLENGE, missing: vec![SIGNER] }),
         Response::ReportEntries(wrap_statement(build_entry_page(signed)).into()),

@@ -80,7 +80,7 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
         Request::GetStatus
         | Request::GetHintDemand
         | Request::GetRelease
-        | Request::GetKeyVersions => (Anyone, Status, AnyPhase, Reads),
+        | Request::ListChangedKeys => (Anyone, Status, AnyPhase, Reads),
         // A validator that may have forgotten a lock must not report its slot as unlocked.
         Request::QuerySlots(queries) | Request::QuerySlotDetails(queries) => {
             (get_slot_access(queries), Query, Active, Reads)

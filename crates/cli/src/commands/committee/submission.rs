@@ -9,10 +9,7 @@ use anyhow::Context;
 use futures::future::join_all;
 use quorumpay_client::{ValidatorConnection, fetch_key_changes};
 use quorumpay_monitor::status::{is_voting, request_status};
-use quorumpay_protocol::{
-    Committee, KeyChange, KeyId, KeyVersion, Network, ValidatorIndex,
-    message::{Request, Response},
-};
+use quorumpay_protocol::{Committee, KeyChange, KeyId, Network, ValidatorIndex};
 use serde::Serialize;
 use serde_json::json;
 use tokio::{runtime::Runtime, time::timeout};
@@ -57,8 +54,7 @@ struct SeatStatus {
 
 /// What one validator has answered.
 struct Answer {
-    /// By seat.
-    versions: Vec<KeyVersion>,
+    keys: Vec<KeyId>,
     is_voting: bool,
 }
 
@@ -145,10 +141,7 @@ pub fn print_status(path: &Path, console: Console) -> CommandResult {
     let entries = committee.iter_indexes().zip(network.list_validators()).zip(&answers);
     let seats = Vec::from_iter(entries.map(|((seat, entry), answer)| {
         let id = KeyId { seat, version: committee.get_key_version(seat) };
-        let has_key = |answer: &&Answer| {
-            id.version.get_counter() == 0
-                || answer.versions.get(usize::from(seat)) == Some(&id.version)
-        };
+        let has_key = |answer: &&Answer| id.version.get_counter() == 0 || answer.keys.contains(&id);
         SeatStatus {
             seat,
             name: entry.name,
@@ -191,12 +184,9 @@ async fn ask_validators(network: &Network) -> Vec<Option<Answer>> {
         let (connection, is_replaced) =
             ValidatorConnection::connect_to_holder(network, seat, None).await?;
         connection.fetch_key_changes(network).await?;
-        let versions = match connection.send_request(Request::GetKeyVersions).await? {
-            Response::KeyVersions(versions) => versions,
-            _ => Vec::new(),
-        };
+        let keys = connection.list_changed_keys().await?.unwrap_or_default();
         let is_voting = !is_replaced && is_voting(&request_status(&connection).await?);
-        Ok(Answer { versions, is_voting })
+        Ok(Answer { keys, is_voting })
     };
     run_for_all(network, ask_validator).await.into_iter().map(Result::ok).collect()
 }

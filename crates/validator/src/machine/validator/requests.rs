@@ -119,11 +119,9 @@ impl Validator {
                 let changes = context.signer.network.get_committee().list_missing_changes(&known);
                 send_result(context, permit, Ok(Response::KeyChanges(changes)));
             }
-            Request::GetKeyVersions => {
-                let committee = context.signer.network.get_committee();
-                let versions = committee.iter_indexes().map(|seat| committee.get_key_version(seat));
-                let response = Response::KeyVersions(versions.collect());
-                send_result(context, permit, Ok(response));
+            Request::ListChangedKeys => {
+                let keys = context.signer.network.get_committee().list_changed_keys();
+                send_result(context, permit, Ok(Response::ChangedKeys(keys)));
             }
             Request::ListNetworkEntries { start } => {
                 let (entries, next) = context.ledger.get_network_entries().list_entries(start);
