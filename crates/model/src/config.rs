@@ -99,6 +99,8 @@ pub enum Rule {
     CancellationIsFinalDecision,
     /// An honest owner signs no cancellation after a confirmation.
     ConfirmationIsFinalDecision,
+    /// A relay cannot confirm a transfer without the owner's decision.
+    ConfirmationNeedsOwner,
 }
 
 /// The bounds of one check.

@@ -14,6 +14,7 @@ impl Protocol {
         self.requests.iter().copied().filter(|request| {
             !self.scenario.has_honest_owner
                 || !request.is_decision()
+                || (request.is_confirmation() && !self.has_rule(Rule::ConfirmationNeedsOwner))
                 || state.decisions.contains(request.index)
         })
     }

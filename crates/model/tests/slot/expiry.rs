@@ -75,6 +75,7 @@ test_removed_rules!(build_dishonest_owner(&[1, 2]), SINGLE_TRANSFER, {
 test_removed_rules!(build_honest_owner(), CLOSABLE_SLOT, {
     cancellation_must_ignore_locks: CancellationIgnoresLocks,
     owner_must_be_able_to_confirm: OwnerConfirms,
+    relay_must_not_confirm_a_revoked_transfer: ConfirmationNeedsOwner,
     owner_must_not_confirm_after_cancelling: CancellationIsFinalDecision,
     owner_must_not_cancel_after_confirming: ConfirmationIsFinalDecision,
 });

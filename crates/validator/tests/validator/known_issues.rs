@@ -1,6 +1,8 @@
 //! Promises that no protocol keeps with n = 3f + 1, or with more than f faults (docs/guarantees.md).
 
-use quorumpay_protocol::{SignedTransfer, recovery::Phase};
+use std::sync::Arc;
+
+use quorumpay_protocol::{SignedTransfer, message::Request, recovery::Phase};
 use quorumpay_testkit::Node;
 
 use crate::support::Cluster;
@@ -114,6 +116,19 @@ fn known_issue_equivocators_certificate_needs_its_holder() {
         vote_count, 3,
         "known issue: an equivocator's final transfer cannot be collected again"
     );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a revoked final transfer cannot be collected again")]
+fn known_issue_revoked_transfers_certificate_needs_its_holder_or_its_payer() {
+    let mut cluster = Cluster::start(4, 1);
+    let transfer = cluster.sign_transfer(0, 1);
+    assert!(certify_transfer(&mut cluster, &[0, 1], &transfer));
+    let revocation = cluster.test.sign_revocation(0, 0);
+    cluster.send_request(2, Request::ExpiryVote(Arc::new(revocation.into())));
+    // The Byzantine validator does not repeat its vote.
+    let vote_count = (0..3).filter_map(|voter| cluster.request_vote(voter, &transfer)).count();
+    assert_eq!(vote_count, 3, "known issue: a revoked final transfer cannot be collected again");
 }
 
 #[test]
