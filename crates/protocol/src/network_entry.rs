@@ -139,6 +139,14 @@ impl NetworkEntryTable {
         self.entries.range(start..).map(|(position, (_, entry))| (*position, entry.clone()))
     }
 
+    pub fn get_entry(&self, position: u64) -> Option<&NetworkEntry> {
+        self.entries.get(&position).map(|(_, entry)| entry)
+    }
+
+    pub fn iter_ids(&self, start: u64) -> impl Iterator<Item = (u64, EntryId)> {
+        self.entries.range(start..).map(|(position, (id, _))| (*position, *id))
+    }
+
     pub fn iter_identified_entries(&self) -> impl Iterator<Item = &(EntryId, NetworkEntry)> {
         self.entries.values()
     }

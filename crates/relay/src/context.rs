@@ -25,6 +25,11 @@ const PEER_TIMEOUT: Duration = Duration::from_secs(3);
 /// The link counts as busy for this long after part of a frame has arrived.
 const RECEIVE_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Returns the time that `byte_count` bytes take on the slowest supported link, of 2 Mbit/s.
+pub(crate) fn estimate_upload_time(byte_count: usize) -> Duration {
+    Duration::from_micros(4 * byte_count as u64)
+}
+
 /// The parameters of a [`crate::Relay`].
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -143,7 +148,13 @@ impl<K> Context<K> {
         let mut deadline = now;
         if self.is_connected(validator) {
             deadline += if validator == self.own_validator { OWN_TIMEOUT } else { PEER_TIMEOUT };
-            let bytes = codec::encode(&Envelope { id, body: request }).into();
+            let bytes = Bytes::from(codec::encode(&Envelope { id, body: request }));
+            // The requests of all relays may share the validator's link.
+            if matches!(request, Request::FindMissingEntries(_) | Request::SubmitNetworkEntries(_))
+            {
+                let total_bytes = bytes.len() * self.is_connected.len();
+                deadline += estimate_upload_time(total_bytes).min(MAX_RESPONSE_DURATION);
+            }
             self.frames.push(OutgoingFrame { validator, bytes });
         }
         let has_large_response = matches!(

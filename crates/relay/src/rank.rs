@@ -20,6 +20,11 @@ impl Ranking {
         }
     }
 
+    /// Returns this relay's rank among those that may upload to the validator with the ranking `peer`, from 0.
+    pub(crate) fn compute_upload_rank(&self, peer: Self) -> u64 {
+        (self.position + self.validator_count - peer.position - 1) % self.validator_count
+    }
+
     /// Returns this relay's rank for `slot`, from 0. A sender is a public key, so its bytes serve as the
     /// slot's hash.
     pub(crate) fn compute_rank(&self, slot: &Slot) -> u64 {

@@ -66,6 +66,47 @@ fn order_at_one_validator_reaches_all_and_then_causes_no_request() {
 }
 
 #[test]
+fn returning_validator_gets_one_copy_of_a_large_entry_and_no_superseded_one() {
+    for is_first_rank_down in [false, true] {
+        let mut cluster = Cluster::start(7);
+        let config = cluster.test.sign_issuer_config(1, Vec::new());
+        let accounts = FROZEN_ACCOUNT..FROZEN_ACCOUNT + 4096;
+        let [superseded, freeze] = [1, 2].map(|version| {
+            let list = TestNetwork::build_order_list(version, OrderState::Frozen, accounts.clone());
+            cluster.test.sign_orders(&config, list)
+        });
+        cluster.stop_validator(6);
+        for entry in [config, superseded.clone(), freeze.clone()] {
+            for index in 0..6 {
+                cluster.send_request(
+                    index,
+                    Role::Gateway,
+                    Request::SubmitNetworkEntries(vec![entry.clone()]),
+                );
+            }
+            cluster.run_for(3 * SECOND);
+        }
+        if is_first_rank_down {
+            let keys = Vec::from_iter(
+                cluster.test.network.get_file().validators.iter().map(|each| each.public_key),
+            );
+            cluster.stop_relay(
+                (0..6).min_by_key(|index| (keys[*index] < keys[6], keys[*index])).unwrap(),
+            );
+        }
+        cluster.requests.clear();
+        cluster.start_validator(6);
+        cluster.run_for(20 * SECOND);
+        assert!(is_frozen(&mut cluster, 6));
+        let count_uploads = |entry| {
+            let requests = cluster.requests.iter().map(|sent| &sent.request);
+            requests.filter(|each| matches!(each, Request::SubmitNetworkEntries(page) if page.contains(entry))).count()
+        };
+        assert_eq!([&superseded, &freeze].map(count_uploads), [0, 1]);
+    }
+}
+
+#[test]
 fn installation_and_recovery_keep_an_order() {
     let mut cluster = start_cluster(4, ACCOUNT_COUNT);
     submit_order(&mut cluster, 3, 1, OrderState::Frozen);
