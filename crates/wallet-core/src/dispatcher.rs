@@ -119,7 +119,10 @@ impl<S: Store> Dispatcher<S> {
         sleep_until: impl FnOnce(Duration) -> Timer,
     ) -> Option<StepInput> {
         let (mut calls, mut result) = (Vec::new(), None);
-        let timeout = self.machine.get_next_timeout();
+        // The last poll may have ended a cancellation, whose call gets its answer in the next step.
+        let has_answer =
+            self.cancellations.iter().any(|(keys, _)| !self.machine.is_cancellation_running(keys));
+        let timeout = has_answer.then_some(Duration::ZERO).or(self.machine.get_next_timeout());
         tokio::select! {
             biased;
             finished = in_flight => result = Some(finished),
