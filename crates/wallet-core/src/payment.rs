@@ -99,8 +99,8 @@ impl From<Payment> for PaymentRequest {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Expiry {
     pub key: IdempotencyKey,
-    /// If the payment was signed at its expiry, the certificate that has closed its slot without it: a
-    /// cancellation, or another device's transfer.
+    /// If the payment was signed at its expiry, the certificate of the cancellation that has closed its slot.
+    /// It is absent if another device's transfer has.
     pub certificate: Option<Arc<Certificate>>,
 }
 

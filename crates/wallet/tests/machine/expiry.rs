@@ -353,3 +353,17 @@ fn repeat_of_a_failed_payment_expires_at_its_original_time() {
     machine.enqueue_requests(&[failed.into()]).unwrap();
     expect_expiry(&model.run_machine(&mut machine), "a");
 }
+
+#[test]
+fn transfer_of_another_device_is_no_proof_of_an_expiry() {
+    let mut model = Model::new(100);
+    let ((store, mut first), (_, mut second)) = (open_device(&model, 1), open_device(&model, 2));
+    first.enqueue_requests(&[build_expiring("a")]).unwrap();
+    model.propose_payment(&mut first, &build_payment("a", 1), 0..0);
+    second.enqueue(&[build_payment("salary", 1)]).unwrap();
+    model.run_machine(&mut second);
+    model.now = EXPIRY;
+    assert_eq!(expect_expiry(&model.run_machine(&mut first), "a"), None);
+    let statuses = model.open_default(store).read_statuses(&[build_payment("a", 1)]).unwrap();
+    assert!(matches!(statuses[..], [PaymentStatus::Expired(Expiry { certificate: None, .. })]));
+}

@@ -64,8 +64,12 @@ impl<S: Store> State<S> {
         keys
     }
 
-    /// Takes the `certificate` that closes the slot of the signed payments without them.
+    /// Takes the `certificate` that closes the slot of the signed payments without them. Users hand the proof to
+    /// the payee, so another device's transfer is none: it discloses other payments, and verifies as one.
     pub fn record_expiry_proof(&mut self, certificate: &Arc<Certificate>) {
+        if !certificate.transfer.is_cancellation() {
+            return;
+        }
         for index in 0..self.queue.count_signed() {
             self.update_entry(index, |entry| {
                 if let Lifetime::Over { certificate: proof, .. } = &mut entry.lifetime {
@@ -118,13 +122,14 @@ impl<S: Store> State<S> {
         Ok(PaymentStatus::Expired(Expiry { key, certificate: self.read_proof(sequence, cache)? }))
     }
 
-    /// Returns the stored certificate with `sequence`, if that is present.
+    /// Returns the stored certificate with `sequence`, if that is present. Release 0.5.0 may name a payment's.
     pub(super) fn read_proof(
         &self,
         sequence: Option<Sequence>,
         cache: &mut CertificateCache,
     ) -> Result<Option<Arc<Certificate>>, WalletError> {
         let Some(sequence) = sequence else { return Ok(None) };
-        Ok(Some(self.read_shared_certificate(sequence, cache)?.1))
+        let (_, certificate) = self.read_shared_certificate(sequence, cache)?;
+        Ok(certificate.transfer.is_cancellation().then_some(certificate))
     }
 }
