@@ -7,6 +7,7 @@ use std::{collections::HashMap, time::Duration};
 
 use quorumpay_protocol::{
     Address, Amount, Certificate, CertificateFile, Sequence, limits::MAX_OUTPUTS,
+    preflight::VerifiedPreflight,
 };
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -37,6 +38,7 @@ pub(crate) enum Command {
     Receive(Box<CertificateFile>),
     QueryState,
     Prepare(Address, oneshot::Sender<Amount>),
+    ExtendFeeQuote(VerifiedPreflight, oneshot::Sender<(Vec<Address>, Amount)>),
     Deliver,
     Restore(RestorePolicy),
 }
@@ -162,6 +164,7 @@ impl<S: Store> Dispatcher<S> {
                 | Command::Receive(_)
                 | Command::QueryState
                 | Command::Prepare(..)
+                | Command::ExtendFeeQuote(..)
                 | Command::Deliver
                 | Command::Restore(_) => {}
             }
@@ -271,6 +274,10 @@ impl<S: Store> Dispatcher<S> {
                 self.machine.request_preparation(recipient)?;
                 self.preparations.retain(|(_, each)| !each.is_closed());
                 self.preparations.push((recipient, responder));
+            }
+            Command::ExtendFeeQuote(read, responder) => {
+                let absent = self.machine.extend_fee_quote(read);
+                drop(responder.send((absent, self.machine.get_fee_per_opening())));
             }
             Command::Deliver => self.machine.request_delivery(),
             Command::Restore(policy) => self.machine.request_restore(policy),

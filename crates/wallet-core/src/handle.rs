@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use quorumpay_protocol::{Address, Certificate, CertificateFile, Sequence, Slot};
+use quorumpay_protocol::{
+    Address, Amount, Certificate, CertificateFile, Sequence, Slot, preflight::VerifiedPreflight,
+};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
@@ -151,6 +153,16 @@ impl WalletHandle {
         }
         let opening_fee = fee.await.map_err(|_| get_stop_reason(&self.progress))?;
         Ok(PaymentQuote { opening_fee, proven_balance: progress.proven_balance })
+    }
+
+    /// Like [`WalletMachine::extend_fee_quote`](crate::WalletMachine::extend_fee_quote). Also returns the fee for one opening.
+    pub async fn extend_fee_quote(
+        &self,
+        read: VerifiedPreflight,
+    ) -> Result<(Vec<Address>, Amount), WalletError> {
+        let (responder, quote) = oneshot::channel();
+        self.send_command(Command::ExtendFeeQuote(read, responder)).await?;
+        quote.await.map_err(|_| get_stop_reason(&self.progress))
     }
 
     /// Durably records that the application has reported the results of the payments with `keys`.

@@ -625,13 +625,11 @@ fn refused_earlier_payment_leaves_the_opening_fee_to_the_row() {
     }
 }
 
-#[test]
-fn payroll_checks_its_funds_again_after_the_prompt() {
+/// Runs `command` in a terminal, and answers its prompt with yes after `operation`. Returns the exit code and the later output.
+fn confirm_after(shell: &Shell, command: &str, operation: impl FnOnce()) -> (Option<i32>, String) {
     const RUN_IN_TERMINAL: &str =
         "import os, pty, sys; sys.exit(os.waitstatus_to_exitcode(pty.spawn(sys.argv[1:])))";
-    let shell = Shell::start_devnet();
-    let (_, pay) = prepare_device_payroll(&shell);
-    let payroll = shell.build_command("wallet payroll may.csv --run-id may --wallet phone");
+    let payroll = shell.build_command(command);
     let mut terminal = Command::new("python3")
         .args(["-c", RUN_IN_TERMINAL])
         .arg(payroll.get_program())
@@ -644,11 +642,39 @@ fn payroll_checks_its_funds_again_after_the_prompt() {
         .unwrap();
     let mut output = BufReader::new(terminal.stdout.take().unwrap());
     output.skip_until(b'?').unwrap();
-    shell.run_command(&pay);
-    shell.wait_for_balance("shop", 52);
+    operation();
     terminal.stdin.as_mut().unwrap().write_all(b"y\n").unwrap();
     let text = std::io::read_to_string(output).unwrap();
-    assert_eq!(terminal.wait().unwrap().code(), Some(5), "{text}");
+    (terminal.wait().unwrap().code(), text)
+}
+
+#[test]
+fn payroll_pays_no_fee_for_an_account_that_is_opened_during_the_prompt() {
+    let shell = Shell::start_devnet();
+    shell.create_funded_wallet("firm", 100);
+    let [ana, ben] = ["ana", "ben"].map(|name| shell.create_wallet(name));
+    shell.write_file("may.csv", format!("address,amount\n{ana},10\n{ben},10\n"));
+    let (exit_code, text) =
+        confirm_after(&shell, "wallet payroll may.csv --run-id may --wallet firm", || {
+            shell.run_command(&format!(
+                "wallet pay --wallet devnet/wallets/treasury --to {ana} --amount 1"
+            ));
+            shell.wait_for_balance("ana", 1);
+        });
+    assert_eq!(exit_code, Some(0), "{text}");
+    assert!(text.contains(r#""paid_opening_fees":"0.010000""#), "{text}");
+}
+
+#[test]
+fn payroll_checks_its_funds_again_after_the_prompt() {
+    let shell = Shell::start_devnet();
+    let (_, pay) = prepare_device_payroll(&shell);
+    let (exit_code, text) =
+        confirm_after(&shell, "wallet payroll may.csv --run-id may --wallet phone", || {
+            shell.run_command(&pay);
+            shell.wait_for_balance("shop", 52);
+        });
+    assert_eq!(exit_code, Some(5), "{text}");
     assert!(text.contains("81.000000 is needed") && !text.contains("other row"), "{text}");
 }
 

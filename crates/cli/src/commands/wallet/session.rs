@@ -240,7 +240,8 @@ impl Session {
         self.runtime.block_on(future).map_err(|error| self.explain_timeout(error))
     }
 
-    async fn rotate_routes<T>(
+    /// Does what [`Self::retry_on_routes`] does, also within [`Self::run_wallet`].
+    pub async fn rotate_routes<T>(
         &self,
         mut operation: impl AsyncFnMut(Client) -> Result<T, Failure>,
     ) -> CommandResult<T> {

@@ -18,7 +18,7 @@ use std::{
 use anyhow::Context;
 use futures::FutureExt;
 use indicatif::{ProgressBar, ProgressStyle};
-use openings::{FeeQuote, quote_opening_fees};
+use openings::{FeeQuote, quote_opening_fees, refresh_fee_quote};
 use quorumpay_payroll::{
     Comparison, EqualPayments, Payroll, RowResult, RowStatus, StoredRun, check_other_devices,
     parse_run_id,
@@ -304,6 +304,21 @@ impl<'a> Run<'a> {
         self.check_funds(balance)
     }
 
+    /// The fee may have changed during the prompt, and other payers may have opened accounts.
+    async fn check_confirmed_fees(&mut self, wallet: &Wallet) -> CommandResult {
+        let confirmed = self.compute_unpaid_fees();
+        refresh_fee_quote(self.session, wallet, &mut self.fee_quote).await?;
+        let present = self.compute_unpaid_fees();
+        if present > confirmed {
+            let message = format!(
+                "the opening fees have risen from {confirmed} to {present} since the summary, so this \
+                 command paid no new row. Run it again"
+            );
+            return Err(CommandError::new(ErrorKind::NotConfirmed, message));
+        }
+        Ok(())
+    }
+
     async fn pay_rows(&mut self, wallet: &Wallet, console: Console) -> CommandResult {
         self.enqueue_rows(wallet, &[RowStatus::Unfinished, RowStatus::Indeterminate]).await?;
         if self.compute_subtotal(RowStatus::Unpaid).row_count > 0 {
@@ -334,6 +349,7 @@ impl<'a> Run<'a> {
                     &format!("Pay {amount} in {row_count} row(s)?"),
                     "pass --yes and --expected-total AMOUNT to confirm",
                 )?;
+                self.check_confirmed_fees(wallet).await?;
                 // Another device may have paid during the prompt.
                 self.check_unpaid_rows(wallet, self.synchronize_balance(wallet).await?).await?;
             }

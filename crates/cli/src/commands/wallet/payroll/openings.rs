@@ -8,9 +8,11 @@ use std::{
 use futures::future::try_join_all;
 use quorumpay_client::Failure;
 use quorumpay_protocol::{
-    Address, Amount, limits::MAX_SIGNED_READ_ADDRESSES, preflight::Preflight,
+    Address, Amount,
+    limits::MAX_SIGNED_READ_ADDRESSES,
+    preflight::{Preflight, VerifiedPreflight},
 };
-use quorumpay_wallet::{FileStore, WalletMachine};
+use quorumpay_wallet::{FileStore, Wallet, WalletMachine};
 
 use crate::{commands::wallet::session::Session, error::CommandResult};
 
@@ -38,22 +40,44 @@ pub(super) fn quote_opening_fees(
     machine: &mut WalletMachine<FileStore>,
     recipients: BTreeSet<Address>,
 ) -> CommandResult<FeeQuote> {
-    let unread = &machine.start_fee_quote(recipients)?;
+    let unread = machine.start_fee_quote(recipients)?;
+    let reads = session.run_future(read_recipients(session, &unread))?;
+    let absent = reads.into_iter().flat_map(|read| machine.extend_fee_quote(read)).collect();
+    Ok(FeeQuote { absent, fee_per_opening: machine.get_fee_per_opening() })
+}
+
+/// Reads the absent recipients of `quote` again, with the present fee. An account is never deleted.
+pub(super) async fn refresh_fee_quote(
+    session: &Session,
+    wallet: &Wallet,
+    quote: &mut FeeQuote,
+) -> CommandResult {
+    let unread = Vec::from_iter(std::mem::take(&mut quote.absent));
+    for read in read_recipients(session, &unread).await? {
+        let (absent, fee_per_opening) = wallet.extend_fee_quote(read).await?;
+        quote.absent.extend(absent);
+        quote.fee_per_opening = fee_per_opening;
+    }
+    Ok(())
+}
+
+async fn read_recipients(
+    session: &Session,
+    unread: &[Address],
+) -> CommandResult<Vec<VerifiedPreflight>> {
     let mut reader =
         RecipientReader { unread, concurrency: 1, timeout: session.get_client_timeout() };
-    let mut absent = BTreeSet::new();
+    let mut reads = Vec::new();
     while !reader.unread.is_empty() {
-        let results = session.retry_on_routes(async |client| {
+        let round = session.rotate_routes(async |client| {
             let read_batch = async |addresses| {
                 client.check_preflight(Preflight::for_recipients(rand::random(), addresses)).await
             };
             reader.run_round(read_batch).await
-        })?;
-        for existence in results {
-            absent.extend(machine.extend_fee_quote(existence));
-        }
+        });
+        reads.extend(round.await?);
     }
-    Ok(FeeQuote { absent, fee_per_opening: machine.get_fee_per_opening() })
+    Ok(reads)
 }
 
 /// Reads in rounds. The reads of a round share the link, so `concurrency` doubles only if that would
