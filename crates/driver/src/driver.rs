@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use quorumpay_protocol::{
     Network, Transfer, ValidatorIndex,
     codec::{self, DecodeError},
+    cost::RequestClass,
     limits::LONG_REPLY_BYTES,
     message::{Envelope, Rejection, Request, Response},
 };
@@ -327,6 +328,11 @@ impl<T: Clone> Driver<T> {
     pub fn set_batch_held(&mut self, is_held: bool) {
         self.evaluation_time = Duration::ZERO;
         self.transfers.voting.is_batch_held = is_held;
+    }
+
+    /// Returns the round trip to the farthest validator of the best quorum for `class`, or zero if none is measured.
+    pub fn get_quorum_round_trip(&self, now: Duration, class: RequestClass) -> Duration {
+        self.context.peers.get_quorum_round_trip(now, class).unwrap_or_default()
     }
 
     /// Returns the time from which a poll sends the submitted preflights.

@@ -81,6 +81,8 @@ pub struct DriverOutput<T> {
     /// Submissions that turned out to be no new payment: duplicates, and transfers that more than f
     /// validators have refused, or one with evidence, or needed ones for good. Each still gets its reply, now or later.
     pub unproductive: Vec<T>,
+    /// Operations that a quorum has answered, and that continue. One may appear several times.
+    pub answered: Vec<T>,
     /// Failed slot queries, each with the size of the transfers that validators sent for it.
     pub discarded_bytes: Vec<(T, usize)>,
     pub batches: Vec<BatchStatistics>,
@@ -98,6 +100,7 @@ impl<T> Default for DriverOutput<T> {
             completions: Vec::new(),
             new_transfer_count: 0,
             unproductive: Vec::new(),
+            answered: Vec::new(),
             discarded_bytes: Vec::new(),
             batches: Vec::new(),
             records: Vec::new(),

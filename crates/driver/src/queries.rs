@@ -150,7 +150,7 @@ impl<T: Clone> Queries<T> {
 
     pub fn handle_response(
         &mut self,
-        context: &Context<T>,
+        context: &mut Context<T>,
         validator: ValidatorIndex,
         request_id: u64,
         response: Response,
@@ -171,6 +171,9 @@ impl<T: Clone> Queries<T> {
             match query.answers.add_response(&context.network, validator, response) {
                 true => query.answered.insert(validator),
                 false => query.round.record_failure(validator),
+            }
+            if query.answers.count_verified() == context.get_quorum() {
+                context.output.answered.push(query.tag.clone());
             }
             // A quorum's responses show the size, so that a silent validator does not cost the maximum.
             if let Answers::Proposal { proposal, report, .. } = &query.answers

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use quorumpay_simulator::overload::{Behavior, Disturbance, Measurements, Scenario, run_scenario};
+use quorumpay_simulator::overload::{
+    Behavior, Disturbance, FloodClass, Measurements, Scenario, run_scenario,
+};
 use rayon::prelude::*;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -148,4 +150,40 @@ fn mixed_traffic_continues_on_a_longer_route() {
     let scenario = Scenario::new(&[Behavior::RefuseEverything, Behavior::Down], 0.7);
     let disturbance = Disturbance::LongerRoute(Duration::from_millis(600));
     check_scenario(Scenario { disturbance, has_mixed_traffic: true, ..scenario });
+}
+
+/// Runs light payments through one gateway, beside ten times the capacity of each of `classes`. Whatever is
+/// admitted must be served, and so must all payments.
+fn check_floods(behavior: Behavior, classes: &[FloodClass], link_factor: f64) -> Measurements {
+    let floods = classes.iter().map(|class| (*class, 10.0)).collect();
+    let scenario =
+        Scenario { floods, link_factor, gateway_count: 1, ..Scenario::new(&[behavior], 0.02) };
+    let measurements = check_scenario(scenario);
+    for flood in &measurements.floods {
+        assert_eq!((flood.flooding_client.failed, flood.modest_client.failed), (0, 0), "{flood:?}");
+        assert!(flood.modest_client.served > 0, "{flood:?}");
+    }
+    measurements
+}
+
+#[test]
+fn each_class_keeps_the_capacity_of_a_slow_validator_under_overload() {
+    FloodClass::ALL.par_iter().for_each(|class| {
+        let flood = check_floods(Behavior::Down, &[*class], 10.0).floods[0];
+        assert!(flood.goodput_ratio >= 0.85, "{flood:?}");
+    });
+}
+
+#[test]
+fn no_class_times_out_or_stops_payments_on_a_limited_link() {
+    FloodClass::ALL
+        .par_iter()
+        .for_each(|class| _ = check_floods(Behavior::Silent, &[*class], 0.25));
+}
+
+#[test]
+fn all_classes_are_served_while_all_are_overloaded() {
+    [(Behavior::Down, 10.0), (Behavior::Silent, 1.0)].par_iter().for_each(
+        |(behavior, link_factor)| _ = check_floods(*behavior, &FloodClass::ALL, *link_factor),
+    );
 }

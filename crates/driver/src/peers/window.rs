@@ -168,7 +168,7 @@ impl Window {
         self.requests.push_back(OpenRequest { id, cost, send_time: now });
         self.open_cost += cost;
         self.last_request_time = now;
-        if self.class == RequestClass::Vote && self.is_full(now) {
+        if self.class != RequestClass::Query && self.is_full(now) {
             self.earned_window.record_limit(now);
         }
     }

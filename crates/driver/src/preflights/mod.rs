@@ -149,6 +149,7 @@ impl<T: Clone> Preflights<T> {
             for batch in &mut self.batches[polled_count..] {
                 batch.poll(context, &self.announcements, &mut self.budgets, &mut corrected);
             }
+            context.output.answered.extend(corrected.iter().map(|entry| entry.tag.clone()));
             corrected.into_iter().for_each(|entry| self.push_entry(entry));
             polled_count = self.batches.len();
             if !self.is_batch_held {

@@ -132,7 +132,7 @@ impl<T: Clone> Expiries<T> {
         request_id: u64,
         response: Response,
     ) {
-        let Some(OpenBatch { round, tally, .. }) = self.batches.get_mut(&request_id) else {
+        let Some(OpenBatch { round, tally, ids, .. }) = self.batches.get_mut(&request_id) else {
             return;
         };
         if !round.record_response(validator) {
@@ -140,7 +140,12 @@ impl<T: Clone> Expiries<T> {
         }
         match response {
             Response::Vote(reply) => {
+                let had_quorum = tally.iter_votes().len() >= context.get_quorum();
                 tally.add_reply(context, &mut self.announcements, validator, reply, None);
+                if !had_quorum && tally.iter_votes().len() >= context.get_quorum() {
+                    let submitters = ids.iter().filter_map(|id| self.submitters.get(id)).flatten();
+                    context.output.answered.extend(submitters.map(|each| each.tag.clone()));
+                }
             }
             _ => round.record_failure(validator),
         }

@@ -4,7 +4,7 @@
 //! enters it, since Byzantine validators control f of each.
 //!
 //! Resubmissions are as many as the admitted payments. Every other class has a budget per second, so no
-//! class can displace another.
+//! class can displace another, and a [`ClassWindow`] for links and validators that carry less than that.
 
 use std::time::Duration;
 
@@ -12,8 +12,14 @@ use quorumpay_client::{
     Operation,
     driver::{Driver, RateWindow, RecordStatistics, TransferClass},
 };
-use quorumpay_protocol::{codec, cost::BASE_REQUEST_COST, preflight::Predicate};
+use quorumpay_protocol::{
+    codec,
+    cost::{BASE_REQUEST_COST, RequestClass},
+    preflight::Predicate,
+};
 use quorumpay_sansio::Budget;
+
+use super::class_window::{ClassWindow, Release};
 
 /// The encoded size of a payment with a short memo.
 pub const PAYMENT_BYTES: usize = 160;
@@ -48,6 +54,11 @@ const MIN_EXPIRY_COST: usize = 512;
 /// 2,000 revocations and their cancellations per second, whose proofs have 27 votes. Each pair also needs
 /// two proposals.
 const EXPIRY_BYTES_PER_S: usize = 2000 * (MIN_EXPIRY_COST + 2560);
+/// The minimum window of the other classes: 1,600 preflights, or 80 ms of a link with 25 Mbit/s.
+const MIN_CLASS_WINDOW: usize = 256 << 10;
+/// A certificate or an expiry request enlarges its window by at most this much. Anyone can repeat a long one, so
+/// those take turns in the minimum window.
+const MAX_EARNED_COST: usize = 8 << 10;
 /// A budget with a longer debt is charged no more, so that one client cannot close a class for long.
 const MAX_DEBT_DURATION: Duration = Duration::from_secs(1);
 /// A budget holds the work of one of this many parts of a second, which is the longest batch interval.
@@ -133,6 +144,26 @@ impl Class {
         if self == Self::Restricted { TransferClass::Restricted } else { TransferClass::Regular }
     }
 
+    /// Returns whether the class has a [`ClassWindow`].
+    pub fn has_class_window(self) -> bool {
+        !matches!(self, Self::Payment | Self::Resubmission | Self::Restricted)
+    }
+
+    /// Returns the part of a served operation's `cost` that enlarges the window.
+    pub fn get_earned_cost(self, cost: usize) -> usize {
+        if matches!(self, Self::Certificate | Self::Expiry) {
+            cost.min(MAX_EARNED_COST)
+        } else {
+            cost
+        }
+    }
+
+    fn create_window(self) -> Option<ClassWindow> {
+        // Most of a query's cost is fixed, and takes no bytes of a link.
+        let min_size = if self == Self::Query { 2 * MIN_CLASS_WINDOW } else { MIN_CLASS_WINDOW };
+        self.has_class_window().then(|| ClassWindow::new(min_size))
+    }
+
     fn create_budget(self) -> Option<Budget> {
         let bytes_per_s = match self {
             Self::Payment | Self::Resubmission => return None,
@@ -160,6 +191,9 @@ pub struct Admission {
     slow_growth_end: Duration,
     /// Indexed by [`Class`].
     budgets: [Option<Budget>; Class::ALL.len()],
+    windows: [Option<ClassWindow>; Class::ALL.len()],
+    /// That of the last certified payments, which may have needed more distant validators than the best quorum.
+    base_latency: Duration,
 }
 
 impl Admission {
@@ -171,6 +205,8 @@ impl Admission {
             batch_window: RateWindow::default(),
             slow_growth_end: Duration::ZERO,
             budgets,
+            windows: Class::ALL.map(Class::create_window),
+            base_latency: Duration::ZERO,
         }
     }
 
@@ -188,31 +224,29 @@ impl Admission {
     ) -> Option<Duration> {
         let budget_time =
             self.budgets[class as usize].map_or(now, |budget| budget.get_available_time());
-        match self.get_window_room(now, class, driver) {
-            // Their signatures too are verified together, just before their batch leaves.
-            None if class == Class::Preflight => {
-                Some(budget_time.max(driver.get_next_preflight_time()))
+        let room = self.get_window_room(now, class, driver);
+        // Signatures are verified just before their batch leaves, and so all together.
+        let batch_time = match class {
+            _ if room == 0 => return None,
+            Class::Payment | Class::Restricted => {
+                driver.get_next_batch_time(self.is_full_batch(now, class, room.min(queued_cost)))
             }
-            None if class == Class::Proposal => {
-                Some(budget_time.max(driver.get_next_proposal_time()))
-            }
-            None => Some(budget_time),
-            Some(0) => None,
-            // Signatures are verified just before their batch leaves, and so all together.
-            Some(room) => {
-                let is_full = self.is_full_batch(now, class, room.min(queued_cost));
-                Some(budget_time.max(driver.get_next_batch_time(is_full)))
-            }
-        }
+            Class::Preflight => driver.get_next_preflight_time(),
+            Class::Proposal => driver.get_next_proposal_time(),
+            _ => budget_time,
+        };
+        Some(budget_time.max(batch_time))
     }
 
     /// Returns the cost that `class` can admit at its admission time.
     pub fn get_room<T: Clone>(&self, now: Duration, class: Class, driver: &Driver<T>) -> usize {
-        let balance = self.budgets[class as usize].map(|budget| budget.get_balance(now));
-        let batch_limit = self.get_batch_limit(now);
-        let window_room =
-            self.get_window_room(now, class, driver).map(|room| room.min(batch_limit));
-        balance.into_iter().chain(window_room).min().unwrap_or(usize::MAX)
+        let budget = self.budgets[class as usize];
+        let batch_limit = match class {
+            Class::Payment | Class::Restricted => self.get_batch_limit(now),
+            _ => self.get_class_window(now, class).div_ceil(MIN_BATCHES_PER_WINDOW),
+        };
+        let room = self.get_window_room(now, class, driver).min(batch_limit);
+        budget.map_or(room, |budget| budget.get_balance(now).min(room))
     }
 
     /// Returns whether `cost` fills a batch of payments, which does not wait for a long batching delay.
@@ -226,6 +260,35 @@ impl Admission {
         {
             budget.withdraw_cost(now, cost);
         }
+    }
+
+    /// Records admitted operations, which `has_remainder` if others are left in their queue.
+    pub fn occupy_window(&mut self, now: Duration, class: Class, cost: usize, has_remainder: bool) {
+        if let Some(window) = &mut self.windows[class as usize] {
+            window.add_cost(cost);
+            if has_remainder {
+                window.record_limit(now);
+            }
+        }
+    }
+
+    pub fn release_window<T: Clone>(
+        &mut self,
+        now: Duration,
+        class: Class,
+        release: Release,
+        driver: &Driver<T>,
+    ) {
+        let Some(window) = &mut self.windows[class as usize] else { return };
+        let (request_class, round_count) = match class {
+            // The guess of a displayed state precedes its batch.
+            Class::Read => (RequestClass::Read, 2),
+            Class::Preflight => (RequestClass::Preflight, 1),
+            Class::Proposal | Class::Query => (RequestClass::Query, 1),
+            _ => (RequestClass::Vote, 1),
+        };
+        let round_trip = driver.get_quorum_round_trip(now, request_class).max(self.base_latency);
+        window.release_cost(now, release, round_trip * round_count);
     }
 
     /// Adds `cost` to the budget of restricted clients.
@@ -251,6 +314,7 @@ impl Admission {
     pub fn record_certified(&mut self, now: Duration, record: &RecordStatistics) {
         let RecordStatistics { byte_count, latency, base_latency, .. } = *record;
         self.earned_window.record_completion(now, byte_count, latency, base_latency);
+        self.base_latency = base_latency;
         let base_latency = if now < self.slow_growth_end { Duration::ZERO } else { base_latency };
         self.batch_window.record_completion(now, byte_count, latency, base_latency);
         self.deposit_restricted(record.byte_count / CERTIFIED_PER_RESTRICTED);
@@ -261,27 +325,30 @@ impl Admission {
         window.div_ceil(MIN_BATCHES_PER_WINDOW)
     }
 
+    /// Each payment of a wallet follows a preflight or two proposals. So those have at least the window that
+    /// payments have earned, and a step in load need not open two windows in series.
+    fn get_class_window(&self, now: Duration, class: Class) -> usize {
+        let Some(window) = &self.windows[class as usize] else { return usize::MAX };
+        match class {
+            Class::Preflight | Class::Proposal => window.get_size(now).max(self.get_window(now)),
+            _ => window.get_size(now),
+        }
+    }
+
     /// Restricted clients have a window of their own, so they never take the room of others.
-    fn get_window_room<T: Clone>(
-        &self,
-        now: Duration,
-        class: Class,
-        driver: &Driver<T>,
-    ) -> Option<usize> {
-        let window = match class {
-            Class::Payment => self.get_window(now),
-            Class::Restricted => self.get_window(now).div_ceil(CERTIFIED_PER_RESTRICTED),
-            Class::Certificate
-            | Class::Resubmission
-            | Class::Preflight
-            | Class::Read
-            | Class::Proposal
-            | Class::Query
-            | Class::Expiry => return None,
+    fn get_window_room<T: Clone>(&self, now: Duration, class: Class, driver: &Driver<T>) -> usize {
+        let get_open_bytes = || driver.get_open_bytes(class.get_transfer_class());
+        let (window, open_cost) = match (class, &self.windows[class as usize]) {
+            (Class::Payment, _) => (self.get_window(now), get_open_bytes()),
+            (Class::Restricted, _) => {
+                let window = self.get_window(now).div_ceil(CERTIFIED_PER_RESTRICTED);
+                return window.saturating_sub(get_open_bytes());
+            }
+            (_, Some(window)) => (self.get_class_window(now, class), window.get_open_cost()),
+            (_, None) => return usize::MAX,
         };
-        let room = window.saturating_sub(driver.get_open_bytes(class.get_transfer_class()));
+        let room = window.saturating_sub(open_cost);
         // A batch for the last of the window would cost as much as a full one.
-        let is_too_small = class == Class::Payment && room < window / (2 * MIN_BATCHES_PER_WINDOW);
-        Some(if is_too_small { 0 } else { room })
+        if room < window / (2 * MIN_BATCHES_PER_WINDOW) { 0 } else { room }
     }
 }

@@ -11,9 +11,11 @@
 //! the jobs of [`GatewayMachine::admit_operations`] and calls [`GatewayMachine::poll`].
 
 mod admission;
+mod class_window;
 mod clients;
 mod fair_queue;
 mod large_replies;
+mod releases;
 mod round_robin;
 mod verification;
 
@@ -31,6 +33,7 @@ use quorumpay_client::{
 };
 use quorumpay_protocol::{Network, codec::get_encoded_length};
 use quorumpay_sansio::Timer;
+use releases::Releases;
 pub use verification::{VerificationJob, VerificationResult};
 
 /// An operation that has waited this long is shed. A pause of a needed validator rarely lasts longer, and
@@ -55,6 +58,25 @@ pub struct OpenOperation<T> {
     class: Class,
     cost: u32,
     notify_spendable: bool,
+    /// Both are set at its admission to a class's window. The serials of open operations differ.
+    serial: u32,
+    queueing_us: u32,
+}
+
+impl<T> OpenOperation<T> {
+    fn new(tag: T, arrival_time: Duration, client: ClientId, class: Class, cost: usize) -> Self {
+        let cost = cost as u32;
+        Self {
+            tag,
+            arrival_time,
+            client,
+            class,
+            cost,
+            notify_spendable: false,
+            serial: 0,
+            queueing_us: 0,
+        }
+    }
 }
 
 /// The stages of the payments of one admission.
@@ -71,11 +93,15 @@ pub struct GatewayMachine<T> {
     /// Indexed by [`Class`].
     queues: [FairQueue<(OpenOperation<T>, Operation)>; Class::ALL.len()],
     admission: Admission,
+    releases: Releases,
+    next_serial: u32,
     clients: Clients,
     /// Indexed by whether the client is restricted.
     large_reply_budgets: [LargeReplyBudget; 2],
     /// Indexed by [`Class`]: whether its [`VerificationJob`] is running.
     is_verifying: [bool; Class::ALL.len()],
+    /// Whether preflights have been verified since the last poll.
+    has_new_preflights: bool,
     /// Replies that did not come from the driver.
     completions: Vec<Completion<OpenOperation<T>>>,
     /// Frames that wait for the next batch.
@@ -109,9 +135,12 @@ impl<T: Clone + Send> GatewayMachine<T> {
                 })
             }),
             admission: Admission::new(max_in_flight.saturating_mul(PAYMENT_BYTES)),
+            releases: Releases::default(),
+            next_serial: 0,
             clients: Clients::default(),
             large_reply_budgets: Default::default(),
             is_verifying: Default::default(),
+            has_new_preflights: false,
             completions: Vec::new(),
             deferred_frames: Vec::new(),
             payment_times: None,
@@ -140,12 +169,8 @@ impl<T: Clone + Send> GatewayMachine<T> {
             }
             let notify_spendable = operation.is_spendable_requested();
             let open = OpenOperation {
-                tag,
-                arrival_time: now,
-                client,
-                class,
-                cost: cost as u32,
                 notify_spendable,
+                ..OpenOperation::new(tag, now, client, class, cost)
             };
             self.open_count += 1;
             self.queue_operation(open, operation);
@@ -164,8 +189,7 @@ impl<T: Clone + Send> GatewayMachine<T> {
     ) {
         self.clients.record_admitted(now, client, cost);
         self.open_count += 1;
-        let (class, cost) = (Class::Payment, cost as u32);
-        let tag = OpenOperation { tag, arrival_time, client, class, cost, notify_spendable: false };
+        let tag = OpenOperation::new(tag, arrival_time, client, Class::Payment, cost);
         self.completions.push(Completion { tag, reply });
     }
 
@@ -185,6 +209,7 @@ impl<T: Clone + Send> GatewayMachine<T> {
     pub fn handle_verification(&mut self, now: Duration, result: VerificationResult<T>) {
         let VerificationResult { class, cost, chunks } = result;
         self.set_verifying(class, false);
+        self.has_new_preflights |= class == Class::Preflight;
         for (valid, mut invalid) in chunks {
             self.completions.append(&mut invalid);
             for (open, operation) in valid {
@@ -214,6 +239,7 @@ impl<T: Clone + Send> GatewayMachine<T> {
         self.timer = Timer::new(now);
         self.shed_expired_operations(now);
         let mut output = self.driver.poll(now);
+        self.has_new_preflights = false;
         output.completions.append(&mut self.completions);
         self.account_for_output(now, &mut output);
         self.defer_frames(&mut output.frames);
@@ -297,6 +323,9 @@ impl<T: Clone + Send> GatewayMachine<T> {
             let cost = group.iter().map(|(open, _)| open.cost as usize).sum();
             self.clients.record_admitted(now, group[0].0.client, cost);
         }
+        if class.has_class_window() {
+            self.occupy_window(now, class, &mut operations);
+        }
         if class == Class::Payment {
             let oldest_time = operations.iter().map(|(open, _)| open.arrival_time).min();
             self.payment_times = oldest_time.map(|time| (now, time));
@@ -312,13 +341,30 @@ impl<T: Clone + Send> GatewayMachine<T> {
         VerificationJob { network, unix_time, class, cost, operations }
     }
 
-    /// The batch that is due waits for its payments. Otherwise a retry would use up their interval.
+    fn occupy_window(
+        &mut self,
+        now: Duration,
+        class: Class,
+        operations: &mut [(OpenOperation<T>, Operation)],
+    ) {
+        let mut cost = 0;
+        for (open, _) in operations {
+            self.next_serial = self.next_serial.wrapping_add(1);
+            open.serial = self.next_serial;
+            open.queueing_us = now.saturating_sub(open.arrival_time).as_micros() as u32;
+            cost += open.cost as usize;
+        }
+        self.admission.occupy_window(now, class, cost, !self.queues[class as usize].is_empty());
+    }
+
+    /// The batch that is due waits for its payments. Otherwise a retry would use up their interval. Verified
+    /// preflights wait for no further job, because under an overload one job follows another.
     fn set_verifying(&mut self, class: Class, is_verifying: bool) {
         self.is_verifying[class as usize] = is_verifying;
         if class == Class::Payment {
             self.driver.set_batch_held(is_verifying);
         } else if class == Class::Preflight {
-            self.driver.set_preflights_held(is_verifying);
+            self.driver.set_preflights_held(is_verifying && !self.has_new_preflights);
         }
     }
 
@@ -366,6 +412,13 @@ impl<T: Clone + Send> GatewayMachine<T> {
 
     fn account_for_output(&mut self, now: Duration, output: &mut DriverOutput<OpenOperation<T>>) {
         output.records.iter().for_each(|record| self.admission.record_certified(now, record));
+        for (class, release) in
+            Class::ALL.into_iter().zip(self.releases.collect_releases(now, output))
+        {
+            if let Some(release) = release {
+                self.admission.release_window(now, class, release, &self.driver);
+            }
+        }
         for open in output.unproductive.iter().filter(|open| open.class != Class::Resubmission) {
             self.charge_unproductive(now, open, open.cost as usize);
         }

@@ -8,3 +8,4 @@ mod isolation;
 mod preflights;
 mod simulation;
 mod verification;
+mod windows;

@@ -76,3 +76,17 @@ fn flood_of_refused_preflights_is_restricted() {
     });
     assert!(predicate_count < 100_000, "{predicate_count} predicates for 200,000 operations");
 }
+
+#[test]
+fn batches_leave_while_one_verification_follows_another() {
+    let mut simulation = Simulation::new();
+    simulation.verification_delay_ms = 10;
+    let tags = Vec::from_iter((0..1000).map(|account| {
+        let tag = submit_preflight(&mut simulation, account);
+        simulation.run_for(1);
+        tag
+    }));
+    simulation.run_until_idle();
+    let latency = get_max_proof_latency(&simulation, &tags);
+    assert!(latency < Duration::from_millis(50), "{latency:?}");
+}

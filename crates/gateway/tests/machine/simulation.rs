@@ -175,14 +175,20 @@ impl<const N: usize> Simulation<N> {
         })
     }
 
-    fn poll_machine(&mut self) {
-        self.cluster.now = self.cluster.now.max(self.now);
-        let end_time = self.now + Duration::from_millis(self.verification_delay_ms);
-        let jobs = self.machine.admit_operations(self.now);
-        self.verifications.extend(jobs.into_iter().map(|job| (end_time, job.run())));
+    fn finish_verifications(&mut self) {
         for (_, result) in self.verifications.extract_if(.., |(time, _)| *time <= self.now) {
             self.machine.handle_verification(self.now, result);
         }
+    }
+
+    fn poll_machine(&mut self) {
+        self.cluster.now = self.cluster.now.max(self.now);
+        let end_time = self.now + Duration::from_millis(self.verification_delay_ms);
+        // Like the engine, it starts jobs between a result and the next poll.
+        self.finish_verifications();
+        let jobs = self.machine.admit_operations(self.now);
+        self.verifications.extend(jobs.into_iter().map(|job| (end_time, job.run())));
+        self.finish_verifications();
         let output = self.machine.poll(self.now);
         for completion in output.completions {
             let (tag, latency) = (completion.tag.tag, self.now - completion.tag.arrival_time);

@@ -3,16 +3,24 @@
 
 use std::time::Duration;
 
-use quorumpay_protocol::message::{Request, Response};
+use quorumpay_protocol::{
+    Transfer,
+    message::{Request, Response},
+};
 
 /// A signature, or the verification of a certificate, and the wake-ups.
-const REQUEST_COST: Duration = Duration::from_micros(500);
+pub const REQUEST_COST: Duration = Duration::from_micros(500);
 /// Decoding, hashing and the state check.
 const RECEIVE_COST: Duration = Duration::from_micros(50);
 /// The sender's signature, the lock, and applying the transfer.
 const ACCEPT_COST: Duration = Duration::from_micros(200);
 const APPLY_COST: Duration = Duration::from_micros(30);
 pub const READ_COST: Duration = Duration::from_micros(20);
+pub const PREDICATE_COST: Duration = Duration::from_micros(100);
+pub const PROPOSAL_COST: Duration = Duration::from_micros(400);
+pub const EXPIRY_COST: Duration = Duration::from_millis(1);
+/// Each output of a record's transfer beyond the first.
+pub const OUTPUT_COST: Duration = Duration::from_micros(10);
 pub const TRANSFER_COST: Duration = RECEIVE_COST.saturating_add(ACCEPT_COST);
 /// An honest validator that is not slow takes this many times less.
 pub const NORMAL_SPEEDUP: f64 = 4.0;
@@ -32,8 +40,19 @@ pub fn compute_service_time(request: &Request, response: &Response) -> Duration 
             }
             (Request::Apply(records), ..) => {
                 let records = records.iter().filter_map(|record| record.decode().ok());
-                per_item(RECEIVE_COST + APPLY_COST, records.map(|each| each.transfers.len()).sum())
+                let transfers = records.flat_map(|record| record.transfers);
+                let get_cost = |transfer: Transfer| {
+                    let output_count = transfer.count_outputs().saturating_sub(1);
+                    RECEIVE_COST + APPLY_COST + per_item(OUTPUT_COST, output_count)
+                };
+                transfers.map(get_cost).sum()
             }
+            (Request::Preflight(batch), ..) => per_item(PREDICATE_COST, batch.count_predicates()),
+            (Request::PrefixedPreflight(prefixed), ..) => {
+                per_item(PREDICATE_COST, prefixed.decode_batch().0.count_predicates())
+            }
+            (Request::ProposeBatch(batch), ..) => per_item(PROPOSAL_COST, batch.0.len()),
+            (Request::ExpiryVote(batch), ..) => per_item(EXPIRY_COST, batch.get_requests().len()),
             (Request::ReadAccounts(addresses), ..) => per_item(READ_COST, addresses.len()),
             (Request::Read(read) | Request::ReadPartial(read), ..) => {
                 per_item(READ_COST, read.addresses.len())

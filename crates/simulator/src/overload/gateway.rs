@@ -3,7 +3,10 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use quorumpay_client::stream::{FrameBuilder, PROBE_FRAME, TaggedOperation, decode_frame};
+use quorumpay_client::{
+    Operation, Reply,
+    stream::{FrameBuilder, PROBE_FRAME, TaggedOperation, decode_frame},
+};
 use quorumpay_driver::{DriverConfig, TransferClass};
 use quorumpay_gateway::{ClientId, GatewayMachine};
 use quorumpay_protocol::Network;
@@ -15,6 +18,8 @@ use super::{
 /// The bytes of a payment to one validator. The links together carry the capacity to all validators, and
 /// as much again for certificates, reads and replies.
 const LINK_BYTES_PER_PAYMENT: f64 = 2.0 * 150.0;
+/// The source number of the first flood's client. Its operations and replies take no bandwidth.
+const FIRST_FLOOD_SOURCE: usize = 1000;
 
 #[derive(Clone, Copy)]
 pub enum Destination {
@@ -30,6 +35,8 @@ pub struct GatewayHost {
     link_bytes_per_s: f64,
     /// Each with the time at which it has left.
     frames: Vec<(Duration, Destination, Bytes)>,
+    /// Each with the index of its client.
+    pub flood_replies: Vec<(usize, Reply)>,
 }
 
 impl GatewayHost {
@@ -47,6 +54,7 @@ impl GatewayHost {
             link.add_slowdown(outage, 4.0);
         }
         let total_bytes_per_s = scenario.get_capacity()
+            * scenario.link_factor
             * LINK_BYTES_PER_PAYMENT
             * scenario.get_validator_count() as f64;
         Self {
@@ -55,6 +63,7 @@ impl GatewayHost {
             link,
             link_bytes_per_s: total_bytes_per_s / scenario.gateway_count as f64,
             frames: Vec::new(),
+            flood_replies: Vec::new(),
         }
     }
 
@@ -65,6 +74,12 @@ impl GatewayHost {
         let operations: Vec<TaggedOperation> =
             decode_frame(&frame).expect("the router's frames decode");
         let operations = operations.into_iter().map(|(tag, operation)| ((source, tag), operation));
+        self.machine.submit_operations(START_TIME + now, ClientId(source as u64), operations);
+    }
+
+    pub fn submit_flood(&mut self, now: Duration, client: usize, operations: Vec<Operation>) {
+        let source = FIRST_FLOOD_SOURCE + client;
+        let operations = operations.into_iter().map(|operation| ((source, 0), operation));
         self.machine.submit_operations(START_TIME + now, ClientId(source as u64), operations);
     }
 
@@ -91,7 +106,10 @@ impl GatewayHost {
         let mut replies = BTreeMap::<_, Vec<_>>::new();
         for completion in output.completions {
             let (source, tag) = completion.tag.tag;
-            replies.entry(source).or_default().push((tag, completion.reply));
+            match source.checked_sub(FIRST_FLOOD_SOURCE) {
+                Some(client) => self.flood_replies.push((client, completion.reply)),
+                None => replies.entry(source).or_default().push((tag, completion.reply)),
+            }
         }
         for (source, replies) in replies {
             let mut builder = FrameBuilder::default();

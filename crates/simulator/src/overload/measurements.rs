@@ -2,7 +2,7 @@
 
 use std::{fmt, ops::Range, time::Duration};
 
-use super::{Scenario, scenario::WARM_UP, source::Payment};
+use super::{FloodMeasurements, Scenario, scenario::WARM_UP, source::Payment};
 
 const GOODPUT_WINDOW: Duration = Duration::from_secs(2);
 /// The windows overlap, and start at multiples of this.
@@ -26,6 +26,7 @@ pub struct Measurements {
     pub recovery_time: Duration,
     /// For each second, the final payments and the highest latency of its arrivals.
     pub timeline: Vec<(usize, Duration)>,
+    pub floods: Vec<FloodMeasurements>,
 }
 
 impl Measurements {
@@ -34,6 +35,7 @@ impl Measurements {
         payments: &[Payment],
         apply_periods: &[Range<Duration>],
         vote_amplification: f64,
+        floods: Vec<FloodMeasurements>,
     ) -> Self {
         let (end, outage) = (scenario.get_duration(), scenario.get_outage());
         let get_latency =
@@ -88,6 +90,7 @@ impl Measurements {
         Self {
             goodput_ratio: ratios.fold(f64::INFINITY, f64::min),
             vote_amplification,
+            floods,
             recovery_time: recovery_time.unwrap_or_default(),
             timeline: seconds
                 .map(|[start, end]| (count_final(start, end), find_max_latency(start, end)))
@@ -104,7 +107,8 @@ impl Measurements {
 
 impl fmt::Display for Measurements {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { goodput_ratio, vote_amplification, recovery_time, timeline } = self;
+        let Self { goodput_ratio, vote_amplification, recovery_time, timeline, floods } = self;
+        floods.iter().try_for_each(|flood| writeln!(formatter, "{flood:.2?}"))?;
         write!(
             formatter,
             "goodput {:.1}%, vote amplification {vote_amplification:.3}, recovery {recovery_time:.1?}; final payments/highest latency in ms, by second:",

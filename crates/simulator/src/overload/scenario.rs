@@ -5,7 +5,10 @@ use std::{ops::Range, time::Duration};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::costs::{READ_COST, TRANSFER_COST};
+use super::{
+    FloodClass,
+    costs::{READ_COST, TRANSFER_COST},
+};
 use crate::environment::Draw;
 
 /// The clock of every process at the start.
@@ -79,6 +82,10 @@ pub struct Scenario {
     /// Whether there are also reads, replays, overdrafts, future sequences and equivocations.
     pub has_mixed_traffic: bool,
     pub disturbance: Disturbance,
+    /// The other classes that are overloaded, each with its load as a multiple of its capacity.
+    pub floods: Vec<(FloodClass, f64)>,
+    /// The gateways' bandwidth, as a multiple of what the capacity for payments needs with other traffic.
+    pub link_factor: f64,
 }
 
 impl Scenario {
@@ -92,6 +99,8 @@ impl Scenario {
             load_factor,
             has_mixed_traffic: false,
             disturbance: Disturbance::None,
+            floods: Vec::new(),
+            link_factor: 1.0,
         }
     }
 

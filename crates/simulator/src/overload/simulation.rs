@@ -15,9 +15,10 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::{
-    Behavior, Measurements, Scenario,
+    Behavior, FloodMeasurements, Measurements, Scenario,
+    flood::{FLOOD_ACCOUNT_COUNT, FloodClient, MODEST_SHARE},
     gateway::{Destination, GatewayHost},
-    scenario::START_TIME,
+    scenario::{START_TIME, WARM_UP},
     source::{INITIAL_BALANCE, Sources},
     validator::ValidatorHost,
 };
@@ -54,6 +55,8 @@ struct Simulation<'a> {
     validators: Vec<ValidatorHost>,
     gateways: Vec<GatewayHost>,
     sources: Sources,
+    /// The flooding and the modest client of each flood.
+    flood_clients: Vec<FloodClient>,
     /// The signatures of the distinct transfers in all vote requests. A replay is new at each gateway.
     /// Never iterated.
     admitted: HashSet<(Signature, Option<usize>)>,
@@ -73,11 +76,24 @@ pub fn run_scenario(scenario: &Scenario) -> Measurements {
     let requested_count = honest.map(|host| host.requested_count).max().unwrap_or(0);
     let amplification = requested_count as f64 / simulation.admitted.len() as f64;
     let slow = simulation.validators.last().expect("the committee is not empty");
+    let measured_s = (scenario.get_duration() - WARM_UP).as_secs_f64();
+    let measure_flood = |(&(class, _), clients): (_, &[FloodClient])| {
+        let [flooding_client, modest_client] = [0, 1].map(|index| clients[index].reply_counts);
+        let rate = (flooding_client.served + modest_client.served) as f64 / measured_s;
+        FloodMeasurements {
+            class,
+            goodput_ratio: rate / class.get_capacity(),
+            flooding_client,
+            modest_client,
+        }
+    };
+    let floods = scenario.floods.iter().zip(simulation.flood_clients.chunks(2)).map(measure_flood);
     Measurements::compute(
         scenario,
         &simulation.sources.payments,
         &slow.apply_periods,
         amplification,
+        floods.collect(),
     )
 }
 
@@ -86,11 +102,20 @@ impl<'a> Simulation<'a> {
         let mut random = ChaCha8Rng::seed_from_u64(scenario.seed);
         let payment_count =
             scenario.get_rate(Duration::MAX) * scenario.get_duration().as_secs_f64();
-        let balances = vec![INITIAL_BALANCE; (1.1 * payment_count) as usize];
+        let payer_count = (1.1 * payment_count) as usize;
+        let flood_account_count = 2 * scenario.floods.len() * FLOOD_ACCOUNT_COUNT;
+        let balances = vec![INITIAL_BALANCE; payer_count + flood_account_count];
         let Cluster { test, nodes, .. } =
             Cluster::start(TestNetwork::new(scenario.get_validator_count(), &balances));
         let validators = Vec::from_iter(nodes.into_iter().enumerate().map(|(index, node)| {
             ValidatorHost::new(scenario, node, ResponseMutator::for_validator(&test, index))
+        }));
+        let loads = scenario
+            .floods
+            .iter()
+            .flat_map(|&(class, load)| [(class, load), (class, MODEST_SHARE)]);
+        let flood_clients = Vec::from_iter(loads.enumerate().map(|(index, (class, load))| {
+            FloodClient::new(&test, class, load, payer_count + index * FLOOD_ACCOUNT_COUNT)
         }));
         let network = add_gateways(&test.network, scenario.gateway_count);
         let gateways = Vec::from_iter((0..scenario.gateway_count).map(|_| {
@@ -112,6 +137,7 @@ impl<'a> Simulation<'a> {
             event_count: 0,
             timeouts: BTreeMap::new(),
             sources: Sources::new(scenario, &network, &mut random),
+            flood_clients,
             random,
             validators,
             gateways,
@@ -140,6 +166,7 @@ impl<'a> Simulation<'a> {
         match event {
             Event::Arrivals => {
                 (0..self.sources.sources.len()).for_each(|source| self.submit_arrivals(source));
+                self.submit_floods();
                 self.schedule_event(now + ARRIVAL_INTERVAL, Event::Arrivals);
             }
             Event::Timeout(Process::Source(source)) => self.poll_source(source),
@@ -185,6 +212,17 @@ impl<'a> Simulation<'a> {
         self.poll_source(source);
     }
 
+    fn submit_floods(&mut self) {
+        if self.flood_clients.is_empty() {
+            return;
+        }
+        let gateway = self.random.random_range(0..self.gateways.len());
+        for (index, client) in self.flood_clients.iter_mut().enumerate() {
+            self.gateways[gateway].submit_flood(self.now, index, client.take_arrivals(self.now));
+        }
+        self.poll_gateway(gateway);
+    }
+
     fn serve_request(&mut self, validator: usize, gateway: usize, frame: &[u8]) {
         let Envelope::<Request> { id, body } =
             codec::decode(frame).expect("the driver's frames decode");
@@ -219,6 +257,11 @@ impl<'a> Simulation<'a> {
                 ),
             };
             self.schedule_event(time + delay, event);
+        }
+        for (client, reply) in
+            self.gateways[gateway].flood_replies.drain(..).filter(|_| self.now >= WARM_UP)
+        {
+            self.flood_clients[client].record_reply(&reply);
         }
         self.set_timeout(
             Process::Gateway(gateway),
