@@ -30,6 +30,11 @@ pub struct Charge {
 }
 
 impl Charge {
+    /// Returns whether it takes the room of several blocked transfers.
+    pub fn is_long(self) -> bool {
+        self.byte_count as usize > MAX_BLOCKED_BYTES / MAX_BLOCKED_TRANSFERS
+    }
+
     fn get_blocked_bytes(self) -> usize {
         (self.byte_count as usize).max(MAX_BLOCKED_BYTES / MAX_BLOCKED_TRANSFERS)
     }

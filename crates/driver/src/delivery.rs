@@ -72,6 +72,8 @@ impl<T> DeliverySubscribers<T> {
 
 enum Payload {
     Record(Arc<HashedRecord>),
+    /// One that a client has supplied or asked for again. It is secondary to the gateway's own records.
+    ClientRecord(Arc<HashedRecord>),
     /// A validator that lacks the transfer declines it until its relay has fetched the record.
     Payment(Box<PaymentCertificate>),
 }
@@ -79,21 +81,23 @@ enum Payload {
 impl Payload {
     fn build_request(&self) -> Request {
         match self {
-            Self::Record(hashed) => Request::Apply(vec![hashed.record.encode()]),
+            Self::Record(hashed) | Self::ClientRecord(hashed) => {
+                Request::Apply(vec![hashed.record.encode()])
+            }
             Self::Payment(payment) => Request::ApplyPayment(payment.clone()),
         }
     }
 
     fn get_class(&self) -> RequestClass {
         match self {
-            Self::Record(_) => RequestClass::Certificate,
+            Self::Record(_) | Self::ClientRecord(_) => RequestClass::Certificate,
             Self::Payment(_) => RequestClass::Query,
         }
     }
 
     fn get_weight(&self) -> usize {
         match self {
-            Self::Record(hashed) => get_record_weight(hashed),
+            Self::Record(hashed) | Self::ClientRecord(hashed) => get_record_weight(hashed),
             Self::Payment(_) => VOTES_WEIGHT,
         }
     }
@@ -123,7 +127,12 @@ struct Delivery<T> {
 
 impl<T> Delivery<T> {
     fn send_record(&mut self, context: &mut Context<T>) {
-        let validators = self.unsent & context.peers.get_available(self.payload.get_class());
+        if self.unsent.is_empty() {
+            return;
+        }
+        let is_secondary = matches!(self.payload, Payload::ClientRecord(_));
+        let validators =
+            self.unsent & context.peers.find_available(self.payload.get_class(), is_secondary);
         let (holders, others) = (validators & self.holders, validators - self.holders);
         if let Payload::Record(hashed) = &self.payload
             && !holders.is_empty()
@@ -133,9 +142,10 @@ impl<T> Delivery<T> {
             context.send_request(holders, &EncodedRequest::new(self.id, certify));
         }
         if !others.is_empty() {
-            let request = self
-                .apply_request
-                .get_or_insert_with(|| EncodedRequest::new(self.id, self.payload.build_request()));
+            let request = self.apply_request.get_or_insert_with(|| EncodedRequest {
+                is_secondary,
+                ..EncodedRequest::new(self.id, self.payload.build_request())
+            });
             context.send_request(others, request);
         }
         self.unsent = self.unsent - validators;
@@ -272,7 +282,9 @@ impl<T> Deliveries<T> {
         let record = (certified.to_certificate().to_record())
             .and_then(|record| record.compute_hashes(context.network.get_id()))
             .expect("a certificate from a verified record is well formed");
-        self.deliver_record(context, Arc::new(record), ValidatorSet::default(), subscribers);
+        let everyone = context.network.get_committee().iter_indexes().collect();
+        let payload = Payload::ClientRecord(record.into());
+        self.start_delivery(context, payload, everyone, ValidatorSet::default(), subscribers);
     }
 
     /// Does what [`Self::deliver_certificate`] does, for a verified certificate of one output.

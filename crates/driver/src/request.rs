@@ -56,6 +56,8 @@ pub struct EncodedRequest {
     pub kind: FrameKind,
     /// Its share of a validator's window.
     pub cost: usize,
+    /// Whether it is of a class that payments use, and must leave them their window.
+    pub is_secondary: bool,
     pub bytes: Bytes,
 }
 
@@ -65,6 +67,6 @@ impl EncodedRequest {
         let bytes = Bytes::from(codec::encode(&envelope));
         let cost = compute_request_cost(&envelope.body, bytes.len());
         let kind = FrameKind::classify_request(&envelope.body);
-        Self { id, class: envelope.body.get_class(), kind, cost, bytes }
+        Self { id, class: envelope.body.get_class(), kind, cost, is_secondary: false, bytes }
     }
 }

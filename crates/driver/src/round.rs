@@ -48,6 +48,7 @@ impl RetryTimer {
 
 pub struct Round {
     class: RequestClass,
+    is_secondary: bool,
     /// The validators that are not asked for the first time.
     asked: ValidatorSet,
     /// Those that are asked only when no reply of the others is expected any more.
@@ -75,6 +76,7 @@ impl Round {
     pub fn new(class: RequestClass) -> Self {
         Self {
             class,
+            is_secondary: false,
             asked: ValidatorSet::default(),
             spared: ValidatorSet::default(),
             failed: ValidatorSet::default(),
@@ -84,6 +86,11 @@ impl Round {
             postponement: None,
             resend_timer: RetryTimer::new(RETRY_BACKOFF),
         }
+    }
+
+    /// Returns the round of a secondary request.
+    pub fn for_secondary(class: RequestClass) -> Self {
+        Self { is_secondary: true, ..Self::new(class) }
     }
 
     /// Returns a round that never asks `validators`.
@@ -138,7 +145,7 @@ impl Round {
             self.resend_timer.stop();
             self.asked = self.asked - std::mem::take(&mut self.failed);
         }
-        let candidates = context.peers.get_available(self.class) - self.asked;
+        let candidates = context.peers.find_available(self.class, self.is_secondary) - self.asked;
         if !is_expecting && (!self.asked.is_empty() || (candidates - self.spared).is_empty()) {
             self.spared = ValidatorSet::default();
         }

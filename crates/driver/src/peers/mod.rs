@@ -168,6 +168,15 @@ impl Peers {
         self.available[class as usize]
     }
 
+    /// Like [`Self::get_available`], for a request that may be secondary.
+    pub fn find_available(&self, class: RequestClass, is_secondary: bool) -> ValidatorSet {
+        let has_room = |index: &ValidatorIndex| {
+            self.get_peer(*index).windows[class as usize].has_secondary_room()
+        };
+        let available = self.get_available(class);
+        if is_secondary { available.iter().filter(has_room).collect() } else { available }
+    }
+
     /// Returns whether the unanswered queries at `validator` fill its window or are late.
     pub fn has_query_backlog(&self, now: Duration, validator: ValidatorIndex) -> bool {
         let window = &self.get_peer(validator).windows[RequestClass::Query as usize];
@@ -203,7 +212,7 @@ impl Peers {
     ) {
         for validator in validators.iter() {
             let window = &mut self.get_peer_mut(validator).windows[request.class as usize];
-            window.record_request(now, request.id, request.cost);
+            window.record_request(now, request);
             self.update_availability(now, validator);
         }
     }

@@ -12,12 +12,18 @@ use quorumpay_protocol::{
 };
 use quorumpay_sansio::Backoff;
 
-use crate::rate_window::{QUEUEING_ALLOWANCE, RateWindow};
+use crate::{
+    rate_window::{QUEUEING_ALLOWANCE, RateWindow},
+    request::EncodedRequest,
+};
 
 /// For a validator that has not been asked recently: one batch at the peak, or 15 of the smallest.
 const MIN_BATCH_WINDOW: usize = 32 << 10;
 /// Lookups come in bursts, such as 120 from one batch after a gateway has failed.
 const MIN_QUERY_WINDOW: usize = 256 << 10;
+/// Clients' certificates and expiry requests have this much each, beside the window of payments. One of the largest
+/// transfers fills it.
+const SECONDARY_WINDOW: usize = 384 << 10;
 /// The pause after a rejection: from one batching delay, to the rate of probes.
 const REJECTION_BACKOFF: Backoff =
     Backoff::new(Duration::from_millis(5), Duration::from_millis(100));
@@ -69,6 +75,7 @@ impl ResponseKind {
 struct OpenRequest {
     id: u64,
     cost: usize,
+    is_secondary: bool,
     send_time: Duration,
 }
 
@@ -76,7 +83,8 @@ pub struct Window {
     class: RequestClass,
     /// Oldest first.
     requests: VecDeque<OpenRequest>,
-    open_cost: usize,
+    /// Indexed by whether the requests are secondary.
+    open_costs: [usize; 2],
     /// The window above its minimum.
     earned_window: RateWindow,
     /// A moving average, and the time of its last sample.
@@ -97,7 +105,7 @@ impl Window {
         Self {
             class,
             requests: VecDeque::new(),
-            open_cost: 0,
+            open_costs: [0; 2],
             earned_window: RateWindow::default(),
             latency: None,
             last_request_time: Duration::ZERO,
@@ -116,8 +124,15 @@ impl Window {
             RequestClass::Vote | RequestClass::Read | RequestClass::Preflight => MIN_BATCH_WINDOW,
             RequestClass::Query => MIN_QUERY_WINDOW,
         };
-        self.open_cost >= min_window
-            && self.open_cost >= max_window.min(min_window + self.earned_window.get_size(now))
+        let [open_cost, secondary_cost] = self.open_costs;
+        open_cost + secondary_cost >= max_window
+            || (open_cost >= min_window
+                && open_cost >= min_window + self.earned_window.get_size(now))
+    }
+
+    /// Returns whether a secondary request may be sent while the window is available.
+    pub fn has_secondary_room(&self) -> bool {
+        self.open_costs[1] < SECONDARY_WINDOW
     }
 
     pub fn is_available(&self, now: Duration) -> bool {
@@ -164,9 +179,10 @@ impl Window {
         oldest.map_or(average, |request| now.saturating_sub(request.send_time).max(average))
     }
 
-    pub fn record_request(&mut self, now: Duration, id: u64, cost: usize) {
-        self.requests.push_back(OpenRequest { id, cost, send_time: now });
-        self.open_cost += cost;
+    pub fn record_request(&mut self, now: Duration, request: &EncodedRequest) {
+        let EncodedRequest { id, cost, is_secondary, .. } = *request;
+        self.requests.push_back(OpenRequest { id, cost, is_secondary, send_time: now });
+        self.open_costs[usize::from(is_secondary)] += cost;
         self.last_request_time = now;
         if self.class != RequestClass::Query && self.is_full(now) {
             self.earned_window.record_limit(now);
@@ -190,7 +206,7 @@ impl Window {
         let Some(request) = position.and_then(|position| self.requests.remove(position)) else {
             return false;
         };
-        self.open_cost -= request.cost;
+        self.open_costs[usize::from(request.is_secondary)] -= request.cost;
         self.remove_requests_until(request.send_time.checked_sub(MAX_REORDERING));
         if matches!(kind, ResponseKind::Useful | ResponseKind::Obsolete) {
             let latency = now.saturating_sub(request.send_time);
@@ -199,7 +215,9 @@ impl Window {
             if kind == ResponseKind::Obsolete && latency > self.backlog_latency {
                 self.bypassed_until = now + BYPASS_DURATION;
             }
-            self.earned_window.record_completion(now, request.cost, latency, round_trip);
+            if !request.is_secondary {
+                self.earned_window.record_completion(now, request.cost, latency, round_trip);
+            }
             self.failure_count = 0;
             self.record_latency(now, latency);
         } else if kind == ResponseKind::Rejected && now >= self.resume_time {
@@ -219,14 +237,14 @@ impl Window {
 
     pub fn handle_disconnected(&mut self) {
         self.requests.clear();
-        (self.open_cost, self.failure_count) = (0, self.failure_count.max(1));
+        (self.open_costs, self.failure_count) = ([0; 2], self.failure_count.max(1));
     }
 
     /// Removes the requests that were sent at `time` or earlier, and returns whether there were any.
     fn remove_requests_until(&mut self, time: Option<Duration>) -> bool {
         let request_count = self.requests.len();
         while let Some(request) = self.requests.pop_front_if(|each| Some(each.send_time) <= time) {
-            self.open_cost -= request.cost;
+            self.open_costs[usize::from(request.is_secondary)] -= request.cost;
         }
         self.requests.len() < request_count
     }

@@ -52,7 +52,7 @@ pub enum Decision {
     Certified(Arc<HashedRecord>, ValidatorSet),
     /// It has left its batch, because an honest validator refuses it for this reason.
     Refused(Box<(Candidate, Hints)>, RefusalReason),
-    /// It has left its batch, whose requests are lost.
+    /// It has left its batch, whose requests are lost, or the blocked transfers have no room for it.
     Expired(TransferId),
     /// It stays in its batch, although more than f validators refuse it.
     Suspended(TransferId),
@@ -356,15 +356,30 @@ impl OpenBatch {
         let (connected, healthy) =
             (context.peers.get_connected(), context.peers.get_healthy(context.get_time()));
         let prevents_quorum = |refusers, awaited| ((voters | awaited) - refusers).len() < quorum;
-        for (&index, hints) in &self.hints {
-            if (prevents_quorum(hints.refusers, connected)
-                || prevents_quorum(hints.refusers & healthy, healthy))
-                && self.leaves.try_block_leaf(index, &mut results.open_bytes)
-                && prevents_quorum(hints.find_permanent_refusers() & healthy, healthy)
-            {
-                results.decisions.push(Decision::Unproductive(self.leaves.get_id(index)));
+        self.hints.retain(|&index, hints| {
+            let is_blocked = prevents_quorum(hints.refusers, connected)
+                || prevents_quorum(hints.refusers & healthy, healthy);
+            if !is_blocked || self.leaves.get_state(index) != LeafState::Voting {
+                return true;
             }
-        }
+            let has_room = self.leaves.try_block_leaf(index, &mut results.open_bytes);
+            let (id, permanent_refusers) =
+                (self.leaves.get_id(index), hints.find_permanent_refusers() & healthy);
+            if !prevents_quorum(permanent_refusers, healthy) {
+                return true;
+            }
+            // Only a short transfer that awaits a stalled validator may stay in the window, so that a stall closes it.
+            let is_kept = has_room
+                || !(self.leaves.is_long(index) || prevents_quorum(permanent_refusers, connected));
+            if has_room || !is_kept {
+                results.decisions.push(Decision::Unproductive(id));
+            }
+            if !is_kept {
+                self.leaves.set_state(index, LeafState::Removed, &mut results.open_bytes);
+                results.decisions.push(Decision::Expired(id));
+            }
+            is_kept
+        });
     }
 
     /// Returns whether to certify a part of the batch. Byzantine validators that help with a part must not set the rate: the

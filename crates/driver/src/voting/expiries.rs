@@ -38,6 +38,8 @@ const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 const INTERVAL_PER_REQUEST: Duration = Duration::from_millis(5);
 /// A small part of a gateway's timeout of 2 s.
 const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(100);
+/// An honest owner's request meets a conflict when its payment wins a race. Only a longer one is then unproductive.
+const MAX_FREE_OUTPUTS: usize = 32;
 
 /// The leaf of a request. No two kinds share one, because a confirmation's is the id of a payment.
 type LeafId = TransferId;
@@ -187,8 +189,7 @@ impl<T: Clone> Expiries<T> {
     fn start_batch(&mut self, context: &mut Context<T>, batch: ExpiryBatch) {
         let (batch, network_id) = (Arc::new(batch), *context.network.get_id());
         let (ids, tree) = (batch.compute_ids(&network_id), batch.build_tree(&network_id));
-        let request =
-            context.encode_request(Component::Expiries, Request::ExpiryVote(batch.clone()));
+        let request = encode_batch(context.allocate_id(Component::Expiries), &batch);
         let output_count = batch.get_requests().iter().map(count_outputs).sum();
         let upload_end =
             context.get_time() + estimate_upload_time(self.output_upload_time, output_count);
@@ -199,7 +200,7 @@ impl<T: Clone> Expiries<T> {
         context.peers.deposit_retries(ids.len());
         let mut open = OpenBatch {
             open_indexes: (0..ids.len()).collect(),
-            round: Round::new(request.class),
+            round: Round::for_secondary(request.class),
             tally: Tally::new(tree.get_batch_id(), ids.len()),
             hints: BTreeMap::new(),
             retry_timer: RetryTimer::new(RETRY_BACKOFF),
@@ -226,7 +227,15 @@ impl<T: Clone> Expiries<T> {
         for Submitter { tag, class, deadline } in self.submitters.remove(&id).into_iter().flatten()
         {
             self.deadlines.remove(&(deadline, id));
-            if matches!(result, LeafResult::Refused(reason) if *reason != RefusalReason::Conflict) {
+            let is_unproductive = match result {
+                LeafResult::Refused(RefusalReason::Conflict)
+                | LeafResult::Outcome(ExpiryOutcome::Refused) => {
+                    count_outputs(request) > MAX_FREE_OUTPUTS
+                }
+                LeafResult::Refused(_) => true,
+                LeafResult::Outcome(_) | LeafResult::Lost => false,
+            };
+            if is_unproductive {
                 context.output.unproductive.push(tag.clone());
             }
             let reply = match result {
@@ -380,14 +389,22 @@ impl OpenBatch {
                 self.tally.select_votes(committee, &endorsed, vote_count, &mut context.peers);
             let Some(endorsements) = votes else { return };
             Arc::make_mut(&mut self.batch).endorsements = endorsements;
-            self.request =
-                EncodedRequest::new(self.request.id, Request::ExpiryVote(self.batch.clone()));
+            self.request = encode_batch(self.request.id, &self.batch);
         }
-        let idle = context.peers.get_available(self.request.class) - self.round.get_outstanding();
-        let cost = REQUEST_COST_IN_TRANSFERS + self.ids.len();
+        let idle =
+            context.peers.find_available(self.request.class, true) - self.round.get_outstanding();
+        let cost = REQUEST_COST_IN_TRANSFERS
+            + self.batch.get_requests().iter().map(count_outputs).sum::<usize>();
         let validators = context.peers.withdraw_retries(context.get_time(), idle & refusers, cost);
         self.round.record_request(validators);
         context.send_request(validators, &self.request);
+    }
+}
+
+fn encode_batch(id: u64, batch: &Arc<ExpiryBatch>) -> EncodedRequest {
+    EncodedRequest {
+        is_secondary: true,
+        ..EncodedRequest::new(id, Request::ExpiryVote(batch.clone()))
     }
 }
 

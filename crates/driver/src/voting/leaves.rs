@@ -82,6 +82,10 @@ impl Leaves {
         indexes.iter().map(|index| self.charges[index].byte_count as usize).sum()
     }
 
+    pub fn is_long(&self, index: usize) -> bool {
+        self.charges[index].is_long()
+    }
+
     /// Returns whether the leaf at `index` has moved from [`LeafState::Voting`] to [`LeafState::Blocked`].
     pub fn try_block_leaf(&mut self, index: usize, open_bytes: &mut OpenBytes) -> bool {
         let is_moved = self.states[index] == LeafState::Voting

@@ -4,7 +4,12 @@ use std::{ops::Range, time::Duration};
 
 use quorumpay_client::{Outcome, Refusal, Reply, driver::TransferClass};
 use quorumpay_gateway::ClientId;
-use quorumpay_protocol::{ValidatorIndex, limits::MAX_OUTPUTS, message::RefusalReason};
+use quorumpay_protocol::{
+    ValidatorIndex,
+    expiry::ExpiryBatch,
+    limits::MAX_OUTPUTS,
+    message::{RefusalReason, Request},
+};
 use quorumpay_testkit::byzantine::VoteMutation;
 
 use crate::simulation::{Simulation, build_submission};
@@ -179,4 +184,32 @@ fn byzantine_validator_beside_a_stalled_validator_gets_a_bounded_number_of_trans
     // Of 7,000: the blocked transfers, and the minimum window.
     let vote_count = simulation.count_requested_votes(0);
     assert!(vote_count <= 4500, "{vote_count} transfers were admitted");
+}
+
+#[test]
+fn revoked_transfers_beyond_the_room_for_blocked_ones_leave_the_window() {
+    for (sender_count, output_count) in [(300, 3000), (5000, 1)] {
+        let mut simulation = Simulation::new();
+        disconnect_validators(&mut simulation, 3..4);
+        // The payments' accounts start at 1,000, and there are 3,000 of them.
+        let senders = (0..1000).chain(4000..).take(sender_count);
+        let test = &simulation.cluster.test;
+        let outputs = vec![(1, 1); output_count];
+        let transfers =
+            Vec::from_iter(senders.clone().map(|sender| test.sign_transfer(sender, 0, &outputs)));
+        for batch in ExpiryBatch::split(senders.map(|sender| test.sign_revocation(sender, 0))) {
+            simulation.cluster.send_intercepted_request(0, Request::ExpiryVote(batch.into()));
+        }
+        let mut transfers = transfers.into_iter().zip(1..);
+        let tags = simulation.run_load(3000, |simulation, time_ms| {
+            let count = (time_ms + 1) * sender_count / 2900 - time_ms * sender_count / 2900;
+            for (transfer, client) in transfers.by_ref().take(count) {
+                simulation.submit_operation(ClientId(client), build_submission(transfer));
+            }
+        });
+        let open_bytes = simulation.machine.get_driver().get_open_bytes(TransferClass::Regular);
+        assert!(open_bytes < 20_000, "the window has {open_bytes} bytes");
+        simulation.run_until_idle();
+        simulation.get_max_final_latency(&tags);
+    }
 }

@@ -1,9 +1,14 @@
 //! The windows of the classes other than payments bound queues, and hold back nothing else.
 
+use std::time::Duration;
+
 use quorumpay_client::{Operation, Reply};
+use quorumpay_gateway::ClientId;
 use quorumpay_protocol::{
     Amount, Sequence,
     access::SlotProof,
+    limits::MAX_OUTPUTS,
+    message::Request,
     preflight::{Predicate, Preflight},
     testing::TestNetwork,
 };
@@ -41,4 +46,45 @@ fn step_of_corrected_preflights_on_a_long_route_is_not_shed() {
     }
     simulation.run_until_idle();
     assert!(simulation.replies.values().all(|(_, reply)| matches!(reply, Reply::Preflight(_))));
+}
+
+#[test]
+fn refused_long_confirmations_restrict_their_client() {
+    let mut simulation = Simulation::new();
+    let locked = simulation.cluster.test.sign_transfer(0, 0, &[(1, 1)]);
+    simulation.cluster.lock_transfers(0..4, &[locked]);
+    let tags = simulation.run_load(3000, |simulation, time_ms| {
+        if time_ms % 30 == 0 {
+            let (test, mut outputs) = (&simulation.cluster.test, [(1, 1); MAX_OUTPUTS]);
+            outputs[0].1 += time_ms as u64;
+            let request = test.sign_confirmation(0, &test.sign_transfer(0, 0, &outputs));
+            simulation.submit_operation(ClientId(1), Operation::SubmitExpiry(request.into()));
+        }
+    });
+    simulation.run_until_idle();
+    let request_count = simulation.sum_requests(0, |request| match request {
+        Request::ExpiryVote(batch) => batch.get_requests().len(),
+        _ => 0,
+    });
+    // The restricted share is under 4 of them per second.
+    assert!(request_count <= 20, "{request_count} of 100 confirmations were sent");
+    assert!(simulation.get_max_final_latency(&tags) <= Duration::from_millis(30));
+}
+
+#[test]
+fn slow_validator_gets_few_certificates_of_clients_at_a_time() {
+    let mut simulation = Simulation::new();
+    simulation.queueing_delays_ms = [0, 0, 0, 5000];
+    let test = &simulation.cluster.test;
+    let certificate = test.certify_transfer(&test.sign_transfer(0, 0, &[(1, 1); MAX_OUTPUTS]));
+    for _ in 0..40 {
+        simulation.submit_operation(
+            ClientId(1),
+            Operation::SubmitCertificate(certificate.clone().into()),
+        );
+        simulation.run_for(50);
+    }
+    assert!(simulation.replies.values().all(|(_, reply)| *reply == Reply::Acknowledged));
+    let count = simulation.sum_requests(3, |request| matches!(request, Request::Apply(_)).into());
+    assert!(count <= 3, "{count} certificates are ahead of the validator's next batch");
 }
