@@ -4,9 +4,11 @@
 //! with a forged signature would make every reply of an honest gateway useless.
 
 use quorumpay_protocol::{
-    Hash, Network, Sequence, Signature, Signed, Slot, SlotEvidence, Statement, ValidatorIndex,
+    Hash, KeyId, Network, Sequence, Signature, Signed, Slot, SlotEvidence, Statement,
+    ValidatorIndex,
     codec::get_encoded_length,
     expiry::Revocation,
+    limits::KEY_CHANGE_PAGE_LENGTH,
     message::{ReadReply, Response, SlotState},
     proposal::{AcceptorReport, Proposal},
 };
@@ -28,6 +30,8 @@ pub enum Answers {
     },
     /// The certificate of a slot for which a cancellation or a confirmation came too late.
     Certificate { slot: Slot, found: Option<CertifiedTransfer> },
+    /// The changes that a certificate with `key` may need. `complete_count` validators have sent all of theirs.
+    KeyChanges { key: KeyId, complete_count: usize },
     /// The validators in `refused` have stored nothing, mostly because the slot is used. Those in `frozen` name an order
     /// of the issuer.
     Proposal {
@@ -93,7 +97,7 @@ impl Answers {
     /// Returns the slot whose transfers the responses may hold.
     pub fn get_slot(&self) -> Option<Slot> {
         match self {
-            Self::SignedRead { .. } => None,
+            Self::SignedRead { .. } | Self::KeyChanges { .. } => None,
             Self::Slot { evidence, .. } => Some(evidence.slot),
             Self::Certificate { slot, .. } => Some(*slot),
             Self::Proposal { proposal, .. } => Some(proposal.slot),
@@ -130,6 +134,11 @@ impl Answers {
                     .take()
                     .or_else(|| CertifiedTransfer::verify(network, &*certificate?).ok());
             }
+            (Self::KeyChanges { complete_count, .. }, Response::KeyChanges(changes)) => {
+                let is_last_page = changes.len() < KEY_CHANGE_PAGE_LENGTH;
+                let is_valid = network.get_committee().add_key_changes(changes).is_ok();
+                *complete_count += usize::from(is_last_page && is_valid);
+            }
             (Self::Proposal { awaits_all, refused, frozen, .. }, Response::Acceptor(answer))
                 if answer.states.is_empty() =>
             {
@@ -158,6 +167,7 @@ impl Answers {
             Self::SignedRead { replies, .. } => replies.verified.len(),
             Self::Slot { states, .. } => states.verified.len(),
             Self::Certificate { .. } => 0,
+            Self::KeyChanges { complete_count, .. } => *complete_count,
             Self::Proposal { report, .. } => report.states.len(),
         }
     }
@@ -188,6 +198,7 @@ impl Answers {
             }
             Self::Slot { states, .. } => states.response_count == committee.get_size(),
             Self::Certificate { found, .. } => found.is_some(),
+            Self::KeyChanges { key, .. } => committee.find_key_index(*key).is_some(),
             Self::Proposal { awaits_all, report, .. } => {
                 !awaits_all && report.states.len() >= committee.get_quorum()
             }
@@ -197,7 +208,7 @@ impl Answers {
     /// Returns the encoded size of the transfers that the responses held.
     pub fn count_fetched_bytes(&self) -> usize {
         match self {
-            Self::SignedRead { .. } | Self::Certificate { .. } => 0,
+            Self::SignedRead { .. } | Self::Certificate { .. } | Self::KeyChanges { .. } => 0,
             Self::Slot { evidence, .. } => {
                 evidence.transfers.iter().map(|known| get_encoded_length(&known.signed)).sum()
             }
@@ -221,6 +232,17 @@ impl Answers {
             }
             Self::Certificate { found, .. } => {
                 Some(Reply::Expiry(found.map_or(ExpiryOutcome::Refused, ExpiryOutcome::Closed)))
+            }
+            Self::KeyChanges { key, complete_count } => {
+                let committee = network.get_committee();
+                let is_forged = complete_count >= committee.get_quorum()
+                    && committee.find_key_index(key).is_none();
+                // Otherwise the client resends the certificate, and the changes so far have been added.
+                Some(Reply::Failed(if is_forged {
+                    Failure::InvalidCertificate
+                } else {
+                    Failure::Overloaded
+                }))
             }
             Self::Slot { mut evidence, states, revocation, .. } => {
                 // A wallet submits the first.

@@ -133,6 +133,17 @@ impl<T: Clone> Driver<T> {
             Verified::SubmitExpiry(request) => {
                 self.expiries.submit_request(context, &self.transfers, tag, class, *request)
             }
+            Verified::FetchKey(key) => {
+                let known = context.network.get_committee().list_changed_keys();
+                let answers = Answers::KeyChanges { key, complete_count: 0 };
+                self.queries.start_query(
+                    context,
+                    tag,
+                    class,
+                    Request::ListKeyChanges { known },
+                    answers,
+                );
+            }
             Verified::SubmitPayment(payment) => {
                 self.transfers.deliveries.deliver_payment(context, payment, tag)
             }

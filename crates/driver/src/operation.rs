@@ -7,7 +7,7 @@ use std::{io, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
-    Address, Certificate, CertificateError, CoordinateHint, MISSING_HINT, Network,
+    Address, Certificate, CertificateError, CoordinateHint, KeyId, MISSING_HINT, Network,
     PaymentCertificate, SenderSignatures, Sequence, SignedTransfer, Slot, TransferId,
     access::{AccessError, SlotProof},
     codec::build_decode_error,
@@ -172,6 +172,8 @@ pub(crate) enum Verified {
     SubmitExpiry(Box<ExpiryRequest>),
     SubmitCertificate(CertifiedTransfer),
     SubmitPayment(Box<PaymentCertificate>),
+    /// A certificate names this key, which the committee lacks.
+    FetchKey(KeyId),
 }
 
 /// Verifies all sender signatures in one batch. Returns the valid operations in order, and the
@@ -241,12 +243,13 @@ pub fn verify_operations<T>(
             },
             Operation::SubmitPayment(payment) => match payment.verify(network) {
                 Ok(_) => Ok(Verified::SubmitPayment(payment)),
-                Err(error) => Err(refuse_certificate(error)),
+                Err(error) => refuse_certificate(error).map_err(Reply::Failed),
             },
             Operation::SubmitCertificate(certificate) => {
                 CertifiedTransfer::verify(network, &certificate)
                     .map(Verified::SubmitCertificate)
-                    .map_err(refuse_certificate)
+                    .or_else(refuse_certificate)
+                    .map_err(Reply::Failed)
             }
         };
         match verified {
@@ -258,12 +261,12 @@ pub fn verify_operations<T>(
 }
 
 /// A certificate with an unknown key may be valid, as after a restart with the original network file.
-/// Its verification has started a fetch of the key changes, so the client should resend it.
-fn refuse_certificate(error: CertificateError) -> Reply {
-    Reply::Failed(match error {
-        CertificateError::UnknownKey(_) => Failure::Overloaded,
-        _ => Failure::InvalidCertificate,
-    })
+/// Only the validators' key changes can tell.
+fn refuse_certificate(error: CertificateError) -> Result<Verified, Failure> {
+    match error {
+        CertificateError::UnknownKey(key) => Ok(Verified::FetchKey(key)),
+        _ => Err(Failure::InvalidCertificate),
+    }
 }
 
 /// Returns, for each preflight of `operations`, whether it has a valid size and the signature that it needs.
@@ -315,36 +318,4 @@ fn verify_transfers(
         results[index] = None;
     }
     results
-}
-
-#[cfg(test)]
-mod tests {
-    use quorumpay_protocol::{
-        BatchTree, Incarnation, ValidatorIndex, VoteBody, testing::TestNetwork,
-    };
-
-    use super::*;
-
-    #[test]
-    fn certificate_with_an_unknown_key_is_not_called_invalid() {
-        let test = TestNetwork::new(4, &[10]);
-        let transfer = test.sign_transfer(0, 0, &[(1, 1)]).transfer;
-        let tree = BatchTree::build(&[transfer.compute_id(test.network.get_id())]);
-        let version = test.certify_key_change(1, 1).0.proposal.compute_key_id().version;
-        let view = [(ValidatorIndex(1), Incarnation::new(version, 1))].into_iter().collect();
-        let body = VoteBody { view, ..VoteBody::default() };
-        let votes = (0..3).map(|seat| test.sign_vote(seat, &tree.get_batch_id(), body.clone()));
-        let certificate = Certificate::new(transfer, &tree, 0, votes.collect());
-        let payment = certificate.iter_payments().next().unwrap();
-        let operations = vec![
-            ((), Operation::SubmitCertificate(certificate.into())),
-            ((), Operation::SubmitPayment(payment.into())),
-        ];
-        let (_, completions) = verify_operations(&test.network, Duration::ZERO, operations);
-        assert_eq!(completions.len(), 2);
-        for Completion { reply, .. } in completions {
-            assert!(matches!(reply, Reply::Failed(Failure::Overloaded)), "{reply:?}");
-        }
-        assert!(test.network.get_committee().has_missing_key_hint());
-    }
 }

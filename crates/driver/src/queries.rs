@@ -27,6 +27,8 @@ const SLOW_REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_QUERIES_PER_SLOT: usize = 4;
 /// For the same reason, restricted clients together have this many slot queries open.
 const MAX_RESTRICTED_SLOT_QUERIES: usize = 4;
+/// Anyone can forge a certificate that causes one, and each takes an eighth of a validator's minimum window.
+const MAX_KEY_QUERIES: usize = 2;
 
 struct Query<T> {
     tag: T,
@@ -118,7 +120,11 @@ impl<T: Clone> Queries<T> {
         request: Request,
         answers: Answers,
     ) {
-        if answers.get_slot().is_some_and(|slot| !self.can_query_slot(&slot, class)) {
+        let is_key_query = |answers: &Answers| matches!(answers, Answers::KeyChanges { .. });
+        let key_queries = self.queries.values().filter(|query| is_key_query(&query.answers));
+        if answers.get_slot().is_some_and(|slot| !self.can_query_slot(&slot, class))
+            || (is_key_query(&answers) && key_queries.count() >= MAX_KEY_QUERIES)
+        {
             return context.send_reply(tag, Reply::Failed(Failure::Overloaded));
         }
         let output_count = match &request {

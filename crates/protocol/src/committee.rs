@@ -156,7 +156,7 @@ impl Committee {
     }
 
     /// Returns the index of a key in [`Self::get_prepared_keys`], which never changes.
-    pub(crate) fn find_key_index(&self, id: KeyId) -> Option<usize> {
+    pub fn find_key_index(&self, id: KeyId) -> Option<usize> {
         if !self.contains(id.seat) {
             return None;
         } else if id.version == KeyVersion::GENESIS {

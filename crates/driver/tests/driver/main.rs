@@ -7,6 +7,7 @@ mod double_votes;
 mod expiries;
 mod faults;
 mod hints;
+mod key_changes;
 mod lagging;
 mod openings;
 mod prefixes;
