@@ -1,6 +1,7 @@
 //! One async call for each operation, on top of a [`Pipeline`].
 
 use std::{
+    num::NonZeroUsize,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -9,6 +10,7 @@ use std::{
 };
 
 use foldhash::HashMap;
+use lru::LruCache;
 use parking_lot::Mutex;
 use quorumpay_protocol::{
     AccountState, Address, Amount, Certificate, Network, PaymentCertificate, Sequence, Signed,
@@ -32,6 +34,8 @@ use crate::{
 
 /// The pause between reads while validators have yet to apply the previous transfer.
 const PROOF_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// At most 6 MB.
+const MAX_READ_SEQUENCES: NonZeroUsize = NonZeroUsize::new(1 << 16).unwrap();
 
 /// Clones share the connections, which close when the last clone is dropped. Each call returns
 /// within about [`ClientConfig::timeout`].
@@ -43,6 +47,8 @@ struct ClientState {
     config: ClientConfig,
     pipeline: Pipeline,
     next_tag: AtomicU64,
+    /// The highest sequence that a read has returned. The next read may reach other validators.
+    read_sequences: Mutex<LruCache<Address, Sequence>>,
     callers: Arc<Mutex<HashMap<u64, oneshot::Sender<Reply>>>>,
     _dispatch_task: AbortOnDropHandle<()>,
 }
@@ -81,7 +87,16 @@ impl Client {
             }
         });
         let (next_tag, _dispatch_task) = (AtomicU64::new(0), AbortOnDropHandle::new(task));
-        Self(Arc::new(ClientState { network, config, pipeline, next_tag, callers, _dispatch_task }))
+        let read_sequences = Mutex::new(LruCache::sparse(MAX_READ_SEQUENCES));
+        Self(Arc::new(ClientState {
+            network,
+            config,
+            pipeline,
+            next_tag,
+            read_sequences,
+            callers,
+            _dispatch_task,
+        }))
     }
 
     pub fn get_network(&self) -> &Arc<Network> {
@@ -123,17 +138,23 @@ impl Client {
     /// Returns a state of the account with a next sequence of at least `min_sequence`, which f + 1 validators
     /// have signed in a preflight. If they do not agree on one, as while credits keep arriving, it returns the
     /// median of each field over a quorum's reports, which lies between two honest validators' values.
+    /// The sequence is never below one that this client has returned, for its last 65,536 accounts.
     pub async fn read_account(
         &self,
         address: Address,
         min_sequence: impl IntoSequence,
     ) -> Result<AccountState, Failure> {
-        let min_sequence = min_sequence.into_sequence();
+        let last_sequence = self.0.read_sequences.lock().peek(&address).copied();
+        let min_sequence =
+            min_sequence.into_sequence().max(last_sequence.unwrap_or(Sequence::ZERO));
         let deadline = Instant::now() + self.0.config.timeout;
         let mut preflight = Preflight::for_state(rand::random(), address, min_sequence);
         loop {
             if let Some(Predicate::State(state)) = self.check_preflight(preflight).await?.predicate
             {
+                let mut sequences = self.0.read_sequences.lock();
+                let highest = sequences.get_or_insert_mut(address, || state.next_sequence);
+                *highest = state.next_sequence.max(*highest);
                 return Ok(state);
             }
             preflight =

@@ -129,3 +129,23 @@ async fn validator_connection_matches_responses_and_reports_its_end() {
     let result = connection.send_request(Request::GetStatus).await;
     assert!(matches!(result, Err(ConnectionError::Transport(_))));
 }
+
+#[tokio::test]
+async fn read_through_lagging_validators_returns_no_earlier_sequence() {
+    // The second cluster has the same keys, and stands for validators that lack the certificate.
+    let (current, lagging) = (Cluster::start(), Cluster::start());
+    let (first_gateway, second_gateway) = (current.start_gateway(), lagging.start_gateway());
+    let client =
+        current.connect_client(&[first_gateway.get_address(), second_gateway.get_address()]);
+    let sender = TestNetwork::derive_address(0);
+    let certificate = current.test.certify_transfer(&current.test.sign_transfer(0, 0, &[(1, 1)]));
+    current.connect_client(&[]).submit_certificate(certificate.clone()).await.unwrap();
+    let expected = client.read_account(sender, 1).await.unwrap();
+    drop(first_gateway);
+    let catch_up = async {
+        client.read_account(TestNetwork::derive_address(2), 0).await.unwrap();
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        lagging.connect_client(&[]).submit_certificate(certificate).await.unwrap();
+    };
+    assert_eq!(tokio::join!(client.read_account(sender, 0), catch_up).0, Ok(expected));
+}

@@ -35,3 +35,18 @@ fn payment_to_the_sender_changes_only_its_counters() {
         AccountState { balance: Amount::ZERO, next_sequence: Sequence(1), credit_count: 2 }
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: no validator has")]
+fn known_issue_medians_of_distinct_states_mix_their_fields() {
+    use quorumpay_protocol::{AccountState, Amount, Sequence, preflight::compute_medians};
+    // Before a debit of 5, after it, and after a further credit of 7.
+    let mut states =
+        [(10, 0, 0), (5, 1, 0), (12, 1, 1)].map(|(balance, sequence, credit_count)| AccountState {
+            balance: Amount(balance),
+            next_sequence: Sequence(sequence),
+            credit_count,
+        });
+    let medians = compute_medians(&mut states);
+    assert!(states.contains(&medians), "known issue: no validator has {medians:?}");
+}
