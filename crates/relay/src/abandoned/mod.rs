@@ -6,6 +6,7 @@
 
 mod collection;
 mod query;
+mod refusals;
 mod retries;
 mod schedule;
 
@@ -25,6 +26,7 @@ use rand::{Rng, seq::SliceRandom};
 use self::{
     collection::{Collection, QuorumLock},
     query::{Query, QueryKind},
+    refusals::RefusedSlots,
     retries::{LockRange, ProvenSlotRetries, RetryStep},
     schedule::{DueSlot, ListKind, Schedule},
 };
@@ -79,6 +81,8 @@ pub(crate) struct StaleLockResolver {
     completing: BTreeMap<Slot, usize>,
     schedule: Schedule,
     retries: ProvenSlotRetries,
+    refused_slots: RefusedSlots,
+    /// New locks precede those of rescans.
     due_slots: VecDeque<DueSlot>,
     /// `None` while the own validator is being queried.
     query_time: Option<Duration>,
@@ -101,6 +105,7 @@ impl StaleLockResolver {
             completing: BTreeMap::new(),
             schedule: Schedule::new(&context.network, context.own_validator, context.timer.now),
             retries: ProvenSlotRetries::default(),
+            refused_slots: RefusedSlots::default(),
             due_slots: VecDeque::new(),
             query_time: Some(Duration::ZERO),
             queries: BTreeMap::new(),
@@ -171,13 +176,16 @@ impl StaleLockResolver {
     }
 
     /// Queries the own validator about the next due slots. It omits those that an earlier round has passed
-    /// to a recheck or the driver, whose responses further queries would delay on a slow link.
+    /// to a recheck or the driver, whose responses further queries would delay on a slow link, and
+    /// those with a recent refusal.
     fn start_round(&mut self, context: &mut Context<impl From<RequestKind>>) {
         let rechecks =
             self.queries.values().filter(|query| matches!(query.kind, QueryKind::Recheck { .. }));
         let rechecked: HashSet<Slot> = rechecks.flat_map(|query| query.get_slots(0)).collect();
         self.due_slots.retain(|DueSlot { slot, .. }| {
-            !rechecked.contains(slot) && !self.completing.contains_key(slot)
+            !rechecked.contains(slot)
+                && !self.completing.contains_key(slot)
+                && !self.refused_slots.is_delayed(context.timer.now, slot)
         });
         let count = self.due_slots.len().min(get_max_query_slots(context));
         if count > 0 {
@@ -195,7 +203,10 @@ impl StaleLockResolver {
             context.frames.extend(frame.validators.iter().map(copy_frame));
         }
         for completion in output.completions {
-            self.completing.remove(&completion.tag);
+            let output_count = self.completing.remove(&completion.tag).unwrap_or(0);
+            if let quorumpay_driver::Reply::Outcome(Outcome::Refused(_)) = completion.reply {
+                self.refused_slots.record_refusal(context.timer.now, completion.tag, output_count);
+            }
             if let quorumpay_driver::Reply::Outcome(Outcome::Final(_)) = completion.reply {
                 context.statistics.completed_transfer_count += 1;
             } else {
@@ -259,6 +270,7 @@ impl StaleLockResolver {
             !self.large_proof_slots.contains(slot) && !self.revocations.is_revoked(slot)
         };
         self.due_slots.extend(due.into_iter().filter(needs_round));
+        self.due_slots.make_contiguous().sort_by_key(|due| due.is_rescan);
         self.due_slots.truncate(MAX_DUE_QUERIES * get_max_query_slots(context));
     }
 

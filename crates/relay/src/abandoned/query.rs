@@ -123,6 +123,7 @@ impl Query {
             slot: *slot,
             needs_quorum_of_locks: true,
             is_first_round: true,
+            is_rescan: true,
         }));
         Self { kind: QueryKind::Retry, ..Self::new_round(&due, statuses, peers, now) }
     }

@@ -42,12 +42,15 @@ pub(crate) struct DueSlot {
     pub(super) needs_quorum_of_locks: bool,
     /// In a later round, a proof shows that another relay has queried the slot meanwhile.
     pub(super) is_first_round: bool,
+    /// Whether the slot has already passed through all its rounds.
+    pub(super) is_rescan: bool,
 }
 
 pub(crate) struct Page {
     range: LockRange,
     slots: Vec<Slot>,
     round: u32,
+    is_rescan: bool,
 }
 
 /// What a `ListLocks` request is for.
@@ -115,6 +118,7 @@ impl Schedule {
         now: Duration,
         proven_ranges: &mut RangeQueue,
     ) -> Vec<DueSlot> {
+        let is_rescan = matches!(kind, ListKind::Rescan(_));
         let (slots, range) = match kind {
             ListKind::Scan => {
                 self.scan_time = Some(now + LIST_INTERVAL);
@@ -139,7 +143,7 @@ impl Schedule {
             }
             ListKind::NextRound(page) => return self.handle_relist(page, response, now),
         };
-        self.run_round(Page { range, slots, round: 0 }, now)
+        self.run_round(Page { range, slots, round: 0, is_rescan }, now)
     }
 
     fn handle_relist(
@@ -162,9 +166,9 @@ impl Schedule {
         let rank_limit = 1 << page.round;
         let needs_quorum_of_locks = page.round < FIRST_MINORITY_ROUND;
         let due = page.slots.iter().filter(|slot| self.ranking.compute_rank(slot) < rank_limit);
-        let is_first_round = page.round == 0;
+        let (is_first_round, is_rescan) = (page.round == 0, page.is_rescan);
         let due = due
-            .map(|slot| DueSlot { slot: *slot, needs_quorum_of_locks, is_first_round })
+            .map(|slot| DueSlot { slot: *slot, needs_quorum_of_locks, is_first_round, is_rescan })
             .collect();
         // A committee has at least four members, so the last round is a minority round.
         if !page.slots.is_empty() && rank_limit < self.ranking.validator_count {

@@ -391,3 +391,28 @@ fn damaged_lock_entries_hide_no_other_lock() {
     cluster.start_relay(0, &Default::default());
     cluster.wait_until(10 * SECOND, |cluster| cluster.get_status(0).applied_count >= 18);
 }
+
+#[test]
+fn refused_long_locks_back_off_and_delay_no_new_lock() {
+    let test = TestNetwork::new(4, &[1 << 40; 700]).with_opening_fee(Amount(10_000), 699);
+    let mut cluster = Cluster::start_network(test);
+    // Each validator's locks use up its allowance of unpaid openings, so no other accepts them.
+    let padding = cluster.sign_large_transfer(0, 0, 4000).transfer;
+    for sender in 0..300 {
+        let openings = Vec::from_iter((0..54).map(|index| (1000 + 54 * sender + index, 1)));
+        let short = cluster.test.sign_transfer(sender, 0, &openings).transfer;
+        let outputs = [short.get_outputs(), padding.get_outputs()].concat();
+        let transfer = TestNetwork::build_transfer(sender, *short.get_slot(), outputs)
+            .sign(cluster.test.network.get_id(), &TestNetwork::derive_account_key(sender));
+        cluster.lock_transfers(sender % 4..sender % 4 + 1, &[transfer]);
+    }
+    cluster.run_for(50 * SECOND);
+    let applied_count = cluster.get_status(0).applied_count;
+    assert!(applied_count < 100, "{applied_count} of the long transfers were admitted");
+    cluster.lock_transfers(0..4, &sign_transfers(&cluster, 600..620, 1));
+    cluster.wait_until(MAX_RECENT_LOCK_AGE + 3 * SECOND, |cluster| {
+        let addresses = Vec::from_iter((600..620).map(TestNetwork::derive_address));
+        let ledger = cluster.nodes[0].get_components().validator.get_ledger();
+        ledger.get_accounts().read_states(&addresses).iter().all(|state| state.next_sequence.0 == 1)
+    });
+}
