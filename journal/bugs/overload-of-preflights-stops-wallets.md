@@ -1,0 +1,26 @@
+# An overload of preflights or reads ended all wallets' payments
+
+Found by a model that tested release 0.5.0. Neither form needs a fault or a dishonest client.
+
+| symptom | cause | fix |
+| --- | --- | --- |
+| At twice the rate that the gateway could verify, no batch of preflights left, and its memory grew by 60 to 170 MiB/s | A batch is held while a job verifies its preflights. The engine starts the next job before it polls, so the poll always found a hold, and verified preflights collected without a deadline | Preflights that are verified wait for no further job |
+| At twice the rate of a 25 Mbit/s link, 0 preflights or reads per second were answered, and none was shed | Only payments had a window. The other classes were admitted at a fixed rate, and then waited in the driver, oldest first, so each batch left just before its deadline | Every class has a window by its served rate, and its excess is shed in the fair queue |
+
+The gateway's tests missed the first because their loop polled before it started the next job. It now has the engine's order.
+The overload simulation missed the second because it overloaded only payments. It now floods each class.
+
+## Design
+
+- **An operation leaves its window when a quorum has answered.** A slot query waits 1 s for a silent validator, and a corrected preflight takes three round trips.
+  Counted until their replies, those would exceed the queueing allowance, and one silent validator would shrink the window to its minimum.
+- **The windows of preflights and proposals are at least that of payments,** and the validators' windows for reads and preflights now have a slow start too. [Earlier](../slow-start.md) that let
+  a flood of refused preflights go deeper, which the gateway's window now bounds.
+- **Rejected: admit while a quorum of the validators' windows has room.** It needs no second window, but liars that answer at once would keep it open while a needed validator falls behind.
+- **Rejected: shed a batch that has not left within 300 ms.** Its signatures are verified by then, and it is shed without regard to its clients' shares.
+
+## Tests
+
+`batches_leave_while_one_verification_follows_another`, `each_class_keeps_the_capacity_of_a_slow_validator_under_overload`,
+`no_class_times_out_or_stops_payments_on_a_limited_link` and `all_classes_are_served_while_all_are_overloaded`.
+`queries_that_wait_for_a_silent_validator_keep_their_rate` and `step_of_corrected_preflights_on_a_long_route_is_not_shed` guard ordinary traffic.
