@@ -1,11 +1,10 @@
 //! The driver's inputs and outputs, which it routes to its components.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
     Network, Transfer, ValidatorIndex,
     codec::{self, DecodeError},
-    cost::RequestClass,
     limits::LONG_REPLY_BYTES,
     message::{Envelope, Rejection, Request, Response},
 };
@@ -42,6 +41,7 @@ pub struct Driver<T> {
     requests_releases: bool,
     /// Before this time a poll could find nothing to do. An input that may cause work sets it to zero.
     evaluation_time: Duration,
+    are_queries_first: bool,
     context: Context<T>,
     transfers: Transfers<T>,
     reads: Reads<T>,
@@ -62,6 +62,7 @@ impl<T: Clone> Driver<T> {
             cancels_deferred_requests: config.cancels_deferred_requests,
             requests_releases: config.requests_releases,
             evaluation_time: Duration::ZERO,
+            are_queries_first: false,
             transfers: Transfers::new(&network, &config),
             reads: Reads::new(&config),
             preflights: Preflights::new(&config, Component::Preflights),
@@ -297,9 +298,16 @@ impl<T: Clone> Driver<T> {
         }
         self.transfers.poll(context);
         self.preflights.poll(context);
+        // Queries share the validators' windows with proposals and reads, so neither side may always be first.
+        self.are_queries_first = !self.are_queries_first;
+        if self.are_queries_first {
+            self.queries.poll(context);
+        }
         self.proposals.poll(context);
         self.reads.poll(context);
-        self.queries.poll(context);
+        if !self.are_queries_first {
+            self.queries.poll(context);
+        }
     }
 
     /// Returns when to poll next if no input follows the last poll. `None` means that the driver is idle.
@@ -341,9 +349,10 @@ impl<T: Clone> Driver<T> {
         self.transfers.voting.is_batch_held = is_held;
     }
 
-    /// Returns the round trip to the farthest validator of the best quorum for `class`, or zero if none is measured.
-    pub fn get_quorum_round_trip(&self, now: Duration, class: RequestClass) -> Duration {
-        self.context.peers.get_quorum_round_trip(now, class).unwrap_or_default()
+    /// Returns the round trip to the farthest connected validator: the lowest on its connection, and the latest, which
+    /// includes a longer route or the queue of a link.
+    pub fn get_round_trip_range(&self) -> RangeInclusive<Duration> {
+        self.context.peers.get_round_trip_range()
     }
 
     /// Returns the time from which a poll sends the submitted preflights.

@@ -54,7 +54,7 @@ pub use operation::{
 };
 pub use output::{BatchStatistics, DriverOutput, FrameKind, RecordStatistics, RequestFrame};
 pub use quorumpay_protocol::preflight::compute_medians;
-pub use rate_window::RateWindow;
+pub use rate_window::{QUEUEING_ALLOWANCE, RateWindow};
 pub use reply::{
     CertifiedTransfer, Completion, ExpiryOutcome, Failure, Outcome, PendingReason, Refusal, Reply,
     SlotReport,

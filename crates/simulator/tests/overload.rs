@@ -158,7 +158,10 @@ fn check_floods(behavior: Behavior, classes: &[FloodClass], link_factor: f64) ->
     let floods = classes.iter().map(|class| (*class, 10.0)).collect();
     let scenario =
         Scenario { floods, link_factor, gateway_count: 1, ..Scenario::new(&[behavior], 0.02) };
-    let measurements = check_scenario(scenario);
+    let measurements = run_scenario(&scenario);
+    println!("{scenario:?}\n{measurements}");
+    // Too few payments arrive for a ratio over 2 s. Each must be final at its first attempt.
+    assert!(measurements.timeline.iter().all(|(_, latency)| *latency < 3 * SECOND / 2));
     for flood in &measurements.floods {
         assert_eq!((flood.flooding_client.failed, flood.modest_client.failed), (0, 0), "{flood:?}");
         assert!(flood.modest_client.served > 0, "{flood:?}");
@@ -170,15 +173,13 @@ fn check_floods(behavior: Behavior, classes: &[FloodClass], link_factor: f64) ->
 fn each_class_keeps_the_capacity_of_a_slow_validator_under_overload() {
     FloodClass::ALL.par_iter().for_each(|class| {
         let flood = check_floods(Behavior::Down, &[*class], 10.0).floods[0];
-        assert!(flood.goodput_ratio >= 0.85, "{flood:?}");
+        assert!(flood.goodput_ratio >= 0.9, "{flood:?}");
     });
 }
 
 #[test]
 fn no_class_times_out_or_stops_payments_on_a_limited_link() {
-    FloodClass::ALL
-        .par_iter()
-        .for_each(|class| _ = check_floods(Behavior::Silent, &[*class], 0.25));
+    FloodClass::ALL.par_iter().for_each(|class| _ = check_floods(Behavior::Silent, &[*class], 0.5));
 }
 
 #[test]

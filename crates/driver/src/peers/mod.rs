@@ -7,7 +7,7 @@
 mod status;
 mod window;
 
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
 use quorumpay_protocol::{Committee, ValidatorIndex, cost::RequestClass, message::Response};
 use quorumpay_sansio::{Budget, Timer};
@@ -304,6 +304,16 @@ impl Peers {
 
     pub fn get_active(&self, now: Duration) -> ValidatorSet {
         self.connected.iter().filter(|index| self.get_peer(*index).status.is_active(now)).collect()
+    }
+
+    /// Returns the round trip to the farthest connected validator, by each one's lowest sample and by its latest.
+    pub fn get_round_trip_range(&self) -> RangeInclusive<Duration> {
+        let minimums = self
+            .connected
+            .iter()
+            .filter_map(|index| self.get_peer(index).status.get_min_round_trip());
+        minimums.max().unwrap_or_default()
+            ..=self.get_max_round_trip(self.connected).unwrap_or_default()
     }
 
     /// Returns the longest round trip to any of `validators` without queueing, if any is measured.

@@ -45,6 +45,10 @@ impl StatusProbe {
         self.round_trip
     }
 
+    pub fn get_min_round_trip(&self) -> Option<Duration> {
+        self.min_round_trip
+    }
+
     /// Returns whether to send a request now. `vote_latency` is zero if no vote is awaited.
     pub fn poll_request(&mut self, timer: &mut Timer, vote_latency: Duration) -> bool {
         let round_trip = self.round_trip.unwrap_or_default();

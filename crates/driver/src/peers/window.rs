@@ -36,6 +36,9 @@ pub const REQUEST_LIFETIME: Duration = Duration::from_secs(10);
 const MAX_REORDERING: Duration = Duration::from_secs(4);
 /// A validator has a backlog if its latency exceeds its round trip by this much, the longest usual pause.
 const BACKLOG_DELAY: Duration = Duration::from_millis(100);
+/// On a shorter route, a window grows tenfold within 120 ms anyway. A slow start would only let a flood of refused
+/// preflights go deeper before it is restricted.
+const LONG_ROUND_TRIP: Duration = Duration::from_millis(20);
 /// Two queueing allowances, so that the next obsolete vote of a full queue comes in time to renew it.
 const BYPASS_DURATION: Duration = QUEUEING_ALLOWANCE.saturating_mul(2);
 /// A validator that is left out gets one request in this interval: a tenth of the batches at most.
@@ -184,7 +187,14 @@ impl Window {
         self.requests.push_back(OpenRequest { id, cost, is_secondary, send_time: now });
         self.open_costs[usize::from(is_secondary)] += cost;
         self.last_request_time = now;
-        if self.class != RequestClass::Query && self.is_full(now) {
+        let has_slow_start = match self.class {
+            RequestClass::Vote => true,
+            RequestClass::Read | RequestClass::Preflight => {
+                self.backlog_latency >= LONG_ROUND_TRIP + BACKLOG_DELAY
+            }
+            RequestClass::Certificate | RequestClass::Query => false,
+        };
+        if has_slow_start && self.is_full(now) {
             self.earned_window.record_limit(now);
         }
     }

@@ -12,11 +12,7 @@ use quorumpay_client::{
     Operation,
     driver::{Driver, RateWindow, RecordStatistics, TransferClass},
 };
-use quorumpay_protocol::{
-    codec,
-    cost::{BASE_REQUEST_COST, RequestClass},
-    preflight::Predicate,
-};
+use quorumpay_protocol::{codec, cost::BASE_REQUEST_COST, preflight::Predicate};
 use quorumpay_sansio::Budget;
 
 use super::class_window::{ClassWindow, Release};
@@ -54,10 +50,10 @@ const MIN_EXPIRY_COST: usize = 512;
 /// 2,000 revocations and their cancellations per second, whose proofs have 27 votes. Each pair also needs
 /// two proposals.
 const EXPIRY_BYTES_PER_S: usize = 2000 * (MIN_EXPIRY_COST + 2560);
-/// The minimum window of the other classes: 1,600 preflights, or 80 ms of a link with 25 Mbit/s.
-const MIN_CLASS_WINDOW: usize = 256 << 10;
+/// The initial window of the other classes: 1,600 preflights, or 80 ms of a link with 25 Mbit/s.
+const CLASS_BURST_SIZE: usize = 256 << 10;
 /// A certificate or an expiry request enlarges its window by at most this much. Anyone can repeat a long one, so
-/// those take turns in the minimum window.
+/// those take turns in the initial window.
 const MAX_EARNED_COST: usize = 8 << 10;
 /// A budget with a longer debt is charged no more, so that one client cannot close a class for long.
 const MAX_DEBT_DURATION: Duration = Duration::from_secs(1);
@@ -71,9 +67,11 @@ pub enum Class {
     /// A payment that was admitted earlier, and whose client was told to resend it.
     Resubmission,
     Payment,
-    /// Any preflight but that of a displayed state, which is a read.
+    /// Any preflight but that of a displayed state.
     Preflight,
     Read,
+    /// The preflight of a displayed state. It may need a quorum, and so slower validators than a read does.
+    State,
     /// One that shares the validators' signatures with others.
     Proposal,
     /// A signed read or a slot query, which goes to every validator alone.
@@ -85,12 +83,13 @@ pub enum Class {
 }
 
 impl Class {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Certificate,
         Self::Resubmission,
         Self::Payment,
         Self::Preflight,
         Self::Read,
+        Self::State,
         Self::Proposal,
         Self::Query,
         Self::Expiry,
@@ -104,7 +103,7 @@ impl Class {
             Operation::SubmitExpiry(_) => (Self::Expiry, 0),
             Operation::Read { .. } => (Self::Read, 0),
             Operation::Preflight(signed) => match signed.preflight.get_predicate() {
-                Some(Predicate::State(_) | Predicate::Report(_)) => (Self::Read, 0),
+                Some(Predicate::State(_) | Predicate::Report(_)) => (Self::State, 0),
                 _ => (Self::Preflight, 0),
             },
             Operation::ProposeInBatch(signed) if signed.proposal.is_batchable() => {
@@ -128,12 +127,18 @@ impl Class {
         (class, min_cost.max(fixed_cost + codec::get_encoded_length(operation)))
     }
 
+    /// Returns whether its operations are short, and have no signature.
+    pub fn is_read(self) -> bool {
+        matches!(self, Self::Read | Self::State)
+    }
+
     pub fn is_restrictable(self) -> bool {
         matches!(
             self,
             Self::Payment
                 | Self::Preflight
                 | Self::Read
+                | Self::State
                 | Self::Proposal
                 | Self::Query
                 | Self::Expiry
@@ -160,8 +165,8 @@ impl Class {
 
     fn create_window(self) -> Option<ClassWindow> {
         // Most of a query's cost is fixed, and takes no bytes of a link.
-        let min_size = if self == Self::Query { 2 * MIN_CLASS_WINDOW } else { MIN_CLASS_WINDOW };
-        self.has_class_window().then(|| ClassWindow::new(min_size))
+        let burst_size = if self == Self::Query { 2 * CLASS_BURST_SIZE } else { CLASS_BURST_SIZE };
+        self.has_class_window().then(|| ClassWindow::new(burst_size))
     }
 
     fn create_budget(self) -> Option<Budget> {
@@ -169,7 +174,7 @@ impl Class {
             Self::Payment | Self::Resubmission => return None,
             Self::Certificate => CERTIFICATE_BYTES_PER_S,
             Self::Preflight => PREFLIGHT_BYTES_PER_S,
-            Self::Read => READ_BYTES_PER_S,
+            Self::Read | Self::State => READ_BYTES_PER_S,
             Self::Proposal => PROPOSAL_BYTES_PER_S,
             Self::Query => QUERY_BYTES_PER_S,
             Self::Expiry => EXPIRY_BYTES_PER_S,
@@ -192,8 +197,6 @@ pub struct Admission {
     /// Indexed by [`Class`].
     budgets: [Option<Budget>; Class::ALL.len()],
     windows: [Option<ClassWindow>; Class::ALL.len()],
-    /// That of the last certified payments, which may have needed more distant validators than the best quorum.
-    base_latency: Duration,
 }
 
 impl Admission {
@@ -206,7 +209,6 @@ impl Admission {
             slow_growth_end: Duration::ZERO,
             budgets,
             windows: Class::ALL.map(Class::create_window),
-            base_latency: Duration::ZERO,
         }
     }
 
@@ -265,7 +267,7 @@ impl Admission {
     /// Records admitted operations, which `has_remainder` if others are left in their queue.
     pub fn occupy_window(&mut self, now: Duration, class: Class, cost: usize, has_remainder: bool) {
         if let Some(window) = &mut self.windows[class as usize] {
-            window.add_cost(cost);
+            window.add_cost(now, cost);
             if has_remainder {
                 window.record_limit(now);
             }
@@ -280,15 +282,10 @@ impl Admission {
         driver: &Driver<T>,
     ) {
         let Some(window) = &mut self.windows[class as usize] else { return };
-        let (request_class, round_count) = match class {
-            // The guess of a displayed state precedes its batch.
-            Class::Read => (RequestClass::Read, 2),
-            Class::Preflight => (RequestClass::Preflight, 1),
-            Class::Proposal | Class::Query => (RequestClass::Query, 1),
-            _ => (RequestClass::Vote, 1),
-        };
-        let round_trip = driver.get_quorum_round_trip(now, request_class).max(self.base_latency);
-        window.release_cost(now, release, round_trip * round_count);
+        // The guess of a displayed state precedes its batch.
+        let round_count = if class == Class::State { 2 } else { 1 };
+        let (lowest, latest) = driver.get_round_trip_range().into_inner();
+        window.release_cost(now, release, lowest * round_count..=latest * round_count);
     }
 
     /// Adds `cost` to the budget of restricted clients.
@@ -314,7 +311,6 @@ impl Admission {
     pub fn record_certified(&mut self, now: Duration, record: &RecordStatistics) {
         let RecordStatistics { byte_count, latency, base_latency, .. } = *record;
         self.earned_window.record_completion(now, byte_count, latency, base_latency);
-        self.base_latency = base_latency;
         let base_latency = if now < self.slow_growth_end { Duration::ZERO } else { base_latency };
         self.batch_window.record_completion(now, byte_count, latency, base_latency);
         self.deposit_restricted(record.byte_count / CERTIFIED_PER_RESTRICTED);

@@ -3,18 +3,26 @@
 //! Work beyond it waits in the fair queue, and is shed there. Behind that queue it would wait for its deadline,
 //! oldest first, and under a lasting overload every reply would come too late.
 
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
-use quorumpay_client::driver::RateWindow;
+use quorumpay_client::driver::{QUEUEING_ALLOWANCE, RateWindow};
 
-/// A status request queues on a congested link, and then overstates the base latency. With this limit the
-/// classes leave a payment over half of its timeout.
+/// A Byzantine validator can inflate its round trip. With this limit the classes leave a payment over half of its timeout.
 const MAX_BASE_LATENCY: Duration = Duration::from_millis(500);
+/// Below the minimum of payments, so that they keep the largest share of a congested link.
+const MIN_BURST_SIZE: usize = 16 << 10;
+/// After this long without a release, an empty window knows nothing about the queue.
+const IDLE_DURATION: Duration = Duration::from_secs(1);
 
 pub struct ClassWindow {
-    min_size: usize,
+    /// The part of the window that needs no measured rate. Under a lasting overload it would be a standing queue
+    /// ahead of payments, so each late operation takes its cost from it, and each prompt one returns that.
+    burst_size: usize,
+    max_burst_size: usize,
+    release_time: Duration,
     earned_window: RateWindow,
     open_cost: usize,
+    base_latency: Duration,
 }
 
 /// Operations of one class that no longer await the validators.
@@ -28,19 +36,32 @@ pub struct Release {
 }
 
 impl ClassWindow {
-    pub fn new(min_size: usize) -> Self {
-        Self { min_size, earned_window: RateWindow::default(), open_cost: 0 }
+    pub fn new(max_burst_size: usize) -> Self {
+        Self {
+            burst_size: max_burst_size,
+            max_burst_size,
+            release_time: Duration::ZERO,
+            earned_window: RateWindow::default(),
+            open_cost: 0,
+            base_latency: Duration::ZERO,
+        }
     }
 
     pub fn get_size(&self, now: Duration) -> usize {
-        self.min_size + self.earned_window.get_size(now)
+        self.get_burst_size(now) + self.earned_window.get_size(now)
+    }
+
+    fn get_burst_size(&self, now: Duration) -> usize {
+        let is_idle = self.open_cost == 0 && now >= self.release_time + IDLE_DURATION;
+        if is_idle { self.max_burst_size } else { self.burst_size }
     }
 
     pub fn get_open_cost(&self) -> usize {
         self.open_cost
     }
 
-    pub fn add_cost(&mut self, cost: usize) {
+    pub fn add_cost(&mut self, now: Duration, cost: usize) {
+        self.burst_size = self.get_burst_size(now);
         self.open_cost += cost;
     }
 
@@ -49,9 +70,26 @@ impl ClassWindow {
         self.earned_window.record_limit(now);
     }
 
-    pub fn release_cost(&mut self, now: Duration, release: Release, base_latency: Duration) {
+    /// `base_latencies` follow from the lowest and the latest round trip. The latest includes the queue of a link, so a
+    /// window that followed it would grow with its own queue. It counts only once the window is too small to be the cause.
+    pub fn release_cost(
+        &mut self,
+        now: Duration,
+        release: Release,
+        base_latencies: RangeInclusive<Duration>,
+    ) {
         self.open_cost -= release.cost;
-        let base_latency = base_latency.min(MAX_BASE_LATENCY);
+        let (lowest, latest) = base_latencies.into_inner();
+        if latest < self.base_latency || self.get_size(now) < 2 * MIN_BURST_SIZE {
+            self.base_latency = latest;
+        }
+        let base_latency = self.base_latency.max(lowest).min(MAX_BASE_LATENCY);
+        let burst_size = match release.latency > base_latency + QUEUEING_ALLOWANCE {
+            true => self.burst_size.saturating_sub(release.cost),
+            false => self.burst_size + release.earned_cost,
+        };
+        self.burst_size = burst_size.clamp(MIN_BURST_SIZE, self.max_burst_size);
+        self.release_time = now;
         self.earned_window.record_completion(
             now,
             release.earned_cost,

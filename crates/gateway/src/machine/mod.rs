@@ -100,8 +100,8 @@ pub struct GatewayMachine<T> {
     large_reply_budgets: [LargeReplyBudget; 2],
     /// Indexed by [`Class`]: whether its [`VerificationJob`] is running.
     is_verifying: [bool; Class::ALL.len()],
-    /// Whether preflights have been verified since the last poll.
-    has_new_preflights: bool,
+    /// Indexed by [`Class`]: whether a job has ended since the last poll.
+    has_verified: [bool; Class::ALL.len()],
     /// Replies that did not come from the driver.
     completions: Vec<Completion<OpenOperation<T>>>,
     /// Frames that wait for the next batch.
@@ -128,11 +128,7 @@ impl<T: Clone + Send> GatewayMachine<T> {
             driver: Driver::new(network.clone(), config, seed),
             network,
             queues: Class::ALL.map(|class| {
-                FairQueue::new(if class == Class::Read {
-                    READ_QUEUE_CAPACITY
-                } else {
-                    QUEUE_CAPACITY
-                })
+                FairQueue::new(if class.is_read() { READ_QUEUE_CAPACITY } else { QUEUE_CAPACITY })
             }),
             admission: Admission::new(max_in_flight.saturating_mul(PAYMENT_BYTES)),
             releases: Releases::default(),
@@ -140,7 +136,7 @@ impl<T: Clone + Send> GatewayMachine<T> {
             clients: Clients::default(),
             large_reply_budgets: Default::default(),
             is_verifying: Default::default(),
-            has_new_preflights: false,
+            has_verified: Default::default(),
             completions: Vec::new(),
             deferred_frames: Vec::new(),
             payment_times: None,
@@ -209,7 +205,7 @@ impl<T: Clone + Send> GatewayMachine<T> {
     pub fn handle_verification(&mut self, now: Duration, result: VerificationResult<T>) {
         let VerificationResult { class, cost, chunks } = result;
         self.set_verifying(class, false);
-        self.has_new_preflights |= class == Class::Preflight;
+        self.has_verified[class as usize] = true;
         for (valid, mut invalid) in chunks {
             self.completions.append(&mut invalid);
             for (open, operation) in valid {
@@ -239,7 +235,7 @@ impl<T: Clone + Send> GatewayMachine<T> {
         self.timer = Timer::new(now);
         self.shed_expired_operations(now);
         let mut output = self.driver.poll(now);
-        self.has_new_preflights = false;
+        self.has_verified = Default::default();
         output.completions.append(&mut self.completions);
         self.account_for_output(now, &mut output);
         self.defer_frames(&mut output.frames);
@@ -358,13 +354,14 @@ impl<T: Clone + Send> GatewayMachine<T> {
     }
 
     /// The batch that is due waits for its payments. Otherwise a retry would use up their interval. Verified
-    /// preflights wait for no further job, because under an overload one job follows another.
+    /// operations wait for no further job, because under an overload one job follows another.
     fn set_verifying(&mut self, class: Class, is_verifying: bool) {
         self.is_verifying[class as usize] = is_verifying;
+        let is_held = is_verifying && !self.has_verified[class as usize];
         if class == Class::Payment {
-            self.driver.set_batch_held(is_verifying);
+            self.driver.set_batch_held(is_held);
         } else if class == Class::Preflight {
-            self.driver.set_preflights_held(is_verifying && !self.has_new_preflights);
+            self.driver.set_preflights_held(is_held);
         }
     }
 

@@ -45,7 +45,7 @@ impl<T: Send> VerificationJob<T> {
 
     /// Returns the size of the job, in the signatures of ordinary payments.
     pub fn estimate_signature_count(&self) -> usize {
-        if self.class == Class::Read { 0 } else { self.cost / PAYMENT_BYTES }
+        if self.class.is_read() { 0 } else { self.cost / PAYMENT_BYTES }
     }
 
     /// Verifies on the calling thread.

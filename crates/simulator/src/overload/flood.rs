@@ -16,6 +16,8 @@ use super::costs::{
     EXPIRY_COST, OUTPUT_COST, PREDICATE_COST, PROPOSAL_COST, READ_COST, REQUEST_COST,
 };
 
+/// Replies count from this time, when the first burst of every class has met its deadline.
+pub const FLOOD_WARM_UP: Duration = Duration::from_secs(4);
 /// A flood repeats this many operations, each of its own account.
 pub const FLOOD_ACCOUNT_COUNT: usize = 1000;
 /// The share of a flood's capacity that the modest client offers.

@@ -16,9 +16,9 @@ use rand_chacha::ChaCha8Rng;
 
 use super::{
     Behavior, FloodMeasurements, Measurements, Scenario,
-    flood::{FLOOD_ACCOUNT_COUNT, FloodClient, MODEST_SHARE},
+    flood::{FLOOD_ACCOUNT_COUNT, FLOOD_WARM_UP, FloodClient, MODEST_SHARE},
     gateway::{Destination, GatewayHost},
-    scenario::{START_TIME, WARM_UP},
+    scenario::START_TIME,
     source::{INITIAL_BALANCE, Sources},
     validator::ValidatorHost,
 };
@@ -76,7 +76,7 @@ pub fn run_scenario(scenario: &Scenario) -> Measurements {
     let requested_count = honest.map(|host| host.requested_count).max().unwrap_or(0);
     let amplification = requested_count as f64 / simulation.admitted.len() as f64;
     let slow = simulation.validators.last().expect("the committee is not empty");
-    let measured_s = (scenario.get_duration() - WARM_UP).as_secs_f64();
+    let measured_s = (scenario.get_duration() - FLOOD_WARM_UP).as_secs_f64();
     let measure_flood = |(&(class, _), clients): (_, &[FloodClient])| {
         let [flooding_client, modest_client] = [0, 1].map(|index| clients[index].reply_counts);
         let rate = (flooding_client.served + modest_client.served) as f64 / measured_s;
@@ -259,7 +259,7 @@ impl<'a> Simulation<'a> {
             self.schedule_event(time + delay, event);
         }
         for (client, reply) in
-            self.gateways[gateway].flood_replies.drain(..).filter(|_| self.now >= WARM_UP)
+            self.gateways[gateway].flood_replies.drain(..).filter(|_| self.now >= FLOOD_WARM_UP)
         {
             self.flood_clients[client].record_reply(&reply);
         }
