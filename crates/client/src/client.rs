@@ -13,8 +13,8 @@ use foldhash::HashMap;
 use lru::LruCache;
 use parking_lot::Mutex;
 use quorumpay_protocol::{
-    AccountState, Address, Amount, Certificate, Network, PaymentCertificate, Sequence, Signed,
-    SignedTransfer, Slot,
+    AccountState, Address, Amount, Certificate, CertificateFile, Network, PaymentCertificate,
+    Sequence, Signed, SignedTransfer, Slot,
     access::SlotProof,
     expiry::ExpiryRequest,
     message::{ReadReply, ReadRequest},
@@ -288,7 +288,7 @@ impl Client {
     /// Hands `certificate` to every validator, and waits until a quorum has stored it. A gateway can
     /// claim that falsely, so keep it until [`Self::check_preflight`] proves [`Preflight::for_delivery`].
     pub async fn submit_certificate(&self, certificate: Certificate) -> Result<(), Failure> {
-        self.execute_delivery(Operation::SubmitCertificate(Box::new(certificate))).await
+        self.execute_delivery(certificate.into()).await
     }
 
     /// Does what [`Self::submit_certificate`] does, with the certificate of one output.
@@ -296,10 +296,14 @@ impl Client {
         &self,
         payment: PaymentCertificate,
     ) -> Result<(), Failure> {
-        self.execute_delivery(Operation::SubmitPayment(Box::new(payment))).await
+        self.execute_delivery(CertificateFile::Payment(payment)).await
     }
 
-    async fn execute_delivery(&self, operation: Operation) -> Result<(), Failure> {
+    async fn execute_delivery(&self, file: CertificateFile) -> Result<(), Failure> {
+        let operation = match file.get_proof().key_changes.is_empty() {
+            true => file.into(),
+            false => Operation::SubmitFile(file.into()),
+        };
         match self.execute(operation).await {
             Reply::Acknowledged => Ok(()),
             reply => Err(get_failure(&reply)),

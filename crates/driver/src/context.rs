@@ -2,7 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use quorumpay_protocol::{Network, ValidatorIndex, message::Request};
+use quorumpay_protocol::{
+    Network, ValidatorIndex, Vote, limits::KEY_CHANGE_PAGE_LENGTH, message::Request,
+};
 use quorumpay_sansio::Timer;
 
 use crate::{
@@ -12,6 +14,9 @@ use crate::{
     prefixes::PrefixPolicy,
     request::{Component, EncodedRequest},
 };
+
+/// After each page of key changes, so that a validator which keeps refusing them gets at most 120 KB/s.
+const KEY_CHANGE_PAUSE: Duration = Duration::from_millis(250);
 
 pub struct Context<T> {
     pub network: Arc<Network>,
@@ -24,6 +29,8 @@ pub struct Context<T> {
     pub hint_policy: HintPolicy,
     pub output: DriverOutput<T>,
     request_count: u64,
+    /// For each validator, the time from which it may be sent key changes again.
+    key_change_times: Vec<Duration>,
 }
 
 impl<T> Context<T> {
@@ -36,6 +43,7 @@ impl<T> Context<T> {
         let (timer, output) = (Timer::default(), DriverOutput::default());
         let preflight_prefix_policy = prefix_policy.clone();
         Self {
+            key_change_times: vec![Duration::ZERO; network.get_committee().get_size()],
             network,
             timer,
             peers,
@@ -112,6 +120,28 @@ impl<T> Context<T> {
     pub fn send_notification(&mut self, validators: ValidatorSet, body: Request) {
         let request = self.encode_request(Component::Notifications, body);
         self.send_request(validators & self.peers.get_connected(), &request);
+    }
+
+    /// Sends `validator` the key changes that `votes` need. A Byzantine validator may have shown its change only to
+    /// this driver, or to a payee, and no other server would ever get it.
+    pub fn send_key_changes<'a>(
+        &mut self,
+        validator: ValidatorIndex,
+        votes: impl IntoIterator<Item = &'a Vote>,
+    ) {
+        let (now, index) = (self.get_time(), usize::from(validator));
+        if now < self.key_change_times[index] {
+            return;
+        }
+        let keys = votes.into_iter().map(Vote::get_key_id);
+        let changes = self.network.get_committee().list_required_changes(keys);
+        for (page, page_count) in changes.chunks(KEY_CHANGE_PAGE_LENGTH).zip(1..) {
+            self.key_change_times[index] = now + KEY_CHANGE_PAUSE * page_count;
+            self.send_notification(
+                ValidatorSet::from_iter([validator]),
+                Request::SubmitKeyChanges(page.into()),
+            );
+        }
     }
 
     pub fn send_reply(&mut self, tag: T, reply: Reply) {

@@ -11,7 +11,7 @@ use std::{
 };
 
 use quorumpay_protocol::{
-    BatchCertificate, HashedRecord, PaymentCertificate, ValidatorIndex,
+    BatchCertificate, HashedRecord, PaymentCertificate, ValidatorIndex, Vote,
     cost::RequestClass,
     message::{ApplyResult, Request, Response},
 };
@@ -85,6 +85,13 @@ impl Payload {
                 Request::Apply(vec![hashed.record.encode()])
             }
             Self::Payment(payment) => Request::ApplyPayment(payment.clone()),
+        }
+    }
+
+    fn get_votes(&self) -> &[Vote] {
+        match self {
+            Self::Record(hashed) | Self::ClientRecord(hashed) => &hashed.record.votes,
+            Self::Payment(payment) => &payment.proof.votes,
         }
     }
 
@@ -332,6 +339,10 @@ impl<T> Deliveries<T> {
                 delivery.deferred.remove(validator);
             }
             [ApplyResult::Deferred(_)] => delivery.deferred.insert(validator),
+            // The votes are verified, so an honest validator lacks one of their keys.
+            [ApplyResult::Invalid] => {
+                return context.send_key_changes(validator, delivery.payload.get_votes());
+            }
             _ => return,
         }
         let max_faulty = context.get_max_faulty();

@@ -7,10 +7,10 @@ use std::{io, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
-    Address, Certificate, CertificateError, CoordinateHint, KeyId, MISSING_HINT, Network,
-    PaymentCertificate, SenderSignatures, Sequence, SignedTransfer, Slot, TransferId,
+    Address, Certificate, CertificateError, CertificateFile, CoordinateHint, KeyId, MISSING_HINT,
+    Network, PaymentCertificate, SenderSignatures, Sequence, SignedTransfer, Slot, TransferId,
     access::{AccessError, SlotProof},
-    codec::build_decode_error,
+    codec::{build_decode_error, read_list},
     compute_transfer_ids,
     expiry::ExpiryRequest,
     limits::MAX_SIGNED_READ_ADDRESSES,
@@ -55,6 +55,31 @@ pub enum Operation {
     /// [`Proposal::to_preflight`](quorumpay_protocol::proposal::Proposal::to_preflight). After a refusal,
     /// [`Operation::Propose`] shows the cause.
     ProposeInBatch(Box<SignedProposal>),
+    /// [`Operation::SubmitCertificate`] or [`Operation::SubmitPayment`] with the attached key changes, which their
+    /// encodings omit, and which no server may have yet.
+    SubmitFile(
+        #[borsh(serialize_with = "write_file", deserialize_with = "read_file")]
+        Box<CertificateFile>,
+    ),
+}
+
+fn write_file(file: &CertificateFile, writer: &mut impl io::Write) -> io::Result<()> {
+    (file, &file.get_proof().key_changes).serialize(writer)
+}
+
+fn read_file(reader: &mut impl io::Read) -> io::Result<Box<CertificateFile>> {
+    let mut file = Box::<CertificateFile>::deserialize_reader(reader)?;
+    file.get_proof_mut().key_changes = read_list(reader)?;
+    Ok(file)
+}
+
+impl From<CertificateFile> for Operation {
+    fn from(file: CertificateFile) -> Self {
+        match file {
+            CertificateFile::Transfer(certificate) => Self::SubmitCertificate(certificate.into()),
+            CertificateFile::Payment(payment) => Self::SubmitPayment(payment.into()),
+        }
+    }
 }
 
 fn read_bounded_request(reader: &mut impl io::Read) -> io::Result<ReadRequest> {
@@ -102,6 +127,7 @@ impl Operation {
             Self::SubmitCertificate(certificate) => &certificate.transfer.get_slot().sender,
             Self::SubmitExpiry(request) => &request.get_slot().sender,
             Self::SubmitPayment(payment) => &payment.header.slot.sender,
+            Self::SubmitFile(file) => &file.get_slot().sender,
             Self::ReadSignedBatch(request) => {
                 request.addresses.first().unwrap_or(&Address([0; 32]))
             }
@@ -241,16 +267,13 @@ pub fn verify_operations<T>(
                 Some(true) => Ok(Verified::SubmitExpiry(request)),
                 _ => Err(Reply::Failed(Failure::InvalidProof(AccessError::InvalidSignature))),
             },
-            Operation::SubmitPayment(payment) => match payment.verify(network) {
-                Ok(_) => Ok(Verified::SubmitPayment(payment)),
-                Err(error) => refuse_certificate(error).map_err(Reply::Failed),
-            },
-            Operation::SubmitCertificate(certificate) => {
-                CertifiedTransfer::verify(network, &certificate)
-                    .map(Verified::SubmitCertificate)
-                    .or_else(refuse_certificate)
-                    .map_err(Reply::Failed)
+            Operation::SubmitPayment(payment) => {
+                verify_file(network, CertificateFile::Payment(*payment)).map_err(Reply::Failed)
             }
+            Operation::SubmitCertificate(certificate) => {
+                verify_file(network, (*certificate).into()).map_err(Reply::Failed)
+            }
+            Operation::SubmitFile(file) => verify_file(network, *file).map_err(Reply::Failed),
         };
         match verified {
             Ok(verified) => valid.push((tag, VerifiedOperation(verified))),
@@ -262,11 +285,22 @@ pub fn verify_operations<T>(
 
 /// A certificate with an unknown key may be valid, as after a restart with the original network file.
 /// Only the validators' key changes can tell.
-fn refuse_certificate(error: CertificateError) -> Result<Verified, Failure> {
-    match error {
+fn verify_file(network: &Network, file: CertificateFile) -> Result<Verified, Failure> {
+    let result = match file {
+        CertificateFile::Payment(payment) => {
+            payment.verify(network).map(|_| Verified::SubmitPayment(payment.into()))
+        }
+        CertificateFile::Transfer(certificate) => {
+            (network.get_committee().add_key_changes(certificate.proof.key_changes.iter().cloned()))
+                .map_err(CertificateError::from)
+                .and_then(|_| CertifiedTransfer::verify(network, &certificate))
+                .map(Verified::SubmitCertificate)
+        }
+    };
+    result.or_else(|error| match error {
         CertificateError::UnknownKey(key) => Ok(Verified::FetchKey(key)),
         _ => Err(Failure::InvalidCertificate),
-    }
+    })
 }
 
 /// Returns, for each preflight of `operations`, whether it has a valid size and the signature that it needs.

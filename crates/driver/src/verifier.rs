@@ -117,12 +117,15 @@ impl Verifier {
                 ExpiryOutcome::Refused | ExpiryOutcome::Frozen => true,
             },
             (
-                Operation::SubmitCertificate(_) | Operation::SubmitPayment(_),
+                Operation::SubmitCertificate(_)
+                | Operation::SubmitPayment(_)
+                | Operation::SubmitFile(_),
                 Reply::Acknowledged,
             ) => true,
             (operation, Reply::Failed(Failure::InvalidCertificate)) => match operation {
                 Operation::SubmitCertificate(certificate) => certificate.verify(network).is_err(),
                 Operation::SubmitPayment(payment) => payment.verify(network).is_err(),
+                Operation::SubmitFile(file) => file.verify(network).is_err(),
                 _ => false,
             },
             (_, reply) => matches!(reply, Reply::Failed(_)),

@@ -71,7 +71,7 @@ impl Server<'_> {
                 self.0
                     .post_json(
                         "certificates",
-                        schema::Certificate::new(self.0.network, certificate),
+                        schema::Certificate::for_submission(self.0.network, certificate),
                     )
                     .await?
             }

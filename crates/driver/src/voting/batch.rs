@@ -505,6 +505,7 @@ impl OpenBatch {
             self.needs_evaluation = true;
             return ValidatorSet::default();
         };
+        recipients.iter().for_each(|validator| context.send_key_changes(validator, &*votes));
         self.send_partial_request(context, recipients, votes);
         recipients
     }

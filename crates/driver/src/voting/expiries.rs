@@ -14,7 +14,7 @@ use quorumpay_protocol::{
     access::SlotQuery,
     cost::RequestClass,
     expiry::{Certified, ExpiryBatch, ExpiryRequest},
-    message::{RefusalReason, Request, Response},
+    message::{RefusalReason, Rejection, Request, Response},
 };
 
 use super::{hints::Hints, tally::Tally, views::Announcements};
@@ -134,7 +134,8 @@ impl<T: Clone> Expiries<T> {
         request_id: u64,
         response: Response,
     ) {
-        let Some(OpenBatch { round, tally, ids, .. }) = self.batches.get_mut(&request_id) else {
+        let Some(OpenBatch { round, tally, ids, batch, .. }) = self.batches.get_mut(&request_id)
+        else {
             return;
         };
         if !round.record_response(validator) {
@@ -148,6 +149,13 @@ impl<T: Clone> Expiries<T> {
                     let submitters = ids.iter().filter_map(|id| self.submitters.get(id)).flatten();
                     context.output.answered.extend(submitters.map(|each| each.tag.clone()));
                 }
+            }
+            Response::Rejected(Rejection::InvalidSignature) => {
+                context.send_key_changes(
+                    validator,
+                    batch.iter_vote_lists().flat_map(|votes| votes.iter()),
+                );
+                round.record_failure(validator);
             }
             _ => round.record_failure(validator),
         }

@@ -345,7 +345,8 @@ fn is_batched(operation: &Operation) -> bool {
         | Operation::QuerySlot { .. }
         | Operation::Propose { .. }
         | Operation::SubmitCertificate(_)
-        | Operation::SubmitPayment(_) => false,
+        | Operation::SubmitPayment(_)
+        | Operation::SubmitFile(_) => false,
     }
 }
 

@@ -114,9 +114,9 @@ impl Class {
             | Operation::ReadSignedBatch(_)
             | Operation::Propose { .. }
             | Operation::QuerySlot { .. } => (Self::Query, BASE_REQUEST_COST),
-            Operation::SubmitCertificate(_) | Operation::SubmitPayment(_) => {
-                (Self::Certificate, BASE_REQUEST_COST)
-            }
+            Operation::SubmitCertificate(_)
+            | Operation::SubmitPayment(_)
+            | Operation::SubmitFile(_) => (Self::Certificate, BASE_REQUEST_COST),
         };
         let class = if is_restricted && class.is_restrictable() { Self::Restricted } else { class };
         let min_cost = match operation {

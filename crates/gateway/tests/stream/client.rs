@@ -3,18 +3,21 @@
 use std::collections::BTreeMap;
 
 use quorumpay_client::{
-    Client, ConnectionError, Failure, Operation, Outcome, PendingReason, Pipeline, Refusal, Reply,
-    Route, ValidatorConnection,
+    Client, ConnectionError, ExpiryOutcome, Failure, Operation, Outcome, PendingReason, Pipeline,
+    Refusal, Reply, Route, ValidatorConnection,
 };
+use quorumpay_gateway::Gateway;
 use quorumpay_protocol::{
-    Amount, Sequence, Slot, ValidatorIndex,
+    Amount, BatchTree, Certificate, FinalityProof, Incarnation, Sequence, Slot, TransferId,
+    ValidatorIndex, Vote, VoteBody,
     access::{AccessError, SlotProof},
+    expiry::{Cancellation, ExpiryRequest},
     message::{Request, Response},
     recovery::Phase,
     testing::TestNetwork,
 };
 
-use crate::cluster::{Cluster, INITIAL_BALANCE, create_client_config};
+use crate::cluster::{ACCOUNT_COUNT, Cluster, INITIAL_BALANCE, TIMEOUT, create_client_config};
 
 async fn check_every_operation(cluster: &Cluster, client: &Client) {
     let (test, sender) = (&cluster.test, TestNetwork::derive_address(0));
@@ -148,4 +151,78 @@ async fn read_through_lagging_validators_returns_no_earlier_sequence() {
         lagging.connect_client(&[]).submit_certificate(certificate).await.unwrap();
     };
     assert_eq!(tokio::join!(client.read_account(sender, 0), catch_up).0, Ok(expected));
+}
+
+/// Returns a proof of the leaf `id` with a vote of a key whose change only the proof has.
+fn sign_with_withheld_key(test: &TestNetwork, id: TransferId) -> FinalityProof {
+    let signer = TestNetwork::new(4, &[INITIAL_BALANCE; ACCOUNT_COUNT]);
+    let ((change, key), committee) =
+        (signer.certify_key_change(3, 1), signer.network.get_committee());
+    committee.add_key_change(&change).unwrap();
+    let (tree, seat) = (BatchTree::build(&[id]), ValidatorIndex(3));
+    let incarnation = Incarnation::new(change.proposal.compute_key_id().version, 1);
+    let body =
+        VoteBody { view: [(seat, incarnation)].into_iter().collect(), ..VoteBody::default() };
+    let honest_votes =
+        (0..2).map(|seat| test.sign_vote(seat, &tree.get_batch_id(), VoteBody::default()));
+    let votes = honest_votes.chain([Vote::sign(committee, seat, &key, &tree.get_batch_id(), body)]);
+    FinalityProof {
+        key_changes: vec![change.into()],
+        ..FinalityProof::new(&tree, 0, votes.collect())
+    }
+}
+
+/// Starts three validators, and a gateway with its own copy of the committee.
+fn start_separate_gateway() -> (Cluster, Gateway) {
+    let mut cluster = Cluster::start();
+    cluster.validators.truncate(3);
+    cluster.test.network = cluster.build_network(&[]);
+    let gateway = cluster.start_gateway();
+    (cluster, gateway)
+}
+
+#[tokio::test]
+async fn certificate_brings_its_key_change_to_the_validators() {
+    for (is_direct, is_whole) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (cluster, gateway) = start_separate_gateway();
+        let client = cluster.connect_client(&[gateway.get_address()][usize::from(is_direct)..]);
+        let transfer = cluster.test.sign_transfer(0, 0, &[(700, 5)]).transfer;
+        let proof = sign_with_withheld_key(
+            &cluster.test,
+            transfer.compute_id(cluster.test.network.get_id()),
+        );
+        let certificate = Certificate { transfer, proof };
+        let result = match is_whole {
+            true => client.submit_certificate(certificate).await,
+            false => {
+                client.submit_payment_certificate(certificate.extract_payment(0).unwrap()).await
+            }
+        };
+        assert_eq!(result, Ok(()));
+        assert_eq!(client.prove_balance(TestNetwork::derive_address(700), 0).await, Ok(Amount(5)));
+    }
+}
+
+#[tokio::test]
+async fn cancellation_brings_its_key_change_to_the_validators() {
+    let (cluster, gateway) = start_separate_gateway();
+    let (test, network_id) = (&cluster.test, cluster.test.network.get_id());
+    let revocation = test.sign_revocation(0, 0);
+    let proof = sign_with_withheld_key(test, revocation.compute_id(network_id));
+    test.network.get_committee().add_key_changes(proof.key_changes.clone()).unwrap();
+    let key = TestNetwork::derive_account_key(0);
+    let request = ExpiryRequest::Cancellation(Cancellation::sign(
+        network_id,
+        *revocation.get_slot(),
+        proof,
+        &key,
+    ));
+    let operation = Operation::SubmitExpiry(request.into());
+    let wait_until_closed = async {
+        while !matches!(
+            gateway.get_handle().execute(operation.clone()).await,
+            Reply::Expiry(ExpiryOutcome::Closed(_))
+        ) {}
+    };
+    tokio::time::timeout(TIMEOUT, wait_until_closed).await.unwrap();
 }

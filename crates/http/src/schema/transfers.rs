@@ -143,6 +143,10 @@ pub struct Certificate {
     /// The SHA-256 hash of the encoded votes, present in place of `votes`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub votes_id: Option<Bytes32>,
+    /// Only in a request: the binary encoding of the list of key changes that the votes need, in base64.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(format = Byte)]
+    pub key_changes: Option<String>,
 }
 
 impl Certificate {
@@ -163,7 +167,14 @@ impl Certificate {
         let FinalityProof { leaf_count, index, ref path, .. } = certificate.proof;
         let transfer = Transfer::new(network, &certificate.transfer);
         let path = path.iter().copied().map(Bytes32).collect();
-        Self { transfer, leaf_count, index, path, votes: None, votes_id: None }
+        Self { transfer, leaf_count, index, path, votes: None, votes_id: None, key_changes: None }
+    }
+
+    /// Returns the body of a request, with the key changes that are attached to `certificate`.
+    pub fn for_submission(network: &Network, certificate: &protocol::Certificate) -> Self {
+        let changes = &certificate.proof.key_changes;
+        let key_changes = (!changes.is_empty()).then(|| super::encode_field(changes));
+        Self { key_changes, ..Self::new(network, certificate) }
     }
 
     /// Converts the certificate without verifying it.
@@ -174,7 +185,8 @@ impl Certificate {
             index: self.index,
             path: self.path.iter().map(|hash| hash.0).collect(),
             votes: votes.decode().map_err(|error| FieldError::new("votes", error))?,
-            key_changes: Vec::new(),
+            key_changes: (self.key_changes.as_ref())
+                .map_or(Ok(Vec::new()), |text| super::decode_field("key_changes", text))?,
         };
         let transfer =
             self.transfer.parse_with(network, protocol::Transfer::from_certified_parts)?;

@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 use quorumpay_client::ValidatorConnection;
 use quorumpay_follower::MAX_RESPONSE_DURATION;
 use quorumpay_protocol::{
-    EncodedRecord, Network, ValidatorIndex,
-    message::{Request, Response},
+    EncodedRecord, Network, ValidatorIndex, Vote,
+    message::{ApplyResult, Request, Response},
 };
 use tokio::{
     sync::watch,
@@ -162,6 +162,16 @@ impl Resubmitter {
             let response = connection.send_request(Request::Apply(records));
             match timeout(MAX_RESPONSE_DURATION, response).await?? {
                 Response::Applied(results) => {
+                    // The records are verified, so an honest validator lacks a key change that their source has had.
+                    if results.contains(&ApplyResult::Invalid) {
+                        let records = batch.iter().filter_map(|(_, record)| record.decode().ok());
+                        let keys = records.flat_map(|record| {
+                            Vec::from_iter(record.votes.iter().map(Vote::get_key_id))
+                        });
+                        let changes = self.network.get_committee().list_required_changes(keys);
+                        timeout(MAX_RESPONSE_DURATION, connection.submit_key_changes(&changes))
+                            .await??;
+                    }
                     let applied = numbers
                         .into_iter()
                         .zip(results)

@@ -52,6 +52,15 @@ impl ExpiryBatch {
         &self.requests
     }
 
+    /// Iterates over the votes of the revocations' proofs, and the endorsements.
+    pub fn iter_vote_lists(&self) -> impl Iterator<Item = &VoteList> {
+        let proofs = self.requests.iter().filter_map(|request| match request {
+            ExpiryRequest::Cancellation(request) => Some(&request.revocation_proof.votes),
+            ExpiryRequest::Revocation(_) | ExpiryRequest::Confirmation(_) => None,
+        });
+        proofs.chain([&self.endorsements])
+    }
+
     pub fn compute_ids(&self, network_id: &NetworkId) -> Vec<TransferId> {
         self.requests.iter().map(|request| request.compute_id(network_id)).collect()
     }

@@ -15,6 +15,7 @@ use crate::machine::{
     admission::AdmissionPermit,
     client::TrafficClass,
     context::Context,
+    durable::ImmediateResponse,
     job::{Job, JobResult},
     policy::Availability,
     scheduler::Task,
@@ -29,6 +30,11 @@ pub(crate) fn verify_expiries(
     batch: Arc<ExpiryBatch>,
 ) {
     let network = context.signer.network.clone();
+    // An honest sender may know a key change first, so its connection gets no penalty.
+    if batch.iter_vote_lists().any(|votes| votes.has_unknown_key(network.get_committee())) {
+        let response = ImmediateResponse::Rejected(Rejection::InvalidSignature);
+        return context.outbox.send_reply_immediately(permit, response);
+    }
     context.outbox.start_job(Job::new(permit.class, move || {
         JobResult::Resume(Task::VoteOnExpiries(permit, verify_batch(&network, batch)))
     }));

@@ -147,6 +147,10 @@ fn find_endorsed_offsets(
     tree: &BatchTree,
 ) -> Result<IndexSet, Rejection> {
     let PartialBatch { leaf_count, indexes, endorsements, .. } = partial;
+    // An honest sender may know a key change first, and repeats the request.
+    if endorsements.has_unknown_key(network.get_committee()) {
+        return Ok(IndexSet::default());
+    }
     let endorsed = verify_endorsements(
         network.get_committee(),
         &tree.get_batch_id(),
