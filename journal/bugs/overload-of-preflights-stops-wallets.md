@@ -29,3 +29,19 @@ The overload simulation missed the second because it overloaded only payments. I
 `batches_leave_while_one_verification_follows_another`, `each_class_keeps_the_capacity_of_a_slow_validator_under_overload`,
 `no_class_times_out_or_stops_payments_on_a_limited_link` and `all_classes_are_served_while_all_are_overloaded`.
 `queries_that_wait_for_a_silent_validator_keep_their_rate` and `step_of_corrected_preflights_on_a_long_route_is_not_shed` guard ordinary traffic.
+
+## Cost
+
+Wallets' payments and reads, with 3 of 4 validators, 2 gateways and 400,000 accounts on 4 cores, in the development profile. The builds alternate, three runs each.
+Other jobs kept the machine at a load of 100 to 200 on 32 cores, so the latencies are noisy. Every operation of every run completed, and none was shed.
+
+| workload | measurement, ms | before | after |
+| --- | --- | --- | --- |
+| 5,300 payments/s and 4,000 reads/s | Payments' median | 51, 33, 46 | 41, 44, 49 |
+| | Payments' p99 | 93, 79, 143 | 78, 84, 192 |
+| | Reads' p99 | 70, 57, 98 | 58, 61, 170 |
+| 7,300 payments/s and 4,000 reads/s; a needed validator's link gets a delay of 150 ms for 5 s | Payments' p99 | 800, 854, 784 | 882, 847, 770 |
+| | Reads' p99 | 381, 373, 357 | 457, 449, 430 |
+
+The last row is a cost: after a route becomes longer, the window of reads must open again. The peak rate and 40 validators were not measured.
+If all classes are overloaded at the same instant, some operations of their first bursts still time out in the simulation.
