@@ -228,6 +228,14 @@ fn two_devices_of_the_treasury_reissue_once() {
     let shell = Shell::start_devnet();
     let seize = |name, coins| {
         let address = shell.create_funded_wallet(name, coins);
+        if name == "large" {
+            let options = format!(
+                "--to {} {TREASURY} {KEYS} --reference case-11",
+                shell.create_wallet("heir")
+            );
+            let message = shell.expect_error(5, &format!("issuer recover {address} {options}"));
+            assert!(message.contains("is not seized"), "{message}");
+        }
         shell.run_command(&format!("issuer seize {address} --reference case-11 {KEYS}"));
         address
     };
@@ -248,7 +256,7 @@ fn two_devices_of_the_treasury_reissue_once() {
 
     // The treasury's balance covers only the reservation, so the first device stops after that.
     let [first, second] = build_commands(&large);
-    shell.expect_error(5, &first);
+    assert!(shell.expect_error(5, &first).contains("account is seized"));
     assert!(shell.expect_error(11, &second).contains("has reserved this reissue"));
     shell.expect_error(5, &first);
     shell.expect_error(5, &format!("{second} --allow-repeat"));

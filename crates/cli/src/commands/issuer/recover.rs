@@ -94,7 +94,9 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
             error => error.into(),
         })?;
         if let Some(reference) = arguments.reference.as_ref().filter(|_| !is_seized) {
-            seize_account(&mut client, address, reference, &keys).await?;
+            let quote = session.wait_for(wallet, wallet.prepare_payment(recipient)).await??;
+            let max_amount = quote.proven_balance.0.saturating_sub(quote.opening_fee.0).saturating_add(own_sum.0);
+            seize_account(&mut client, address, reference, &keys, Amount(max_amount)).await?;
         }
         client.store_seizure_bounds(&[address]).await?;
         let (proof, quorum) = client.fetch_seizure_proof(address).await?;
@@ -116,9 +118,11 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
             if arguments.allow_repeat {
                 wallet.confirm_repeats(vec![reservation.key.clone(), payment.key.clone()]).await?;
             }
-            wallet.pay_with_timeout(reservation, session.timeout).await.map_err(explain_reservation)?;
+            let explain = |error: CommandError| error.with_note("The account is seized, and a repeat of this command pays once");
+            wallet.pay_with_timeout(reservation, session.timeout).await.map_err(|error| explain(explain_reservation(error)))?;
             paid = payment.output.amount;
-            transfer_id = Some(wallet.pay_with_timeout(payment, session.timeout).await?.transfer_id);
+            let receipt = wallet.pay_with_timeout(payment, session.timeout).await.map_err(|error| explain(error.into()))?;
+            transfer_id = Some(receipt.transfer_id);
         }
         session.deliver_certificates(wallet, console).await;
         let (address, to) = (network.format_address(&address), network.format_address(&recipient));
@@ -151,12 +155,14 @@ fn explain_reservation(error: WalletError) -> CommandError {
     }
 }
 
-/// Freezes the account if `keys` can, and seizes it unless that would strand a transfer that can still settle.
+/// Freezes the account if `keys` can, and seizes it unless that would strand a transfer that can still settle,
+/// or its stranded amount would exceed `max_amount`, which the treasury can replace.
 async fn seize_account(
     client: &mut IssuerClient,
     address: Address,
     reference: &str,
     keys: &[SigningKey],
+    max_amount: Amount,
 ) -> CommandResult {
     let (addresses, orders) = (BTreeSet::from([address]), client.get_table().get_orders());
     let seizure = draft_orders(client, OrderState::Seized, reference, &addresses, keys)?;
@@ -185,6 +191,13 @@ async fn seize_account(
             "Let it settle, with `quorumpay issuer freeze ADDRESS --permit TRANSFER_ID` if the account is frozen, and repeat \
              this command. To reissue only the rest, run `quorumpay issuer seize` first",
         ));
+    }
+    let withheld = account.locks.iter().map(|lock| lock.total).max().unwrap_or_default();
+    if account.balance.checked_sub(withheld) > Some(max_amount) {
+        let problem = format!(
+            "the account is not seized, because the treasury can reissue only {max_amount}:\n{account}"
+        );
+        return Err(CommandError::new(ErrorKind::InsufficientFunds, problem));
     }
     client.submit_proposal(&seizure).await?;
     Ok(())

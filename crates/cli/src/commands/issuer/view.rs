@@ -163,7 +163,7 @@ impl fmt::Display for ProposalView {
 #[derive(Serialize)]
 pub struct LockView {
     pub transfer_id: TransferId,
-    total: Amount,
+    pub total: Amount,
     /// Only `status` fetches them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub outputs: Vec<OutputView>,
