@@ -27,5 +27,6 @@ Equal acknowledgments share one body. At 16 small entries, the next seizure repl
 ## Cost and limits
 
 - A seizure takes one more round of acknowledgments, and each validator keeps about 55 bytes more for each address in its entries, by calculation.
+- `issuer seize` took 0.04 to 0.07 s instead of 0.03 to 0.06 s for one address, and 0.50 to 0.76 s instead of 0.26 to 0.29 s for 10,000. Those are six runs each of a dev build against a release build, with 4 validators on 4 cores of a busy machine.
 - Release 0.5.0 cannot decode the entry. A seizure of that release gets one at its next `seize` or `recover`.
 - An abstention from before the seizure still stands for any amount. A report has only two of an owner's transfers, so it would have to carry the highest total too.

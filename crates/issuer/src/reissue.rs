@@ -18,7 +18,7 @@ use quorumpay_wallet::{MAX_FETCHED_CERTIFICATES, Payment, Wallet};
 
 use crate::Error;
 
-const MEMO_PREFIX: &str = "reissue ";
+const MEMO_PREFIX: &str = Payment::REISSUE_MEMO_PREFIX;
 const RESERVATION_PREFIX: &str = "reservation ";
 const RESERVATION_AMOUNT: Amount = Amount(1);
 
@@ -129,7 +129,7 @@ fn format_reservation(memo: &[u8], reissued: Amount) -> String {
 
 /// Adds up one account's reissues among a treasury's transfers, which it takes by ascending sequence.
 ///
-/// A customer may have chosen the memo of an ordinary payment, so a payment counts only after a reservation that
+/// A customer may have chosen the memo through a wallet that does not reserve it, so a payment counts only after a reservation that
 /// no other account's reissue explains. It need not match that, because its sum may include a former treasury's.
 struct ReissueCounter<'a> {
     own_memo: &'a str,

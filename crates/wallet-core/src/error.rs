@@ -26,7 +26,10 @@ pub enum WalletError {
          could spend the payment"
     )]
     InvalidRecipient,
-    #[error("the memo {:?} is reserved for the opening fee", OpeningFee::MEMO)]
+    #[error(
+        "the memo is reserved: {:?} for the opening fee, and \"reissue\" with the end of an address for the issuer",
+        OpeningFee::MEMO
+    )]
     ReservedMemo,
     /// Only a failure that release 0.4.0 has stored. The payment's idempotency key can be used again.
     #[error("an earlier release could not verify the opening fee, and signed nothing; pay again")]

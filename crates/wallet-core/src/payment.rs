@@ -9,7 +9,9 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_crypto::Backend;
-use quorumpay_protocol::{Amount, Certificate, OpeningFee, Output, TransferId};
+use quorumpay_protocol::{
+    Amount, Certificate, OpeningFee, Output, TransferId, limits::MAX_MEMO_BYTES,
+};
 use serde::Serialize;
 
 use crate::WalletError;
@@ -105,6 +107,9 @@ pub struct Expiry {
 }
 
 impl Payment {
+    /// The memo of an issuer's reissue has this, and then the end of the seized address.
+    pub const REISSUE_MEMO_PREFIX: &str = "reissue ";
+
     pub fn with_expiry(self, expires_at: SystemTime) -> PaymentRequest {
         let expires_at = Some(expires_at.duration_since(UNIX_EPOCH).unwrap_or_default());
         PaymentRequest { payment: self, expires_at }
@@ -117,14 +122,24 @@ impl Payment {
 
     /// Does what [`Self::check_output`] does, for many `payments` at a fraction of the cost.
     pub(crate) fn check_outputs(payments: &[&Self]) -> Result<(), WalletError> {
-        let outputs = payments.iter().map(|payment| &payment.output);
-        if outputs.clone().any(|output| output.amount == Amount::ZERO) {
+        if payments.iter().any(|payment| payment.output.amount == Amount::ZERO) {
             return Err(WalletError::ZeroAmount);
         }
-        if outputs.clone().any(|output| output.memo.as_bytes() == OpeningFee::MEMO.as_bytes()) {
+        if payments.iter().any(|payment| payment.has_reserved_memo()) {
             return Err(WalletError::ReservedMemo);
         }
         Self::are_recipients_valid(payments).then_some(()).ok_or(WalletError::InvalidRecipient)
+    }
+
+    /// A treasury's customer could otherwise choose a memo that counts as a reissue. The issuer's own has a key
+    /// that extends the memo.
+    fn has_reserved_memo(&self) -> bool {
+        let memo = self.output.memo.as_bytes();
+        let suffix = memo.strip_prefix(Self::REISSUE_MEMO_PREFIX.as_bytes());
+        let is_reissue = memo.len() == MAX_MEMO_BYTES
+            && suffix.is_some_and(|address| address.iter().all(u8::is_ascii_alphanumeric));
+        memo == OpeningFee::MEMO.as_bytes()
+            || (is_reissue && !self.key.0.as_bytes().starts_with(&[memo, b" after "].concat()))
     }
 
     pub(crate) fn are_recipients_valid(payments: &[&Self]) -> bool {

@@ -195,6 +195,9 @@ fn killed_repeated_and_restored_recover_reissues_once() {
     assert_eq!([&result["reissued_earlier"], &result["reissued"]], ["10.000000", "0.000000"]);
     assert_eq!(shell.wait_for_balance("new", 10)["credit_count"], 1);
 
+    let mut purchase =
+        shell.build_command(&format!("wallet pay {TREASURY} --to {other} --amount 3"));
+    expect_exit_code(purchase.args(["--memo", result["memo"].as_str().unwrap()]), 3);
     shell.run_command(&format!("wallet pay --wallet new --to {lost} --amount 4"));
     assert_eq!(shell.run_command("audit")["circulation"]["circulating"], "6.000000");
     assert_eq!(shell.run_command(&recover)["reissued"], "4.000000");
