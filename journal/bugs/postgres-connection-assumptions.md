@@ -10,6 +10,7 @@ The tests are in `crates/cli/tests/cli/wallet_service/database.rs`.
 | After a failover without a reset, payments failed for 60 s | Each half-open session cost a timeout | One timeout retires all sessions | `one_timeout_replaces_every_silent_session` |
 | A lost instance's accounts had no owner for hours | It was cut off before `Sync`, with its leases locked | Renewals end such a session | `leases_are_taken_from_the_open_transaction_of_a_lost_instance` |
 | Two ready instances refused half of the payments | Both had one URL, so each forwarded to itself | One instance of each URL gets partitions, and the others are not ready | `instance_is_not_ready_while_commits_fail_or_another_has_its_url` |
+| After a failover to a server whose clock was 60 s behind, a lost instance kept its leases for 60 s | Its expiry was in the future | Each renewal shortens such an expiry | The same |
 | One Cyrillic key failed 20 other payments | The database was LATIN1 | Such a database is refused | `database_that_cannot_store_every_key_is_refused` |
 | `sslmode=verify-full` was an invalid option | The driver lacks it | It means `require`, which verifies here. `sslrootcert` names its replacement | `verifying_modes_of_libpq_require_tls` |
 

@@ -9,14 +9,25 @@ It was a known issue, and a model that tested release 0.5.0 reproduced it with b
   On PostgreSQL the commit itself checks the counter and the last rollback, so a failover under a running instance is covered. An account's next worker frees the keys of its unsigned payments as `indeterminate`,
   and unknown keys are refused until `POST /v1/restore` or the account's own restore.
 - **Tests.** `crates/cli/tests/cli/wallet_service/rollback.rs`.
-- **Cost.** One `fdatasync` and one row for each group of commits, a writable directory, one setting and one route.
+- **Cost.** One `fdatasync` and one row for each group of commits, the same for each renewal, a writable directory, one setting and one route.
 
 | question | choice | alternatives |
 | --- | --- | --- |
 | What is counted | Each writer's groups | With one counter for a partition, its next owner can count past the loss. One for the store makes all writers wait for a row's lock. A position of the WAL grows again by itself. |
-| An instance dies with the primary | Its counter names the database's history (system, timeline and table). After a change, commits wait until its owner has compared it, or else a rollback is recorded. With a synchronous standby it names none. | Treating each new timeline as a loss would stop the service at every switchover. Ignoring it lets a survivor make what the dead instance has cancelled. |
+| An instance dies with the primary | Its counter names the database's history (system, timeline and table). After a change, commits wait until its owner has compared it, or else a rollback is recorded. With a synchronous standby, any instance that still has its own last renewal vouches for it. | Treating each new timeline as a loss would stop the service at every switchover. Ignoring it lets a survivor make what the dead instance has cancelled. |
 | An instance without watermarks | Ordinary on PostgreSQL, where instances come and go. A rollback on the embedded store. | |
 | Readiness after a rollback | Ready, with an alert | A load balancer would also stop the lookups and the restore. |
+
+**Wrong guesses.** A model that tested the first version found three gaps, and its script for [unreplicated commits](unreplicated-commit-is-confirmed.md) showed a fourth.
+
+| gap | fix |
+| --- | --- |
+| A synchronous standby was taken to exclude a loss, but such a server has backups too. An idle instance started first, and made a failed payment | Renewals are counted, so every instance that ran after the backup notices it. Counters always name their history |
+| Only commits waited for the verification, so a lookup gave 404 for a final payment | Every answer without a commit runs the same check, except that of a final payment |
+| An instance that returned after the restore recorded a second rollback | A watermark has its time, and a later rollback covers it |
+| A watermark followed a counter that the primary showed without its standby, so a synchronous failover looked like a loss | The statement that reads the counters also writes one, and so waits for the standby |
+
+The restore of an account also asks the validators for its last transfer now, as a wallet does. Without an indexer, a backup that was one transfer behind had left every new payment at `possible_repeat`.
 
 **What remains.** A snapshot that includes the watermarks is a consistent earlier state, which nothing on that machine can recognize. Payments of a reserved account could put the counter in the network, but need funds, and a round trip before each answer.
 After the restore, a lost key is unknown, so its repeat is a new payment.

@@ -195,8 +195,8 @@ impl WalletService {
         database.register_instance().await?;
         let watermarks = spawn_blocking({
             let (config, identity) = (config.clone(), build_identity(&network, &*keys));
-            let writer_count = database.get_writer_count();
-            move || open_watermarks(&config, &identity, writer_count)
+            let min_count = RollbackDetector::count_watermarks(&*database);
+            move || open_watermarks(&config, &identity, min_count)
         });
         let (watermarks, wait) = (watermarks.await??, config.get_verification_timeout());
         let (detector, rollback) =

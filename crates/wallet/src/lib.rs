@@ -64,7 +64,7 @@ pub use signer::{Signer, SignerError};
 pub use wallet::Wallet;
 #[doc(hidden)]
 pub use {
-    query_client::query_state_through_client,
+    query_client::{fetch_last_certificate, query_state_through_client},
     signer::AccountSigner,
     worker::{perform_action, perform_action_with_key},
 };

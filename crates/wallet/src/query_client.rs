@@ -131,7 +131,7 @@ async fn forward_query(
 
 /// Returns the verified certificate of the account's last transfer, if it has `sequence` and a validator
 /// serves it.
-pub(crate) async fn fetch_last_certificate(
+pub async fn fetch_last_certificate(
     network: &Network,
     signer: &AccountSigner,
     sequence: Sequence,

@@ -14,7 +14,6 @@ use metrics::{Counter, counter};
 use quorumpay_client::Refusal;
 use quorumpay_crypto::sha256;
 use quorumpay_protocol::{CertificateFile, Hash, VoteList, codec};
-use quorumpay_service::read_unix_time;
 use quorumpay_wallet::{
     self as wallet, IdempotencyKey, PaymentRequest, Receipt, RetryReason, WalletError,
     WalletMachine,
@@ -25,7 +24,7 @@ use tokio::sync::oneshot;
 use super::{Answer, NewPayment, store_view::StoreView};
 use crate::{
     ErrorCode, PaymentStatus, ServiceError,
-    store::{BatchedStore, Finality, MAX_QUEUED_READS, PaymentRecord},
+    store::{BatchedStore, Finality, MAX_QUEUED_READS, PaymentRecord, read_microseconds},
 };
 
 pub(super) type PaymentResult = (IdempotencyKey, Result<Receipt, WalletError>);
@@ -44,10 +43,6 @@ pub(super) struct Payments {
     step_keys: Vec<String>,
     /// The votes that this step's commit refers to.
     pub votes: Vec<(Hash, Vec<u8>)>,
-}
-
-fn read_microseconds() -> i64 {
-    read_unix_time().as_micros() as i64
 }
 
 fn get_result_counter(status: PaymentStatus) -> Counter {

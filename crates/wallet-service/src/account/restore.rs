@@ -1,7 +1,11 @@
 //! Restores an account whose store is older than its transfers, as after the recovery of a backup.
 
 use quorumpay_http::schema::Integer;
-use quorumpay_wallet::{Action, ActionResult, RestorePolicy, RestoreState, WalletError};
+use quorumpay_protocol::Certificate;
+use quorumpay_wallet::{
+    Action, ActionResult, Progress, RestorePolicy, RestoreState, WalletError,
+    fetch_last_certificate,
+};
 
 use super::{Responder, worker::Worker};
 use crate::{
@@ -64,8 +68,16 @@ impl Worker<'_> {
         Ok(self.restore.take().map(|restore| (restore.responders, outcome.map_err(Into::into))))
     }
 
-    /// Imports the missing transfers that an indexer retains, until one fails.
+    /// Imports the last transfer from the validators, and the other missing ones that an indexer retains, until one fails.
     async fn import_history(&mut self) -> Result<(), ServiceError> {
+        let Progress { next_sequence, missing_sequences, .. } = self.machine.get_progress();
+        if missing_sequences.last().is_some_and(|range| range.end == next_sequence.0)
+            && let Some(last) = next_sequence.get_previous()
+            && let Some(found) =
+                fetch_last_certificate(&self.accounts.network, &self.signer, last).await
+        {
+            self.import_certificate(&found).await?;
+        }
         for mut range in self.machine.get_progress().missing_sequences {
             while !range.is_empty() {
                 let end =
@@ -75,14 +87,18 @@ impl Worker<'_> {
                 let ActionResult::FetchCertificates(certificates) = result else { return Ok(()) };
                 range.start += certificates.len().max(1) as u64;
                 for certificate in certificates {
-                    // An import fails without any change: for a missing entry, or an invalid certificate.
-                    while self.machine.import_certificate(&certificate).is_err()
-                        && self.view.fetch_missing(&self.accounts.store, &self.record.name).await?
-                    {
-                    }
+                    self.import_certificate(&certificate).await?;
                 }
             }
         }
+        Ok(())
+    }
+
+    async fn import_certificate(&mut self, certificate: &Certificate) -> Result<(), ServiceError> {
+        // An import fails without any change: for a missing entry, or an invalid certificate.
+        while self.machine.import_certificate(certificate).is_err()
+            && self.view.fetch_missing(&self.accounts.store, &self.record.name).await?
+        {}
         Ok(())
     }
 }

@@ -3,18 +3,25 @@
 //! The lost commits may have ended a pending payment, or used a key. So the wallet completes only the payments that it
 //! has signed, and the account takes no key that it lacks until the operator has restored it or the whole store.
 
+use std::time::Instant;
+
 use jiff::Timestamp;
 use metrics::gauge;
 
 use super::{Accounts, store_view::StoreView};
 use crate::{
     ErrorCode, ServiceError,
-    store::{Rollback, convert_error},
+    store::{AccountRecord, ReadStart, Rollback, convert_error},
 };
 
 impl Accounts {
     pub(super) fn get_rollback(&self) -> Rollback {
         *self.rollback.lock()
+    }
+
+    /// Precedes the reads of an answer.
+    pub fn start_reads(&self) -> ReadStart {
+        ReadStart { time: Instant::now(), rollback_id: self.get_rollback().id }
     }
 
     /// Takes what the store has. An answer that was read before an acceptance does not undo it.
@@ -27,6 +34,7 @@ impl Accounts {
 
     /// Lets every account take new keys again.
     pub async fn accept_rollback(&self) -> Result<(), ServiceError> {
+        self.store.confirm_reads(self.start_reads()).await?;
         let Rollback { id, is_accepted: false } = self.get_rollback() else { return Ok(()) };
         self.store.database.accept_rollback(id).await.map_err(convert_error)?;
         let mut rollback = self.rollback.lock();
@@ -34,12 +42,10 @@ impl Accounts {
         Ok(())
     }
 
-    /// Fails if the account with `state` may have lost payments that no restore has accepted.
-    pub fn check_restored(&self, state: &[u8]) -> Result<(), ServiceError> {
-        match self.get_rollback().is_accepted {
-            true => Ok(()),
-            false => self.check_view_restored(&StoreView::decode_state(state)?),
-        }
+    /// Fails if `account`, which the store may lack, can have lost payments that no restore has accepted.
+    pub fn check_restored(&self, account: Option<&AccountRecord>) -> Result<(), ServiceError> {
+        let view = account.map(|account| StoreView::decode_state(account.get_wallet_state()));
+        self.check_view_restored(&view.transpose()?.unwrap_or_default())
     }
 
     pub(super) fn check_view_restored(&self, view: &StoreView) -> Result<(), ServiceError> {

@@ -1,11 +1,6 @@
 //! Runs one account's wallet until it has no work.
 
-use std::{
-    future::pending,
-    iter,
-    mem::{replace, take},
-    pin::pin,
-};
+use std::{future::pending, iter, mem::take, pin::pin};
 
 use futures::future::{Fuse, FusedFuture, FutureExt};
 use quorumpay_protocol::limits::MAX_OUTPUTS;
@@ -24,7 +19,7 @@ use super::{
 };
 use crate::{
     PaymentStatus, ServiceError,
-    store::{AccountCommit, AccountRecord, Rollback, compute_partition},
+    store::{AccountCommit, AccountRecord, ReadStart, Rollback, compute_partition},
 };
 
 /// The calls of one step: enough to fill a transfer.
@@ -41,8 +36,8 @@ pub(super) struct Worker<'a> {
     payments: Payments,
     pending_count: PendingCount,
     has_open_action: bool,
-    /// Whether the version that the worker has opened is known to survive a failover.
-    is_confirmed: bool,
+    read_start: ReadStart,
+    is_first_step: bool,
     /// The wallet's route failures before its last receipt, which returns it to its first route.
     past_failure_count: u64,
 }
@@ -107,7 +102,7 @@ impl<'a> Worker<'a> {
     }
 
     async fn open_account(accounts: &'a Accounts, name: &str) -> Result<Self, ServiceError> {
-        let rollback_id = accounts.get_rollback().id;
+        let read_start @ ReadStart { rollback_id, .. } = accounts.start_reads();
         let mut record = accounts.store.read_account(name).await?;
         Box::pin(accounts.store.apply_parts(&mut record, rollback_id)).await?;
         let view = StoreView::decode_state(&take(&mut record.state))?;
@@ -137,7 +132,8 @@ impl<'a> Worker<'a> {
             payments: Payments::default(),
             pending_count: PendingCount::new(&accounts.pending_total),
             has_open_action: false,
-            is_confirmed: false,
+            read_start,
+            is_first_step: true,
             past_failure_count: 0,
         };
         if worker.view.get_rollback().id != rollback_id {
@@ -155,7 +151,12 @@ impl<'a> Worker<'a> {
         result: Option<ActionResult>,
     ) -> Result<Option<Action>, ServiceError> {
         self.fetch_inputs(calls, result.is_some()).await?;
-        let confirms_blocked = |call: &Call| matches!(&call.command, Command::Pay(new) if new.is_repeat_confirmed && self.payments.is_blocked(&new.payment.key));
+        let confirms_blocked = |call: &Call| match &call.command {
+            Command::Pay(new) => {
+                new.is_repeat_confirmed && self.payments.is_blocked(&new.payment.key)
+            }
+            _ => false,
+        };
         if calls.iter().any(confirms_blocked) {
             Box::pin(self.load_confirmations()).await?;
         }
@@ -184,11 +185,10 @@ impl<'a> Worker<'a> {
         self.pending_count.set_count(progress.unfinished_count);
         let has_committed = self.commit_changes(&progress).await?;
         let has_answers = !answers.is_empty() || restore_outcome.is_some();
-        if !has_committed && has_answers {
+        // The action of a later step relies only on what an earlier one has confirmed.
+        if (take(&mut self.is_first_step) || has_answers) && !has_committed {
             self.accounts.store.check_version(&self.record).await?;
-        }
-        if !replace(&mut self.is_confirmed, true) && !has_committed {
-            self.accounts.store.confirm_reads().await?;
+            self.accounts.store.confirm_reads(self.read_start).await?;
         }
         self.view.limit_cache(progress.unfinished_count);
         for (responder, key) in answers {

@@ -64,8 +64,9 @@ pub async fn create_accounts(
     let records = stream::iter(names.into_iter().enumerate()).map(build_record);
     let records: Vec<_> = records.buffered(MAX_CONCURRENT_KEY_LOADS).try_collect().await?;
     let response = AccountsResponse { accounts: records.iter().map(Account::from).collect() };
+    let start = accounts.start_reads();
     accounts.store.database.create_accounts(records).await.map_err(convert_error)?;
-    accounts.store.confirm_reads().await?;
+    accounts.store.confirm_reads(start).await?;
     Ok(Json(response))
 }
 

@@ -132,20 +132,23 @@ pub async fn cancel_payment(
 }
 
 async fn read_record(caller: &Caller, path: PaymentPath) -> Result<PaymentRecord, ApiError> {
-    let (Path((account, key)), store) = (path?, &caller.get_api().accounts.store);
+    let (Path((account, key)), accounts) = (path?, &caller.get_api().accounts);
     check_name("account", &account).and(check_name("key", &key))?;
+    let (store, start) = (&accounts.store, accounts.start_reads());
     if let Some(record) = store.read_payment(&account, &key).await? {
         // The network keeps a final payment, whatever the store loses.
         if record.status != PaymentStatus::Final {
-            store.confirm_reads().await?;
+            store.confirm_reads(start).await?;
         }
         return Ok(record);
     }
-    caller
-        .get_api()
-        .accounts
-        .check_restored(store.read_account(&account).await?.get_wallet_state())?;
-    Err(ServiceError::new_unknown_payment(&account, &key))?
+    let stored_account = store.find_account(&account).await?;
+    store.confirm_reads(start).await?;
+    accounts.check_restored(stored_account.as_ref())?;
+    Err(match stored_account {
+        Some(_) => ServiceError::new_unknown_payment(&account, &key),
+        None => ServiceError::new_unknown_account(&account),
+    })?
 }
 
 /// Look a payment up

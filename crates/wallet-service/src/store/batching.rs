@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
 use super::{
-    AccountCommit, AccountRecord, Database, PaymentRecord, RollbackDetector, compute_partition,
-    convert_error, watermark::Watermark,
+    AccountCommit, AccountRecord, Database, PaymentRecord, ReadStart, RollbackDetector,
+    compute_partition, convert_error, watermark::Watermark,
 };
 use crate::ServiceError;
 
@@ -117,7 +117,7 @@ pub(crate) struct BatchedStore {
     entries: Reader<(String, Vec<u8>), Vec<u8>>,
     payments: Reader<(String, String), PaymentRecord>,
     commits: Batcher<AccountCommit, bool>,
-    confirmations: Batcher<(), ()>,
+    confirmations: Batcher<ReadStart, ()>,
     last_failure: LastFailure,
 }
 
@@ -134,7 +134,7 @@ impl BatchedStore {
     pub fn start(database: Arc<dyn Database>, detector: &RollbackDetector) -> Self {
         let (list_readers, last_failure) =
             (|| vec![database.clone(); READER_COUNT], LastFailure::default());
-        let writers = detector.watermarks.iter().cloned().map(|watermark| Writer {
+        let writers = detector.watermarks[1..].iter().cloned().map(|watermark| Writer {
             database: database.clone(),
             watermark,
             last_failure: last_failure.clone(),
@@ -152,9 +152,16 @@ impl BatchedStore {
                     result
                 })
             }),
-            confirmations: Batcher::start([database.clone()], |db, requests| {
-                Box::pin(async { db.confirm_reads().await.map(|()| requests) })
-            }),
+            confirmations: Batcher::start(
+                [(database.clone(), detector.watermarks.clone())],
+                |(db, watermarks), starts: Vec<ReadStart>| {
+                    let counters = watermarks.iter().map(|each| each.get_counter()).collect();
+                    let earliest = *starts.iter().min().expect("a group is not empty");
+                    Box::pin(async move {
+                        db.confirm_reads(earliest, counters).await.map(|()| vec![(); starts.len()])
+                    })
+                },
+            ),
             database,
             last_failure,
         }
@@ -166,10 +173,13 @@ impl BatchedStore {
         (time.elapsed() < FAILURE_DURATION).then_some(error)
     }
 
+    pub async fn find_account(&self, name: &str) -> Result<Option<AccountRecord>, ServiceError> {
+        self.accounts.read_value(name, name.into()).await
+    }
+
     /// Fails with `unknown_account` unless `name` is created.
     pub async fn read_account(&self, name: &str) -> Result<AccountRecord, ServiceError> {
-        let record = self.accounts.read_value(name, name.into()).await?;
-        record.ok_or_else(|| ServiceError::new_unknown_account(name))
+        self.find_account(name).await?.ok_or_else(|| ServiceError::new_unknown_account(name))
     }
 
     /// Fails if another worker has committed to the account since `record`. Otherwise every earlier read of its
@@ -179,9 +189,9 @@ impl BatchedStore {
         is_current.then_some(()).ok_or_else(build_fencing_error)
     }
 
-    /// Must precede an answer or an action that relies on reads, unless a commit does.
-    pub async fn confirm_reads(&self) -> Result<(), ServiceError> {
-        self.confirmations.submit_request(0, (), 1).await
+    /// Must precede an answer or an action that relies on the reads since `start`, unless a commit does.
+    pub async fn confirm_reads(&self, start: ReadStart) -> Result<(), ServiceError> {
+        self.confirmations.submit_request(0, start, 1).await
     }
 
     pub fn read_entry(
@@ -219,8 +229,9 @@ fn build_fencing_error() -> ServiceError {
 impl Writer {
     async fn commit_group(&self, commits: Vec<AccountCommit>) -> anyhow::Result<Vec<bool>> {
         let start = Instant::now();
+        let rollback_id = commits.iter().map(|commit| commit.rollback_id).max().unwrap_or(0);
         let result = self.database.commit_accounts(commits, self.watermark.get_counter()).await?;
-        self.watermark.raise_value(result.counter_value).await?;
+        self.watermark.raise_value(result.counter_value, rollback_id).await?;
         histogram!("quorumpay_wallet_service_group_commit_seconds").record(start.elapsed());
         let results = result.are_applied;
         let fenced_count = results.iter().filter(|is_applied| !**is_applied).count();

@@ -206,7 +206,8 @@ mod tests {
         database.create_accounts(vec![build_record(0)]).await.unwrap();
         let identity =
             Identity { format_version: 1, network_id: String::new(), keys: String::new() };
-        let (path, count) = (directory.path().join("watermarks"), database.get_writer_count());
+        let (path, count) =
+            (directory.path().join("watermarks"), RollbackDetector::count_watermarks(&*database));
         let watermarks = Watermarks::open(&path, &identity, count).unwrap();
         let detector = RollbackDetector::start(database.clone(), watermarks, Duration::ZERO);
         BatchedStore::start(database, &detector.await.unwrap().0)

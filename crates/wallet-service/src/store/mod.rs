@@ -7,13 +7,17 @@ mod postgres;
 mod rollback;
 mod watermark;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Result, anyhow};
 use async_trait::async_trait;
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_crypto::sha256;
 use quorumpay_protocol::{Amount, Hash};
+use quorumpay_service::read_unix_time;
 use serde::{Deserialize, Serialize};
 use tokio::{task::spawn_blocking, time::timeout};
 use utoipa::ToSchema;
@@ -39,6 +43,11 @@ async fn run_with_timeout<T: Send + 'static>(
 ) -> Result<T> {
     let result = timeout(STORE_TIMEOUT, spawn_blocking(task)).await;
     result.map_err(|_| anyhow!("the disk has not answered in {STORE_TIMEOUT:?}"))??
+}
+
+/// Returns the Unix time.
+pub(crate) fn read_microseconds() -> i64 {
+    read_unix_time().as_micros() as i64
 }
 
 pub(crate) fn compute_partition(account: &str) -> u8 {
@@ -152,7 +161,7 @@ pub(crate) struct AccountCommit {
     pub votes: Vec<(Hash, Vec<u8>)>,
 }
 
-/// Grows with each group of commits of one writer.
+/// Grows with each group of commits of one writer, or with each renewal of one instance.
 #[derive(Clone, Copy)]
 pub(crate) struct CommitCounter {
     pub id: i64,
@@ -177,6 +186,13 @@ pub(crate) struct Rollback {
 
 impl Rollback {
     pub const NONE: Self = Self { id: 0, is_accepted: true };
+}
+
+/// What an instance knew before some reads.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ReadStart {
+    pub time: Instant,
+    pub rollback_id: i64,
 }
 
 pub(crate) struct CounterReport {
@@ -230,8 +246,9 @@ pub(crate) trait Database: Send + Sync + 'static {
 
     async fn read_votes(&self, id: Hash) -> Result<Vec<u8>>;
 
-    /// Returns once everything that earlier reads have seen is as durable as a confirmed commit.
-    async fn confirm_reads(&self) -> Result<()> {
+    /// Returns once everything that reads have seen since `start` is as durable as a confirmed commit. It fails if the
+    /// store may have lost commits without a rollback that the reader knows.
+    async fn confirm_reads(&self, _start: ReadStart, _counters: Vec<CommitCounter>) -> Result<()> {
         Ok(())
     }
 
@@ -247,10 +264,12 @@ pub(crate) trait Database: Send + Sync + 'static {
         counter: CommitCounter,
     ) -> Result<GroupResult>;
 
-    /// Reads `counters`, and records that they are verified unless one is below its confirmed value.
+    /// Reads `counters`, and records that they are verified unless one is below its confirmed value. A store of several
+    /// instances then increments the first, so that an idle one also notices the recovery of a backup.
     async fn verify_counters(&self, counters: Vec<CommitCounter>) -> Result<CounterReport>;
 
-    /// Atomically stores an unaccepted rollback, raises `counters` to their values, and ends the need to verify others.
+    /// Atomically raises `counters` to their values. If `id` follows the last rollback, it also stores an unaccepted
+    /// one, which ends the need to verify other counters.
     async fn record_rollback(&self, id: i64, counters: Vec<CommitCounter>) -> Result<()>;
 
     /// Has no effect unless `id` is the last rollback's.

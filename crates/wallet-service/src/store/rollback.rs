@@ -9,13 +9,12 @@ use std::{
 };
 
 use anyhow::Result;
-use quorumpay_service::read_unix_time;
 
-use super::{CommitCounter, Database, Rollback, Watermarks, watermark::Watermark};
+use super::{Database, Rollback, Watermarks, read_microseconds, watermark::Watermark};
 
 pub(crate) struct RollbackDetector {
     database: Arc<dyn Database>,
-    /// By writer.
+    /// That of the renewals, and then each writer's.
     pub(super) watermarks: Vec<Arc<Watermark>>,
     /// The time for which other instances can still show that the store has their commits.
     verification_timeout: Duration,
@@ -23,7 +22,11 @@ pub(crate) struct RollbackDetector {
 }
 
 impl RollbackDetector {
-    /// Verifies all of `watermarks`, and keeps one for each writer.
+    pub fn count_watermarks(database: &dyn Database) -> usize {
+        1 + database.get_writer_count()
+    }
+
+    /// Verifies all of `watermarks`, and keeps [`Self::count_watermarks`] of them.
     pub async fn start(
         database: Arc<dyn Database>,
         watermarks: Watermarks,
@@ -33,7 +36,7 @@ impl RollbackDetector {
         let mut detector =
             Self { database, watermarks: files, verification_timeout, wait_start: None };
         let rollback = detector.verify_store().await?;
-        detector.watermarks.truncate(detector.database.get_writer_count());
+        detector.watermarks.truncate(Self::count_watermarks(&*detector.database));
         Ok((detector, rollback))
     }
 
@@ -49,24 +52,35 @@ impl RollbackDetector {
                 Vec::from_iter(self.watermarks.iter().map(|each| each.get_counter()));
             let wait_start = self.wait_start.take().unwrap_or_else(Instant::now);
             let report = self.database.verify_counters(counters.clone()).await?;
-            let is_behind = |(confirmed, stored): (&CommitCounter, &u64)| *stored < confirmed.value;
-            let cause = if counters.iter().zip(&report.values).any(is_behind) {
-                "the store has lost confirmed commits"
-            } else if report.has_unverified_counters
-                && wait_start.elapsed() >= self.verification_timeout
-            {
-                "no watermark shows that the store has all confirmed commits"
-            } else {
-                self.wait_start = report.has_unverified_counters.then_some(wait_start);
-                // Reads also see a commit whose confirmation was lost.
-                for (watermark, value) in self.watermarks.iter().zip(report.values) {
-                    watermark.raise_value(value).await?;
+            let (last_id, pairs) = (report.rollback.id, self.watermarks.iter().zip(&report.values));
+            let behind =
+                pairs.clone().zip(&counters).filter(|((_, stored), own)| **stored < own.value);
+            let id = match behind.map(|((watermark, _), _)| watermark.get_time()).max() {
+                // Another instance has recorded this loss.
+                Some(time) if time < last_id => last_id,
+                Some(time) => {
+                    tracing::error!("the store has lost confirmed commits, and needs a restore");
+                    read_microseconds().max(time + 1)
                 }
-                return Ok(report.rollback);
+                None if report.has_unverified_counters
+                    && wait_start.elapsed() >= self.verification_timeout =>
+                {
+                    tracing::error!(
+                        "no watermark shows that the store has all confirmed commits, so it needs a restore"
+                    );
+                    read_microseconds().max(last_id + 1)
+                }
+                None => {
+                    self.wait_start = report.has_unverified_counters.then_some(wait_start);
+                    // Reads also see a commit whose confirmation was lost.
+                    for (watermark, value) in pairs {
+                        watermark.raise_value(*value, last_id).await?;
+                    }
+                    return Ok(report.rollback);
+                }
             };
-            tracing::error!("{cause}; unsigned payments and unknown keys need a restore");
             counters.iter_mut().for_each(|counter| counter.value += 1);
-            self.database.record_rollback(read_unix_time().as_micros() as i64, counters).await?;
+            self.database.record_rollback(id, counters).await?;
         }
     }
 }

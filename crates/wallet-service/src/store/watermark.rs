@@ -14,19 +14,27 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use quorumpay_crypto::sha256;
 use quorumpay_protocol::codec;
 use quorumpay_service::read_unix_time;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{CommitCounter, Identity, run_with_timeout};
+use super::{CommitCounter, Identity, read_microseconds, run_with_timeout};
 
 const DIRECTORY_MODE: u32 = 0o700;
 
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+struct Confirmation {
+    value: u64,
+    /// In microseconds since the Unix epoch, and at least the id of the last rollback that was known then.
+    time: i64,
+}
+
 pub(crate) struct Watermark {
     id: i64,
-    confirmed_value: AtomicU64,
+    confirmed: Mutex<Confirmation>,
     durable_value: AtomicU64,
     file: Mutex<File>,
 }
@@ -38,16 +46,18 @@ pub(crate) struct Watermarks {
     _directory_lock: File,
 }
 
-/// The result fits in one sector, so a write is atomic.
-fn encode_value(value: u64) -> Vec<u8> {
-    codec::encode(&(value, xxh3_64(&value.to_le_bytes())))
-}
+impl Confirmation {
+    /// The result fits in one sector, so a write is atomic.
+    fn encode_file(self) -> Vec<u8> {
+        codec::encode(&(self, xxh3_64(&codec::encode(&self))))
+    }
 
-/// A damaged file gets a value above every counter's, since it cannot show that the store is current.
-fn decode_value(bytes: &[u8]) -> u64 {
-    match codec::decode::<(u64, u64)>(bytes) {
-        Ok((value, _)) if encode_value(value) == bytes => value,
-        _ => read_unix_time().as_nanos() as u64,
+    /// A damaged file gets a value above every counter's, since it cannot show that the store is current.
+    fn decode_file(bytes: &[u8]) -> Self {
+        match codec::decode::<(Self, u64)>(bytes) {
+            Ok((stored, _)) if stored.encode_file() == bytes => stored,
+            _ => Self { value: read_unix_time().as_nanos() as u64, time: read_microseconds() },
+        }
     }
 }
 
@@ -69,7 +79,7 @@ impl Watermarks {
         while files.len() < min_count {
             let id = rand::random_range(0..i64::MAX);
             let (new_path, path) = (directory.join("new"), directory.join(format!("{prefix}{id}")));
-            fs::write(&new_path, encode_value(0))?;
+            fs::write(&new_path, Confirmation::default().encode_file())?;
             File::open(&new_path)?.sync_all()?;
             fs::rename(new_path, &path)?;
             files.extend(Watermark::lock_file(&path, id)?);
@@ -88,29 +98,40 @@ impl Watermark {
             Err(TryLockError::WouldBlock) => return Ok(None),
             result => result?,
         }
-        let value = decode_value(&fs::read(path)?);
-        file.set_len(encode_value(value).len() as u64)?;
-        let (confirmed_value, durable_value) = (value.into(), value.into());
-        Ok(Some(Self { id, confirmed_value, durable_value, file: file.into() }.into()))
+        let confirmed = Confirmation::decode_file(&fs::read(path)?);
+        file.set_len(confirmed.encode_file().len() as u64)?;
+        let (durable_value, file) = (confirmed.value.into(), file.into());
+        Ok(Some(Self { id, confirmed: confirmed.into(), durable_value, file }.into()))
     }
 
     pub fn get_counter(&self) -> CommitCounter {
-        CommitCounter { id: self.id, value: self.confirmed_value.load(Relaxed) }
+        CommitCounter { id: self.id, value: self.confirmed.lock().value }
     }
 
-    /// Returns once the file has at least `value`, which the store has confirmed.
-    pub async fn raise_value(self: &Arc<Self>, value: u64) -> Result<()> {
-        self.confirmed_value.fetch_max(value, Relaxed);
+    /// Returns the time of the last confirmation. A rollback with a later id was recorded after it.
+    pub fn get_time(&self) -> i64 {
+        self.confirmed.lock().time
+    }
+
+    /// Returns once the file has at least `value`, which the store has confirmed after the rollback `rollback_id`.
+    pub async fn raise_value(self: &Arc<Self>, value: u64, rollback_id: i64) -> Result<()> {
+        {
+            let mut confirmed = self.confirmed.lock();
+            if value > confirmed.value {
+                let time = read_microseconds().max(rollback_id).max(confirmed.time);
+                *confirmed = Confirmation { value, time };
+            }
+        }
         if self.durable_value.load(Relaxed) >= value {
             return Ok(());
         }
         let watermark = self.clone();
         let write_file = move || {
             let file = watermark.file.lock();
-            let value = watermark.confirmed_value.load(Relaxed);
-            file.write_all_at(&encode_value(value), 0)?;
+            let confirmed = *watermark.confirmed.lock();
+            file.write_all_at(&confirmed.encode_file(), 0)?;
             file.sync_data()?;
-            watermark.durable_value.store(value, Relaxed);
+            watermark.durable_value.store(confirmed.value, Relaxed);
             Ok(())
         };
         run_with_timeout(write_file).await.context("cannot write to `watermark_directory`")

@@ -1,17 +1,26 @@
 //! What the service assumes about PostgreSQL and its connections.
 
-use std::net::TcpListener;
+use std::{collections::BTreeSet, fs, net::TcpListener, time::Duration};
 
 use futures::future::join_all;
 use quorumpay_wallet_service::PostgresConfig;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
+use tokio::time::sleep;
 
 use super::{TestService, postgres::PostgresServer, startup::expect_refusal};
 use crate::network::wait_until;
 
 const OTHER_SESSIONS: &str =
     "FROM pg_stat_activity WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()";
+
+/// Never returns.
+async fn repeat_query(postgres: &PostgresServer, statement: &str) {
+    loop {
+        postgres.run_query(statement);
+        sleep(Duration::from_millis(50)).await;
+    }
+}
 
 #[tokio::test]
 async fn silent_first_host_is_skipped() {
@@ -57,20 +66,27 @@ async fn commit_that_is_visible_without_its_standby_is_not_confirmed() {
     service.set_outage(true);
     postgres.set_parameter("synchronous_standby_names", "absent").await;
     let payment = service.build_payment("user-0", "order", "1");
+    let statement = format!("SELECT count(*) {OTHER_SESSIONS} AND wait_event = 'SyncRep'");
+    wait_until(async || (postgres.run_query(&statement) != "0").then_some(())).await;
+    let directory =
+        service.network.instances[0].get_config().seed_file.with_file_name("watermarks");
+    let read_watermarks = || {
+        let entries = fs::read_dir(&directory).unwrap();
+        BTreeSet::from_iter(entries.map(|entry| fs::read(entry.unwrap().path()).unwrap()))
+    };
+    let confirmed_watermarks = read_watermarks();
     let send_requests = async {
         assert_eq!(service.submit_payment(&payment).await.0, 503);
         assert_eq!(postgres.run_query("SELECT status FROM quorumpay.payments"), "pending");
         assert_eq!(service.get_json("/v1/accounts/user-0/payments/order").await.0, 503);
+        // The watermarks have no value that a promoted standby would lack.
+        assert_eq!(read_watermarks(), confirmed_watermarks);
     };
     let statement =
         format!("SELECT pg_cancel_backend(pid) {OTHER_SESSIONS} AND wait_event = 'SyncRep'");
-    let cancel_waits = wait_until(async || {
-        postgres.run_query(&statement);
-        None
-    });
     tokio::select! {
         () = send_requests => {}
-        () = cancel_waits => {}
+        () = repeat_query(&postgres, &statement) => {}
     }
 }
 
@@ -125,12 +141,18 @@ async fn instance_is_not_ready_while_commits_fail_or_another_has_its_url() {
     postgres.run_query("ALTER TABLE quorumpay.payments DROP CONSTRAINT no_space");
     assert_eq!(service.make_payment(&payment).await["status"], "final");
 
-    postgres.run_query(&format!(
-        "INSERT INTO quorumpay.instances VALUES ({}, '{}', 'infinity')",
+    let statement = format!(
+        "INSERT INTO quorumpay.instances VALUES ({}, '{}', 'infinity') ON CONFLICT (id) DO UPDATE SET expires_at = 'infinity'",
         i64::MIN + 1,
         service.url
-    ));
-    service.wait_for_defect("`postgres.advertised_url`").await;
+    );
+    tokio::select! {
+        () = service.wait_for_defect("`postgres.advertised_url`") => {}
+        () = repeat_query(&postgres, &statement) => {}
+    }
+    // The other instance is lost, and its lease ends although the server's clock is before its last renewal.
+    wait_until(async || (service.make_payment(&payment).await["status"] == "final").then_some(()))
+        .await;
 }
 
 #[tokio::test]

@@ -155,12 +155,88 @@ async fn database_of_release_0_5_gets_its_counters_at_the_start() {
     service.set_outage(true);
     assert_eq!(service.submit_payment(&service.build_payment("user-0", "old", "1")).await.0, 202);
     service.network.instances[0].kill().unwrap();
-    postgres.run_query(
-        "DROP TABLE quorumpay.counters, quorumpay.last_rollback CASCADE; \
-         DROP FUNCTION quorumpay.get_risky_history",
-    );
+    postgres.run_query("DROP TABLE quorumpay.counters, quorumpay.last_rollback CASCADE");
     service.set_outage(false);
     service.restart_without_watermarks().await;
     assert_eq!(service.wait_for_outcome("user-0", "old").await["status"], "final");
     assert_eq!(service.pay_order("new").await, "final");
+}
+
+/// Returns two instances with watermarks of their own. Only the second has committed since the backup, and neither runs.
+async fn recover_backup_of_two_instances(postgres: &mut PostgresServer) -> TestService {
+    let mut service = TestService::prepare(8, 2, Some(postgres.build_config())).await;
+    for (index, instance) in service.network.instances.iter_mut().enumerate() {
+        let text = fs::read_to_string(instance.get_config_path()).unwrap();
+        let text = format!("watermark_directory = 'watermarks-{index}'\n{text}");
+        fs::write(instance.get_config_path(), text).unwrap();
+    }
+    // The backup has no instance that is running.
+    service.url = service.network.instances[1].get_url();
+    service.network.instances[1].start().await.unwrap();
+    assert_eq!(service.post_json("/v1/accounts", &json!({"names": ["user-0"]})).await.0, 200);
+    service.network.instances[1].kill().unwrap();
+    postgres.run_query("UPDATE quorumpay.counters SET history = NULL");
+    service.copy_store(Some(postgres), false).await;
+    service.network.instances[1].start().await.unwrap();
+    assert_eq!(service.pay_order("lost").await, "final");
+    service.network.instances[0].start().await.unwrap();
+    service.network.instances.iter_mut().for_each(|instance| instance.kill().unwrap());
+    service.copy_store(Some(postgres), true).await;
+    service.url = service.network.instances[0].get_url();
+    service
+}
+
+#[tokio::test]
+async fn idle_instance_notices_a_recovery_and_a_later_one_adds_no_rollback() {
+    let mut postgres = PostgresServer::start().await;
+    let mut service = recover_backup_of_two_instances(&mut postgres).await;
+    service.network.instances[0].start().await.unwrap();
+    assert_eq!(service.pay_order("lost").await, "needs_restore");
+    service.restore_store().await;
+    // The validators still have the only later transfer.
+    let restoration = service.post_json("/v1/accounts/user-0/restore", &json!({})).await.1;
+    assert_eq!(restoration["missing_transfer_count"], "0");
+    let rollback = postgres.run_query("SELECT * FROM quorumpay.last_rollback");
+    service.network.instances[1].start().await.unwrap();
+    assert_eq!(postgres.run_query("SELECT * FROM quorumpay.last_rollback"), rollback);
+    assert_eq!(service.pay_order("new").await, "final");
+}
+
+#[tokio::test]
+async fn lookup_fails_while_a_counter_is_unverified_unless_it_had_a_synchronous_standby() {
+    let postgres = PostgresServer::start().await;
+    let service = TestService::start(1, Some(postgres.build_config())).await;
+    let path = "/v1/accounts/user-0/payments/order";
+    // A failover, which the instance survives, and another does not.
+    postgres.run_query(
+        "INSERT INTO quorumpay.counters VALUES (-1, 5, 0, 'old', true); UPDATE quorumpay.counters SET history = 'old'",
+    );
+    wait_until(async || (service.get_json(path).await.0 != 503).then_some(())).await;
+    assert_eq!(service.get_json(path).await.0, 404);
+
+    postgres.run_query("UPDATE quorumpay.counters SET (history, is_replicated) = ('old', false)");
+    let status =
+        wait_until(async || Some(service.get_json(path).await.0).filter(|status| *status != 503));
+    assert_eq!(status.await, 409);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the watermarks have gone back too")]
+async fn known_issue_snapshot_of_the_whole_machine_makes_a_failed_payment() {
+    let mut service = TestService::start(1, None).await;
+    let instance = &mut service.network.instances[0];
+    let (files, snapshot) =
+        (instance.get_config_path().with_file_name(""), service.directory.path().join("snapshot"));
+    instance.kill().unwrap();
+    replace_directory(&files, &snapshot);
+    instance.start().await.unwrap();
+    let mut payment = service.build_payment("user-7", "order", "1000001");
+    payment["recipient"] = service.get_address(6).into();
+    assert_eq!(service.make_payment(&payment).await["status"], "failed");
+    assert_eq!(service.pay_order("credit").await, "final");
+    service.network.instances[0].kill().unwrap();
+    replace_directory(&snapshot, &files);
+    service.network.instances[0].start().await.unwrap();
+    let status = service.make_payment(&payment).await["status"].clone();
+    assert_ne!(status, "final", "known issue: the watermarks have gone back too");
 }

@@ -290,8 +290,10 @@ impl Database for EmbeddedDatabase {
 
     async fn record_rollback(&self, id: i64, counters: Vec<CommitCounter>) -> Result<()> {
         self.run_blocking(move |store| {
-            let (id, mut batch) = (id.max(store.read_rollback()?.id + 1), Batch::default());
-            batch.insert_row(&[&[ROLLBACK_TAG]], &Rollback { id, is_accepted: false });
+            let mut batch = Batch::default();
+            if id > store.read_rollback()?.id {
+                batch.insert_row(&[&[ROLLBACK_TAG]], &Rollback { id, is_accepted: false });
+            }
             batch.insert_row(&[&[COUNTER_IDS_TAG]], &list_ids(&counters));
             for counter in counters {
                 let value = counter.value.max(store.read_counter(&counter)? + 1);

@@ -3,7 +3,9 @@
 -- not depend on statistics, and `IS TRUE` makes each membership test a hash lookup.
 WITH counted AS (
     -- Nothing is committed after a rollback that the workers do not know, or while one cannot be excluded.
-    UPDATE quorumpay.counters SET (value, instance, history) = (value + 1, $8, quorumpay.get_risky_history())
+    UPDATE quorumpay.counters SET (value, instance, history, is_replicated) = (
+        value + 1, $8, current_setting('quorumpay.history'), current_setting('synchronous_standby_names') <> ''
+    )
     WHERE id = $31 AND value >= $32
         AND (SELECT id FROM quorumpay.last_rollback) = $33
         AND NOT EXISTS (SELECT FROM quorumpay.unverified_counters)

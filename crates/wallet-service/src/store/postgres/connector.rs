@@ -8,7 +8,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -64,6 +64,8 @@ pub(super) struct Connector {
     generation: AtomicU64,
     /// Selects the address that the next attempt starts with. Its lock permits one attempt at a time.
     address_index: Mutex<usize>,
+    /// The `quorumpay.history` of the last session, and the time of its last change.
+    history: parking_lot::Mutex<(String, Instant)>,
 }
 
 enum ServerAddress {
@@ -74,7 +76,9 @@ enum ServerAddress {
 impl Connector {
     pub fn new(config: &PostgresConfig) -> Result<Self> {
         let (options, tls) = (load_options(config)?, build_tls_connector(config)?);
-        let connector = Self { options, tls, generation: 0.into(), address_index: 0.into() };
+        let history = (String::new(), Instant::now()).into();
+        let connector =
+            Self { options, tls, generation: 0.into(), address_index: 0.into(), history };
         ensure!(connector.count_hosts() > 0, "configuration key `postgres.url` has no host");
         Ok(connector)
     }
@@ -87,6 +91,23 @@ impl Connector {
     pub fn get_total_timeout(&self) -> Duration {
         let host_timeout = *self.options.get_connect_timeout().unwrap_or(&FAILOVER_TIMEOUT);
         STORE_TIMEOUT.max(host_timeout * self.count_hosts() as u32)
+    }
+
+    /// Returns whether a session has found another history since `time`.
+    pub fn has_failed_over_since(&self, time: Instant) -> bool {
+        self.history.lock().1 >= time
+    }
+
+    /// Returns whether `history` is the last session's, or the first. Otherwise it retires all sessions.
+    fn record_history(&self, history: String) -> bool {
+        let mut last = self.history.lock();
+        let is_expected = last.0.is_empty() || last.0 == history;
+        if !is_expected {
+            self.generation.fetch_add(1, Relaxed);
+            last.1 = Instant::now();
+        }
+        last.0 = history;
+        is_expected
     }
 
     pub fn is_usable(&self, session: &Session) -> bool {
@@ -118,8 +139,12 @@ impl Connector {
         for _ in &addresses {
             let address = &addresses[*address_index % addresses.len()];
             let attempt = async {
-                let session = self.connect_to(address, &prefix).await?;
-                prepare_session(&session.client).await?;
+                let session = loop {
+                    let session = self.connect_to(address, &prefix).await?;
+                    if self.record_history(prepare_session(&session.client).await?) {
+                        break session;
+                    }
+                };
                 let count: i64 = session.client.query_one(COUNT_SESSIONS, &[&prefix]).await?.get(0);
                 anyhow::Ok((count as usize <= max_count).then_some(session))
             };
@@ -198,7 +223,8 @@ impl Connector {
     }
 }
 
-async fn prepare_session(client: &ClientWrapper) -> Result<()> {
+/// Returns the session's history.
+async fn prepare_session(client: &ClientWrapper) -> Result<String> {
     let statement = "SELECT current_setting('transaction_read_only')::boolean, current_setting('server_encoding')";
     let row = client.query_one(statement, &[]).await?;
     let (is_read_only, encoding): (bool, &str) = (row.get(0), row.get(1));
@@ -208,7 +234,8 @@ async fn prepare_session(client: &ClientWrapper) -> Result<()> {
         ["UTF8", "SQL_ASCII"].contains(&encoding),
         "the database has the encoding {encoding}, expected UTF8"
     );
-    Ok(client.batch_execute(include_str!("session.sql")).await?)
+    client.batch_execute(include_str!("session.sql")).await?;
+    Ok(client.query_one("SELECT current_setting('quorumpay.history')", &[]).await?.get(0))
 }
 
 impl std::fmt::Display for ServerAddress {

@@ -24,33 +24,12 @@ fn split_counters(counters: &[CommitCounter]) -> (Vec<i64>, Vec<i64>) {
     counters.iter().map(|counter| (counter.id, counter.value as i64)).unzip()
 }
 
-/// It writes only after a start, a departure or a change of the history, so it does not wait for commits. The counter of a
-/// departed instance needs no later verification: a history that has this update also has its commits.
 pub(super) async fn verify_counters(
     connections: &Connections,
     instance_id: i64,
     counters: &[CommitCounter],
 ) -> Result<CounterReport> {
-    let statement = "WITH own AS ( \
-            SELECT confirmed.*, coalesce(stored.value, 0) AS stored_value, \
-                (instance, history) IS DISTINCT FROM ($1, quorumpay.get_risky_history()) AS is_changed \
-            FROM unnest($2::bigint[], $3::bigint[]) WITH ORDINALITY AS confirmed (id, value, position) \
-            LEFT JOIN quorumpay.counters AS stored USING (id) \
-        ), verified AS ( \
-            INSERT INTO quorumpay.counters SELECT id, 0, $1, quorumpay.get_risky_history() FROM own \
-            WHERE is_changed AND NOT EXISTS (SELECT FROM own WHERE stored_value < value) \
-            ON CONFLICT (id) DO UPDATE SET (instance, history) = (excluded.instance, excluded.history) \
-        ), departed AS ( \
-            UPDATE quorumpay.counters SET history = NULL WHERE id IN ( \
-                SELECT id FROM quorumpay.counters \
-                WHERE history = current_setting('quorumpay.history') AND id <> ALL ($2) AND ( \
-                    instance = $1 \
-                    OR instance NOT IN (SELECT id FROM quorumpay.instances WHERE expires_at > now()) \
-                ) FOR UPDATE SKIP LOCKED \
-            ) \
-        ) SELECT id, is_accepted, ARRAY(SELECT stored_value FROM own ORDER BY position), \
-            EXISTS (SELECT FROM quorumpay.unverified_counters WHERE id <> ALL ($2)) \
-        FROM quorumpay.last_rollback";
+    let statement = include_str!("verify_counters.sql");
     let (ids, values) = split_counters(counters);
     let rows = connections.query_rows(statement, &[&instance_id, &ids, &values]).await?;
     let row = rows.first().context("the table quorumpay.last_rollback is empty")?;
@@ -66,13 +45,32 @@ pub(super) async fn record_rollback(
     id: i64,
     counters: &[CommitCounter],
 ) -> Result<()> {
-    let statement = "WITH raised AS ( \
-            INSERT INTO quorumpay.counters AS stored SELECT * FROM unnest($2::bigint[], $3::bigint[]) \
-            ON CONFLICT (id) DO UPDATE SET (value, history) = (greatest(stored.value + 1, excluded.value), NULL) \
+    let statement = "WITH recorded AS ( \
+            UPDATE quorumpay.last_rollback SET (id, is_accepted) = ($1, false) WHERE id < $1 RETURNING id \
         ), cleared AS ( \
             UPDATE quorumpay.counters SET history = NULL \
             WHERE id IN (SELECT id FROM quorumpay.unverified_counters) AND id <> ALL ($2) \
-        ) UPDATE quorumpay.last_rollback SET (id, is_accepted) = (greatest(id + 1, $1), false)";
+                AND EXISTS (SELECT FROM recorded) \
+        ) INSERT INTO quorumpay.counters AS stored SELECT * FROM unnest($2::bigint[], $3::bigint[]) \
+        ON CONFLICT (id) DO UPDATE SET (value, history) = (greatest(stored.value + 1, excluded.value), NULL)";
     let (ids, values) = split_counters(counters);
     connections.query_rows(statement, &[&id, &ids, &values]).await.map(drop)
+}
+
+/// Returns whether the store has every known commit. A commit becomes visible without its synchronous standby if the
+/// primary restarts, or ends its session. Locking a row writes to the log, so this waits until the standby has all of it.
+pub(super) async fn confirm_reads(
+    connections: &Connections,
+    rollback_id: i64,
+    counters: &[CommitCounter],
+) -> Result<bool> {
+    let statement = "SELECT id = $1 AND NOT EXISTS (SELECT FROM quorumpay.unverified_counters) AND NOT EXISTS ( \
+            SELECT FROM unnest($2::bigint[], $3::bigint[]) AS confirmed (id, value) \
+            LEFT JOIN quorumpay.counters AS stored USING (id) WHERE coalesce(stored.value, 0) < confirmed.value \
+        ), EXISTS ( \
+            SELECT FROM quorumpay.identity WHERE current_setting('synchronous_standby_names') <> '' FOR KEY SHARE \
+        ) FROM quorumpay.last_rollback";
+    let (ids, values) = split_counters(counters);
+    let rows = connections.query_rows(statement, &[&rollback_id, &ids, &values]).await?;
+    Ok(rows.first().is_some_and(|row| row.get(0)))
 }

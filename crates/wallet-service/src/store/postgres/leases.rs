@@ -37,7 +37,13 @@ impl Instance {
     }
 
     pub(super) async fn renew_leases(&self, connections: &Connections) -> Result<Leases> {
-        let statement = "INSERT INTO quorumpay.instances VALUES ($1, $2, now() + make_interval(secs => $3)) \
+        // A later expiry was computed before the server's clock has gone back.
+        let statement = "WITH shortened AS ( \
+                 UPDATE quorumpay.instances SET expires_at = now() + make_interval(secs => $3) WHERE id IN ( \
+                     SELECT id FROM quorumpay.instances \
+                     WHERE id <> $1 AND expires_at > now() + make_interval(secs => $3::float8 + 1) FOR UPDATE SKIP LOCKED \
+                 ) \
+             ) INSERT INTO quorumpay.instances VALUES ($1, $2, now() + make_interval(secs => $3)) \
              ON CONFLICT (id) DO UPDATE SET expires_at = excluded.expires_at";
         let timeout_s = self.lease_timeout.as_secs_f64();
         connections.query_rows(statement, &[&self.id, &self.url, &timeout_s]).await?;
@@ -77,8 +83,8 @@ impl Instance {
 
     pub(super) async fn release_leases(&self, connections: &Connections) -> Result<()> {
         let statement = "WITH departed AS ( \
-                 UPDATE quorumpay.counters SET history = NULL \
-                 WHERE instance = $1 AND history = current_setting('quorumpay.history') \
+                 UPDATE quorumpay.counters SET is_replicated = true WHERE instance = $1 \
+                     AND history = current_setting('quorumpay.history') \
              ) DELETE FROM quorumpay.instances WHERE id = $1";
         connections.query_rows(statement, &[&self.id]).await.map(drop)
     }

@@ -12,7 +12,7 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
 use quorumpay_protocol::Hash;
 use tokio_postgres::{Row, types::ToSql};
@@ -28,7 +28,7 @@ use self::{
 pub(crate) use self::{leases::Instance, options::load_root_certificates};
 use super::{
     AccountCommit, AccountRecord, CommitCounter, CounterReport, Database, GroupResult, Identity,
-    Leases, PaymentRecord, ReadResults,
+    Leases, PaymentRecord, ReadResults, ReadStart,
 };
 use crate::PostgresConfig;
 
@@ -44,6 +44,7 @@ pub(crate) struct PostgresDatabase {
     /// A pool of their own keeps reads working while commits wait.
     readers: Connections,
     writers: Connections,
+    connector: Arc<Connector>,
     instance: Instance,
 }
 
@@ -64,6 +65,7 @@ impl PostgresDatabase {
         Ok(Self {
             readers: create_pool("read", MAX_READ_SESSIONS)?,
             writers: create_pool("write", MAX_WRITE_SESSIONS)?,
+            connector,
             instance,
         })
     }
@@ -156,12 +158,14 @@ impl Database for PostgresDatabase {
             .get(0))
     }
 
-    /// A commit becomes visible without its synchronous standby if the primary restarts, or ends its session. Locking a
-    /// row writes to the log, so this transaction waits until the standby has all of that log.
-    async fn confirm_reads(&self) -> Result<()> {
-        let statement = "SELECT FROM quorumpay.identity \
-             WHERE current_setting('synchronous_standby_names') <> '' FOR KEY SHARE";
-        self.writers.query_rows(statement, &[]).await.map(drop)
+    async fn confirm_reads(&self, start: ReadStart, counters: Vec<CommitCounter>) -> Result<()> {
+        let is_current =
+            counters::confirm_reads(&self.writers, start.rollback_id, &counters).await?;
+        ensure!(
+            is_current && !self.connector.has_failed_over_since(start.time),
+            "the database has failed over or was recovered, and is being verified"
+        );
+        Ok(())
     }
 
     async fn create_accounts(&self, accounts: Vec<AccountRecord>) -> Result<()> {

@@ -164,17 +164,22 @@ fn failed_checkpoint_stops_commits_and_loses_none() {
     run_commits(directory.path(), &mut model, &mut rng);
 }
 
-#[test]
-fn missing_watermark_and_damaged_table_call_for_a_backup() {
-    let (directory, mut rng) = (TempDir::new().unwrap(), StdRng::seed_from_u64(7));
-    run_commits(directory.path(), &mut Model::new(), &mut rng);
-    for entry in fs::read_dir(directory.path().join("shard-1/tables")).unwrap() {
+/// Flips one bit in each table of a shard.
+fn damage_tables(directory: &Path) {
+    for entry in fs::read_dir(directory.join("shard-1/tables")).unwrap() {
         let path = entry.unwrap().path();
         let mut bytes = fs::read(&path).unwrap();
         let index = bytes.len() / 2;
         bytes[index] ^= 1;
         fs::write(path, bytes).unwrap();
     }
+}
+
+#[test]
+fn missing_watermark_and_damaged_table_call_for_a_backup() {
+    let (directory, mut rng) = (TempDir::new().unwrap(), StdRng::seed_from_u64(7));
+    run_commits(directory.path(), &mut Model::new(), &mut rng);
+    damage_tables(directory.path());
     let engine = Engine::open(directory.path(), false).unwrap();
     let mut errors =
         (0..KEY_COUNT).flat_map(|key| engine.contents.tables.read_row(&[ROW_TAG, key]).err());
@@ -223,4 +228,15 @@ async fn store_is_reopened_after_a_failed_write_and_refuses_an_outdated_version(
     assert_eq!(commit_version(2).await, None);
     database.verify_counters(Vec::new()).await.unwrap();
     assert_eq!((commit_version(1).await, commit_version(2).await), (Some(false), Some(true)));
+}
+
+#[test]
+#[should_panic(expected = "known issue: one damaged bit loses a block")]
+fn known_issue_damaged_table_is_not_repaired() {
+    let (directory, mut rng) = (TempDir::new().unwrap(), StdRng::seed_from_u64(7));
+    run_commits(directory.path(), &mut Model::new(), &mut rng);
+    damage_tables(directory.path());
+    let engine = Engine::open(directory.path(), false).unwrap();
+    let is_readable = |key| engine.contents.tables.read_row(&[ROW_TAG, key]).is_ok();
+    assert!((0..KEY_COUNT).all(is_readable), "known issue: one damaged bit loses a block");
 }
