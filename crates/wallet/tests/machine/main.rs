@@ -18,6 +18,7 @@ mod payment_uris;
 mod payments;
 mod preflights;
 mod pruning;
+mod queue_gaps;
 mod refunds;
 mod repeats;
 mod restore;

@@ -29,14 +29,13 @@ impl<S: Store> State<S> {
         key: &IdempotencyKey,
         expires_at: Duration,
     ) -> Result<bool, WalletError> {
-        let numbers = self.get_queue_numbers();
-        let Some(number) = self.read_number(key)?.filter(|number| numbers.contains(number)) else {
+        let Some(index) = self.read_number(key)?.and_then(|number| self.queue.find_index(number))
+        else {
             return Ok(false);
         };
         // The store has milliseconds.
         let expires_at =
             Duration::from_millis(expires_at.as_millis().try_into().unwrap_or(u64::MAX));
-        let index = (number - numbers.start) as usize;
         let entry = &self.queue.get_stored()[index];
         let is_changed = !entry.state.is_ending()
             && entry.lifetime.get_expiry().is_none_or(|time| expires_at < time);

@@ -95,6 +95,8 @@ pub(super) enum StoreKey<'a> {
     Detached([u8; 8]),
     /// The amount of the received payment that this memo names.
     RefundLimit(&'a Memo),
+    /// How many numbers between the first and the last unfinished payment are unused.
+    GapCount,
 }
 
 #[derive(Default)]

@@ -474,6 +474,7 @@ impl<S: Store> State<S> {
     /// Remembers the open transfer and its payments.
     pub fn record_unresolved(&mut self, network_id: &NetworkId) {
         let payment_count = self.queue.count_signed();
+        self.close_gaps(payment_count);
         let Some(transfer) = self.get_open_transfer().filter(|_| payment_count > 0) else {
             return;
         };

@@ -19,6 +19,10 @@ use crate::{
 #[derive(Default)]
 pub(crate) struct PaymentQueue {
     stored: VecDeque<QueuedPayment>,
+    /// The position of each of `stored`. A payment that ends behind another leaves a gap in the numbers.
+    positions: VecDeque<Position>,
+    /// The staged [`StoreKey::GapCount`].
+    gap_count: u64,
     /// It follows `stored`.
     provisional: ProvisionalQueue,
     /// An index of the payments in [`PaymentState::Cancelling`].
@@ -27,10 +31,17 @@ pub(crate) struct PaymentQueue {
     revoking_keys: BTreeSet<IdempotencyKey>,
     /// An index of those with [`Lifetime::Until`].
     expiries: BTreeSet<(Duration, IdempotencyKey)>,
-    /// How many payments [`State::apply_to_selected`] has removed from `stored`.
-    removed_count: u64,
-    /// How many more it has removed from the front, which raises the first number instead.
-    popped_count: u64,
+    /// How many payments have entered `stored`.
+    arrival_count: u64,
+    /// How many [`State::apply_to_leading`] has ended.
+    leading_end_count: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Position {
+    /// That of its [`StoreKey::Payment`].
+    number: u64,
+    arrival_index: u64,
 }
 
 /// Separates the payments that were queued at one time from later ones.
@@ -92,7 +103,14 @@ impl PaymentQueue {
         }
     }
 
-    fn push_stored(&mut self, entry: QueuedPayment) {
+    /// Returns the index of the stored payment with `number`.
+    pub fn find_index(&self, number: u64) -> Option<usize> {
+        self.positions.binary_search_by_key(&number, |position| position.number).ok()
+    }
+
+    fn push_stored(&mut self, entry: QueuedPayment, number: u64) {
+        self.positions.push_back(Position { number, arrival_index: self.arrival_count });
+        self.arrival_count += 1;
         self.stored.push_back(entry);
         self.update_indexes(self.stored.len() - 1, true);
     }
@@ -129,15 +147,25 @@ impl PaymentQueue {
 impl<S: Store> State<S> {
     /// Reads the stored payments. Those of the open transfer then need [`Self::load_signed_states`].
     pub(super) fn load_queue(&mut self) -> Result<(), WalletError> {
-        for number in self.get_queue_numbers().take(MAX_QUEUED_PAYMENTS) {
+        self.queue.gap_count = self.staged.read(&self.store, StoreKey::GapCount)?.unwrap_or(0);
+        let mut remaining_gap_count = self.queue.gap_count;
+        for number in self.get_queue_numbers().take(2 * MAX_QUEUED_PAYMENTS) {
             self.prefetch_value(StoreKey::Payment(number.to_be_bytes()));
         }
         let cache = &mut CertificateCache::new();
-        for (index, number) in self.get_queue_numbers().enumerate() {
-            let (payment, status) = self.read_payment(number)?;
-            let is_blocked = index < self.committed_restrictions.blocked_count;
+        for number in self.get_queue_numbers() {
+            let key = StoreKey::Payment(number.to_be_bytes());
+            let (payment, status) = match self.staged.read(&self.store, key)? {
+                Some(record) => record,
+                None if remaining_gap_count > 0 => {
+                    remaining_gap_count -= 1;
+                    continue;
+                }
+                None => self.read_payment(number)?,
+            };
+            let is_blocked = self.queue.stored.len() < self.committed_restrictions.blocked_count;
             let entry = self.build_loaded_entry(payment, status, is_blocked, cache)?;
-            self.queue.push_stored(entry);
+            self.queue.push_stored(entry, number);
         }
         Ok(())
     }
@@ -187,28 +215,28 @@ impl<S: Store> State<S> {
         Ok(())
     }
 
-    /// Returns the numbers of the stored unfinished payments.
-    pub fn get_queue_numbers(&self) -> Range<u64> {
+    /// Returns the range that has the numbers of the stored unfinished payments.
+    fn get_queue_numbers(&self) -> Range<u64> {
         self.header.queue_start..self.header.queue_end
     }
 
     /// Returns a number that grows when the first payment ends, unless [`Self::apply_to_selected`] ends it.
     pub fn get_queue_position(&self) -> u64 {
-        self.header.queue_start - self.queue.popped_count
+        self.queue.leading_end_count
     }
 
     pub fn get_queue_ends(&self) -> QueueEnds {
         QueueEnds {
-            stored: self.header.queue_end + self.queue.removed_count,
+            stored: self.queue.arrival_count,
             provisional: self.queue.provisional.get_next_number(),
         }
     }
 
     pub fn is_first_payment_before(&self, ends: QueueEnds) -> bool {
-        let PaymentQueue { stored, provisional, removed_count, .. } = &self.queue;
-        match stored.is_empty() {
-            false => self.header.queue_start + removed_count < ends.stored,
-            true => provisional.get_first_number().is_some_and(|number| number < ends.provisional),
+        match self.queue.positions.front() {
+            Some(position) => position.arrival_index < ends.stored,
+            None => (self.queue.provisional.get_first_number())
+                .is_some_and(|number| number < ends.provisional),
         }
     }
 
@@ -232,6 +260,7 @@ impl<S: Store> State<S> {
                 continue;
             };
             assert_eq!(kept_count, 0, "payment {index} has ended behind an unfinished one");
+            self.queue.leading_end_count += 1;
             let entry = self.pop_entry(outcome.to_stored_status());
             self.finish_payment(entry, outcome);
         }
@@ -241,8 +270,8 @@ impl<S: Store> State<S> {
         }
     }
 
-    /// Applies `event` to those of the first `count` payments that `is_selected` accepts, and renumbers the
-    /// payments that follow an ended one. None may end as final or abandoned.
+    /// Applies `event` to those of the first `count` payments that `is_selected` accepts. None may end
+    /// as final or abandoned.
     pub fn apply_to_selected(
         &mut self,
         count: usize,
@@ -255,30 +284,39 @@ impl<S: Store> State<S> {
                 ended.extend(self.advance_stored(index, event.clone()).map(|end| (index, end)));
             }
         }
-        // Payments usually expire in their order, which needs no renumbering.
         let mut popped_count = 0;
         while let Some((_, outcome)) = ended.pop_front_if(|(index, _)| *index == popped_count) {
             let entry = self.pop_entry(outcome.to_stored_status());
             self.finish_payment(entry, outcome);
             popped_count += 1;
         }
-        self.queue.popped_count += popped_count as u64;
-        let start =
-            ended.front().map_or(self.queue.stored.len(), |(index, _)| index - popped_count);
-        (start..self.queue.stored.len()).for_each(|index| self.queue.update_indexes(index, false));
-        let tail = self.queue.stored.split_off(start);
-        for entry in &tail {
-            self.header.queue_end -= 1;
-            self.remove_record(self.header.queue_end, &entry.payment.key);
-        }
-        self.queue.removed_count += ended.len() as u64;
-        for (index, entry) in (start + popped_count..).zip(tail) {
-            match ended.pop_front_if(|(ended_index, _)| *ended_index == index) {
-                Some((_, outcome)) => {
-                    assert!(outcome.to_stored_status().is_none(), "{event:?} keeps the key used");
-                    self.finish_payment(entry, outcome);
+        if let Some((start, _)) = ended.front() {
+            let start = start - popped_count;
+            ended
+                .iter()
+                .for_each(|(index, _)| self.queue.update_indexes(index - popped_count, false));
+            let tail = self.queue.stored.split_off(start).into_iter();
+            let tail = tail.zip(self.queue.positions.split_off(start));
+            for (index, (entry, position)) in (start + popped_count..).zip(tail) {
+                match ended.pop_front_if(|(ended_index, _)| *ended_index == index) {
+                    Some((_, outcome)) => {
+                        assert!(
+                            outcome.to_stored_status().is_none(),
+                            "{event:?} keeps the key used"
+                        );
+                        self.remove_record(position.number, &entry.payment.key);
+                        self.finish_payment(entry, outcome);
+                    }
+                    None => {
+                        self.queue.stored.push_back(entry);
+                        self.queue.positions.push_back(position);
+                    }
                 }
-                None => self.push_entry(entry),
+            }
+            self.update_number_range();
+            // Each renumbered payment is charged to one gap, and an opening reads at most twice the largest queue.
+            if self.queue.gap_count >= self.queue.stored.len() as u64 {
+                self.close_gaps(self.queue.stored.len());
             }
         }
         let provisional = self.queue.provisional.iter_entries().take(count - stored_count);
@@ -287,6 +325,36 @@ impl<S: Store> State<S> {
         for key in Vec::from_iter(keys) {
             self.apply_to_provisional(&key, event.clone());
         }
+    }
+
+    /// Gives the first `count` stored payments consecutive numbers.
+    pub(super) fn close_gaps(&mut self, count: usize) {
+        for (number, index) in (self.header.queue_start..).zip(0..count) {
+            let old_number = std::mem::replace(&mut self.queue.positions[index].number, number);
+            if old_number != number {
+                self.staged.remove(StoreKey::Payment(old_number.to_be_bytes()));
+                self.write_record(index);
+            }
+        }
+        self.update_number_range();
+    }
+
+    /// Makes the header's range start and end with a stored payment, and counts its gaps.
+    fn update_number_range(&mut self) {
+        let (header, positions) = (&mut self.header, &self.queue.positions);
+        header.queue_start = positions.front().map_or(header.queue_end, |first| first.number);
+        header.queue_end = positions.back().map_or(header.queue_end, |last| last.number + 1);
+        let gap_count = header.queue_end - header.queue_start - positions.len() as u64;
+        if std::mem::replace(&mut self.queue.gap_count, gap_count) != gap_count {
+            self.staged.write(StoreKey::GapCount, &gap_count);
+        }
+    }
+
+    fn write_record(&mut self, index: usize) {
+        let (entry, number) = (&self.queue.stored[index], self.queue.positions[index].number);
+        self.staged.write(StoreKey::Number(&entry.payment.key), &number);
+        let record = (&entry.payment, entry.to_stored_status());
+        self.staged.write(StoreKey::Payment(number.to_be_bytes()), &record);
     }
 
     /// Applies `event` to the provisional payment with `key`, if there is one.
@@ -333,20 +401,17 @@ impl<S: Store> State<S> {
             entry.lifetime = Lifetime::Unlimited;
         }
         if entry.to_stored_status() != old_status {
-            let key = StoreKey::Payment((self.header.queue_start + index as u64).to_be_bytes());
+            let key = StoreKey::Payment(self.queue.positions[index].number.to_be_bytes());
             self.staged.write(key, &(&entry.payment, entry.to_stored_status()));
         }
         self.queue.update_indexes(index, true);
     }
 
     pub(super) fn push_entry(&mut self, entry: QueuedPayment) {
-        let (payment, number) = (&entry.payment, self.header.queue_end);
-        let status = entry.to_stored_status();
-        self.remove_failure(&payment.key);
+        self.remove_failure(&entry.payment.key);
+        self.queue.push_stored(entry, self.header.queue_end);
         self.header.queue_end += 1;
-        self.staged.write(StoreKey::Number(&payment.key), &number);
-        self.staged.write(StoreKey::Payment(number.to_be_bytes()), &(payment, status));
-        self.queue.push_stored(entry);
+        self.write_record(self.queue.stored.len() - 1);
     }
 
     /// Removes the first stored payment. Without a `status`, its key becomes free.
@@ -354,7 +419,8 @@ impl<S: Store> State<S> {
         self.queue.update_indexes(0, false);
         let entry = self.queue.stored.pop_front().expect("the caller has checked the length");
         let (payment, number) = (&entry.payment, self.header.queue_start);
-        self.header.queue_start += 1;
+        self.queue.positions.pop_front();
+        self.update_number_range();
         match status {
             Some(status) => {
                 self.staged.write(StoreKey::Payment(number.to_be_bytes()), &(payment, status));
