@@ -18,7 +18,7 @@ A model that tested release 0.5.0 found these. The process tests are in `crates/
 | --- | --- | --- | --- |
 | A restart lifted the limit of 500,000 pending payments | Only a request took a permit | Each worker counts its queue | The first test above |
 | Under overload, a dead instance's payments waited behind newer ones for over a minute | The scan gave up at its first full semaphore, and began again | It waits for permits, and so precedes requests | `stored_payments_precede_new_requests_at_the_limit_of_active_accounts` |
-| Two `blocked` payments could never be confirmed in separate requests | The wallet keeps confirmations in memory, and a blocked one is closed after each step | The payment's record keeps it. Each confirmation reads the records of the account's queue | `blocked_payments_are_made_after_separate_confirmations` |
+| Two `blocked` payments could never be confirmed in separate requests | The wallet keeps confirmations in memory, and a blocked one is closed after each step | The payment's record keeps it. An account with missing transfers reads its queue's records at each opening. Reading them only for a confirmation missed the cancellation of the last unconfirmed payment | `blocked_payments_are_made_after_separate_confirmations` |
 | Cancelling one payment near the front of 450,000 took 12 s, and delayed other accounts as long | The wallet renumbered every later payment | An ended payment leaves a gap, and the store counts them. The queue is renumbered once it has as many gaps as payments. The same cancellation took 0.21 s. It still scans the queue in memory | `crates/wallet/tests/machine/queue_gaps.rs` |
 | One failed write stopped the embedded store until a restart. That was a known issue | Its outcome is unknown until a replay | The store is opened again once the disk takes a file. Commits then check their account's version, since the replay may have completed the failed one | `store_is_reopened_after_a_failed_write_and_refuses_an_outdated_version` |
 

@@ -94,7 +94,11 @@ impl From<WalletError> for ServiceError {
             Indeterminate(_) => ErrorCode::Indeterminate,
             PossibleRepeat { .. } => ErrorCode::PossibleRepeat,
             NeedsRestore => ErrorCode::NeedsRestore,
-            RestoreUnconfirmed { .. } => ErrorCode::RestoreUnconfirmed,
+            RestoreUnconfirmed { .. } => {
+                let detail =
+                    format!("{error}. The account pays nothing until another restore succeeds");
+                return Self::new(ErrorCode::RestoreUnconfirmed, detail);
+            }
             AccountLocked { .. } => ErrorCode::AccountLocked,
             QueueFull(_) => ErrorCode::Overloaded,
             Fenced | Stopped | Io(_) => return Self::new_unavailable(error),

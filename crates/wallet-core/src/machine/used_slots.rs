@@ -156,15 +156,16 @@ impl<S: Store> WalletMachine<S> {
         self.needs_state_query = true;
     }
 
-    /// Ends the payments that are neither signed nor being cancelled as [`WalletError::Indeterminate`], frees their keys,
+    /// Ends the unsigned payments as [`WalletError::Indeterminate`], frees their keys,
     /// and returns the results. It is for a store that has lost commits, which may have ended them.
     pub fn release_unsigned_payments(
         &mut self,
     ) -> Vec<(IdempotencyKey, Result<Receipt, WalletError>)> {
         let result_count = self.state.results.len();
-        let is_unsigned = |each: &QueuedPayment| !each.state.is_signed() && !each.state.is_ending();
+        let is_unsigned = |each: &QueuedPayment| !each.state.is_signed();
         let event = PaymentEvent::Refuse(FailureCause::Indeterminate);
         self.state.apply_to_selected(usize::MAX, is_unsigned, &event);
+        self.state.apply_to_detached(is_unsigned, &event);
         self.state.results.split_off(result_count)
     }
 

@@ -13,7 +13,7 @@ use std::{
 use metrics::{Counter, counter};
 use quorumpay_client::Refusal;
 use quorumpay_crypto::sha256;
-use quorumpay_protocol::{CertificateFile, Hash, VoteList, codec};
+use quorumpay_protocol::{CertificateFile, Hash, Memo, Network, Output, VoteList, codec};
 use quorumpay_wallet::{
     self as wallet, IdempotencyKey, PaymentRequest, Receipt, RetryReason, WalletError,
     WalletMachine,
@@ -101,6 +101,19 @@ impl Payments {
         self.cached.get(key.as_str()).map(|cached| cached.record.status)
     }
 
+    /// Returns a repeat of the payment with `key`, if that is indeterminate.
+    pub fn build_repeat(&self, network: &Network, key: &IdempotencyKey) -> Option<NewPayment> {
+        let record = &self.cached.get(key.as_str())?.record;
+        (record.status == PaymentStatus::Indeterminate).then_some(())?;
+        let (recipient, memo) =
+            (network.parse_address(&record.recipient).ok()?, Memo::new(&record.memo).ok()?);
+        let payment = wallet::Payment {
+            key: key.clone(),
+            output: Output { recipient, amount: record.amount, memo },
+        };
+        Some(NewPayment { payment, expires_at: None, is_repeat_confirmed: false })
+    }
+
     /// Returns the stored obstacle of a pending payment.
     fn get_obstacle(&self, key: &IdempotencyKey) -> Option<ErrorCode> {
         let record = &self.cached.get(key.as_str())?.record;
@@ -109,11 +122,6 @@ impl Payments {
             .as_ref()
             .filter(|_| record.status == PaymentStatus::Pending)
             .map(|error| error.code)
-    }
-
-    /// Returns whether the wallet has reported the payment as blocked, even if it is confirmed since.
-    pub fn is_blocked(&self, key: &IdempotencyKey) -> bool {
-        self.get_obstacle(key).is_some()
     }
 
     /// Returns whether the payment is confirmed since the wallet has reported it as blocked.

@@ -12,7 +12,7 @@ use std::{
 
 use parking_lot::Mutex;
 use quorumpay_protocol::{Hash, codec};
-use quorumpay_wallet::{Store, WalletError, WriteBatch};
+use quorumpay_wallet::{IdempotencyKey, Store, WalletError, WriteBatch};
 
 use crate::{
     ServiceError,
@@ -23,6 +23,8 @@ use crate::{
 const CACHED_ENTRIES_PER_PAYMENT: usize = 16;
 /// An entry of the state that is the service's own. The wallet numbers its keys from 0.
 const ROLLBACK_TAG: u8 = u8::MAX;
+/// Followed by the key of a payment whose cancellation the wallet may have forgotten. Large commits use the tag above.
+const CANCELLATION_TAG: u8 = u8::MAX - 1;
 
 #[derive(Clone, Default)]
 pub(super) struct StoreView(Arc<Mutex<Contents>>);
@@ -108,6 +110,17 @@ impl StoreView {
             contents.state.insert(ROLLBACK_TAG, codec::encode(&rollback));
             contents.has_changes = true;
         }
+    }
+
+    /// Keeps the cancellation of `key` for the time when the wallet queues that payment again.
+    pub fn record_cancellation(&mut self, key: &IdempotencyKey) -> Result<(), WalletError> {
+        let key = codec::encode(&(CANCELLATION_TAG, key));
+        Ok(self.commit_batch(&WriteBatch::from([(key, Some(Vec::new()))]))?)
+    }
+
+    /// Returns `false` until [`Self::fetch_missing`] has read the entry.
+    pub fn has_cancellation(&self, key: &IdempotencyKey) -> bool {
+        matches!(self.0.lock().find_value(&codec::encode(&(CANCELLATION_TAG, key))), Some(Some(_)))
     }
 
     /// Reads the entries that the wallet has asked for in vain, and returns whether there were any.

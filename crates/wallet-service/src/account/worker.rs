@@ -6,12 +6,13 @@ use futures::future::{Fuse, FusedFuture, FutureExt};
 use quorumpay_protocol::limits::MAX_OUTPUTS;
 use quorumpay_service::read_unix_time;
 use quorumpay_wallet::{
-    AccountSigner, Action, ActionResult, IdempotencyKey, Progress, WalletError, WalletMachine,
+    AccountSigner, Action, ActionResult, IdempotencyKey, Progress, UnfinishedPayment, WalletError,
+    WalletMachine,
 };
 use tokio::time::sleep_until;
 
 use super::{
-    Accounts, Answer, Call, Command, Inbox, Responder,
+    Accounts, Answer, Call, Command, Inbox, NewPayment, Responder,
     payments::{PaymentResult, Payments},
     pending_count::PendingCount,
     restore::RunningRestore,
@@ -45,6 +46,17 @@ pub(super) struct Worker<'a> {
 fn take_calls(inbox: &mut Inbox, calls: &mut Vec<Call>) {
     let waiting = iter::from_fn(|| inbox.try_recv().ok().map(|call| *call));
     calls.extend(waiting.take(MAX_STEP_CALLS - calls.len()));
+}
+
+/// Takes the `key` of a pending payment, and returns it.
+fn cancel_payment(
+    machine: &mut WalletMachine<StoreView>,
+    key: IdempotencyKey,
+) -> Result<IdempotencyKey, ServiceError> {
+    match machine.prepare_cancellation(std::slice::from_ref(&key)) {
+        Ok(()) | Err(WalletError::AlreadySigned(_)) => Ok(key),
+        Err(error) => Err(error.into()),
+    }
 }
 
 impl Command {
@@ -138,8 +150,17 @@ impl<'a> Worker<'a> {
         };
         if worker.view.get_rollback().id != rollback_id {
             worker.view.set_rollback(Rollback { id: rollback_id, is_accepted: false });
+            for UnfinishedPayment { payment, expires_at, .. } in worker.machine.list_unfinished() {
+                // A record keeps an expiry time itself.
+                if expires_at.is_none() && worker.machine.is_cancelling(&payment.key) {
+                    worker.view.record_cancellation(&payment.key)?;
+                }
+            }
             let results = worker.machine.release_unsigned_payments();
             worker.record_results(&results).await?;
+        }
+        if worker.machine.get_progress().missing_transfer_count > 0 {
+            worker.load_confirmations().await?;
         }
         Ok(worker)
     }
@@ -151,14 +172,8 @@ impl<'a> Worker<'a> {
         result: Option<ActionResult>,
     ) -> Result<Option<Action>, ServiceError> {
         self.fetch_inputs(calls, result.is_some()).await?;
-        let confirms_blocked = |call: &Call| match &call.command {
-            Command::Pay(new) => {
-                new.is_repeat_confirmed && self.payments.is_blocked(&new.payment.key)
-            }
-            _ => false,
-        };
-        if calls.iter().any(confirms_blocked) {
-            Box::pin(self.load_confirmations()).await?;
+        if self.convert_cancellations(calls)? {
+            Box::pin(self.fetch_inputs(calls, result.is_some())).await?;
         }
         let (mut results, mut answers) = (Vec::new(), Vec::new());
         self.pending_count.set_count(
@@ -218,7 +233,12 @@ impl<'a> Worker<'a> {
             self.machine.prefetch_step(has_result);
             for call in calls {
                 match &call.command {
-                    Command::Pay(new) => self.machine.prefetch_payment(&new.payment),
+                    Command::Pay(NewPayment { payment, .. }) => {
+                        self.machine.prefetch_payment(payment);
+                        if self.view.has_cancellation(&payment.key) {
+                            self.machine.prefetch_cancellation(&payment.key);
+                        }
+                    }
                     Command::Cancel(key) => self.machine.prefetch_cancellation(key),
                     Command::Restore(_) => {}
                 }
@@ -228,6 +248,21 @@ impl<'a> Worker<'a> {
                 return Ok(());
             }
         }
+    }
+
+    /// Turns the cancellation of an indeterminate payment into a repeat that is cancelled at once, for which the wallet
+    /// checks the account's history. Returns whether `calls` had one.
+    fn convert_cancellations(&mut self, calls: &mut [Call]) -> Result<bool, WalletError> {
+        let mut has_converted = false;
+        for call in calls {
+            if let Command::Cancel(key) = &call.command
+                && let Some(repeat) = self.payments.build_repeat(&self.accounts.network, key)
+            {
+                self.view.record_cancellation(key)?;
+                (call.command, has_converted) = (Command::Pay(repeat), true);
+            }
+        }
+        Ok(has_converted)
     }
 
     /// The wallet continues once all of its blocked payments are confirmed, and keeps a confirmation only in memory.
@@ -256,17 +291,23 @@ impl<'a> Worker<'a> {
             {
                 Err(error)
             }
-            Command::Pay(new) => (self.payments.accept_payment(machine, name, &new))
-                .map(|result| results.extend(result))
-                .map(|()| new.payment.key),
+            Command::Pay(new) => {
+                self.payments.accept_payment(machine, name, &new).and_then(|result| {
+                    let (key, has_result) = (new.payment.key, result.is_some());
+                    results.extend(result);
+                    match self.payments.get_status(&key) {
+                        Some(PaymentStatus::Pending)
+                            if !has_result && self.view.has_cancellation(&key) =>
+                        {
+                            cancel_payment(machine, key)
+                        }
+                        _ => Ok(key),
+                    }
+                })
+            }
             Command::Cancel(key) => match status {
                 None => Err(ServiceError::new_unknown_payment(name, key.as_str())),
-                Some(PaymentStatus::Pending) => {
-                    match machine.prepare_cancellation(std::slice::from_ref(&key)) {
-                        Ok(()) | Err(WalletError::AlreadySigned(_)) => Ok(key),
-                        Err(error) => Err(error.into()),
-                    }
-                }
+                Some(PaymentStatus::Pending) => cancel_payment(machine, key),
                 Some(_) => Ok(key),
             },
             Command::Restore(options) => {

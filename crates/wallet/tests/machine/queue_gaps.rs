@@ -29,6 +29,13 @@ impl Store for CountingStore {
     }
 }
 
+/// The payment leaves the queue at once, and is reported after the wallet's next transfer.
+fn remove_payment(machine: &mut WalletMachine<impl Store>, key: IdempotencyKey) {
+    let result = machine.cancel_payments(&[key]);
+    assert!(matches!(result, Err(WalletError::CancellationUnconfirmed(_))), "{result:?}");
+    machine.commit_changes().unwrap();
+}
+
 #[test]
 fn cancellations_write_entries_in_proportion_to_their_number_and_keep_the_order() {
     let (mut model, mut random) = (Model::new(1000), ChaCha8Rng::seed_from_u64(1));
@@ -41,9 +48,8 @@ fn cancellations_write_entries_in_proportion_to_their_number_and_keep_the_order(
     store.1.store(0, Relaxed);
     for cancelled_count in 1..=350 {
         let cancelled = expected.remove(random.random_range(0..expected.len()));
-        machine.cancel_payments(&[cancelled.key]).unwrap();
-        machine.commit_changes().unwrap();
-        assert!(store.1.load(Relaxed) <= 10 * cancelled_count, "{:?} entries", store.1);
+        remove_payment(&mut machine, cancelled.key);
+        assert!(store.1.load(Relaxed) <= 12 * cancelled_count, "{:?} entries", store.1);
         let reopened = model.open_machine(store.0.copy_contents()).unwrap();
         assert!(reopened.iter_unfinished().eq(&expected));
     }
@@ -62,8 +68,7 @@ fn transfer_whose_payments_have_gaps_resolves_after_an_import() {
     model.check_copies(&mut machine);
     let [first, cancelled, second, third] = ["a", "b", "c", "d"].map(|key| build_payment(key, 1));
     machine.enqueue(&[first.clone(), cancelled.clone(), second.clone(), third.clone()]).unwrap();
-    machine.cancel_payments(&[cancelled.key]).unwrap();
-    machine.commit_changes().unwrap();
+    remove_payment(&mut machine, cancelled.key);
     let (mut machine, payments) =
         (model.open_machine(store.clone()).unwrap(), [first, second, third]);
     let signed = model.sign_payments(&mut machine, &payments);

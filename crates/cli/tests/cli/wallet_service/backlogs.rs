@@ -105,7 +105,8 @@ async fn blocked_payments_are_made_after_separate_confirmations() {
     service.copy_store(None, true).await;
     service.restore_store().await;
 
-    let mut payments = ["first", "second"].map(|key| service.build_payment("user-0", key, "5"));
+    let mut payments =
+        ["first", "second", "third"].map(|key| service.build_payment("user-0", key, "5"));
     service.set_outage(true);
     service.submit_payments(&payments).await;
     service.set_outage(false);
@@ -113,12 +114,14 @@ async fn blocked_payments_are_made_after_separate_confirmations() {
         service.get_json(&format!("/v1/accounts/user-0/payments/{key}")).await.1["error"]["code"]
             .clone()
     };
-    wait_until(async || (read_code("second").await == "blocked").then_some(())).await;
-    for payment in &mut payments {
+    wait_until(async || (read_code("third").await == "blocked").then_some(())).await;
+    for payment in &mut payments[..2] {
         service.wait_until_idle().await;
         payment["confirm_repeat"] = true.into();
         assert_eq!(service.submit_payment(payment).await.0, 202);
     }
+    service.wait_until_idle().await;
+    service.post_json("/v1/accounts/user-0/payments/third/cancel", &json!({})).await;
     for key in ["first", "second"] {
         assert_eq!(service.wait_for_outcome("user-0", key).await["status"], "final");
     }

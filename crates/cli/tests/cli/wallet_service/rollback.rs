@@ -63,13 +63,21 @@ async fn check_recovered_backup(mut postgres: Option<PostgresServer>) {
     (unfunded["recipient"], lost["recipient"]) =
         (service.get_address(6).into(), service.get_address(6).into());
     let unpaid = service.build_payment("user-1", "unpaid", "200000");
+    let [cancelled, unwanted] =
+        ["cancelled", "unwanted"].map(|key| service.build_payment("user-1", key, "3"));
+    let cancel_payment = async |service: &TestService, key: &str, wait_ms: u32| {
+        let path = format!("/v1/accounts/user-1/payments/{key}/cancel?wait_ms={wait_ms}");
+        service.post_json(&path, &json!({})).await.1["status"].clone()
+    };
     service.set_outage(true);
-    for payment in [&unfunded, &unpaid] {
+    for payment in [&unfunded, &unpaid, &cancelled, &unwanted] {
         assert_eq!(service.submit_payment(payment).await.0, 202);
     }
+    assert_eq!(cancel_payment(&service, "cancelled", 0).await, "pending");
     service.copy_store(postgres.as_mut(), false).await;
-    let path = "/v1/accounts/user-1/payments/unpaid/cancel?wait_ms=0";
-    assert_eq!(service.post_json(path, &json!({})).await.0, 202);
+    for key in ["unpaid", "unwanted"] {
+        assert_eq!(cancel_payment(&service, key, 0).await, "pending");
+    }
     service.set_outage(false);
     for payment in [&unfunded, &lost] {
         assert_eq!(service.make_payment(payment).await["status"], "failed");
@@ -100,6 +108,8 @@ async fn check_recovered_backup(mut postgres: Option<PostgresServer>) {
     let options = json!({"accept_missing_history": true});
     assert_eq!(service.post_json("/v1/accounts/user-1/restore", &options).await.0, 200);
     assert_eq!(service.make_payment(&unpaid).await["status"], "final");
+    assert_eq!(service.make_payment(&cancelled).await["status"], "cancelled");
+    assert_eq!(cancel_payment(&service, "unwanted", 60_000).await, "cancelled");
     assert_eq!(service.pay_order("new").await, "needs_restore");
     service.restore_store().await;
     assert_eq!(service.pay_order("new").await, "final");
@@ -199,7 +209,7 @@ async fn idle_instance_notices_a_recovery_and_a_later_one_adds_no_rollback() {
     let rollback = postgres.run_query("SELECT * FROM quorumpay.last_rollback");
     service.network.instances[1].start().await.unwrap();
     assert_eq!(postgres.run_query("SELECT * FROM quorumpay.last_rollback"), rollback);
-    assert_eq!(service.pay_order("new").await, "final");
+    assert_eq!(service.pay_order("lost").await, "possible_repeat");
 }
 
 #[tokio::test]
