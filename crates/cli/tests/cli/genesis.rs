@@ -5,8 +5,10 @@ use std::{
     os::unix::fs::{MetadataExt, PermissionsExt, symlink},
 };
 
-use quorumpay_protocol::{Address, AddressPrefix};
-use quorumpay_service::write_key_file;
+use quorumpay_protocol::{
+    Address, AddressPrefix, Approval, KeyChange, KeyProposal, Network, SigningKey, ValidatorIndex,
+};
+use quorumpay_service::{load_key_file, write_key_file};
 use serde_json::Value;
 use tokio::net::TcpSocket;
 
@@ -371,4 +373,38 @@ fn verify_shows_the_indexers() {
     let url = "https://indexer.example";
     shell.run_command(&format!("{BUILD} --indexer {url} --output-directory a {DESCRIPTORS}"));
     assert_eq!(shell.run_command(&format!("{VERIFY} {DESCRIPTORS}"))["indexers"][0], url);
+}
+
+#[test]
+fn descriptor_of_a_replaced_key_is_refused_with_that_cause() {
+    let shell = Shell::new();
+    let keys = Vec::from_iter(
+        (0..4).map(|index| describe_operator(&shell, index, &format!("{index}.example:7000"))),
+    );
+    let treasury = create_address(&shell, "treasury");
+    shell.write_file("balances.csv", format!("address,amount\n{treasury},1000\nTotal,1000"));
+    let build = format!("{BUILD} --output-directory devnet 0.toml 1.toml 2.toml 3.toml");
+    let validators = shell.run_command(&build)["validators"].as_array().unwrap().clone();
+    let seat = validators
+        .iter()
+        .position(|entry| entry["public_key"] == keys[0]["validator_key"])
+        .unwrap();
+    let network = Network::load(&shell.get_path("devnet/network.toml")).unwrap();
+    let committee = network.get_committee();
+    let load_key =
+        |index| load_key_file(&shell.get_path(format!("keys-{index}/validator.key"))).unwrap();
+    let key = SigningKey::from_seed(&[1; 32]);
+    let proposal = KeyProposal::sign(committee, ValidatorIndex(seat as u8), 1, &key, None, None);
+    let digest = proposal.compute_digest(committee);
+    let approvals =
+        (0..4).filter_map(|index| Approval::sign(committee, &load_key(index), &digest)).collect();
+    committee.add_key_change(&KeyChange { proposal, approvals }).unwrap();
+    shell.write_file("devnet/network.toml", network.build_current_file().to_toml());
+
+    let verify = "genesis verify --network devnet/network.toml";
+    shell.run_command(&format!("{verify} 1.toml"));
+    let message = shell.expect_error(4, &format!("{verify} 0.toml"));
+    assert!(message.contains(&format!("has a replaced key of seat {seat}")), "{message}");
+    let message = shell.expect_error(3, &build);
+    assert!(message.contains("has key changes"), "{message}");
 }

@@ -222,6 +222,17 @@ pub fn verify_network(arguments: VerifyArguments, console: Console) -> CommandRe
     let mut descriptors = Vec::new();
     for path in &arguments.descriptors {
         let descriptor = Descriptor::load(path, &file.name)?;
+        // That key may have leaked, and must not vouch for a gateway.
+        let key = network.get_committee().find_key(&descriptor.validator.public_key);
+        if let Some(id) =
+            key.filter(|id| id.version < network.get_committee().get_key_version(id.seat))
+        {
+            return fail(format!(
+                "descriptor {} has a replaced key of seat {}; its holder must run `genesis describe` with the new key",
+                path.display(),
+                id.seat
+            ));
+        }
         if !descriptor
             .is_contained_in(&NetworkFile { validators: network.list_validators(), ..file.clone() })
         {
@@ -249,7 +260,7 @@ pub fn update_network(arguments: UpdateArguments, console: Console) -> CommandRe
     let Descriptor { validator, gateway, .. } = descriptor;
     let index = network.get_committee().find_index(&validator.public_key).ok_or_else(|| {
         let message =
-            format!("the key of {} is not in the committee", arguments.descriptor.display());
+            format!("the key of {} is not in the committee; after a key change, first run `quorumpay committee update`", arguments.descriptor.display());
         CommandError::new(ErrorKind::VerificationFailed, message)
     })?;
     let mut others =
