@@ -18,6 +18,6 @@ certificates were invalid at every honest validator, and a sender made 6 payment
 
 **Rejected.** Sending all known changes on each new connection: a direct wallet on a slow link would upload every change to every validator, in each command.
 
-**Tests.** `certificate_brings_its_key_change_to_the_validators`, on both routes and in both forms, and `cancellation_brings_its_key_change_to_the_validators`. The indexer's and the HTTP API's hops have no test of their own.
+**Tests.** `certificate_brings_its_key_change_to_the_validators`, on both routes and in both forms, `cancellation_brings_its_key_change_to_the_validators` and `certificate_with_a_withheld_key_needs_its_change`. The indexer's hop has no test.
 
 **Cost.** One more round trip and a retry, once for each withheld change. A client of 0.6.0 needs a gateway of 0.6.0 to submit a certificate that has key changes.

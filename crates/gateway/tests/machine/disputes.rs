@@ -186,30 +186,51 @@ fn byzantine_validator_beside_a_stalled_validator_gets_a_bounded_number_of_trans
     assert!(vote_count <= 4500, "{vote_count} transfers were admitted");
 }
 
+/// Submits transfers that validator 0 refuses for a revocation, each on a new connection. Returns the tags of the
+/// payments beside them.
+fn run_revoked_transfers(
+    simulation: &mut Simulation,
+    sender_count: usize,
+    output_count: usize,
+) -> Vec<usize> {
+    // The payments' accounts start at 1,000, and there are 3,000 of them.
+    let senders = (0..1000).chain(4000..).take(sender_count);
+    let test = &simulation.cluster.test;
+    let outputs = vec![(1, 1); output_count];
+    let transfers =
+        Vec::from_iter(senders.clone().map(|sender| test.sign_transfer(sender, 0, &outputs)));
+    for batch in ExpiryBatch::split(senders.map(|sender| test.sign_revocation(sender, 0))) {
+        simulation.cluster.send_intercepted_request(0, Request::ExpiryVote(batch.into()));
+    }
+    let mut transfers = transfers.into_iter().zip(1..);
+    simulation.run_load(3000, |simulation, time_ms| {
+        let count = (time_ms + 1) * sender_count / 2900 - time_ms * sender_count / 2900;
+        for (transfer, client) in transfers.by_ref().take(count) {
+            simulation.submit_operation(ClientId(client), build_submission(transfer));
+        }
+    })
+}
+
 #[test]
 fn revoked_transfers_beyond_the_room_for_blocked_ones_leave_the_window() {
     for (sender_count, output_count) in [(300, 3000), (5000, 1)] {
         let mut simulation = Simulation::new();
         disconnect_validators(&mut simulation, 3..4);
-        // The payments' accounts start at 1,000, and there are 3,000 of them.
-        let senders = (0..1000).chain(4000..).take(sender_count);
-        let test = &simulation.cluster.test;
-        let outputs = vec![(1, 1); output_count];
-        let transfers =
-            Vec::from_iter(senders.clone().map(|sender| test.sign_transfer(sender, 0, &outputs)));
-        for batch in ExpiryBatch::split(senders.map(|sender| test.sign_revocation(sender, 0))) {
-            simulation.cluster.send_intercepted_request(0, Request::ExpiryVote(batch.into()));
-        }
-        let mut transfers = transfers.into_iter().zip(1..);
-        let tags = simulation.run_load(3000, |simulation, time_ms| {
-            let count = (time_ms + 1) * sender_count / 2900 - time_ms * sender_count / 2900;
-            for (transfer, client) in transfers.by_ref().take(count) {
-                simulation.submit_operation(ClientId(client), build_submission(transfer));
-            }
-        });
+        let tags = run_revoked_transfers(&mut simulation, sender_count, output_count);
         let open_bytes = simulation.machine.get_driver().get_open_bytes(TransferClass::Regular);
         assert!(open_bytes < 20_000, "the window has {open_bytes} bytes");
         simulation.run_until_idle();
         simulation.get_max_final_latency(&tags);
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: shed payments")]
+fn known_issue_short_revoked_transfers_fill_the_window_while_a_validator_is_silent() {
+    let mut simulation = Simulation::new();
+    simulation.queueing_delays_ms[3] = 15_000;
+    let mut tags = run_revoked_transfers(&mut simulation, 5000, 20);
+    simulation.run_until_idle();
+    tags.retain(|tag| simulation.replies[tag].1 == Reply::Outcome(Outcome::Overloaded));
+    assert_eq!(tags.len(), 0, "known issue: shed payments");
 }

@@ -154,7 +154,7 @@ async fn read_through_lagging_validators_returns_no_earlier_sequence() {
 }
 
 /// Returns a proof of the leaf `id` with a vote of a key whose change only the proof has.
-fn sign_with_withheld_key(test: &TestNetwork, id: TransferId) -> FinalityProof {
+pub fn sign_with_withheld_key(test: &TestNetwork, id: TransferId) -> FinalityProof {
     let signer = TestNetwork::new(4, &[INITIAL_BALANCE; ACCOUNT_COUNT]);
     let ((change, key), committee) =
         (signer.certify_key_change(3, 1), signer.network.get_committee());

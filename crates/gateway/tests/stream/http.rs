@@ -16,7 +16,10 @@ use quorumpay_service::Clock;
 use reqwest::{Client, RequestBuilder, header::CONTENT_TYPE};
 use serde_json::{Value, json};
 
-use crate::cluster::{Cluster, TIMEOUT};
+use crate::{
+    client::sign_with_withheld_key,
+    cluster::{Cluster, TIMEOUT},
+};
 
 /// A gateway with the HTTP API, its validators, and a client.
 pub struct Api {
@@ -252,6 +255,19 @@ async fn submitted_certificate_is_applied_unless_it_is_invalid() {
     assert_eq!((status, &problem["code"]), (422, &json!("invalid_certificate")));
     assert_eq!(api.post_json("certificates", &certificate).await.0, 204);
     assert_eq!(api.get_json(&api.build_account_path(1)).await.1["balance"], "0.010400");
+}
+
+#[tokio::test]
+async fn certificate_with_a_withheld_key_needs_its_change() {
+    let api = Api::start(|_| {});
+    let (test, network) = (&api.cluster.test, &api.cluster.test.network);
+    let transfer = test.sign_transfer(0, 0, &[(1, 400)]).transfer;
+    let proof = sign_with_withheld_key(test, transfer.compute_id(network.get_id()));
+    let certificate = quorumpay_protocol::Certificate { transfer, proof };
+    let without_change = json!(schema::Certificate::new(network, &certificate));
+    assert_eq!(api.post_json("certificates", &without_change).await.0, 422);
+    let with_change = json!(schema::Certificate::for_submission(network, &certificate));
+    assert_eq!(api.post_json("certificates", &with_change).await.0, 204);
 }
 
 #[tokio::test]
