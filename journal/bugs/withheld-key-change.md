@@ -12,9 +12,11 @@ certificates were invalid at every honest validator, and a sender made 6 payment
 | hop | how |
 | --- | --- |
 | Payee to gateway | The operation `SubmitFile`, and `key_changes` in `POST /v1/certificates`. The body of `/v1/certificates/payment` already had them |
-| Driver to validator | After `Invalid` for a certificate or `InvalidSignature` for an expiry batch, and with endorsements, it sends the changes that those votes need. The usual retry follows |
-| Indexer to validator | The same, after `Invalid` for a resubmitted record |
+| Driver to validator | After `Declined` or `Invalid` for a certificate, or `InvalidSignature` for an expiry batch, and with endorsements, it sends the changes that those votes need. The usual retry follows |
+| Indexer to validator | The same, for a resubmitted record |
 | Validator | A vote with an unknown key is refused before any signature check, and without a penalty |
+
+**Wrong guess.** The first version reacted only to `Invalid`. A concurrent fix made validators answer `Declined` for an unknown key, which undid this one until its test failed.
 
 **Rejected.** Sending all known changes on each new connection: a direct wallet on a slow link would upload every change to every validator, in each command.
 

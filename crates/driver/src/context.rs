@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use quorumpay_protocol::{
     Network, ValidatorIndex, Vote, limits::KEY_CHANGE_PAGE_LENGTH, message::Request,
 };
-use quorumpay_sansio::Timer;
+use quorumpay_sansio::{Backoff, Timer};
 
 use crate::{
     Completion, DriverOutput, Reply, RequestFrame, ValidatorSet,
@@ -15,8 +15,9 @@ use crate::{
     request::{Component, EncodedRequest},
 };
 
-/// After each page of key changes, so that a validator which keeps refusing them gets at most 120 KB/s.
-const KEY_CHANGE_PAUSE: Duration = Duration::from_millis(250);
+/// The pause for each page of key changes. A validator may keep declining for another reason.
+const KEY_CHANGE_BACKOFF: Backoff =
+    Backoff::new(Duration::from_millis(250), Duration::from_secs(4));
 
 pub struct Context<T> {
     pub network: Arc<Network>,
@@ -29,8 +30,8 @@ pub struct Context<T> {
     pub hint_policy: HintPolicy,
     pub output: DriverOutput<T>,
     request_count: u64,
-    /// For each validator, the time from which it may be sent key changes again.
-    key_change_times: Vec<Duration>,
+    /// For each validator, how often it was sent key changes, and the time from which it may get more.
+    key_change_attempts: Vec<(u32, Duration)>,
 }
 
 impl<T> Context<T> {
@@ -43,7 +44,7 @@ impl<T> Context<T> {
         let (timer, output) = (Timer::default(), DriverOutput::default());
         let preflight_prefix_policy = prefix_policy.clone();
         Self {
-            key_change_times: vec![Duration::ZERO; network.get_committee().get_size()],
+            key_change_attempts: vec![(0, Duration::ZERO); network.get_committee().get_size()],
             network,
             timer,
             peers,
@@ -130,13 +131,15 @@ impl<T> Context<T> {
         votes: impl IntoIterator<Item = &'a Vote>,
     ) {
         let (now, index) = (self.get_time(), usize::from(validator));
-        if now < self.key_change_times[index] {
+        let (attempt_count, resume_time) = self.key_change_attempts[index];
+        if now < resume_time {
             return;
         }
         let keys = votes.into_iter().map(Vote::get_key_id);
         let changes = self.network.get_committee().list_required_changes(keys);
         for (page, page_count) in changes.chunks(KEY_CHANGE_PAGE_LENGTH).zip(1..) {
-            self.key_change_times[index] = now + KEY_CHANGE_PAUSE * page_count;
+            let pause = KEY_CHANGE_BACKOFF.get_delay(attempt_count) * page_count;
+            self.key_change_attempts[index] = (attempt_count.saturating_add(1), now + pause);
             self.send_notification(
                 ValidatorSet::from_iter([validator]),
                 Request::SubmitKeyChanges(page.into()),

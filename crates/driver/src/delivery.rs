@@ -339,8 +339,8 @@ impl<T> Deliveries<T> {
                 delivery.deferred.remove(validator);
             }
             [ApplyResult::Deferred(_)] => delivery.deferred.insert(validator),
-            // The votes are verified, so an honest validator lacks one of their keys.
-            [ApplyResult::Invalid] => {
+            // The votes are verified, so the validator may lack one of their keys. Release 0.5.0 then says `Invalid`.
+            [ApplyResult::Declined | ApplyResult::Invalid] => {
                 return context.send_key_changes(validator, delivery.payload.get_votes());
             }
             _ => return,

@@ -13,7 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_crypto::sha256;
 
 use crate::{
-    BatchId, Committee, Hash, IndexSet, ValidatorIndex, Vote, VoteBody,
+    BatchId, Hash, IndexSet, ValidatorIndex, Vote, VoteBody,
     codec::{
         self, build_decode_error, read_list_length, read_log_position, read_varint,
         write_log_position, write_varint,
@@ -46,12 +46,6 @@ impl VoteList {
     /// Returns the SHA-256 hash of the encoding, which is computed once for all clones.
     pub fn get_digest(&self) -> &Hash {
         self.0.digest.get_or_init(|| sha256(&[&codec::encode(self)]))
-    }
-
-    /// Returns whether a member's vote names a key whose change `committee` lacks. Such a vote may be valid.
-    pub fn has_unknown_key(&self, committee: &Committee) -> bool {
-        let mut keys = self.iter().map(Vote::get_key_id);
-        keys.any(|key| committee.contains(key.seat) && committee.find_key_index(key).is_none())
     }
 
     /// Returns the expanded form, without references, which is all that protocol version 2 decodes.

@@ -162,8 +162,11 @@ impl Resubmitter {
             let response = connection.send_request(Request::Apply(records));
             match timeout(MAX_RESPONSE_DURATION, response).await?? {
                 Response::Applied(results) => {
-                    // The records are verified, so an honest validator lacks a key change that their source has had.
-                    if results.contains(&ApplyResult::Invalid) {
+                    // The records are verified, so the validator may lack a key change that their source has had.
+                    if results
+                        .iter()
+                        .any(|each| matches!(each, ApplyResult::Declined | ApplyResult::Invalid))
+                    {
                         let records = batch.iter().filter_map(|(_, record)| record.decode().ok());
                         let keys = records.flat_map(|record| {
                             Vec::from_iter(record.votes.iter().map(Vote::get_key_id))

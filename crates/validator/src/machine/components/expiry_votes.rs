@@ -19,6 +19,7 @@ use crate::machine::{
     job::{Job, JobResult},
     policy::Availability,
     scheduler::Task,
+    work::certificates::has_unknown_key,
 };
 
 /// The batch id and the requests, or `None` if a signature or a revocation proof is invalid.
@@ -31,7 +32,7 @@ pub(crate) fn verify_expiries(
 ) {
     let network = context.signer.network.clone();
     // An honest sender may know a key change first, so its connection gets no penalty.
-    if batch.iter_vote_lists().any(|votes| votes.has_unknown_key(network.get_committee())) {
+    if batch.iter_vote_lists().any(|votes| has_unknown_key(network.get_committee(), votes)) {
         let response = ImmediateResponse::Rejected(Rejection::InvalidSignature);
         return context.outbox.send_reply_immediately(permit, response);
     }

@@ -148,7 +148,7 @@ fn find_endorsed_offsets(
 ) -> Result<IndexSet, Rejection> {
     let PartialBatch { leaf_count, indexes, endorsements, .. } = partial;
     // An honest sender may know a key change first, and repeats the request.
-    if endorsements.has_unknown_key(network.get_committee()) {
+    if super::certificates::has_unknown_key(network.get_committee(), endorsements) {
         return Ok(IndexSet::default());
     }
     let endorsed = verify_endorsements(
