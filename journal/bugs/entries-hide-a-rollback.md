@@ -17,6 +17,7 @@ Only locks and expiry requests count now, and only an active or recovering valid
 | Count an entry only while active | Entries would still hide a lost vote that the attesters lack, and that a later record shows. |
 | **Never count them** | Chosen. Any vote with a new lock has a higher position than everything before it, orders included. |
 
-**Test.** `key_changes_before_the_start_up_check_do_not_hide_a_rollback`.
+**Test.** `key_changes_before_the_start_up_check_do_not_hide_a_rollback`. The simulator rolls back no watermark, so it could not find this. It now forbids any advance of the position
+before the start-up check has ended, and fails at its first seed if entries count.
 
 **Cost.** One more variant of `LogEntry`, which the log's format version 4 covers.

@@ -10,6 +10,14 @@
 
 Asking the validators strictly in turn was rejected: a current file would cost f + 1 round trips, and each silent validator a timeout.
 
+With the fixes, in one run of a development build on 4 cores of a busy machine, with 40 validators and a round trip of 40 ms:
+
+| command | link | no change | 40 changes |
+| --- | --- | --- | --- |
+| `wallet pay` | 64 kbit/s | 2.1 s, 11.4 kB | 2.2 s, 11.6 kB |
+| `status`, with an old file | 2 Mbit/s | | 2.7 to 3.2 s |
+| `committee update`, with an old file | 2 Mbit/s | | 1.8 to 2.5 s |
+
 **Tests.** `gateway_omits_the_key_changes_that_a_client_has_named`, and `key_changes_are_downloaded_once`.
 
 **Cost.** With 40 validators, a command waits for three rounds of requests in place of one, after the same handshakes. Release 0.5.0 does not answer `ListChangedKeys`, so it counts as storing no change.

@@ -20,7 +20,7 @@ It ignores the incarnation in that watermark, which belongs to the other seat's 
 
 **What is left.** Files of 0.5.0 and before have no evidence of their seat. An exchange in the same restart as the upgrade is noticed only through attestations, as before.
 
-**Tests.** `crates/validator/tests/validator/owner.rs`.
+**Tests.** `crates/validator/tests/validator/owner.rs`. The simulator now starts a validator on another seat's disks, and fails within 100 seeds without the check.
 
 **Cost.** Nine bytes in a block that each commit writes anyway. The format version rises to 4, so release 0.5.0 refuses the files after one start.
 
