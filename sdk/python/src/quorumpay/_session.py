@@ -182,7 +182,7 @@ class Session:
     async def list_failed(self) -> list[FailedPayment]:
         values = await self.execute_call("list_failed")
         return [
-            FailedPayment(**restore_expiry(each) | {"error": build_error(each["error"])})
+            FailedPayment(**restore_expiry(each | {"error": build_error(each["error"])}))
             for each in values
         ]
 
