@@ -29,3 +29,4 @@ and `second_device_reports_a_paid_request_with_a_deadline_as_a_possible_repeat`.
 
 **Cost.** No request is added, and a store with one device does no more work. Otherwise each followed output of a single key takes a second entry, and each new payment one more read. A confirmed refund
 of a payment that another store has refunded reads the list of all such refunds.
+With one device, 4 validators and 4 cores of a busy machine, a payroll of 1 row took 0.05 to 0.10 s instead of 0.04 to 0.13 s, and one of 4,000 rows 0.17 to 0.31 s instead of 0.14 to 0.33 s, in six runs each.

@@ -23,10 +23,14 @@ Models that tested release 0.5.0 found these. Each report rested on evidence tha
 The queue is positional: a transfer holds its first payments. So the payments that wait for evidence or for the user are detached from it.
 
 **Tests.** `quorumpay_model::unpaid_reports` has a counterexample without each of five rules. `crates/wallet/tests/machine/unpaid_reports.rs` has each trigger. The simulator now restores backups of numbered stores
-while the lost store's requests are in transit, and checks that nothing reported as expired or cancelled is certified.
+while the lost store's requests are in transit, and checks that nothing reported as expired or cancelled is certified. Without the marker, seed 215 fails that check.
 
 **Cost.** Without a quorum, an open wallet no longer reports `expired`, or `cancelled` for a stored payment: the calls end with `timeout` and `unavailable`. An idle wallet's cancellation takes four more requests
 and a sequence number, and blocks the stored payments of the key's closed stores. Its expiry takes one preflight. A busy wallet sends no more requests, and reports after its next transfer.
+With 4 validators on 4 cores of a busy machine, `wallet cancel` of an unsigned payment took 0.07 to 0.15 s instead of 0.03 to 0.11 s, in six runs each.
+
+**A mistake in the fix.** A poll could end a blocked payment whose cancellation was waiting for evidence, and the idle wallet then ran no step that answered the call. Python's
+`test_payment_behind_a_missing_transfer_is_blocked` hung. The dispatcher now runs another step at once.
 
 ## What is left
 
