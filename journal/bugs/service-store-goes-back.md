@@ -25,7 +25,7 @@ It was a known issue, and a model that tested release 0.5.0 reproduced it with b
 | A synchronous standby was taken to exclude a loss, but such a server has backups too. An idle instance started first, and made a failed payment | Renewals are counted, so every instance that ran after the backup notices it. Counters always name their history |
 | Only commits waited for the verification, so a lookup gave 404 for a final payment | Every answer without a commit runs the same check, except that of a final payment |
 | An instance that returned after the restore recorded a second rollback | A watermark has its time, and a later rollback covers it |
-| A payment that the backup was cancelling was left to the wallet, which abandoned it for good once the account proved to be outdated | It is released too, and its cancellation is kept for its repeat. Cancelling an `indeterminate` payment is such a repeat |
+| A payment that the backup was cancelling was left to the wallet, which abandoned it for good once the account proved to be outdated | It is released too, and its cancellation is kept for its repeat. Cancelling an `indeterminate` payment is such a repeat. That missed a signed one, which the wallet still abandons: the service ends it once the imported history lacks it |
 | A watermark followed a counter that the primary showed without its standby, so a synchronous failover looked like a loss | The statement that reads the counters also writes one, and so waits for the standby |
 
 The restore of an account also asks the validators for its last transfer now, as a wallet does. Without an indexer, a backup that was one transfer behind had left every new payment at `possible_repeat`.

@@ -291,20 +291,7 @@ impl<'a> Worker<'a> {
             {
                 Err(error)
             }
-            Command::Pay(new) => {
-                self.payments.accept_payment(machine, name, &new).and_then(|result| {
-                    let (key, has_result) = (new.payment.key, result.is_some());
-                    results.extend(result);
-                    match self.payments.get_status(&key) {
-                        Some(PaymentStatus::Pending)
-                            if !has_result && self.view.has_cancellation(&key) =>
-                        {
-                            cancel_payment(machine, key)
-                        }
-                        _ => Ok(key),
-                    }
-                })
-            }
+            Command::Pay(new) => self.execute_payment(new, results),
             Command::Cancel(key) => match status {
                 None => Err(ServiceError::new_unknown_payment(name, key.as_str())),
                 Some(PaymentStatus::Pending) => cancel_payment(machine, key),
@@ -316,6 +303,31 @@ impl<'a> Worker<'a> {
             }
         };
         Some((responder, key))
+    }
+
+    /// Returns the key of `new`. The repeat of a payment with a recorded cancellation only completes that.
+    fn execute_payment(
+        &mut self,
+        new: NewPayment,
+        results: &mut Vec<PaymentResult>,
+    ) -> Result<IdempotencyKey, ServiceError> {
+        let (machine, key) = (&mut self.machine, new.payment.key.clone());
+        if let Some(result) = self.payments.accept_payment(machine, &self.record.name, &new)? {
+            results.push(result);
+        } else if self.view.has_cancellation(&key) {
+            match self.payments.get_status(&key) {
+                Some(PaymentStatus::Pending) => return cancel_payment(machine, key),
+                // The wallet has abandoned it and never signs it again, and the account's history lacks it.
+                Some(PaymentStatus::Indeterminate)
+                    if machine.check_repeats([&new.payment]).is_ok()
+                        && machine.iter_unfinished().all(|payment| payment.key != key) =>
+                {
+                    results.push((key.clone(), Err(WalletError::Cancelled(key.clone()))));
+                }
+                _ => {}
+            }
+        }
+        Ok(key)
     }
 
     async fn record_results(&mut self, results: &[PaymentResult]) -> Result<(), ServiceError> {

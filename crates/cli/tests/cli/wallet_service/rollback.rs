@@ -127,6 +127,32 @@ async fn database_that_goes_back_under_a_running_instance_makes_no_payment_that_
 }
 
 #[tokio::test]
+async fn signed_payment_that_the_backup_was_cancelling_ends_as_cancelled() {
+    let mut service = TestService::start(1, None).await;
+    // The wallet stays open and owns its slot, so it signs the next payment without the network.
+    assert_eq!(service.pay_order("first").await, "final");
+    service.set_outage(true);
+    let payment = service.build_payment("user-0", "order", "2");
+    assert_eq!(service.submit_payment(&payment).await.0, 202);
+    let path = "/v1/accounts/user-0/payments/order/cancel?wait_ms=0";
+    assert_eq!(service.post_json(path, &json!({})).await.0, 202);
+    service.copy_store(None, false).await;
+    service.set_outage(false);
+    // The validators that were paused may have received the transfer.
+    let outcome = service.wait_for_outcome("user-0", "order").await["status"].clone();
+    for key in ["second", "third"] {
+        assert_eq!(service.pay_order(key).await, "final");
+    }
+    service.wait_until_idle().await;
+    service.copy_store(None, true).await;
+    // Only the loss of a history that has the payment would hide it.
+    let options = json!({"accept_missing_history": outcome == "cancelled"});
+    assert_eq!(service.post_json("/v1/accounts/user-0/restore", &options).await.0, 200);
+    let status = service.make_payment(&payment).await["status"].clone();
+    assert_eq!(status == "cancelled", outcome == "cancelled", "{status} after {outcome}");
+}
+
+#[tokio::test]
 async fn embedded_store_needs_a_restore_on_a_host_without_its_watermarks() {
     let mut service = TestService::start(1, None).await;
     assert_eq!(service.pay_order("first").await, "final");
