@@ -419,3 +419,36 @@ fn seizure_proof_subtracts_the_highest_lock_and_resists_a_byzantine_validator() 
         assert!(matches!(cluster.verify_seizure(&invalid), Err(SeizureError::InvalidQuorum(_))));
     }
 }
+
+#[test]
+#[should_panic(
+    expected = "known issue: an abstention before the seizure withholds the whole balance"
+)]
+fn known_issue_abstention_before_a_seizure_withholds_the_whole_balance() {
+    let (mut cluster, config) = start_cluster();
+    cluster.collect_votes(&[1], &cluster.sign_transfer(0, 5));
+    cluster.collect_votes(&[2], &cluster.sign_transfer(0, 7));
+    cluster.wipe_and_recover(0, &[1, 2]);
+    cluster.submit_order(&config, 1, Seized);
+    let acknowledgments = [0, 1, 2].map(|index| cluster.fetch_acknowledgment(index));
+    let stranded = cluster.verify_seizure(&acknowledgments).unwrap();
+    assert_eq!(
+        stranded,
+        Amount(BALANCE - 7),
+        "known issue: an abstention before the seizure withholds the whole balance"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a configuration ends a freeze that follows its draft")]
+fn known_issue_configuration_ends_a_freeze_that_follows_its_draft() {
+    let (mut cluster, config) = start_cluster();
+    let next_config = cluster.test.sign_keeping_config(2, Some(1), Vec::new());
+    cluster.submit_order(&config, 1, Frozen);
+    cluster.submit_entry(&[0], &next_config);
+    assert_eq!(
+        cluster.get_order_state(0),
+        Some(Frozen),
+        "known issue: a configuration ends a freeze that follows its draft"
+    );
+}
