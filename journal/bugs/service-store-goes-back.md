@@ -11,6 +11,16 @@ It was a known issue, and a model that tested release 0.5.0 reproduced it with b
 - **Tests.** `crates/cli/tests/cli/wallet_service/rollback.rs`.
 - **Cost.** One `fdatasync` and one row for each group of commits, the same for each renewal, a writable directory, one setting and one route.
 
+The table has the median time in ms until a request is accepted, with one client, one account and no network, in three alternating runs. The machine had a load average of 75, and the new
+binary was a development build, so the differences are rough. The peak rate was not measured again.
+
+| store | payments | release 0.5.0 | with the counters |
+| --- | --- | --- | --- |
+| Embedded | 1 | 3.0, 7.3, 9.4 | 8.9, 9.1, 12.6 |
+| Embedded | 1,000 | 48, 51, 43 | 51, 60, 72 |
+| PostgreSQL | 1 | 4.0, 4.0, 4.0 | 8.1, 8.5, 9.6 |
+| PostgreSQL | 1,000 | 80, 87, 88 | 90, 114, 109 |
+
 | question | choice | alternatives |
 | --- | --- | --- |
 | What is counted | Each writer's groups | With one counter for a partition, its next owner can count past the loss. One for the store makes all writers wait for a row's lock. A position of the WAL grows again by itself. |
