@@ -40,7 +40,7 @@ Validators keep a count of an account's credits, and no commitment to their set.
 - Only the whole history can be compared with a count. Reading it for `--limit 50` would never end for a merchant with 30,000 credits per second.
   Test: `known_issue_omitted_credit_in_part_of_a_very_long_history`.
 - A credit that the validators had not counted replaces the omitted one. Reading the count again does not help: a busy account's count always differs,
-  and a colluding payer can withhold its certificate. Test: `known_issue_new_credit_makes_up_for_an_omitted_one`.
+  and a colluding payer can withhold its certificate. [A later fix](history-accepts-omitted-credit.md) narrows this case.
 
 Both need an accumulator of credits in each account's replicated state, which changes checkpoints and signed reads.
 

@@ -1,9 +1,11 @@
-//! Fetches key changes from validators. A change proves itself, so its source needs no trusted key.
+//! Fetches key changes from validators and gateways. A change proves itself, so its source needs no trusted key.
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
-use quorumpay_protocol::{FinalityProof, Network, ValidatorEntry, ValidatorIndex};
+use quorumpay_protocol::{
+    Address, FinalityProof, GatewayEntry, Network, ValidatorEntry, ValidatorIndex,
+};
 use quorumpay_transport::{Links, Peer, TransportError};
 use rand::seq::IteratorRandom;
 use tokio::{
@@ -12,7 +14,7 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::ValidatorConnection;
+use crate::{Client, ClientConfig, Route, ValidatorConnection};
 
 /// Two handshakes with the farthest validator, or the longest pause of a download.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
@@ -31,20 +33,58 @@ const POLL_INTERVAL: Duration = Duration::from_secs(5);
 /// With a third of the validators faulty, one round in 27 has no honest one.
 const VALIDATORS_PER_HINT: usize = 3;
 
-/// Adds the changes that more than f validators have, or those that arrive before every download stalls.
-pub async fn fetch_key_changes(network: &Network) {
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the certificate needs a validator's key change, which no validator or gateway has supplied"
+)]
+pub struct MissingKeyChange;
+
+/// Adds the changes that more than f validators have. If fewer answer, as behind a firewall, it adds those
+/// of each gateway too, and returns false.
+pub async fn fetch_key_changes(network: &Network) -> bool {
     let (committee, turns) = (network.get_committee(), Semaphore::new(1));
     let requests = committee.iter_indexes().map(|seat| ask_validator(network, seat, &turns));
     let answers = FuturesUnordered::from_iter(requests).filter(|has_answered| ready(*has_answered));
-    answers.take(committee.get_max_faulty() + 1).count().await;
+    let max_faulty = committee.get_max_faulty();
+    let is_complete = answers.take(max_faulty + 1).count().await > max_faulty;
+    if !is_complete {
+        ask_gateways(network).await;
+    }
+    is_complete
 }
 
 /// Attaches the changes that `proof` needs. They may have to be fetched for a proof that an earlier process has stored.
-pub async fn attach_key_changes(network: &Network, proof: &mut FinalityProof) {
-    if !proof.attach_key_changes(network.get_committee()) {
-        fetch_key_changes(network).await;
-        proof.attach_key_changes(network.get_committee());
+pub async fn attach_key_changes(
+    network: &Network,
+    proof: &mut FinalityProof,
+) -> Result<(), MissingKeyChange> {
+    let committee = network.get_committee();
+    if !proof.attach_key_changes(committee)
+        && fetch_key_changes(network).await
+        && !proof.attach_key_changes(committee)
+    {
+        // The validators that have answered may be the slowest to learn of it.
+        ask_gateways(network).await;
     }
+    proof.attach_key_changes(committee).then_some(()).ok_or(MissingKeyChange)
+}
+
+/// A gateway sends the changes that its client lacks ahead of a reply, on either port. So this reads an
+/// account through each gateway, and ignores the results.
+async fn ask_gateways(network: &Network) {
+    let committee = network.get_committee();
+    let ask_gateway = async |entry: &GatewayEntry| {
+        let mut file = network.build_current_file();
+        file.gateways = vec![entry.clone()];
+        let copy = Arc::new(Network::new(file).ok()?);
+        let config = ClientConfig { timeout: FETCH_TIMEOUT, ..ClientConfig::new(Route::Gateways) };
+        let client = Client::connect(copy.clone(), config);
+        timeout(2 * MAX_PAGE_DURATION, client.read_account(Address([0; 32]), 0)).await.ok();
+        committee.add_key_changes(copy.get_committee().list_key_changes()).ok()
+    };
+    let gateways = &network.get_file().gateways;
+    let mut requests = FuturesUnordered::from_iter(gateways.iter().map(ask_gateway));
+    while requests.next().await.is_some() {}
 }
 
 /// Takes one of `turns` for the download, and adds several once that ends or stalls. So on a slow link, the first

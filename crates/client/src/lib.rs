@@ -29,6 +29,7 @@ mod client;
 mod config;
 mod credential;
 mod key_changes;
+mod network_time;
 mod pipeline;
 mod providers;
 mod route;
@@ -45,8 +46,10 @@ pub use credential::{
     list_delegation_changes, sign_delegation, write_delegation_file,
 };
 pub use key_changes::{
-    FollowerOptions, KeyFollower, attach_key_changes, fetch_key_changes, list_validator_peers,
+    FollowerOptions, KeyFollower, MissingKeyChange, attach_key_changes, fetch_key_changes,
+    list_validator_peers,
 };
+pub use network_time::{fetch_gateway_time, fetch_network_time};
 pub use pipeline::Pipeline;
 pub use providers::{find_access_failure, replace_gateways};
 pub use quorumpay_driver::{

@@ -56,6 +56,13 @@ pub enum ClientError {
     Malformed { status: u16, cause: String },
 }
 
+impl ClientError {
+    /// Returns whether the indexer states that the requested entries have expired.
+    pub fn is_not_retained(&self) -> bool {
+        matches!(self, Self::Problem { code, .. } if code == "not_retained")
+    }
+}
+
 impl From<reqwest::Error> for ClientError {
     /// The URL may hold an API key.
     fn from(error: reqwest::Error) -> Self {

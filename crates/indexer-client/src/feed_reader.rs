@@ -2,12 +2,22 @@
 
 use std::time::Duration;
 
-use crate::schema::{FeedEvent, StreamRequest};
+use crate::{
+    StreamCursor,
+    schema::{FeedEvent, StreamRequest, StreamStart},
+};
 
 /// The minimum time between two connections.
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
+/// The first and the longest interval between two attempts to get missing credits from another indexer.
+/// A silent one delays the feed by a timeout at each.
+const MIN_REPAIR_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_REPAIR_INTERVAL: Duration = Duration::from_secs(300);
+/// Ends the cursor of a feed from `oldest` that has started after expired credits, because the first indexer
+/// has failed. That indexer then starts from `oldest` again.
+const LATE_START_SUFFIX: &str = "-late";
 
-/// The connections to one or more indexers, which `index` selects, and a monotonic clock.
+/// The connections to one or more indexers, which `index` selects, and the clocks.
 pub trait FeedSource: Send + Sync {
     type Stream: Send;
     type Error: Send;
@@ -29,6 +39,8 @@ pub trait FeedSource: Send + Sync {
 
     fn get_time(&self) -> Duration;
 
+    fn get_unix_time(&self) -> Duration;
+
     fn sleep_until(&self, time: Duration) -> impl Future<Output = ()> + Send;
 }
 
@@ -37,20 +49,58 @@ pub trait FeedSource: Send + Sync {
 pub struct FailoverReader<S: FeedSource> {
     source: S,
     request: StreamRequest,
+    /// Each indexer's last cursor, from which it continues without a repeat.
+    own_cursors: Vec<Option<StreamCursor>>,
     indexer_index: usize,
-    /// The open stream, and whether it has delivered an event.
-    stream: Option<(S::Stream, bool)>,
+    /// Whether the indexer has delivered an event since its selection.
+    has_delivered: bool,
+    /// Whether the next read selects the next indexer.
+    is_leaving: bool,
+    connection: Option<Connection<S::Stream>>,
     connect_time: Duration,
+    /// The failed connections since the last result.
+    failure_count: usize,
+    /// The earliest time at which missing credits cause a change of indexer, and the interval after that.
+    repair_time: Duration,
+    repair_interval: Duration,
+}
+
+struct Connection<T> {
+    stream: T,
+    /// The time up to which the payments are complete, or `None` before the first cursor.
+    complete_time_ms: Option<u64>,
+    has_delivered: bool,
+    /// Whether it has delivered more than one empty event.
+    has_progressed: bool,
+}
+
+/// Returns the indexer's cursor in a reader's `text`, and whether that has [`LATE_START_SUFFIX`].
+pub(crate) fn parse_cursor(text: &str) -> Option<(StreamCursor, bool)> {
+    let stripped = text.strip_suffix(LATE_START_SUFFIX);
+    Some((StreamCursor::decode(stripped.unwrap_or(text), None).ok()?, stripped.is_some()))
 }
 
 impl<S: FeedSource> FailoverReader<S> {
-    /// Reads from the first indexer of `source`, and from the next one when that fails or is not current.
+    /// Reads from the first indexer of `source`, and from the next one when that fails, is not current or
+    /// lacks credits.
     ///
     /// # Panics
     /// If `source` has no indexer.
     pub fn from_source(source: S, request: StreamRequest) -> Self {
         assert!(source.count_indexers() > 0, "`source` has no indexer");
-        Self { source, request, indexer_index: 0, stream: None, connect_time: Duration::ZERO }
+        Self {
+            own_cursors: vec![None; source.count_indexers()],
+            source,
+            request,
+            indexer_index: 0,
+            has_delivered: false,
+            is_leaving: false,
+            connection: None,
+            connect_time: Duration::ZERO,
+            failure_count: 0,
+            repair_time: Duration::ZERO,
+            repair_interval: MIN_REPAIR_INTERVAL,
+        }
     }
 
     pub(crate) fn get_source(&self) -> &S {
@@ -60,7 +110,8 @@ impl<S: FeedSource> FailoverReader<S> {
     /// Closes the stream, and returns the request of the next one, which has the last event's cursor. It
     /// serves to change the addresses, or to renew their signed queries.
     pub fn edit_request(&mut self) -> &mut StreamRequest {
-        self.stream = None;
+        self.connection = None;
+        self.own_cursors.fill(None);
         &mut self.request
     }
 
@@ -69,27 +120,25 @@ impl<S: FeedSource> FailoverReader<S> {
     /// It fails once a new connection to each indexer has failed, with the last error. The next call tries
     /// them again. Cancelling a call loses no event.
     pub async fn read_event(&mut self) -> Result<FeedEvent, S::Error> {
-        let mut failure_count = 0;
+        if self.is_leaving {
+            self.select_next_indexer();
+        }
         loop {
-            let is_established = matches!(self.stream, Some((_, true)));
             match self.read_from_current_indexer().await {
-                Ok(Some(event)) => {
-                    self.request.cursor = Some(event.cursor.clone());
-                    let is_stalled =
-                        is_established && !event.is_current && event.payments.is_empty();
-                    if is_stalled && self.source.count_indexers() > 1 {
+                Ok(Some(event)) => return Ok(self.accept_event(event)),
+                Ok(None) => self.connection = None,
+                Err(error) => match self.connection.take() {
+                    // An indexer ends a stream that waits for its reader, or whose query has expired.
+                    Some(Connection { has_progressed: true, .. }) => {}
+                    Some(Connection { has_delivered: true, .. }) => self.select_next_indexer(),
+                    _ => {
                         self.select_next_indexer();
+                        self.failure_count = (self.failure_count + 1) % self.own_cursors.len();
+                        if self.failure_count == 0 {
+                            return Err(error);
+                        }
                     }
-                    return Ok(event);
-                }
-                Ok(None) => self.stream = None,
-                Err(error) => {
-                    self.select_next_indexer();
-                    failure_count += usize::from(!is_established);
-                    if failure_count == self.source.count_indexers() {
-                        return Err(error);
-                    }
-                }
+                },
             }
         }
     }
@@ -97,26 +146,94 @@ impl<S: FeedSource> FailoverReader<S> {
     /// Continues after `cursor` at the next indexer, and returns the index of the current one.
     pub(crate) fn reject_indexer(&mut self, cursor: Option<String>) -> usize {
         let index = self.indexer_index;
-        self.request.cursor = cursor;
+        (self.request.cursor, self.own_cursors[index]) = (cursor, None);
         self.select_next_indexer();
         index
     }
 
     async fn read_from_current_indexer(&mut self) -> Result<Option<FeedEvent>, S::Error> {
-        let (stream, has_delivered) = match &mut self.stream {
-            Some(stream) => stream,
-            None => {
-                self.source.sleep_until(self.connect_time).await;
-                self.connect_time = self.source.get_time() + RECONNECT_INTERVAL;
-                let stream = self.source.open_stream(self.indexer_index, &self.request).await?;
-                self.stream.insert((stream, false))
+        if self.connection.is_none() {
+            self.source.sleep_until(self.connect_time).await;
+            self.connect_time = self.source.get_time() + RECONNECT_INTERVAL;
+            let request = self.build_request();
+            let cursor = request.cursor.as_deref().and_then(parse_cursor);
+            self.connection = Some(Connection {
+                stream: self.source.open_stream(self.indexer_index, &request).await?,
+                complete_time_ms: cursor.map(|(cursor, _)| cursor.complete_time_ms),
+                has_delivered: false,
+                has_progressed: false,
+            });
+        }
+        let connection = self.connection.as_mut().expect("the connection is open");
+        self.source.read_event(&mut connection.stream).await
+    }
+
+    /// Returns the request with the cursor from which the current indexer repeats the least.
+    fn build_request(&self) -> StreamRequest {
+        let mut request = self.request.clone();
+        match request.cursor.as_deref().and_then(parse_cursor) {
+            Some((_, true)) if self.indexer_index == 0 => {
+                (request.cursor, request.start) = (None, StreamStart::Oldest);
+            }
+            Some((last, _)) => {
+                let own = self.own_cursors[self.indexer_index]
+                    .filter(|own| own.complete_time_ms >= last.complete_time_ms);
+                request.cursor = Some(own.unwrap_or(last).encode(None));
+            }
+            None => {}
+        }
+        request
+    }
+
+    fn accept_event(&mut self, mut event: FeedEvent) -> FeedEvent {
+        self.update_cursor(&mut event);
+        let connection = self.connection.as_mut().expect("it has delivered `event`");
+        connection.has_progressed |= connection.has_delivered || !event.payments.is_empty();
+        connection.has_delivered = true;
+        let is_stalled = self.has_delivered && !event.is_current && event.payments.is_empty();
+        let now = self.source.get_time();
+        let is_repair_due = event.has_missing_credits && now >= self.repair_time;
+        if is_repair_due {
+            self.repair_time = now + self.repair_interval;
+            self.repair_interval = MAX_REPAIR_INTERVAL.min(2 * self.repair_interval);
+        } else if !event.has_missing_credits && now >= self.repair_time {
+            self.repair_interval = MIN_REPAIR_INTERVAL;
+        }
+        self.is_leaving = (is_stalled || is_repair_due) && self.own_cursors.len() > 1;
+        (self.has_delivered, self.failure_count) = (true, 0);
+        self.request.cursor = Some(event.cursor.clone());
+        event
+    }
+
+    /// Other indexers trust a cursor's time, so it neither falls nor passes the present.
+    fn update_cursor(&mut self, event: &mut FeedEvent) {
+        let Some((mut cursor, _)) = parse_cursor(&event.cursor) else { return };
+        let connection = self.connection.as_mut().expect("it has delivered `event`");
+        // A payment's date corrects a local clock that is behind.
+        let dates_ms = event.payments.iter().map(|each| each.indexed_at.as_millisecond().max(0));
+        let now_ms = dates_ms.fold(self.source.get_unix_time().as_millis() as i64, i64::max) as u64;
+        let min_time_ms = connection.complete_time_ms.filter(|time_ms| *time_ms <= now_ms);
+        cursor.complete_time_ms = cursor.complete_time_ms.clamp(min_time_ms.unwrap_or(0), now_ms);
+        let is_start = connection.complete_time_ms.replace(cursor.complete_time_ms).is_none();
+        if is_start {
+            self.own_cursors.fill(None);
+        }
+        self.own_cursors[self.indexer_index] = Some(cursor);
+        let is_late_start = match is_start {
+            true => event.has_expired_credits && self.indexer_index > 0,
+            false => {
+                self.request.cursor.as_ref().is_some_and(|text| text.ends_with(LATE_START_SUFFIX))
             }
         };
-        self.source.read_event(stream).await.inspect(|_| *has_delivered = true)
+        event.has_missing_credits |= is_late_start;
+        event.cursor = cursor.encode(None) + if is_late_start { LATE_START_SUFFIX } else { "" };
     }
 
     fn select_next_indexer(&mut self) {
-        self.stream = None;
-        self.indexer_index = (self.indexer_index + 1) % self.source.count_indexers();
+        (self.connection, self.has_delivered, self.is_leaving) = (None, false, false);
+        self.indexer_index = (self.indexer_index + 1) % self.own_cursors.len();
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -8,6 +8,7 @@ mod credential;
 mod feed_reader;
 pub mod filter;
 pub mod schema;
+mod stream_cursor;
 mod verified;
 pub mod vote_time;
 
@@ -15,6 +16,7 @@ pub mod vote_time;
 pub use client::{ClientError, FeedReader, FeedStream, IndexerClient, IndexerClients};
 pub use credential::Credential;
 pub use feed_reader::{FailoverReader, FeedSource};
+pub use stream_cursor::{StreamCursor, StreamCursorError};
 pub use verified::{
     HistoryVerifier, IndexerSource, VerifiedEvent, VerifiedFeed, VerifiedHistory, VerifiedPayment,
 };

@@ -106,6 +106,10 @@ pub struct FeedEvent {
     /// Whether validators have pruned a credit of these accounts before the indexer read it. The
     /// route `counts` tells of which.
     pub has_missing_credits: bool,
+    /// Only in the first event of a stream from `oldest`: whether earlier credits of these accounts
+    /// have expired.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_expired_credits: bool,
 }
 
 impl FeedEvent {
@@ -197,6 +201,13 @@ pub struct HistoryPage {
     /// What this indexer lacks of the account's history, if anything.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub gap: Option<Gap>,
+}
+
+impl HistoryPage {
+    /// Returns the last page of a listing whose cursor has expired, so that `gap` covers the rest.
+    pub fn from_gap(gap: Option<Gap>) -> Self {
+        Self { entries: Vec::new(), cancellations: Vec::new(), cursor: None, is_current: true, gap }
+    }
 }
 
 /// Base units. In JSON it is coins with exactly 6 decimal places.

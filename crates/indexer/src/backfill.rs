@@ -9,8 +9,9 @@ use std::{
 
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
+use quorumpay_client::fetch_key_changes;
 use quorumpay_export::{ObjectStore, SegmentStore, StoreConfig};
-use quorumpay_protocol::{Network, recovery::ArchiveCursor};
+use quorumpay_protocol::{HashedRecord, Network, recovery::ArchiveCursor};
 use tokio::{
     sync::{Notify, watch},
     time::{Instant, timeout},
@@ -127,6 +128,24 @@ impl ExportReader {
         Ok(if is_same { read } else { ReadSegments::default() })
     }
 
+    /// A record fails its verification if the network file precedes a key change.
+    async fn read_records(&self, number: u64) -> Result<Vec<HashedRecord>> {
+        let (export, committee) = (self.open_export()?, self.network.get_committee());
+        let change_count = committee.count_key_changes();
+        let error = match export.read_segment(number).await {
+            Ok((_, records)) => return Ok(records),
+            Err(error) => error,
+        };
+        let is_complete = fetch_key_changes(&self.network).await;
+        if committee.count_key_changes() > change_count {
+            return Ok(export.read_segment(number).await?.1);
+        }
+        Err(match is_complete {
+            true => error,
+            false => error.context("unless it needs a key change, as too few validators answer"),
+        })
+    }
+
     /// Commits the segment `number` if it has an unknown record, and returns its end.
     async fn commit_segment(&self, number: u64) -> Result<ArchiveCursor> {
         let header = self.open_export()?.read_header(number).await?;
@@ -134,7 +153,7 @@ impl ExportReader {
         let id_count = ids.len();
         let find_known = move |store: &HistoryStore| store.find_known_records(&ids);
         if self.store.run_blocking(find_known).await?.len() < id_count {
-            let (_, records) = self.open_export()?.read_segment(number).await?;
+            let records = self.read_records(number).await?;
             self.store
                 .run_blocking(|store| store.commit_records(records, RecordOrigin::Export))
                 .await?;

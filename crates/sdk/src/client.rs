@@ -8,7 +8,7 @@ use std::{
 
 use parking_lot::Mutex;
 use quorumpay_http::{PROTOCOL_VERSION, ServerUrl, redact_url};
-use quorumpay_protocol::{Address, Certificate, GatewayRanking, Network, Sequence, Transfer, Vote};
+use quorumpay_protocol::{Address, Certificate, GatewayRanking, Network, Sequence, Transfer};
 use quorumpay_sansio::LatencyComparison;
 use quorumpay_wallet_core::{Receipt, RequestError};
 use serde::Deserialize;
@@ -249,7 +249,7 @@ impl Client {
             let indexer = self.build_server(url, MAX_RESPONSE_BYTES, None);
             let mut result = indexer.fetch_certificate(signer, sequence).await;
             if result.is_err() && self.network.get_committee().take_missing_key_hint() {
-                self.fetch_key_changes(signer.get_address()).await;
+                self.fetch_new_key_changes(signer.get_address()).await;
                 result = indexer.fetch_certificate(signer, sequence).await;
             }
             match result {
@@ -261,19 +261,33 @@ impl Client {
         Err(last_error)
     }
 
-    pub async fn fetch_key_changes(&self, address: Address) {
-        self.try_gateways(address, Server::fetch_key_changes).await.ok();
+    /// Returns the gateways in the order of preference for `address`.
+    pub fn list_servers(&self, address: Address) -> Vec<Server<'_>> {
+        let build_server = |index: usize| {
+            self.build_server(&self.urls[index], MAX_RESPONSE_BYTES, Some(PROTOCOL_VERSION))
+        };
+        self.list_gateways(address).into_iter().map(build_server).collect()
     }
 
     /// Passes `receipt` to the host, with the key changes that its certificate needs. A stored certificate
     /// may need some that this process has not seen.
-    pub async fn emit_receipt(&self, id: Id, index: u32, receipt: &Receipt) {
-        let (committee, certificate) = (self.network.get_committee(), &receipt.certificate);
-        let mut keys = certificate.proof.votes.iter().map(Vote::get_key_id);
-        if keys.any(|key| committee.get_public_key(key).is_none()) {
-            self.fetch_key_changes(certificate.transfer.get_slot().sender).await;
+    pub async fn emit_receipt(
+        &self,
+        id: Id,
+        index: u32,
+        receipt: &Receipt,
+    ) -> Result<(), SdkError> {
+        let Certificate { transfer, proof } = &*receipt.certificate;
+        if !self.fetch_proof_keys(transfer.get_slot().sender, proof).await {
+            let detail = format!(
+                "the payment is final in transfer {}, but no gateway has supplied a key change that \
+                 its certificate needs; repeat it with the same key to get its receipt",
+                receipt.transfer_id
+            );
+            return Err(SdkError::Wallet { code: "timeout", detail });
         }
         self.host.emit_receipt(&self.network, id, index, receipt);
+        Ok(())
     }
 
     pub async fn execute_call(&self, call: ClientCall) -> Result<Value, SdkError> {

@@ -1,21 +1,46 @@
 //! Fetches key changes from a gateway once a reply has needed one.
 
 use quorumpay_http::schema;
-use quorumpay_protocol::{CertificateFile, limits::KEY_CHANGE_PAGE_LENGTH};
+use quorumpay_protocol::{Address, CertificateFile, FinalityProof, limits::KEY_CHANGE_PAGE_LENGTH};
 use quorumpay_wallet_core::RequestError;
 
 use crate::{SdkError, client::Client, server::Server};
 
 impl Client {
-    /// Attaches the key changes that the proof of an expiry needs, so that it verifies offline.
-    pub async fn complete_proof(&self, error: &mut SdkError) {
-        let SdkError::Expired { proof: Some(bytes), .. } = error else { return };
-        let mut file = CertificateFile::decode(bytes).expect("the proof is an encoded file");
+    /// Asks the gateways in turn until the committee has another key change, and returns whether it has.
+    /// A gateway that is cut off from the validators, or dishonest, answers without one.
+    pub async fn fetch_new_key_changes(&self, address: Address) -> bool {
         let committee = self.network.get_committee();
-        if !file.get_proof_mut().attach_key_changes(committee) {
-            self.fetch_key_changes(file.get_slot().sender).await;
+        let change_count = committee.count_key_changes();
+        for gateway in self.list_servers(address) {
+            // A failure can follow valid pages.
+            gateway.fetch_key_changes().await.ok();
+            if committee.count_key_changes() > change_count {
+                return true;
+            }
         }
-        *bytes = file.with_key_changes(committee).encode().into();
+        false
+    }
+
+    /// Returns whether the committee has the key of each vote of `proof`, after a fetch if it lacks one.
+    pub async fn fetch_proof_keys(&self, address: Address, proof: &FinalityProof) -> bool {
+        let committee = self.network.get_committee();
+        while proof.votes.iter().any(|vote| committee.get_public_key(vote.get_key_id()).is_none()) {
+            if !self.fetch_new_key_changes(address).await {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Attaches the key changes that the proof of an expiry needs, or removes a proof that would not verify.
+    pub async fn complete_proof(&self, error: &mut SdkError) {
+        let SdkError::Expired { proof, .. } = error else { return };
+        let Some(bytes) = proof.take() else { return };
+        let file = CertificateFile::decode(&bytes).expect("the proof is an encoded file");
+        if self.fetch_proof_keys(file.get_slot().sender, file.get_proof()).await {
+            *proof = Some(file.with_key_changes(self.network.get_committee()).encode().into());
+        }
     }
 }
 

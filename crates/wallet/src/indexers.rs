@@ -106,6 +106,10 @@ impl FeedSource for Indexers {
         self.start.elapsed()
     }
 
+    fn get_unix_time(&self) -> Duration {
+        read_unix_time()
+    }
+
     async fn sleep_until(&self, time: Duration) {
         tokio::time::sleep_until(self.start + time).await;
     }
@@ -169,6 +173,10 @@ impl IndexerSource for Indexers {
     ) -> Result<TotalsPage> {
         let client = self.authorize_client(index).await?;
         self.add_indexer_context(index, client.read_totals(address, dates, cursor).await)
+    }
+
+    fn is_not_retained(error: &anyhow::Error) -> bool {
+        error.downcast_ref().is_some_and(ClientError::is_not_retained)
     }
 
     fn report_invalid(&self, index: usize, cause: impl Display) -> anyhow::Error {

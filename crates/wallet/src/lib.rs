@@ -36,7 +36,6 @@ mod history_client;
 mod indexers;
 mod key_file;
 mod lock_status;
-mod network_time;
 mod other_copies;
 mod query_client;
 mod routes;
@@ -50,8 +49,8 @@ pub use file_store::FileStore;
 pub use indexers::Indexers;
 pub use key_file::{KeyFile, generate_key};
 pub use lock_status::fetch_lock_status;
-pub use network_time::{fetch_gateway_time, fetch_network_time};
 pub use other_copies::{complete_copy_check, run_copy_check};
+pub use quorumpay_client::{fetch_gateway_time, fetch_network_time};
 pub use quorumpay_indexer_client::{
     VerifiedEvent, VerifiedFeed, VerifiedHistory, VerifiedPayment,
     filter::{DateRange, SearchFilter},

@@ -4,6 +4,7 @@ import shutil
 import subprocess
 from datetime import UTC, datetime, timedelta
 
+import pytest
 from conftest import expect_error
 from restartable_devnet import RestartableDevnet, start_devnet
 
@@ -73,3 +74,40 @@ def test_proof_of_an_expiry_verifies_offline(tmp_path, proxy):
             for error in (caught.value, failed.error):
                 proof = qp.decode_certificate_file(error.proof)
                 proof.verify(qp.Network.load(devnet.network_path))
+
+
+def test_gateway_that_lacks_the_key_changes_spoils_no_receipt_or_feed(tmp_path, proxies):
+    with start_devnet(tmp_path / "devnet") as devnet:
+        key = devnet.create_funded_key(1000)
+        shutil.copy(devnet.network_path, devnet.directory / "current.toml")
+        for seat in (0, 1):
+            rotate_key(devnet, seat)
+        payment = qp.Payment(key="order", recipient=devnet.create_address(), amount=100)
+
+        def open_client(servers):
+            return qp.Client(qp.Network.load(devnet.network_path), [each.url for each in servers])
+
+        def pay_through(servers):
+            store = qp.SqliteStore(tmp_path / "wallet")
+            with (
+                open_client(servers) as client,
+                qp.Wallet(client, key, store, origin="generated") as wallet,
+            ):
+                receipt = wallet.pay(payment, timeout_s=60)
+                wallet.deliver_certificates(60)
+                return receipt
+
+        for proxy in proxies:
+            proxy.gateway_url = devnet.network.gateway_urls[0]
+        pay_through(proxies)
+        empty_page = proxy.http.get(f"{proxy.gateway_url}/v1/key-changes/2").json()
+        for stale, current in (proxies, reversed(proxies)):
+            stale.change_replies("/key-changes/", lambda _: empty_page)
+            current.change_replies("/key-changes/", lambda body: body)
+            contents = pay_through(proxies).certificate.encode_file()
+            qp.decode_certificate_file(contents).verify(qp.Network.load(devnet.network_path))
+            with open_client(proxies) as client:
+                events = qp.follow_feed(client, payment.recipient)
+                assert next(each for each in events if each.payments).payments[0].amount == 100
+        with pytest.raises(qp.WalletError, match="the payment is final"):
+            pay_through([stale])

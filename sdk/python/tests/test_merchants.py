@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import socket
 import threading
 import time
 from collections.abc import Iterator
@@ -187,3 +188,32 @@ def test_only_a_feed_takes_several_addresses(devnet) -> None:
     for open_reader in (qp.read_history, qp.search_payments, qp.read_daily_totals):
         with pytest.raises(qp.FormatError, match="only a feed"):
             list(open_reader(devnet.client, addresses))
+
+
+def test_repeated_loop_from_latest_skips_no_payment(devnet, open_wallet, payment) -> None:
+    feed = qp.follow_feed(devnet.client, payment.recipient, start="latest")
+    assert not next(iter(feed)).payments
+    with open_wallet() as wallet:
+        wallet.pay(payment, TIMEOUT_S)
+    expected = read_payments(qp.follow_feed(devnet.client, payment.recipient), 1)
+    assert [each for event in islice(feed, 2) for each in event.payments] == expected
+
+
+def test_feed_leaves_an_indexer_that_sends_unknown_events(devnet, key, proxy) -> None:
+    proxy.intercept = lambda *_: b"event: other\ndata: 1\n\n" * 100
+    urls = [proxy.url, *devnet.network.indexer_urls]
+    [credit] = read_payments(qp.follow_feed(devnet.client, key, indexer_urls=urls), 1)
+    assert credit.amount == BALANCE
+    assert proxy.request_headers
+
+
+def test_large_feed_leaves_a_silent_indexer(devnet, key) -> None:
+    addresses = [devnet.network.format_address(key.public_key)] * 100_000
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        urls = [f"http://127.0.0.1:{silent.getsockname()[1]}", *devnet.network.indexer_urls]
+        feed = qp.follow_feed(devnet.client, addresses, indexer_urls=urls)
+
+        async def read_first_event() -> qp.FeedEvent:
+            return await asyncio.wait_for(anext(aiter(feed)), 2 * TIMEOUT_S)
+
+        assert [each.amount for each in asyncio.run(read_first_event()).payments] == [BALANCE]

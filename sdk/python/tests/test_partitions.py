@@ -15,18 +15,41 @@ def find_partition_index(public_key: bytes) -> int:
     return public_key[0] // 128
 
 
-def test_feed_merges_two_partitions_and_resumes_from_its_cursor(
-    devnet, open_wallet, payment
-) -> None:
-    [url] = devnet.network.indexer_urls
-    urls = [f"{url}#partition={half}" for half in HALVES]
+def create_addresses(devnet) -> list[str]:
+    """Returns one for each of `HALVES`."""
     keys = (qp.SigningKey.generate().public_key for _ in count())
-    addresses = [
+    return [
         devnet.network.format_address(
             next(key for key in keys if find_partition_index(key) == half)
         )
         for half in range(2)
     ]
+
+
+def test_feed_continues_while_one_partition_is_down(devnet, open_wallet, payment, proxy) -> None:
+    [url], addresses = devnet.network.indexer_urls, create_addresses(devnet)
+    cursor = next(iter(qp.follow_feed(devnet.client, addresses))).cursor
+    proxy.intercept = lambda *_: None
+
+    def open_feed(*urls: str):
+        urls = [f"{url}#partition={half}" for url, half in zip(urls, HALVES, strict=True)]
+        return iter(qp.follow_feed(devnet.client, addresses, indexer_urls=urls, cursor=cursor))
+
+    events = open_feed(url, proxy.url)
+    assert not any(event.is_current for event in islice(events, 2))
+    with open_wallet() as wallet:
+        wallet.pay(replace(payment, recipient=addresses[0]), TIMEOUT_S)
+    assert next(event for event in events if event.payments).payments[0].recipient == addresses[0]
+    with pytest.raises(qp.GatewayError):
+        next(open_feed(proxy.url, proxy.url))
+
+
+def test_feed_merges_two_partitions_and_resumes_from_its_cursor(
+    devnet, open_wallet, payment
+) -> None:
+    [url] = devnet.network.indexer_urls
+    urls = [f"{url}#partition={half}" for half in HALVES]
+    addresses = create_addresses(devnet)
     events = iter(qp.follow_feed(devnet.client, addresses, indexer_urls=urls))
     cursor = next(events).cursor
     assert [part.partition("_")[0] for part in cursor.split(".")] == HALVES

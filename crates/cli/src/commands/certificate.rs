@@ -126,6 +126,6 @@ pub async fn write_certificate_file(
     path: &Path,
     mut file: CertificateFile,
 ) -> anyhow::Result<()> {
-    quorumpay_client::attach_key_changes(network, file.get_proof_mut()).await;
+    quorumpay_client::attach_key_changes(network, file.get_proof_mut()).await?;
     write_output_file(path, file.encode())
 }

@@ -3,17 +3,23 @@
 use std::{
     io::{BufRead, BufReader, Write},
     net::TcpListener,
-    sync::OnceLock,
+    sync::{
+        OnceLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use quorumpay_harness::{cluster::ClusterOptions, process_id::ProcessId};
 use quorumpay_indexer_client::{ClientError, IndexerClient};
 use quorumpay_protocol::{
-    BatchTree, Certificate, CertificateFile, FinalityProof, NetworkFile, ValidatorIndex, VoteBody,
-    testing::TestNetwork,
+    AccountState, BatchTree, Certificate, CertificateFile, FinalityProof, NetworkFile,
+    ValidatorIndex, VoteBody, testing::TestNetwork,
 };
-use quorumpay_wallet::{KeyOrigin, WalletDirectory};
+use quorumpay_wallet::{
+    Indexers, KeyOrigin, StreamStart, VerifiedFeed, VerifiedHistory, WalletDirectory,
+};
 use serde_json::{Value, json};
 
 use crate::{
@@ -373,14 +379,15 @@ async fn known_issue_omitted_credit_in_part_of_a_very_long_history() {
     let url = &test.get_network().get_file().indexers[0];
     wait_for_credit_count(&test, 20_001).await;
     let (shell, proxy_url) = (create_wallets(&test, None), start_omitting_indexer(url, "0.000002"));
+    let honest = shell.run_command(&format!("wallet history --wallet payee --indexer {url}"));
+    assert_eq!(honest["is_complete"], false);
     let code = get_history_exit_code(&shell, "--wallet payee", &proxy_url);
     assert!(matches!(code, Some(0 | 7)));
     assert_eq!(code, Some(7), "known issue: an omission in part of a very long history");
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a new credit makes up for an omitted one")]
-async fn known_issue_new_credit_makes_up_for_an_omitted_one() {
+async fn new_credit_does_not_make_up_for_an_omitted_one() {
     let (test, shell) = start_cluster(None).await;
     test.settle_transfer(test.keys.sign_transfer(0, 0, &[(1, 1)])).await;
     test.assert_converges(1).await;
@@ -399,8 +406,7 @@ async fn known_issue_new_credit_makes_up_for_an_omitted_one() {
     wait_for_credit_count(&test, 2).await;
     drop(unblock);
     let code = command.await.unwrap();
-    assert!(matches!(code, Some(0 | 7)));
-    assert_eq!(code, Some(7), "known issue: a new credit makes up for an omitted one");
+    assert_eq!(code, Some(7));
 }
 
 /// Waits until the first indexer has `expected` credits of the payee.
@@ -462,4 +468,146 @@ async fn past_date_does_not_move_other_payments_of_its_sender() {
     let history =
         shell.run_command(&format!("wallet history --wallet payee --limit 1 --indexer {url}"));
     assert_eq!(history["entries"][0]["amount"], "0.000002");
+}
+
+/// Returns the URL of a proxy of `indexer_url` that passes each path and JSON body to `edit_body`.
+fn start_editing_indexer(
+    indexer_url: &str,
+    edit_body: impl Fn(&str, &mut Value) + Send + 'static,
+) -> String {
+    start_lying_indexer(indexer_url.into(), move |path, body| {
+        let mut document = serde_json::from_slice(body).unwrap();
+        edit_body(path, &mut document);
+        *body = document.to_string().into();
+    })
+}
+
+fn build_expired_gap(credit_count: u64) -> Value {
+    json!({
+        "missing_transfer_count": "0", "missing_credit_count": "0",
+        "expired_transfer_count": "0", "expired_credit_count": credit_count.to_string(),
+    })
+}
+
+fn create_indexers(test: &TestCluster, urls: &[String]) -> Indexers {
+    let entries = urls.iter().map(|url| (url.clone(), None)).collect();
+    Indexers::from_urls(test.get_network().clone(), entries).unwrap()
+}
+
+/// Starts a cluster in which the payee has credits of 1, 2 and 3 units.
+async fn start_with_credits() -> (TestCluster, Shell, String) {
+    let (test, shell) = start_cluster(None).await;
+    for sequence in 0..3 {
+        test.settle_transfer(test.keys.sign_transfer(0, sequence, &[(1, sequence + 1)])).await;
+    }
+    test.assert_converges(3).await;
+    wait_for_credit_count(&test, 3).await;
+    let url = test.get_network().get_file().indexers[0].clone();
+    (test, shell, url)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stated_retention_hides_no_credit_without_the_option() {
+    let (_test, shell, url) = start_with_credits().await;
+    let command = "wallet history --wallet payee --limit 1 --indexer";
+    assert_eq!(shell.run_command(&format!("{command} {url}"))["is_complete"], true);
+    let url = start_editing_indexer(&start_omitting_indexer(&url, "0.000003"), |_, body| {
+        body["gap"] = build_expired_gap(1)
+    });
+    let message = shell.expect_error(7, &format!("{command} {url}"));
+    assert!(message.contains("--accept-missing-history"), "{message}");
+    let history = shell.run_command(&format!("{command} {url} --accept-missing-history"));
+    assert_eq!(history["is_complete"], false);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn history_fails_once_each_indexer_has_failed_after_a_page() {
+    let (test, _shell, url) = start_with_credits().await;
+    // Each listing has one new entry, and then a page that fails.
+    let listing_count = AtomicUsize::new(0);
+    let url = start_editing_indexer(&url, move |path, body| {
+        if path.contains("/history") && !path.contains("cursor=") {
+            let entry = body["entries"][listing_count.fetch_add(1, Relaxed) % 3].take();
+            (body["entries"], body["cursor"]) = (json!([entry]), "00".into());
+        }
+    });
+    let expected = AccountState { credit_count: 3, ..Default::default() };
+    let indexers = create_indexers(&test, &[url.clone(), url]);
+    let mut history = VerifiedHistory::new(indexers, TestNetwork::derive_address(1), expected);
+    for _ in 0..2 {
+        assert_eq!(history.read_page().await.unwrap().unwrap().len(), 1);
+    }
+    assert!(history.read_page().await.is_err());
+}
+
+async fn serve_router(router: axum::Router) -> String {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, router).into_future());
+    url
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn accepted_gap_covers_a_page_that_expires_during_the_listing() {
+    let (test, shell, url) = start_with_credits().await;
+    let address = test.get_network().format_address(&TestNetwork::derive_address(1));
+    let client = IndexerClient::new(&url, TIMEOUT).unwrap();
+    let page = json!(client.read_certified_history(&address, None, 1).await.unwrap());
+    let answer_request = move |uri: axum::http::Uri| {
+        let (status, body) = match uri.to_string() {
+            path if path.contains("/counts") => (
+                200,
+                json!({"next_sequence": "0", "credit_count": "3", "gap": build_expired_gap(2)}),
+            ),
+            path if path.contains("cursor=") => {
+                (410, json!({"code": "not_retained", "detail": ""}))
+            }
+            _ => (200, page.clone()),
+        };
+        std::future::ready((axum::http::StatusCode::from_u16(status).unwrap(), body.to_string()))
+    };
+    let url = serve_router(axum::Router::new().fallback(answer_request)).await;
+    let command = format!("wallet history --wallet payee --indexer {url}");
+    shell.expect_error(7, &command);
+    let listed = shell.run_command(&format!("{command} --accept-missing-history"));
+    assert_eq!(listed["entries"].as_array().unwrap().len(), 1);
+
+    let expected = AccountState { credit_count: 3, ..Default::default() };
+    let indexers = create_indexers(&test, &[url]);
+    let mut history = VerifiedHistory::new(indexers, TestNetwork::derive_address(1), expected);
+    history.accepts_gap = true;
+    assert_eq!(history.read_page().await.unwrap().unwrap().len(), 1);
+    assert!(history.read_page().await.unwrap().is_none());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn feed_with_cancelled_reads_leaves_a_malformed_cursor_unknown_events_and_silence() {
+    let (test, _shell, url) = start_with_credits().await;
+    let event = json!({"payments": [], "cursor": "unknown", "is_current": true, "has_missing_credits": false});
+    let malformed = format!("event: payments\ndata: {event}\n\n");
+    let send_unknown_events = async || {
+        axum::body::Body::from_stream(futures::stream::unfold((), |()| async {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            Some((Ok::<_, std::io::Error>("event: other\ndata: 1\n\n"), ()))
+        }))
+    };
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let urls = [
+        serve_router(axum::Router::new().fallback(move || std::future::ready(malformed.clone())))
+            .await,
+        serve_router(axum::Router::new().fallback(send_unknown_events)).await,
+        format!("http://{}", silent.local_addr().unwrap()),
+        url,
+    ];
+    let (indexers, addresses) = (create_indexers(&test, &urls), [TestNetwork::derive_address(1)]);
+    let mut feed = VerifiedFeed::new(indexers, &addresses, None, StreamStart::Oldest);
+    let read_event = async {
+        loop {
+            if let Ok(event) = tokio::time::timeout(Duration::from_secs(1), feed.read_event()).await
+            {
+                return event.unwrap();
+            }
+        }
+    };
+    assert_eq!(tokio::time::timeout(TIMEOUT, read_event).await.unwrap().payments.len(), 3);
 }

@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, fs};
 
-use quorumpay_harness::cluster::Ports;
+use quorumpay_harness::cluster::{Ports, spawn_child};
 use quorumpay_protocol::{
     KeyProposal, Network, SigningKey, ValidatorIndex, limits::MAX_KEY_CHANGES, testing::TestNetwork,
 };
@@ -120,6 +120,18 @@ async fn original_network_file_works_after_every_seat_has_a_new_key() {
     file.validators.iter_mut().for_each(|validator| validator.endpoint = "127.0.0.1:0".into());
     shell.write_file("http.toml", file.to_toml());
     pay_shop("http", " --network http.toml");
+    // A repeat gets the key changes from a gateway, and keeps the earlier file if it cannot.
+    let certificate = fs::read(shell.get_path("http.certificate")).unwrap();
+    fs::remove_file(shell.get_path("http.certificate")).unwrap();
+    pay_shop("http", " --network http.toml");
+    file.gateways.iter_mut().for_each(|gateway| gateway.http_url = None);
+    shell.write_file("offline.toml", file.to_toml());
+    let repeat = format!(
+        "wallet pay --wallet devnet/wallets/treasury --to {address} --amount 1 --network offline.toml \
+         --idempotency-key http --certificate http.certificate --timeout 2"
+    );
+    assert!(shell.expect_error(1, &repeat).contains("key change"));
+    assert_eq!(fs::read(shell.get_path("http.certificate")).unwrap(), certificate);
 
     assert!(shell.expect_error(3, "audit").contains("whose key has changed"));
     for name in ["auditor", "indexer-0/key/key"] {
@@ -146,6 +158,27 @@ async fn original_network_file_works_after_every_seat_has_a_new_key() {
     .await;
     let message = shell.expect_error(1, "exporter verify --config exporter.toml");
     assert!(message.contains("a key that the network file lacks"), "{message}");
+
+    // A new indexer reads that export first, before any record has made it fetch a key change.
+    let mut config: toml::Table = shell.read_file("devnet/indexer-0/config.toml").parse().unwrap();
+    config.retain(|key, _| ["network", "key", "public"].contains(&key));
+    let listen = ports.reserve_address().unwrap();
+    let options = format!(
+        "data_directory = 'new'\nexports = [{{ location = '../../export' }}]\nhttp.listen = '{listen}'"
+    );
+    shell.write_file("devnet/indexer-0/new.toml", format!("{config}{options}"));
+    shell.run_command("indexer init --config devnet/indexer-0/new.toml");
+    let mut command = shell.build_command("indexer --config devnet/indexer-0/new.toml");
+    let log = fs::File::create(shell.get_path("indexer.log")).unwrap();
+    let _indexer = Background(spawn_child(command.stderr(log)).unwrap());
+    wait_until(async || {
+        let url = format!("http://{listen}/v1/accounts/{address}/counts");
+        let body = reqwest::get(url).await.ok()?.text().await.ok()?;
+        body.contains(r#""credit_count":"4""#).then_some(())
+    })
+    .await;
+    let log = shell.read_file("indexer.log");
+    assert!(!log.contains("cannot read an export"), "{log}");
 
     drop(holders);
     assert_eq!(shell.read_file("devnet/network.toml"), original);

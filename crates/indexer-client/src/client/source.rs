@@ -1,7 +1,11 @@
 //! The feed over this crate's own clients.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
+use futures::{
+    StreamExt, TryFutureExt,
+    stream::{BoxStream, try_unfold},
+};
 use tokio::time::Instant;
 
 use super::{ClientError, FeedStream, IndexerClient};
@@ -25,7 +29,8 @@ impl FeedReader {
 }
 
 impl FeedSource for IndexerClients {
-    type Stream = FeedStream;
+    /// It connects at its first read, and keeps that attempt and its timeouts when a read is cancelled.
+    type Stream = BoxStream<'static, Result<FeedEvent, ClientError>>;
     type Error = ClientError;
 
     fn count_indexers(&self) -> usize {
@@ -36,12 +41,26 @@ impl FeedSource for IndexerClients {
         &self,
         index: usize,
         request: &StreamRequest,
-    ) -> Result<FeedStream, ClientError> {
-        self.clients[index].open_stream(request).await
+    ) -> Result<Self::Stream, ClientError> {
+        let (client, request) = (self.clients[index].clone(), request.clone());
+        let read_events = |stream| {
+            try_unfold(stream, |mut stream: FeedStream| async move {
+                Ok(Some((stream.read_event().await?, stream)))
+            })
+        };
+        let connect = async move { client.open_stream(&request).await };
+        Ok(connect.map_ok(read_events).try_flatten_stream().boxed())
     }
 
-    async fn read_event(&self, stream: &mut FeedStream) -> Result<Option<FeedEvent>, ClientError> {
-        stream.read_event().await.map(Some)
+    async fn read_event(
+        &self,
+        stream: &mut Self::Stream,
+    ) -> Result<Option<FeedEvent>, ClientError> {
+        stream.next().await.transpose()
+    }
+
+    fn get_unix_time(&self) -> Duration {
+        UNIX_EPOCH.elapsed().unwrap_or_default()
     }
 
     fn get_time(&self) -> Duration {

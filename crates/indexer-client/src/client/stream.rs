@@ -10,7 +10,8 @@ use std::{
 };
 
 use futures::{
-    StreamExt,
+    StreamExt, TryStreamExt,
+    future::ready,
     stream::{BoxStream, try_unfold},
 };
 use reqwest::{StatusCode, header::CONTENT_TYPE};
@@ -64,7 +65,11 @@ impl IndexerClient {
             pending_bytes.fetch_add(chunk.len(), Relaxed);
             Ok(Some((chunk, (response, pending_bytes))))
         });
-        let events = SseStream::from_bytes_stream(chunks).boxed();
+        // Other events restart no timeout.
+        let is_known = |message: &Sse| {
+            ready(matches!(message.event.as_deref(), Some(PAYMENTS_EVENT | PROBLEM_EVENT)))
+        };
+        let events = SseStream::from_bytes_stream(chunks).try_filter(is_known).boxed();
         Ok(FeedStream { client: self.clone(), events, pending_bytes })
     }
 }
@@ -72,23 +77,16 @@ impl IndexerClient {
 impl FeedStream {
     /// Returns the next event. After an error the stream is unusable. Cancelling the call loses no event.
     pub async fn read_event(&mut self) -> Result<FeedEvent, ClientError> {
-        loop {
-            let Sse { event, data, .. } = self.read_message().await?;
-            let data = data.unwrap_or_default();
-            let report_malformed = |error| self.client.report_malformed(StatusCode::OK, error);
-            match event.as_deref() {
-                Some(PAYMENTS_EVENT) => {
-                    return serde_json::from_str(&data).map_err(report_malformed);
-                }
-                Some(PROBLEM_EVENT) => {
-                    let ProblemDocument { status, code, detail } =
-                        serde_json::from_str(&data).map_err(report_malformed)?;
-                    let detail = self.client.base_url.redact_text(&detail);
-                    return Err(ClientError::Problem { status, code, detail });
-                }
-                _ => {}
-            }
+        let Sse { event, data, .. } = self.read_message().await?;
+        let data = data.unwrap_or_default();
+        let report_malformed = |error| self.client.report_malformed(StatusCode::OK, error);
+        if event.as_deref() == Some(PAYMENTS_EVENT) {
+            return serde_json::from_str(&data).map_err(report_malformed);
         }
+        let ProblemDocument { status, code, detail } =
+            serde_json::from_str(&data).map_err(report_malformed)?;
+        let detail = self.client.base_url.redact_text(&detail);
+        Err(ClientError::Problem { status, code, detail })
     }
 
     async fn read_message(&mut self) -> Result<Sse, ClientError> {

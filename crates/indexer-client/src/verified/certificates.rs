@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 use quorumpay_protocol::{
     BatchId, CertificateFile, IndexSet, Network, Output, PaymentCertificate, Slot, TransferHeader,
-    TransferId, verify_votes,
+    TransferId, Vote, verify_votes,
 };
 
 use super::VerifiedPayment;
@@ -51,7 +51,16 @@ impl VerifiedCertificate {
             }
             _ => {
                 committee.add_key_changes(proof.key_changes.iter().cloned())?;
-                verify_votes(committee, &batch_id, proof.leaf_count, &proof.votes)?
+                let result = verify_votes(committee, &batch_id, proof.leaf_count, &proof.votes);
+                let is_unknown =
+                    |vote: &Vote| committee.get_public_key(vote.get_key_id()).is_none();
+                match proof.votes.iter().any(is_unknown) {
+                    true => result.context(
+                        "unless a validator's key has changed: no reachable server has supplied \
+                         the key of a vote",
+                    )?,
+                    false => result?,
+                }
             }
         };
         ensure!(certified.contains(proof.index.into()), "no quorum accepts transfer {id}");

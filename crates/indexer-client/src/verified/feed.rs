@@ -10,7 +10,7 @@ use super::{IndexerSource, VerifiedPayment, range_feed::RangeFeed};
 use crate::{FeedSource, schema::StreamStart};
 
 /// The cursor of several ranges is `0000-3fff_CURSOR.4000-7fff_CURSOR`, which needs no escaping in a URL.
-pub const RANGE_SEPARATOR: &str = ".";
+const RANGE_SEPARATOR: &str = ".";
 const CURSOR_SEPARATOR: char = '_';
 
 /// A feed has one at its start, and at least one every 2 s.
@@ -21,7 +21,8 @@ pub struct VerifiedEvent {
     pub cursor: String,
     /// The indexer's claim that it has reached the end of the validators' archives.
     pub is_current: bool,
-    /// The indexer's claim that it lacks a credit of these accounts, which validators have pruned.
+    /// The indexer's claim that it lacks a credit of these accounts: validators have pruned it, or it has
+    /// expired before a start from the oldest payment for which the first indexer was unavailable.
     pub has_missing_credits: bool,
 }
 
@@ -31,6 +32,7 @@ struct RangeState {
     cursor: Option<String>,
     is_current: bool,
     has_missing_credits: bool,
+    has_failed: bool,
 }
 
 /// The index of a range, its feed, and the result of one read.
@@ -40,7 +42,7 @@ type RangeRead<S> = (usize, RangeFeed<S>, Result<VerifiedEvent, <S as FeedSource
 pub struct VerifiedFeed<S: IndexerSource> {
     ranges: Vec<RangeState>,
     idle_feeds: Vec<(usize, RangeFeed<S>)>,
-    /// The reads persist between calls, so that the events of one range restart no timeout of another.
+    /// The reads persist between calls, so that neither a cancellation nor another range restarts a timeout.
     reads: FuturesUnordered<BoxFuture<'static, RangeRead<S>>>,
     /// The payments that are buffered until each range has a cursor.
     payments: Vec<VerifiedPayment>,
@@ -75,6 +77,7 @@ impl<S: IndexerSource> VerifiedFeed<S> {
                 cursor,
                 is_current: false,
                 has_missing_credits: false,
+                has_failed: false,
             });
         }
         Self { ranges, idle_feeds, reads: FuturesUnordered::new(), payments: Vec::new() }
@@ -86,15 +89,13 @@ impl<S: IndexerSource> VerifiedFeed<S> {
     /// them again 1 s after the failure, and continues the other partitions meanwhile, so call it without a
     /// delay. Cancelling a call loses no event.
     pub async fn read_event(&mut self) -> Result<VerifiedEvent, S::Error> {
-        if self.ranges.len() == 1 {
-            return self.idle_feeds[0].1.read_event().await;
-        }
         loop {
             self.start_reads();
             let (index, feed, result) = self.reads.next().await.expect("a read has started");
             self.idle_feeds.push((index, feed));
             let state = &mut self.ranges[index];
             state.is_current = result.as_ref().is_ok_and(|event| event.is_current);
+            state.has_failed = result.is_err();
             let VerifiedEvent { payments, cursor, has_missing_credits, .. } = result?;
             (state.cursor, state.has_missing_credits) = (Some(cursor), has_missing_credits);
             self.payments.extend(payments);
@@ -107,6 +108,12 @@ impl<S: IndexerSource> VerifiedFeed<S> {
                 });
             }
         }
+    }
+
+    /// Returns whether a partition can still deliver events after an error of [`Self::read_event`].
+    pub fn has_working_partition(&self) -> bool {
+        self.ranges.iter().all(|state| state.cursor.is_some())
+            && self.ranges.iter().any(|state| !state.has_failed)
     }
 
     /// While a range lacks a cursor, the others pause, which bounds `payments`.
@@ -124,6 +131,9 @@ impl<S: IndexerSource> VerifiedFeed<S> {
 
     /// Returns `None` while a range lacks a cursor.
     fn join_cursors(&self) -> Option<String> {
+        if let [only] = &self.ranges[..] {
+            return only.cursor.clone();
+        }
         let format_part = |RangeState { range, cursor, .. }: &RangeState| {
             Some(format!("{range}{CURSOR_SEPARATOR}{}", cursor.as_ref()?))
         };

@@ -40,6 +40,8 @@ pub struct VerifiedHistory<S> {
     pub accepts_gap: bool,
     filter: Option<SearchFilter>,
     indexer_index: usize,
+    /// The failed listings since the last error that was returned. Each may have returned payments first.
+    failure_count: usize,
     listing: Option<Listing>,
     returned: HashSet<(Direction, TransferId, u16)>,
     is_finished: bool,
@@ -56,6 +58,7 @@ impl<S: IndexerSource> VerifiedHistory<S> {
             accepts_gap: false,
             filter: None,
             indexer_index: 0,
+            failure_count: 0,
             listing: None,
             returned: HashSet::new(),
             is_finished: false,
@@ -119,7 +122,6 @@ impl<S: IndexerSource> VerifiedHistory<S> {
     ///
     /// It fails once each indexer has failed, with the last error. The next call tries them again.
     pub async fn read_page(&mut self) -> Result<Option<Vec<VerifiedPayment>>, S::Error> {
-        let mut failure_count = 0;
         while !self.is_finished {
             match self.read_from_current_indexer().await {
                 Ok(mut payments) => {
@@ -132,8 +134,8 @@ impl<S: IndexerSource> VerifiedHistory<S> {
                 }
                 Err(error) => {
                     self.indexer_index = (self.indexer_index + 1) % self.source.count_indexers();
-                    failure_count += 1;
-                    if failure_count == self.source.count_indexers() {
+                    self.failure_count = (self.failure_count + 1) % self.source.count_indexers();
+                    if self.failure_count == 0 {
                         return Err(error);
                     }
                 }
@@ -159,8 +161,14 @@ impl<S: IndexerSource> VerifiedHistory<S> {
         self.check_page_count(listing.page_count, self.returned.len() as u64)?;
         let cursor = listing.cursor.as_deref();
         let page = match &self.filter {
-            Some(filter) => self.source.search_payments(index, &address, filter, cursor).await?,
-            None => self.source.read_history(index, &address, cursor).await?,
+            Some(filter) => self.source.search_payments(index, &address, filter, cursor).await,
+            None => self.source.read_history(index, &address, cursor).await,
+        };
+        let page = match page {
+            Err(error) if self.accepts_gap && cursor.is_some() && S::is_not_retained(&error) => {
+                HistoryPage::from_gap(self.source.read_counts(index, &address).await?.gap)
+            }
+            page => page?,
         };
         match self.verify_page(&mut listing.verifier, &page) {
             Ok(payments) => {
@@ -201,8 +209,7 @@ impl<S: IndexerSource> VerifiedHistory<S> {
         ensure!(!is_empty || page.cursor.is_none(), "its page has a cursor and no entry");
         let gap = page.gap.filter(|_| self.accepts_gap);
         let payments =
-            verifier
-                .verify_page(self.source.get_network(), self.address, page, |_| gap.is_some())?;
+            verifier.verify_page(self.source.get_network(), self.address, page, gap.is_some())?;
         if page.cursor.is_none() {
             let (transfer_count, credit_count) =
                 gap.map(Gap::count_absent_payments).unwrap_or_default();

@@ -30,18 +30,18 @@ pub struct HistoryVerifier {
 }
 
 impl HistoryVerifier {
-    /// Returns the payments of the next `page` of the history of `account`. `allows_gap` tells whether the
-    /// listing may skip whole transfers after that many of them.
+    /// Returns the payments of the next `page` of the history of `account`. `allows_gaps` tells whether the
+    /// listing may skip whole transfers.
     pub fn verify_page(
         &mut self,
         network: &Network,
         account: Address,
         page: &HistoryPage,
-        allows_gap: impl Fn(usize) -> bool,
+        allows_gaps: bool,
     ) -> Result<Vec<VerifiedPayment>> {
         let (mut payments, mut cancellations) = (Vec::new(), page.cancellations.iter().peekable());
+        self.allows_gaps = allows_gaps;
         for index in 0..=page.entries.len() {
-            self.allows_gaps = allows_gap(index);
             while let Some(next) = cancellations.next_if(|next| next.entry_index <= index) {
                 self.verify_cancellation(network, account, next)?;
             }

@@ -48,7 +48,7 @@ pub trait IndexerSource: FeedSource + 'static {
     #[must_use]
     fn select_indexers(&self, indexes: &[usize]) -> Self;
 
-    /// Adds the validators' key changes to the network's committee, as far as it can get them.
+    /// Adds key changes that the network's committee lacks, from any server that has one.
     fn fetch_key_changes(&self) -> impl Future<Output = ()> + Send;
 
     fn read_counts(
@@ -80,6 +80,9 @@ pub trait IndexerSource: FeedSource + 'static {
         dates: &DateRange,
         cursor: Option<&str>,
     ) -> impl Future<Output = Result<TotalsPage, Self::Error>> + Send;
+
+    /// Returns whether `error` is the indexer's statement that the requested entries have expired.
+    fn is_not_retained(error: &Self::Error) -> bool;
 
     /// Returns the error for a response that has failed its verification.
     fn report_invalid(&self, index: usize, cause: impl Display) -> Self::Error;

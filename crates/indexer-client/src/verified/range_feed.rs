@@ -10,10 +10,11 @@ use quorumpay_protocol::{Address, Network, TransferId};
 
 use super::{
     IndexerSource, VerifiedEvent, VerifiedPayment, certificates::VerifiedCertificate,
-    feed::RANGE_SEPARATOR, fetch_missing_keys,
+    fetch_missing_keys,
 };
 use crate::{
     FailoverReader,
+    feed_reader::parse_cursor,
     schema::{Direction, FeedEvent, StreamRequest, StreamStart, decode_file},
 };
 
@@ -127,8 +128,8 @@ fn verify_event(
     addresses: &HashSet<Address>,
     event: &FeedEvent,
 ) -> anyhow::Result<Vec<VerifiedPayment>> {
-    // It could otherwise name the range of another indexer in the merged cursor.
-    ensure!(!event.cursor.contains(RANGE_SEPARATOR), "its cursor is malformed");
+    // Every other indexer would refuse it, or it could name another range in the merged cursor.
+    ensure!(parse_cursor(&event.cursor).is_some(), "its cursor is malformed");
     let (payment_count, file_count) = (event.payments.len(), event.certificate_files.len());
     ensure!(
         payment_count == file_count,

@@ -192,7 +192,7 @@ pub async fn read_history(
 /// Count an account's transfers and credits
 ///
 /// The account's history is complete if there is no `gap`, and neither count is below the validators'.
-/// The first request for millions of credits can get 429, and a repeated one continues the count.
+/// In index files of release 0.5.0, millions of credits can get 429, and a repeated request continues the count.
 #[utoipa::path(
     get,
     path = "/v1/accounts/{address}/counts",

@@ -15,9 +15,12 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use futures::{StreamExt, stream};
 use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
 use quorumpay_http::{BodyReader, EmptyQuery, Problem, ProblemCode, schema::FieldError};
-use quorumpay_indexer_client::schema::{
-    FeedEvent, HEARTBEAT_INTERVAL, MAX_STREAM_ADDRESSES, PAYMENTS_EVENT, PROBLEM_EVENT,
-    StreamRequest, StreamStart,
+use quorumpay_indexer_client::{
+    StreamCursor,
+    schema::{
+        FeedEvent, HEARTBEAT_INTERVAL, MAX_STREAM_ADDRESSES, PAYMENTS_EVENT, PROBLEM_EVENT,
+        StreamRequest, StreamStart,
+    },
 };
 use quorumpay_protocol::Address;
 use quorumpay_service::read_unix_time;
@@ -33,7 +36,7 @@ use super::{
     api::{Api, IndexerContext, OPERATIONS_PER_LOOKUP},
     conversion::convert_payment,
 };
-use crate::store::{HistoryStore, StreamAccounts, StreamCursor};
+use crate::store::{CursorError, HistoryStore, QueryError, StreamAccounts};
 
 /// The payments per second that one client's streams deliver, which takes about a third of a core. It is
 /// separate from `max_client_rate`, so that the client's history queries do not slow its feeds.
@@ -269,6 +272,8 @@ struct StreamState {
     heartbeat_time: Instant,
     /// The time of a checkpoint of which no credit is missing. Only another comparison changes that.
     complete_checkpoint_s: Option<u64>,
+    /// For the first event.
+    has_expired_credits: bool,
 }
 
 impl Subscription {
@@ -278,12 +283,18 @@ impl Subscription {
         start: StreamStart,
     ) -> Result<Response, Problem> {
         let cursor = cursor.map(|text| StreamCursor::decode(text, self.cursor_account));
-        let (cursor, accounts) = (cursor.transpose()?, self.accounts.clone());
-        let resolve =
-            move |store: &HistoryStore| store.resolve_stream_cursor(&accounts, cursor, start);
-        let cursor = self.api.store.run_feed_read(resolve).await?;
-        let state =
-            StreamState { cursor, heartbeat_time: Instant::now(), complete_checkpoint_s: None };
+        let cursor = cursor.transpose().map_err(CursorError::from)?;
+        let accounts = self.accounts.clone();
+        let resolve = move |store: &HistoryStore| {
+            let is_oldest = cursor.is_none() && start == StreamStart::Oldest;
+            Ok::<_, QueryError>(StreamState {
+                cursor: store.resolve_stream_cursor(&accounts, cursor, start)?,
+                heartbeat_time: Instant::now(),
+                complete_checkpoint_s: None,
+                has_expired_credits: is_oldest && store.has_expired_credits(&accounts),
+            })
+        };
+        let state = self.api.store.run_feed_read(resolve).await?;
         let draining = self.api.draining.clone().cancelled_owned();
         let events = stream::unfold(Some((self, state)), async |stream| {
             let (subscription, mut state) = stream?;
@@ -345,6 +356,7 @@ impl Subscription {
                 cursor: batch.cursor.encode(cursor_account),
                 is_current,
                 has_missing_credits,
+                has_expired_credits: std::mem::take(&mut next.has_expired_credits),
             };
             let event = build_event(PAYMENTS_EVENT, &data).id(data.cursor);
             Ok((Some(event), next, batch.has_more, batch.cost))

@@ -126,7 +126,8 @@ pub async fn download_certificate(
     });
     let file: Result<_, Problem> = file.await;
     let (mut file, network) = (file?, &client.handle.network);
-    quorumpay_client::attach_key_changes(network, file.get_proof_mut()).await;
+    let result = quorumpay_client::attach_key_changes(network, file.get_proof_mut()).await;
+    result.map_err(|error| Problem::new(ProblemCode::NoQuorum, error))?;
     Ok(file.encode())
 }
 

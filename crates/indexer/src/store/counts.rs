@@ -1,7 +1,8 @@
 //! An account's numbers of transfers and credits, which a client compares with the validators'.
 //!
 //! A stored counter would cost a read and a write for each payment. Instead, credits are counted on
-//! demand, in steps of bounded work, and a cache remembers how far each account has been counted.
+//! demand, by their ranks in each index file. A file of release 0.5.0 has none, and is read in steps of
+//! bounded work. A cache remembers how far each account has been counted.
 
 use quorumpay_protocol::{Address, Sequence};
 
@@ -49,7 +50,8 @@ impl HistoryStore {
         )?;
         let count = count + step.len() as u64;
         let Some(last) = step.get(STEP_LENGTH - 1) else { return Ok(Some(count)) };
-        self.credit_counts.insert(hash, (Position(last.0 + 1), count));
+        let (next, further_count) = self.indexes.count_credits(hash, Position(last.0 + 1))?;
+        self.credit_counts.insert(hash, (next, count + further_count));
         Ok(None)
     }
 }

@@ -30,10 +30,16 @@ mod progress_marks;
 mod queries;
 mod query_pool;
 mod search;
+mod sessions;
 mod stream;
 mod waiters;
 
-use std::{collections::HashMap, ops::Range, panic::resume_unwind, sync::Arc};
+use std::{
+    collections::HashMap,
+    ops::Range,
+    panic::resume_unwind,
+    sync::{Arc, atomic::AtomicU64},
+};
 
 use parking_lot::Mutex;
 use quorumpay_protocol::{Address, Partition, RecordId};
@@ -52,6 +58,7 @@ use self::{
     log::RecordLog,
     position::Position,
     query_pool::get_query_pool,
+    sessions::Sessions,
     waiters::Waiters,
 };
 pub use self::{
@@ -64,7 +71,7 @@ pub use self::{
     progress_marks::ProgressMarks,
     query_pool::create_query_pool,
     search::{DayTotals, SearchFilter},
-    stream::{StreamAccounts, StreamCursor},
+    stream::StreamAccounts,
 };
 use crate::number_set::NumberSet;
 
@@ -89,6 +96,9 @@ pub struct HistoryStore {
     /// The number of records whose index entries are visible.
     published_count: watch::Sender<u64>,
     pub progress_marks: Mutex<ProgressMarks>,
+    /// The Unix time by the validators' clocks at the last mark, or 0.
+    pub network_time_ms: AtomicU64,
+    sessions: Sessions,
     /// One permit, for the queries that skip more than [`MAX_SKIPPED_ENTRIES`].
     scan_permit: Arc<Semaphore>,
     exported_numbers: Mutex<NumberSet>,

@@ -21,6 +21,7 @@ use super::{
     indexes::{IndexWriter, Indexes},
     log::{RecordLog, has_log},
     migrations::{check_old_indexes, convert_log, delete_database, has_database, is_converted},
+    sessions::Sessions,
 };
 use crate::Config;
 
@@ -96,6 +97,8 @@ impl HistoryStore {
         let store = Self {
             filter,
             progress_marks: log.load_progress_marks()?.into(),
+            network_time_ms: Default::default(),
+            sessions: Sessions::start(&log)?,
             log,
             indexes: indexes.into(),
             waiters: Default::default(),

@@ -5,9 +5,12 @@
 //! skip the records of another log that were confirmed by then. A payment's date would not do: a
 //! certificate can reach the validators at any time after its votes.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use std::sync::atomic::Ordering::Relaxed;
 
-use super::{Result, log::RecordLog};
+use borsh::{BorshDeserialize, BorshSerialize};
+use quorumpay_service::read_unix_time;
+
+use super::{HistoryStore, Result, log::RecordLog};
 
 const MARKS_KEY: &str = "progress_marks";
 /// Covers the errors of synchronized clocks, and a validator's delay between applying and listing.
@@ -67,6 +70,14 @@ fn append_mark(marks: &mut Vec<Mark>, record_count: u64, time_ms: u64) {
             true => drop(marks.remove(index)),
             false => index += 1,
         }
+    }
+}
+
+impl HistoryStore {
+    /// Returns a cursor's `time_ms`, or 0 if that is in the future, which only a dishonest indexer claims.
+    pub(super) fn check_complete_time(&self, time_ms: u64) -> u64 {
+        let now_ms = self.network_time_ms.load(Relaxed).max(read_unix_time().as_millis() as u64);
+        if time_ms <= now_ms + TIME_MARGIN_MS { time_ms } else { 0 }
     }
 }
 

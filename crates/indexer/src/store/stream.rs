@@ -2,17 +2,16 @@
 
 use std::collections::HashSet;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::{Either, select_all};
 use itertools::Itertools;
-use quorumpay_indexer_client::schema::{MAX_PAGE_LENGTH, StreamStart};
-use quorumpay_protocol::{Address, ChainHash, codec};
-use xxhash_rust::xxh3::xxh3_64;
+use quorumpay_indexer_client::{
+    StreamCursor, StreamCursorError,
+    schema::{MAX_PAGE_LENGTH, StreamStart},
+};
+use quorumpay_protocol::{Address, ChainHash};
 
 use super::{CursorError, HistoryStore, Payment, Position, QueryError, Result, indexes::Order};
 
-/// Distinguishes it from the cursor of a page.
-const CURSOR_VERSION: u8 = 2;
 /// A larger set scans the log, which costs the same for any number of accounts.
 const MAX_INDEXED_ACCOUNTS: usize = 16;
 /// One read then scans for a few milliseconds.
@@ -32,32 +31,11 @@ impl StreamAccounts {
     }
 }
 
-/// What a reader has received.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub struct StreamCursor {
-    /// Every payment before this position in the log with `chain`.
-    next: Position,
-    /// The start of the chain hash of the records that have a position before `next`.
-    chain: [u8; 16],
-    /// Every payment that a quorum had applied at this time.
-    complete_time_ms: u64,
-}
-
-impl StreamCursor {
-    /// Returns the text form. That of a stream of one account by its own route is bound to `account`.
-    pub fn encode(&self, account: Option<Address>) -> String {
-        let checksum = xxh3_64(&codec::encode(&(self, account)));
-        hex::encode(codec::encode(&(CURSOR_VERSION, self, checksum)))
-    }
-
-    pub fn decode(text: &str, account: Option<Address>) -> Result<Self, CursorError> {
-        let decoded = hex::decode(text).ok().and_then(|bytes| codec::decode(&bytes).ok());
-        match decoded {
-            Some::<(u8, Self, u64)>((CURSOR_VERSION, cursor, _)) => {
-                let is_intact = cursor.encode(account).eq_ignore_ascii_case(text);
-                is_intact.then_some(cursor).ok_or(CursorError::OtherStream)
-            }
-            _ => Err(CursorError::Malformed),
+impl From<StreamCursorError> for CursorError {
+    fn from(error: StreamCursorError) -> Self {
+        match error {
+            StreamCursorError::Malformed => Self::Malformed,
+            StreamCursorError::OtherStream => Self::OtherStream,
         }
     }
 }
@@ -110,28 +88,34 @@ impl HistoryStore {
         accounts.0.iter().try_for_each(|account| self.filter.check_account(account))?;
         let gap_end_ms = self.load_gap_end_ms()?;
         let (start, end) = (self.log.lock_start(), self.get_published_count());
-        let number = match (cursor, default) {
-            (None, StreamStart::Oldest) => start.get_record_count(),
-            (None, StreamStart::Latest) => end,
+        let (next, time_ms) = match (cursor, default) {
+            (None, StreamStart::Oldest) => (Position::new(start.get_record_count(), 0, 0), 0),
+            (None, StreamStart::Latest) => (Position::new(end, 0, 0), gap_end_ms),
             (Some(cursor), _) => {
-                if cursor.next <= Position::new(end, 0, 0)
-                    && self.read_cursor_chain(cursor.next)? == Some(cursor.chain)
-                    // Every log shares the empty chain, and a reader may have come from another one.
-                    && cursor.next > Position::default()
-                {
-                    return Ok(cursor);
+                let time_ms = self.check_complete_time(cursor.complete_time_ms);
+                if self.is_own_cursor(&cursor, end)? {
+                    (Position(cursor.next), time_ms)
+                } else {
+                    let count = self.progress_marks.lock().count_delivered_records(time_ms);
+                    (Position::new(count, 0, 0), time_ms)
                 }
-                self.progress_marks.lock().count_delivered_records(cursor.complete_time_ms)
             }
         };
-        let time_ms = match (cursor, default) {
-            (Some(cursor), _) => cursor.complete_time_ms,
-            (None, StreamStart::Oldest) => 0,
-            (None, StreamStart::Latest) => gap_end_ms,
-        };
-        let next =
-            self.skip_expired(accounts, Position::new(number, 0, 0), start.get_record_count())?;
+        let next = self.skip_expired(accounts, next, start.get_record_count())?;
         self.build_stream_cursor(accounts, next, time_ms)
+    }
+
+    /// Returns whether `cursor` has a position in the first `end` records of this log.
+    fn is_own_cursor(&self, cursor: &StreamCursor, end: u64) -> Result<bool> {
+        let next = Position(cursor.next);
+        // Every log shares the empty chain, and a reader may have come from another one.
+        if next == Position::default() || next > Position::new(end, 0, 0) {
+            return Ok(false);
+        }
+        Ok(match self.read_cursor_chain(next)? {
+            Some(chain) => chain == cursor.chain,
+            None => self.sessions.has_records(cursor.session_id, next.count_preceding_records()),
+        })
     }
 
     /// Returns the credits of `accounts` that follow `cursor`, which is one of this log.
@@ -143,7 +127,7 @@ impl HistoryStore {
     ) -> Result<StreamBatch, QueryError> {
         let start = self.log.lock_start();
         let end = Position::new(self.get_published_count(), 0, 0);
-        let first = self.skip_expired(accounts, cursor.next, start.get_record_count())?;
+        let first = self.skip_expired(accounts, Position(cursor.next), start.get_record_count())?;
         let (mut positions, mut next, mut cost) = match accounts.is_indexed() {
             true => (self.look_up_credits(accounts, first, end)?, end, accounts.0.len()),
             false => self.scan_credits(accounts, first, end)?,
@@ -179,6 +163,10 @@ impl HistoryStore {
         accounts.0.iter().any(|account| self.log.get_gap(account).missing_credit_count > 0)
     }
 
+    pub fn has_expired_credits(&self, accounts: &StreamAccounts) -> bool {
+        accounts.0.iter().any(|account| self.log.get_gap(account).expired_credit_count > 0)
+    }
+
     /// Moves `next` to the first retained record `start`, or fails if that may skip a credit.
     fn skip_expired(
         &self,
@@ -188,7 +176,7 @@ impl HistoryStore {
     ) -> Result<Position, QueryError> {
         let first = Position::new(start, 0, 0);
         for account in accounts.0.iter().take_while(|_| next < first) {
-            if self.log.get_gap(account).expired_credit_count > 0 {
+            if self.log.get_gap(account).may_have_expired_credit_from(next) {
                 return Err(CursorError::Expired.into());
             }
         }
@@ -271,10 +259,11 @@ impl HistoryStore {
         let is_advancing =
             time_ms > min_time_ms && !self.may_lack_gap_credit(accounts, next, min_time_ms)?;
         let complete_time_ms = if is_advancing { time_ms } else { min_time_ms };
-        Ok(StreamCursor { next, chain, complete_time_ms })
+        let session_id = self.sessions.get_current_id();
+        Ok(StreamCursor { next: next.0, chain, session_id, complete_time_ms })
     }
 
-    fn read_cursor_chain(&self, next: Position) -> Result<Option<[u8; 16]>> {
+    fn read_cursor_chain(&self, next: Position) -> Result<Option<[u8; 8]>> {
         let chain = self.log.read_chain(next.count_preceding_records())?;
         Ok(chain.map(|ChainHash(hash)| *hash.first_chunk().expect("a hash has 32 bytes")))
     }

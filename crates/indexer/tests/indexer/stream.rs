@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use quorumpay_indexer_client::{
-    ClientError, FeedReader, IndexerClient,
+    ClientError, FeedReader, IndexerClient, StreamCursor,
     schema::{FeedEvent, MAX_STREAM_ADDRESSES, StreamRequest, StreamStart},
 };
 use quorumpay_protocol::{
@@ -15,7 +15,7 @@ use quorumpay_protocol::{
 use quorumpay_service::read_unix_time;
 use tokio::time::{sleep, timeout};
 
-use crate::support::{ArchiveEntry, Fixture, MERCHANT, TIMEOUT};
+use crate::support::{ArchiveEntry, Fixture, MERCHANT, TIMEOUT, wait_for_value};
 
 /// Returns a request for the merchant and for `extra_count` addresses without payments.
 fn build_request(fixture: &Fixture, extra_count: usize) -> StreamRequest {
@@ -307,4 +307,79 @@ async fn private_stream_needs_a_query_of_each_address_and_ends_when_one_expires(
     };
     let error = timeout(TIMEOUT, read_until_error).await.unwrap();
     assert!(matches!(error, ClientError::Problem { status: 401, .. }), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cursor_after_the_last_credit_outlasts_the_retention() {
+    let mut fixture = Fixture::start();
+    // The dates are in 1970, so only a cursor's position can show what it has passed.
+    let entries = [fixture.certify_payments([1]), fixture.certify_payments([2])];
+    let (mut request, mut cursors) = (build_request(&fixture, 0), Vec::new());
+    for entry in entries {
+        fixture.append_everywhere(std::slice::from_ref(&entry));
+        fixture.wait_for_credits(cursors.len() as u64 + 1, 0).await;
+        cursors.push(read_to_end(&fixture, &request).await.1.pop());
+    }
+    let unrelated = fixture.certify_batch(&[fixture.keys.sign_transfer(3, 0, &[(4, 1)])]);
+    fixture.append_everywhere(&[unrelated]);
+    fixture.publish_entries(0, []).await;
+    fixture.expire_payments().await;
+    fixture.publish_entries(0, [fixture.certify_payments([5])]).await;
+
+    let mut stream = fixture.create_client().open_stream(&request).await.unwrap();
+    assert!(stream.read_event().await.unwrap().has_expired_credits);
+    request.cursor = cursors.pop().unwrap();
+    assert_eq!(read_to_end(&fixture, &request).await.0, [5]);
+    request.cursor = cursors.pop().unwrap();
+    assert_eq!(expect_problem(&fixture.create_client(), &request).await.0, 410);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn foreign_cursor_skips_only_what_was_confirmed_by_the_clocks_of_the_validators() {
+    const CLOCK_OFFSET_S: u64 = 600;
+    let mut fixture = Fixture::start();
+    fixture.stop_indexer().await;
+    fixture.archives.iter().for_each(|archive| archive.lock().clock_offset_s = CLOCK_OFFSET_S);
+    fixture.restart_indexer();
+    let read_from = async |complete_time_ms| {
+        let cursor = StreamCursor { complete_time_ms, ..Default::default() }.encode(None);
+        let request = StreamRequest { cursor: Some(cursor), ..build_request(&fixture, 0) };
+        read_to_end(&fixture, &request).await.0
+    };
+    let get_network_time_ms = || read_unix_time().as_millis() as u64 + CLOCK_OFFSET_S * 1000;
+    let earlier_time_ms = get_network_time_ms();
+    // A late certificate, whose date is 1970.
+    fixture.append_everywhere(&[fixture.certify_payments([1])]);
+    fixture.wait_for_credits(1, 0).await;
+    wait_for_value(Vec::new(), async || read_from(get_network_time_ms()).await).await;
+    assert_eq!(read_from(earlier_time_ms).await, [1], "the indexer's clock is behind");
+    assert_eq!(read_from(u64::MAX).await, [1], "the cursor's time is in the future");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reader_leaves_a_silent_indexer_although_each_read_is_cancelled() {
+    let fixture = Fixture::start();
+    fixture.publish_entries(0, [fixture.certify_payments([1])]).await;
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let clients =
+        vec![IndexerClient::new(&url, Duration::from_secs(1)).unwrap(), fixture.create_client()];
+    let mut reader = FeedReader::new(clients, build_request(&fixture, 0));
+    wait_for_value(Some(vec![1]), async || {
+        let event = timeout(Duration::from_millis(200), reader.read_event()).await.ok()?;
+        Some(list_amounts(&event.unwrap()))
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_request_counts_more_credits_than_its_rate_could_read() {
+    let mut fixture = Fixture::start();
+    let entries = (1..=12).map(|sender| certify_now(&fixture, sender, &[MERCHANT; 4096]));
+    fixture.publish_entries(0, entries.collect_vec()).await;
+    fixture.stop_indexer().await;
+    fixture.config.http.max_client_rate = 20.try_into().ok();
+    fixture.restart_indexer();
+    let (status, counts) = fixture.get_route(MERCHANT, "counts").await;
+    assert_eq!((status, counts["credit_count"].as_str()), (200, Some("49152")), "{counts}");
 }

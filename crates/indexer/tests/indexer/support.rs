@@ -12,6 +12,7 @@ use quorumpay_indexer_client::{IndexerClient, schema::FeedPage};
 use quorumpay_protocol::{
     AccountState, Acknowledgment, Address, ArchivePosition, CheckpointRank, EncodedRecord,
     RecordId, SignedTransfer, StoreVersion, ValidatorIndex, VoteBody,
+    access::AccessError,
     checkpoint::{CheckpointCertificate, Chunk, EncodedRows, Row},
     message::{ApplyResult, Rejection, Request, Response},
     testing::TestNetwork,
@@ -58,6 +59,8 @@ pub struct Archive {
     /// The records of all `Apply` requests.
     pub submitted: Vec<EncodedRecord>,
     pub is_deferring: bool,
+    /// How far the validator's clock is ahead of the indexer's.
+    pub clock_offset_s: u64,
     /// The most records in one response: 3.
     pub fetch_limit: Option<usize>,
 }
@@ -119,6 +122,11 @@ impl Archive {
                 let build_result =
                     if self.is_deferring { ApplyResult::Deferred } else { ApplyResult::Applied };
                 Response::Applied(vec![build_result(RecordId([0; 32])); records.len()])
+            }
+            Request::QuerySlots(_) => {
+                let now = quorumpay_service::read_unix_time().as_secs() + self.clock_offset_s;
+                let error = AccessError::Expired { expires_at: 0, now };
+                Response::Rejected(Rejection::InvalidProof(error))
             }
             Request::GetStatus | Request::ListKeyChanges { .. } => response,
             _ => panic!("an indexer does not send {request:?}"),

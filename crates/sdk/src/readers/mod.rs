@@ -23,6 +23,10 @@ use crate::{
     values::Value,
 };
 
+/// The problems that only another cursor, credential or list of indexers ends.
+const REQUEST_ERROR_CODES: [&str; 5] =
+    ["invalid_request", "not_retained", "unauthorized", "unknown_cursor", "wrong_partition"];
+
 #[derive(Deserialize)]
 #[cfg_attr(target_family = "wasm", serde(rename_all = "camelCase"))]
 pub struct ReaderOptions {
@@ -127,7 +131,16 @@ impl Reader {
         };
         Ok(match self {
             Self::Feed(feed) => {
-                let event = feed.lock().await.read_event().await?;
+                let mut feed = feed.lock().await;
+                // An error ends the host's loop, and the events of other partitions are not current.
+                let event = loop {
+                    match feed.read_event().await {
+                        Err(error)
+                            if feed.has_working_partition()
+                                && !REQUEST_ERROR_CODES.contains(&&*error.code) => {}
+                        result => break result?,
+                    }
+                };
                 Value::FeedEvent(FeedEvent {
                     payments: convert(event.payments),
                     cursor: event.cursor,

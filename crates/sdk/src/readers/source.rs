@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 
 use super::stream::EventStream;
 use crate::{
-    client::{Client, MAX_RESPONSE_BYTES},
+    client::{Client, MAX_RESPONSE_BYTES, NOT_RETAINED},
     link::Link,
     transport::{Signer, Transport},
 };
@@ -112,6 +112,10 @@ impl FeedSource for HostIndexers {
         self.client.host.get_time()
     }
 
+    fn get_unix_time(&self) -> Duration {
+        self.client.host.get_unix_time()
+    }
+
     async fn sleep_until(&self, time: Duration) {
         self.client.host.sleep_until(time).await;
     }
@@ -132,7 +136,7 @@ impl IndexerSource for HostIndexers {
     }
 
     async fn fetch_key_changes(&self) {
-        self.client.fetch_key_changes(self.address).await;
+        self.client.fetch_new_key_changes(self.address).await;
     }
 
     async fn read_counts(
@@ -176,6 +180,10 @@ impl IndexerSource for HostIndexers {
         cursor: Option<&str>,
     ) -> Result<TotalsPage, RequestError> {
         self.get_json(index, &format_path(address, "totals", dates.list_parameters(cursor))).await
+    }
+
+    fn is_not_retained(error: &RequestError) -> bool {
+        error.code == NOT_RETAINED
     }
 
     fn report_invalid(&self, index: usize, cause: impl Display) -> RequestError {

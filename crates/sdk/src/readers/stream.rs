@@ -28,6 +28,8 @@ use crate::{
 const MAX_BUFFERED_EVENTS: usize = 32;
 /// 64 kbit/s.
 const TIME_PER_BYTE: Duration = Duration::from_micros(125);
+/// The pause before each probe of an indexer that has not answered the request for a stream yet.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A server-sent event's name and data, or why the connection has ended.
 type Message = Result<(String, String), String>;
@@ -45,6 +47,20 @@ impl EventStream {
         credential: Option<String>,
     ) -> Result<Self, RequestError> {
         let body = serde_json::to_string(request).expect("the request has only string keys");
+        // It extends the timeout of a probe that shares a slow link with the upload.
+        let _upload = transport.link.open_request(body.len() as u64).await;
+        tokio::select! {
+            biased;
+            result = Self::send_request(transport, body, credential) => result,
+            error = wait_until_silent(transport) => Err(error),
+        }
+    }
+
+    async fn send_request(
+        transport: Transport<'_>,
+        body: String,
+        credential: Option<String>,
+    ) -> Result<Self, RequestError> {
         let deadline =
             transport.host.get_time() + transport.timeout + TIME_PER_BYTE * body.len() as u32;
         let request = transport.build_request("feed/stream", Some(body), credential)?;
@@ -109,13 +125,21 @@ impl EventStream {
                 None => return Err(transport.report_error("unreachable", "the stream is silent")),
             };
             // A problem document needs no more than a status that is not a success.
-            let status = match &*name {
-                PAYMENTS_EVENT => 200,
-                PROBLEM_EVENT => 500,
-                _ => continue,
-            };
+            let status = if name == PAYMENTS_EVENT { 200 } else { 500 };
             let response = HttpResponse { status, headers: Vec::new(), body: data.into() };
             return transport.parse_response(response).map(Some);
+        }
+    }
+}
+
+/// An upload shows no progress, and may take minutes. So small requests, to which any answer suffices, test
+/// the indexer meanwhile.
+async fn wait_until_silent(transport: Transport<'_>) -> RequestError {
+    loop {
+        transport.host.sleep_until(transport.host.get_time() + PROBE_INTERVAL).await;
+        match transport.get_json::<()>("feed/stream").await {
+            Err(error) if error.code == "unreachable" => return error,
+            _ => {}
         }
     }
 }
@@ -139,9 +163,13 @@ async fn forward_messages(
     let mut events = std::pin::pin!(SseStream::from_bytes_stream(chunks));
     loop {
         let message = match events.next().await {
-            Some(Ok(event)) => {
-                Ok((event.event.unwrap_or_default(), event.data.unwrap_or_default()))
-            }
+            Some(Ok(event)) => match event.event {
+                Some(name) if [PAYMENTS_EVENT, PROBLEM_EVENT].contains(&&*name) => {
+                    Ok((name, event.data.unwrap_or_default()))
+                }
+                // It neither fills the buffer nor restarts the timeout.
+                _ => continue,
+            },
             Some(Err(error)) => Err(format!("the stream is malformed: {error}")),
             None => Err("the stream has ended, or an event is too large".into()),
         };

@@ -191,12 +191,12 @@ impl Wallet {
                     }
                     None => handle.pay(payment).await?,
                 };
-                self.client.emit_receipt(id, 0, &receipt).await;
+                self.client.emit_receipt(id, 0, &receipt).await?;
             }
             WalletCall::Refund { refund, timeout_ms } => {
                 let refund = handle.refund(self.parse_refund(*refund)?);
                 let receipt = self.limit_wait(timeout_ms, refund).await?;
-                self.client.emit_receipt(id, 0, &receipt).await;
+                self.client.emit_receipt(id, 0, &receipt).await?;
             }
             WalletCall::Enqueue { payments } => {
                 let payments: Result<_, _> =
@@ -337,13 +337,13 @@ fn emit_results(client: &Arc<Client>, id: Id, payments: Vec<PendingPayment>) {
     for (index, payment) in (0..).zip(payments) {
         let (host, client) = (&client.host, client.clone());
         let emit_result = async move {
-            match payment.wait_for_receipt().await {
+            let result = match payment.wait_for_receipt().await {
                 Ok(receipt) => client.emit_receipt(id, index, &receipt).await,
-                Err(error) => {
-                    let mut error = error.into();
-                    client.complete_proof(&mut error).await;
-                    client.host.emit_event(Event::Error { id, index: Some(index), error });
-                }
+                Err(error) => Err(error.into()),
+            };
+            if let Err(mut error) = result {
+                client.complete_proof(&mut error).await;
+                client.host.emit_event(Event::Error { id, index: Some(index), error });
             }
         };
         let mut task = emit_result.boxed();

@@ -199,7 +199,10 @@ pub async fn download_certificate(
     let votes = caller.get_api().accounts.store.database.read_votes(finality.votes_id).await;
     let bytes = [finality.certificate_prefix, votes.map_err(convert_error)?].concat();
     let mut file = CertificateFile::decode(&bytes).map_err(|error| convert_error(error.into()))?;
-    attach_key_changes(&caller.get_api().accounts.network, file.get_proof_mut()).await;
+    let network = &caller.get_api().accounts.network;
+    attach_key_changes(network, file.get_proof_mut())
+        .await
+        .map_err(ServiceError::new_unavailable)?;
     Ok(file.encode())
 }
 

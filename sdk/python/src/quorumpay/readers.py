@@ -83,14 +83,19 @@ class Reader(Generic[T]):
         self._client, self._convert_value = client, convert_value
         self._options = {"indexer_urls": indexer_urls, "token": token, "kind": kind}
         self._account = [account] if isinstance(account, str) else account
+        # What each loop yields before it reads.
+        self._first_items: tuple[T, ...] = ()
 
     def __iter__(self) -> Iterator[T]:
+        yield from self._first_items
         with self._open_reader() as (opening, read_next):
             opening.result()
             while (value := read_next().result()) is not None:
                 yield from self._convert_value(value)
 
     async def __aiter__(self) -> AsyncIterator[T]:
+        for item in self._first_items:
+            yield item
         with self._open_reader() as (opening, read_next):
             await asyncio.wrap_future(opening)
             while (value := await asyncio.wrap_future(read_next())) is not None:
@@ -131,14 +136,20 @@ def follow_feed(
 
     `account` is a key, or addresses at a public indexer or with its operator's `token`. Store an
     event's cursor with its payments, and discard a payment that you have: they can repeat.
+    A repeated loop over the result starts where the first one has.
     """
 
     def convert_event(value: Any) -> list[FeedEvent]:
         payments = tuple(_convert_payments(value["payments"]))
-        return [FeedEvent(**value | {"payments": payments})]
+        event = FeedEvent(**value | {"payments": payments})
+        if start == "latest" and position["cursor"] is None:
+            # A repeated loop would otherwise skip the payments since the first one's start.
+            position["cursor"], reader._first_items = event.cursor, (event,)
+        return [event]
 
-    kind = {"feed": {"cursor": cursor, "start": start}}
-    return Reader(client, account, indexer_urls, token, kind, convert_event)
+    position = {"cursor": cursor, "start": start}
+    reader = Reader(client, account, indexer_urls, token, {"feed": position}, convert_event)
+    return reader
 
 
 def read_history(

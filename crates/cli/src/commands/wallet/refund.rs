@@ -105,7 +105,7 @@ async fn fetch_certificate(
                 read_unix_time(),
             )));
             let mut file = client.read_payment_certificate(&address, id, output_index).await?;
-            attach_key_changes(network, file.get_proof_mut()).await;
+            attach_key_changes(network, file.get_proof_mut()).await?;
             ensure!(file.verify(network)? == id, "its certificate is for another transfer");
             let has_output = file.iter_outputs().any(|(index, _)| index == output_index);
             ensure!(has_output, "its certificate is for another output");

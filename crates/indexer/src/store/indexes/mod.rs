@@ -188,6 +188,20 @@ impl Indexes {
         entries.map_ok(|entry| entry.position).take(limit).collect()
     }
 
+    /// Counts the credits of `account` from `first` without reading them, up to the first run that has no
+    /// ranks. Returns the position at which it has stopped, and the count.
+    pub fn count_credits(&self, account: Key, first: Position) -> Result<(Position, u64)> {
+        let (runs, mut next, mut count) = (self.runs.read().clone(), first, 0);
+        for run in runs.iter().filter(|run| first.get_record_number() < run.span.get_end()) {
+            let end = Position::new(run.span.get_end(), 0, 0);
+            let range = build_range(account, Kind::Credit, (0, next)..=(0, end));
+            let Some(low) = run.count_entries_before(*range.start())? else { break };
+            let Some(high) = run.count_entries_before(*range.end())? else { break };
+            (next, count) = (end, count + high - low);
+        }
+        Ok((next, count))
+    }
+
     /// Deletes the files whose records are all before `start`, which is durable.
     pub fn delete_expired_runs(&self, start: u64) -> Result<()> {
         self.replace_runs(

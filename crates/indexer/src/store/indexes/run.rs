@@ -2,7 +2,7 @@
 //!
 //! A file has pages of a fixed size, a frame with the [`Footer`], and the offset of that frame.
 
-use std::{iter, ops::RangeInclusive, sync::Arc};
+use std::{io, iter, ops::RangeInclusive, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::{Either, Itertools};
@@ -16,7 +16,7 @@ use crate::store::{
 };
 
 pub const RUN_SUFFIX: &str = ".index";
-/// Bounds a run's memory to 2 MiB. A lookup reads one page of a run of up to 256 MiB, and one more for each
+/// Bounds a run's memory to 2.5 MiB. A lookup reads one page of a run of up to 256 MiB, and one more for each
 /// doubling.
 const MAX_FENCES: usize = if cfg!(test) { 4 } else { 1 << 16 };
 const FOOTER_SEED: u64 = u64::MAX;
@@ -57,6 +57,16 @@ struct Footer {
     fence_stride: u64,
     /// The encoded first entry of every page whose index is a multiple of `fence_stride`.
     fences: Vec<u8>,
+    /// The number of entries before each fence. A file of release 0.5.0 has none.
+    #[borsh(deserialize_with = "read_ranks")]
+    fence_ranks: Vec<u64>,
+}
+
+/// Reads the last field of a footer, which may be absent.
+fn read_ranks(reader: &mut impl io::Read) -> io::Result<Vec<u64>> {
+    let mut bytes = Vec::new();
+    reader.read_to_end(&mut bytes)?;
+    if bytes.is_empty() { Ok(Vec::new()) } else { borsh::from_slice(&bytes) }
 }
 
 pub struct Run {
@@ -74,6 +84,7 @@ struct RunFile {
     page_count: u64,
     fence_stride: u64,
     fences: Vec<Entry>,
+    fence_ranks: Vec<u64>,
 }
 
 pub type Entries = Box<dyn Iterator<Item = Result<Entry>>>;
@@ -90,9 +101,10 @@ impl Run {
         file.read_exact_at(&mut offset, end)?;
         let offset = u64::from_le_bytes(offset).min(end);
         let Some(frame) = Frame::read(&*file, offset, FOOTER_SEED)? else { return Ok(None) };
-        let Footer { span, fence_stride, fences } = frame.decode()?;
+        let Footer { span, fence_stride, fences, fence_ranks } = frame.decode()?;
         let (page_count, fences) = (offset / PAGE_BYTES as u64, decode_entries(&fences)?);
-        let contents = Contents::File(RunFile { file, page_count, fence_stride, fences });
+        let contents =
+            Contents::File(RunFile { file, page_count, fence_stride, fences, fence_ranks });
         Ok((span.build_file_name() == name).then_some(Self { span, contents }))
     }
 
@@ -107,12 +119,15 @@ impl Run {
         let mut writer = SequentialWriter::new(disk.open_file(&temporary_name, OpenMode::Create)?);
         let (mut page_count, mut fence_stride, mut fences) = (0, 1, Vec::new());
         let (mut entries, mut page) = (entries.peekable(), Vec::with_capacity(PAGE_BYTES));
+        let mut entry_count = 0;
         while entries.peek().is_some() {
             let mut codec = PageCodec::default();
             while !PageCodec::is_full(&page)
                 && let Some(entry) = entries.next().transpose()?
             {
-                fences.extend((page.is_empty() && page_count % fence_stride == 0).then_some(entry));
+                let is_fence = page.is_empty() && page_count % fence_stride == 0;
+                fences.extend(is_fence.then_some((entry, entry_count)));
+                entry_count += 1;
                 codec.append_entry(&mut page, entry);
             }
             if fences.len() > MAX_FENCES {
@@ -126,8 +141,9 @@ impl Run {
             page_count += 1;
         }
         let (mut codec, offset) = (PageCodec::default(), writer.get_length());
+        let (fences, fence_ranks): (Vec<_>, Vec<_>) = fences.into_iter().unzip();
         fences.iter().for_each(|fence| codec.append_entry(&mut page, *fence));
-        let footer = Footer { span, fence_stride, fences: page };
+        let footer = Footer { span, fence_stride, fences: page, fence_ranks: fence_ranks.clone() };
         writer
             .append_bytes(&build_frame(FOOTER_SEED, |bytes| codec::encode_into(&footer, bytes)))?;
         writer.append_bytes(&offset.to_le_bytes())?;
@@ -136,7 +152,13 @@ impl Run {
         disk.sync_directory()?;
         Ok(Self {
             span,
-            contents: Contents::File(RunFile { file, page_count, fence_stride, fences }),
+            contents: Contents::File(RunFile {
+                file,
+                page_count,
+                fence_stride,
+                fences,
+                fence_ranks,
+            }),
         })
     }
 
@@ -197,6 +219,26 @@ impl Run {
             }))
         };
         Box::new(iter::from_fn(read_next_page).flatten_ok())
+    }
+
+    /// Returns the number of entries before `target`, or `None` if the file has no ranks. It reads at most
+    /// the pages between two fences.
+    pub fn count_entries_before(self: &Arc<Self>, target: Entry) -> Result<Option<u64>> {
+        let file = match &self.contents {
+            Contents::File(file) if file.fence_ranks.len() < file.fences.len() => return Ok(None),
+            Contents::File(file) => file,
+            Contents::Memory(entries) => {
+                return Ok(Some(entries.partition_point(|entry| *entry < target) as u64));
+            }
+        };
+        let Some(index) = file.fences.partition_point(|fence| *fence < target).checked_sub(1)
+        else {
+            return Ok(Some(0));
+        };
+        let mut entries = self.iter_range(file.fences[index]..=target, Order::Ascending);
+        entries
+            .fold_ok(file.fence_ranks[index], |count, entry| count + u64::from(entry < target))
+            .map(Some)
     }
 
     /// Returns the last page that starts at or before `target`, or 0.
@@ -295,8 +337,14 @@ mod tests {
                 let expected = entries.iter().copied().filter(|entry| range.contains(entry));
                 let actual = run.iter_range(range.clone(), order).map(Result::unwrap);
                 itertools::assert_equal(actual, iter_in_order(expected, order));
+                for bound in bounds {
+                    let expected = entries.partition_point(|entry| *entry < bound) as u64;
+                    assert_eq!(run.count_entries_before(bound).unwrap(), Some(expected));
+                }
             }
         }
+        let old_footer = codec::encode(&(span, 1_u64, vec![7_u8]));
+        assert!(codec::decode::<Footer>(&old_footer).unwrap().fence_ranks.is_empty());
         disk.corrupt_byte(&span.build_file_name(), 5000);
         assert!(file.iter_file().any(|entry| matches!(entry, Err(StoreError::DamagedIndex(_)))));
     }

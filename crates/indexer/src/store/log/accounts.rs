@@ -124,7 +124,9 @@ impl Account {
     }
 
     fn encode(&self, bytes: &mut Vec<u8>) -> io::Result<()> {
-        for number in [self.sequence_end, self.holes, u64::from(self.gap.is_some())] {
+        let credit_end = self.gap.as_ref().map(|gap| gap.expired_credit_end);
+        // 0 stands for no gap.
+        for number in [self.sequence_end, self.holes, credit_end.map_or(0, |end| end + 1)] {
             write_varint(&number, bytes)?;
         }
         let Some(gap) = &self.gap else { return Ok(()) };
@@ -144,10 +146,11 @@ impl Account {
     fn decode(bytes: &mut &[u8]) -> io::Result<Self> {
         let mut read_number = || read_varint::<u64>(bytes);
         let (sequence_end, holes) = (read_number()?, read_number()?);
-        if read_number()? == 0 {
+        let Some(expired_credit_end) = read_number()?.checked_sub(1) else {
             return Ok(Self { sequence_end, holes, gap: None });
-        }
+        };
         let gap = AccountGap {
+            expired_credit_end,
             expired_end: Sequence(read_number()?),
             expired_credit_count: read_number()?,
             missing_end: Sequence(read_number()?),

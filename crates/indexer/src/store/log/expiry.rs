@@ -6,6 +6,7 @@ use quorumpay_protocol::{Address, ChainHash, Partition, Slot, codec};
 use rayon::prelude::*;
 
 use super::{RecordLog, Result, commits::Change};
+use crate::store::Position;
 
 /// Queries wait for one step, which takes about 10 ms.
 const STEP_PAYMENTS: usize = 1 << 15;
@@ -20,7 +21,7 @@ const CLOCK_KEY: &str = "retention_clock";
 struct ExpiredRecord {
     chain: ChainHash,
     slots: Vec<Slot>,
-    recipients: Vec<Address>,
+    recipients: Vec<(Address, Position)>,
 }
 
 impl RecordLog {
@@ -99,7 +100,9 @@ impl RecordLog {
         let (mut slots, mut recipients) = (Vec::new(), Vec::new());
         self.scan_transfers(number, |position, stored, reader| {
             slots.push(*stored.head.get_slot());
-            reader.scan_outputs(position, stored, |_, output| recipients.push(output.recipient))
+            reader.scan_outputs(position, stored, |position, output| {
+                recipients.push((output.recipient, position))
+            })
         })?;
         Ok(ExpiredRecord {
             chain: self.open_record(number)?.read_header()?.1.chain,
@@ -123,11 +126,13 @@ impl RecordLog {
                         }
                     });
                 }
-                let recipients = recipients.iter().filter(|each| partition.contains_account(each));
-                for recipient in recipients.filter(|recipient| is_own(recipient)) {
+                let recipients =
+                    recipients.iter().filter(|(each, _)| partition.contains_account(each));
+                for (recipient, position) in recipients.filter(|(each, _)| is_own(each)) {
                     self.accounts.update_gap(recipient, |gap| {
                         gap.expired_credit_count += 1;
                         gap.expired_chain = *chain;
+                        gap.expired_credit_end = position.0 + 1;
                     });
                 }
             }

@@ -6,7 +6,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{Address, ChainHash, Direction, Sequence, Transfer, codec};
 
 use super::{MAX_PENDING_CHANGES, RecordLog, Result, commits::Change};
-use crate::number_set::{NumberSet, read_ranges, write_ranges};
+use crate::{
+    number_set::{NumberSet, read_ranges, write_ranges},
+    store::Position,
+};
 
 const COMPARISON_KEY: &str = "comparison";
 const FILL_END_KEY: &str = "fill_end";
@@ -26,9 +29,17 @@ pub struct AccountGap {
     /// The sequences below `expired_end` that have not expired: they arrived later, or not yet.
     #[borsh(serialize_with = "write_ranges", deserialize_with = "read_ranges")]
     pub unexpired_sequences: NumberSet,
+    /// The position after the last expired credit, or 0 if that has expired before release 0.6.0. Only an
+    /// expiry changes it, which a restart repeats, so only a snapshot has it.
+    #[borsh(skip)]
+    pub expired_credit_end: u64,
 }
 
 impl AccountGap {
+    pub(in crate::store) fn may_have_expired_credit_from(&self, first: Position) -> bool {
+        self.expired_credit_count > 0 && !(1..=first.0).contains(&self.expired_credit_end)
+    }
+
     /// Returns the sequence from which the log lacks no transfer.
     pub fn get_end(&self) -> Sequence {
         self.expired_end.max(self.missing_end)

@@ -274,8 +274,10 @@ impl RecordLog {
         match change {
             Change::Metadata(key, value) => self.metadata.lock().set_value(key, value),
             Change::Gap(account, bytes) => {
-                let new = codec::decode(bytes)?;
-                self.accounts.update_gap(account, |gap| *gap = new);
+                let new: AccountGap = codec::decode(bytes)?;
+                self.accounts.update_gap(account, |gap| {
+                    *gap = AccountGap { expired_credit_end: gap.expired_credit_end, ..new }
+                });
             }
             Change::Expiry(_) => unreachable!("an expiry reads its records first"),
         }

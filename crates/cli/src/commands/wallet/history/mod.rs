@@ -10,10 +10,13 @@ use std::{
 };
 
 use anyhow::Context;
-use quorumpay_indexer_client::schema::{Gap, MAX_PAGE_LENGTH};
+use quorumpay_indexer_client::schema::MAX_PAGE_LENGTH;
 use serde_json::{Value, json};
 
-use self::{reader::HistoryReader, row::Row};
+use self::{
+    reader::{Coverage, HistoryReader},
+    row::Row,
+};
 use super::session::{Session, SessionArguments};
 use crate::{
     console::Console,
@@ -63,33 +66,38 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     if let count @ MAX_PAGE_LENGTH.. = reader.count_unlisted_entries() {
         console.print_notice(format_args!("reading {count} entries beyond the limit, about 1 kB each, to verify that none is omitted"));
     }
-    let print_result = |mut document: Value, text: String, gap: Option<Gap>| {
-        if let Some(gap) = gap {
+    let print_result = |mut document: Value, text: String, coverage: Coverage| {
+        document["is_complete"] = coverage.is_complete.into();
+        if let Some(gap) = coverage.gap {
             let (transfer_count, credit_count) = gap.count_absent_payments();
             console.print_notice(format_args!(
                 "the indexer states that it lacks {transfer_count} transfers and {credit_count} credits of the account"
             ));
             document["gap"] = json!(gap);
+        } else if !coverage.is_complete {
+            console.print_notice(
+                "each entry is verified, but the account is too large or too busy to verify that no credit is omitted",
+            );
         }
         Ok(console.print_result(&document, text)?)
     };
     if let Some(path) = &arguments.csv {
-        let (row_count, gap) = write_csv(path, reader, &urls)?;
+        let (row_count, coverage) = write_csv(path, reader, &urls)?;
         let text = format!("wrote {row_count} entries to {}", path.display());
         return print_result(
             json!({ "entry_count": row_count, "csv": path.to_string_lossy() }),
             text,
-            gap,
+            coverage,
         );
     }
     let push_row = |rows: &mut Vec<Row>, row| {
         rows.push(row);
         Ok(())
     };
-    let (rows, gap) = reader.collect_rows(&urls, || Ok(Vec::new()), push_row)?;
+    let (rows, coverage) = reader.collect_rows(&urls, || Ok(Vec::new()), push_row)?;
     let lines: Vec<_> = rows.iter().map(Row::to_string).collect();
     let text = if rows.is_empty() { "no payments".into() } else { lines.join("\n") };
-    print_result(json!({ "entries": rows }), text, gap)
+    print_result(json!({ "entries": rows }), text, coverage)
 }
 
 /// Writes the history, and returns its number of rows. The file appears only when it is complete.
@@ -97,7 +105,7 @@ fn write_csv(
     path: &Path,
     reader: HistoryReader,
     urls: &[String],
-) -> CommandResult<(usize, Option<Gap>)> {
+) -> CommandResult<(usize, Coverage)> {
     let describe_failure = || format!("cannot write {}", path.display());
     let create_writer = || {
         let file = create_output_file(path, PRIVATE_MODE)?;
@@ -105,7 +113,7 @@ fn write_csv(
         writer.write_record(CSV_HEADER.split(',')).with_context(describe_failure)?;
         Ok((writer, 0))
     };
-    let ((writer, row_count), gap) =
+    let ((writer, row_count), coverage) =
         reader.collect_rows(urls, create_writer, |(writer, row_count), row| {
             *row_count += 1;
             let row = Row { memo: escape_memo_cell(&row.memo_bytes), ..row };
@@ -113,5 +121,5 @@ fn write_csv(
         })?;
     let file = writer.into_inner().with_context(describe_failure)?;
     file.commit_contents().with_context(describe_failure)?;
-    Ok((row_count, gap))
+    Ok((row_count, coverage))
 }

@@ -9,7 +9,7 @@ use anyhow::anyhow;
 use quorumpay_http::redact_url;
 use quorumpay_indexer_client::{
     ClientError, Credential, HistoryVerifier, IndexerClient,
-    schema::{Gap, MAX_PAGE_LENGTH},
+    schema::{Gap, HistoryPage, MAX_PAGE_LENGTH},
 };
 use quorumpay_protocol::{AccountState, SigningKey};
 use quorumpay_service::read_unix_time;
@@ -33,6 +33,17 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Only a whole history can be compared with the validators' counts, so up to this many entries are
 /// read for a smaller limit too. An indexer's default rate allows them in about a second.
 const MAX_UNLISTED_LENGTH: usize = 20_000;
+
+/// How often a history is read while new credits keep its count from being compared.
+const MAX_LISTING_COUNT: usize = 3;
+
+/// What the verification of a listing has left open.
+pub struct Coverage {
+    /// What the indexer states to lack.
+    pub gap: Option<Gap>,
+    /// Whether the indexer has listed every credit that the validators count afterwards.
+    pub is_complete: bool,
+}
 
 enum ReadError {
     /// Another indexer may succeed.
@@ -92,12 +103,11 @@ impl<'a> HistoryReader<'a> {
         urls: &[String],
         create_sink: impl Fn() -> CommandResult<S>,
         add_row: impl Fn(&mut S, Row) -> CommandResult,
-    ) -> CommandResult<(S, Option<Gap>)> {
+    ) -> CommandResult<(S, Coverage)> {
         let mut failures = Vec::new();
         for url in urls {
-            let mut sink = create_sink()?;
-            match self.read_rows(url, |row| add_row(&mut sink, row)) {
-                Ok(()) => return Ok((sink, self.gap)),
+            match self.collect_from_indexer(url, &create_sink, &add_row) {
+                Ok(result) => return Ok(result),
                 Err(ReadError::Indexer(error)) => {
                     let advice = self
                         .gap
@@ -115,9 +125,36 @@ impl<'a> HistoryReader<'a> {
         Err(CommandError::new(ErrorKind::Unavailable, failures.join("; ")))
     }
 
+    /// A credit that is newer than the validators' count can replace an omitted one. So it reads the count
+    /// again, and repeats a short listing that is below it.
+    fn collect_from_indexer<S>(
+        &mut self,
+        url: &str,
+        create_sink: impl Fn() -> CommandResult<S>,
+        add_row: impl Fn(&mut S, Row) -> CommandResult,
+    ) -> Result<(S, Coverage), ReadError> {
+        let mut listing_count = 0;
+        loop {
+            let mut sink = create_sink()?;
+            let credit_count = self.read_rows(url, |row| add_row(&mut sink, row))?;
+            let mut coverage = Coverage { gap: self.gap, is_complete: false };
+            let Some(credit_count) = credit_count else { return Ok((sink, coverage)) };
+            self.expected = self.session.read_account()?;
+            coverage.is_complete = credit_count >= self.expected.credit_count;
+            listing_count += 1;
+            let can_repeat = listing_count < MAX_LISTING_COUNT && self.can_read_all();
+            if coverage.is_complete || !can_repeat {
+                return Ok((sink, coverage));
+            }
+        }
+    }
+
+    fn can_read_all(&self) -> bool {
+        self.expected.credit_count < MAX_UNLISTED_LENGTH as u64
+    }
+
     fn get_read_limit(&self) -> usize {
-        let can_read_all = self.expected.credit_count < MAX_UNLISTED_LENGTH as u64;
-        self.limit.max(if can_read_all { MAX_UNLISTED_LENGTH } else { 0 })
+        self.limit.max(if self.can_read_all() { MAX_UNLISTED_LENGTH } else { 0 })
     }
 
     /// Returns a lower bound of the entries that are read only for the comparison of the counts.
@@ -126,11 +163,12 @@ impl<'a> HistoryReader<'a> {
         self.get_read_limit().min(entry_count as usize).saturating_sub(self.limit)
     }
 
+    /// Returns the number of credits, unless the listing has ended at the limit or relies on a stated gap.
     fn read_rows(
         &mut self,
         url: &str,
         mut add_row: impl FnMut(Row) -> CommandResult,
-    ) -> Result<(), ReadError> {
+    ) -> Result<Option<u64>, ReadError> {
         let session = self.session;
         let mut client = IndexerClient::for_network(&session.network, url, REQUEST_TIMEOUT)?;
         self.wait_for_counts(&mut client)?;
@@ -140,8 +178,14 @@ impl<'a> HistoryReader<'a> {
         verifier.expected_count = self.expected.next_sequence.0;
         while remaining_count > 0 {
             let limit = remaining_count.min(MAX_PAGE_LENGTH);
+            let can_expire = self.accepts_gap && cursor.is_some();
             let page = self.send_request(&mut client, async |client, address| {
-                client.read_certified_history(address, cursor.as_deref(), limit).await
+                match client.read_certified_history(address, cursor.as_deref(), limit).await {
+                    Err(error) if can_expire && error.is_not_retained() => {
+                        Ok(HistoryPage::from_gap(client.read_counts(address).await?.gap))
+                    }
+                    result => result,
+                }
             })?;
             let length = page.entries.len() + page.cancellations.len();
             if length > limit || (length == 0 && page.cursor.is_some()) {
@@ -151,14 +195,12 @@ impl<'a> HistoryReader<'a> {
             }
             remaining_count -= page.entries.len();
             self.gap = page.gap;
-            let (is_buffered, row_count) = (read_limit > self.limit, rows.len());
-            let allows_gap =
-                |index| self.allows_gap(if is_buffered { row_count + index } else { 0 });
+            let is_buffered = read_limit > self.limit;
             let payments = verifier.verify_page(
                 &session.network,
                 session.directory.get_address(),
                 &page,
-                allows_gap,
+                self.get_accepted_gap().is_some(),
             );
             for payment in payments.map_err(ReadError::Indexer)? {
                 let row = Row::new(&session.network, payment);
@@ -166,7 +208,7 @@ impl<'a> HistoryReader<'a> {
             }
             cursor = page.cursor;
             if cursor.is_none() {
-                self.check_whole_history(&verifier, rows.len())?;
+                self.check_whole_history(&verifier)?;
                 break;
             }
         }
@@ -175,30 +217,25 @@ impl<'a> HistoryReader<'a> {
                 "it has never indexed some payments of the account"
             )));
         }
-        if let Some(sequence) = verifier.highest_sequence.filter(|_| !self.allows_gap(0)) {
+        if let Some(sequence) =
+            verifier.highest_sequence.filter(|_| self.get_accepted_gap().is_none())
+        {
             self.check_counts(sequence + 1, self.expected.credit_count)?;
         }
         // The indexer's order is not trusted. The text of a date sorts as the date does.
         rows.sort_by(|a, b| b.indexed_at.cmp(&a.indexed_at));
-        Ok(rows.into_iter().take(self.limit).try_for_each(add_row)?)
+        rows.into_iter().take(self.limit).try_for_each(add_row)?;
+        let is_whole = cursor.is_none() && self.get_accepted_gap().is_none();
+        Ok(is_whole.then(|| verifier.count_credits()))
     }
 
-    /// Returns whether a stated gap is accepted after `row_count` rows. A retention deletes the oldest
-    /// entries, which is harmless beyond the limit. A missing entry may have any date.
-    fn allows_gap(&self, row_count: usize) -> bool {
-        self.gap.is_some_and(|gap| {
-            self.accepts_gap || (row_count >= self.limit && !has_missing_payments(gap))
-        })
+    fn get_accepted_gap(&self) -> Option<Gap> {
+        self.gap.filter(|_| self.accepts_gap)
     }
 
-    fn check_whole_history(
-        &self,
-        verifier: &HistoryVerifier,
-        row_count: usize,
-    ) -> Result<(), ReadError> {
-        let gap = self.gap.filter(|_| self.allows_gap(row_count));
+    fn check_whole_history(&self, verifier: &HistoryVerifier) -> Result<(), ReadError> {
         let (transfer_count, credit_count) =
-            gap.map(Gap::count_absent_payments).unwrap_or_default();
+            self.get_accepted_gap().map(Gap::count_absent_payments).unwrap_or_default();
         self.check_counts(
             verifier.count_transfers().saturating_add(transfer_count),
             verifier.count_credits().saturating_add(credit_count),
@@ -214,8 +251,7 @@ impl<'a> HistoryReader<'a> {
             // The first request may have waited for a passphrase.
             let deadline = *deadline.get_or_insert(Instant::now() + CATCH_UP_TIMEOUT);
             self.gap = counts.gap;
-            let accepted_gap = counts.gap.filter(|_| self.accepts_gap);
-            let missing_count = accepted_gap.map_or(0, |gap| gap.missing_credit_count.0);
+            let missing_count = self.get_accepted_gap().map_or(0, |gap| gap.missing_credit_count.0);
             match self.check_counts(
                 counts.next_sequence.0,
                 counts.credit_count.0.saturating_add(missing_count),

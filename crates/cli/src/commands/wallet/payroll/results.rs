@@ -77,7 +77,8 @@ pub fn write_certificates(
             // The caller may be within a runtime.
             let run_fetch =
                 || tokio::runtime::Runtime::new().map(|runtime| runtime.block_on(attach));
-            std::thread::scope(|scope| scope.spawn(run_fetch).join()).expect("no fetch panics")?;
+            std::thread::scope(|scope| scope.spawn(run_fetch).join())
+                .expect("no fetch panics")??;
         }
         for (output_index, payment) in certificate.iter_payments().enumerate() {
             if let Some(row_number) = rows.get(&output_index) {

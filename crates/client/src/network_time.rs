@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use quorumpay_client::{Client, Failure, Route, ValidatorConnection};
 use quorumpay_protocol::{
     Network, Sequence, SigningKey, Slot, ValidatorIndex,
     access::{AccountQuery, QueryScope, SlotProof, SlotQuery},
     message::{Rejection, Request, Response},
 };
+
+use crate::{Client, Failure, Route, ValidatorConnection};
 
 /// Covers a TLS handshake and a request to the farthest validator, with retransmissions.
 const TIMEOUT: Duration = Duration::from_secs(5);

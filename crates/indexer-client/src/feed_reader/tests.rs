@@ -1,0 +1,141 @@
+//! The reader's choice of indexers and cursors, over scripted connections.
+
+use std::collections::VecDeque;
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+
+use super::*;
+
+const NOW_MS: u64 = 1_000_000;
+
+/// A connection delivers its events, and then fails. One without events is refused.
+#[derive(Default)]
+struct ScriptedSource {
+    connections: Mutex<VecDeque<Vec<FeedEvent>>>,
+    /// The indexer and the cursor of each request.
+    requests: Mutex<Vec<(usize, Option<String>)>>,
+    time: Mutex<Duration>,
+}
+
+impl FeedSource for ScriptedSource {
+    type Stream = VecDeque<FeedEvent>;
+    type Error = ();
+
+    fn count_indexers(&self) -> usize {
+        2
+    }
+
+    async fn open_stream(&self, index: usize, request: &StreamRequest) -> Result<Self::Stream, ()> {
+        self.requests.lock().push((index, request.cursor.clone()));
+        self.connections.lock().pop_front().map(VecDeque::from).ok_or(())
+    }
+
+    async fn read_event(&self, stream: &mut Self::Stream) -> Result<Option<FeedEvent>, ()> {
+        stream.pop_front().map(Some).ok_or(())
+    }
+
+    fn get_time(&self) -> Duration {
+        *self.time.lock()
+    }
+
+    fn get_unix_time(&self) -> Duration {
+        Duration::from_millis(NOW_MS)
+    }
+
+    async fn sleep_until(&self, _: Duration) {}
+}
+
+fn build_cursor(next: u64, complete_time_ms: u64) -> String {
+    StreamCursor { next, complete_time_ms, ..Default::default() }.encode(None)
+}
+
+fn build_event(next: u64, complete_time_ms: u64) -> FeedEvent {
+    FeedEvent {
+        payments: Vec::new(),
+        certificate_files: Vec::new(),
+        cursor: build_cursor(next, complete_time_ms),
+        is_current: true,
+        has_missing_credits: false,
+        has_expired_credits: false,
+    }
+}
+
+fn create_reader(
+    cursor: Option<String>,
+    connections: Vec<Vec<FeedEvent>>,
+) -> FailoverReader<ScriptedSource> {
+    let source =
+        ScriptedSource { connections: Mutex::new(connections.into()), ..Default::default() };
+    FailoverReader::from_source(source, StreamRequest { cursor, ..Default::default() })
+}
+
+fn read_events(reader: &mut FailoverReader<ScriptedSource>, count: usize) -> Vec<FeedEvent> {
+    (0..count).map(|_| reader.read_event().now_or_never().unwrap().unwrap()).collect()
+}
+
+#[test]
+fn ended_stream_continues_at_its_indexer_and_a_return_uses_its_own_cursor() {
+    let connections = vec![
+        vec![build_event(10, 0), build_event(11, 0)],
+        vec![],
+        vec![build_event(20, 0)],
+        vec![build_event(12, 0)],
+        vec![build_event(21, 5)],
+        vec![build_event(13, 5)],
+    ];
+    let mut reader = create_reader(None, connections);
+    read_events(&mut reader, 6);
+    let expected = [(0, 11, 0), (1, 11, 0), (0, 11, 0), (1, 20, 0), (0, 21, 5)]
+        .map(|(index, next, time_ms)| (index, Some(build_cursor(next, time_ms))));
+    assert_eq!(reader.source.requests.lock()[1..], expected);
+}
+
+#[test]
+fn cursor_time_neither_falls_nor_passes_the_present() {
+    let events = vec![build_event(1, 0), build_event(2, 500), build_event(3, u64::MAX)];
+    for (stored_time_ms, expected) in [(100, 100), (u64::MAX, 0)] {
+        let mut reader = create_reader(Some(build_cursor(0, stored_time_ms)), vec![events.clone()]);
+        let actual =
+            Vec::from_iter(read_events(&mut reader, 3).into_iter().map(|each| each.cursor));
+        assert_eq!(
+            actual,
+            [build_cursor(1, expected), build_cursor(2, 500), build_cursor(3, NOW_MS)]
+        );
+    }
+}
+
+#[test]
+fn missing_credits_are_sought_at_the_other_indexer_at_growing_intervals() {
+    let events = vec![FeedEvent { has_missing_credits: true, ..build_event(1, 0) }; 100];
+    let mut reader = create_reader(None, vec![events; 10]);
+    let mut change_times_s = Vec::new();
+    for time_s in 0..20 {
+        *reader.source.time.lock() = Duration::from_secs(time_s);
+        read_events(&mut reader, 1);
+        change_times_s.extend(reader.is_leaving.then_some(time_s));
+    }
+    assert_eq!(change_times_s, [0, 1, 3, 7, 15]);
+    assert_eq!(reader.source.requests.lock()[1], (1, Some(build_cursor(1, 0))));
+}
+
+#[test]
+fn start_after_expired_credits_is_repeated_at_the_first_indexer_across_a_restart() {
+    let late = FeedEvent { has_expired_credits: true, ..build_event(7, 900) };
+    let event =
+        read_events(&mut create_reader(None, vec![vec![], vec![late.clone()]]), 1).remove(0);
+    assert!(event.has_missing_credits);
+
+    let connections = vec![vec![], vec![build_event(8, 950)], vec![build_event(1, 0)]];
+    let mut reader = create_reader(Some(event.cursor), connections);
+    let events = read_events(&mut reader, 2);
+    assert_eq!(
+        *reader.source.requests.lock(),
+        [(0, None), (1, Some(late.cursor.clone())), (0, None)]
+    );
+    assert!(events[0].has_missing_credits && !events[1].has_missing_credits);
+    assert_eq!(events[1].cursor, build_cursor(1, 0));
+
+    // The first indexer's own retention defines `oldest`.
+    assert!(!read_events(&mut create_reader(None, vec![vec![late]]), 1)[0].has_missing_credits);
+}
