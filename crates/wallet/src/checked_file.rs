@@ -1,4 +1,4 @@
-//! The file of a [`FileStore`](crate::FileStore), with a checksum for each of its pages.
+//! A redb file, such as that of a [`FileStore`](crate::FileStore), with a checksum for each of its pages.
 //!
 //! redb verifies pages only all at once, which takes time in proportion to the history. So the checksums
 //! are saved when the file is closed, with that of redb's header. The header has the root of a Merkle tree
@@ -17,15 +17,11 @@ use quorumpay_storage::{Disk, File, OpenMode};
 use redb::{BackendError, Database, DatabaseError};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::file_store::{FILE_NAME, report_corruption};
-
 /// A cache, which is never synced: little-endian `u64`s for the header's length, for each page, and for
 /// the checksum of all those.
-const CHECKSUM_FILE_NAME: &str = "state.checksums";
+const CHECKSUM_SUFFIX: &str = ".checksums";
 /// The size of redb's smallest page.
 const PAGE_BYTES: usize = 4096;
-/// Holds the pages that a payroll of 100,000 rows modifies.
-const CACHE_BYTES: usize = 128 << 20;
 /// A page with this real checksum is only not verified.
 const UNKNOWN_CHECKSUM: u64 = 0;
 
@@ -73,6 +69,7 @@ impl Checksums {
 }
 
 struct CheckedFile {
+    name: String,
     file: Box<dyn File>,
     cache: Option<Box<dyn File>>,
     checksums: Mutex<Checksums>,
@@ -80,18 +77,22 @@ struct CheckedFile {
     is_verified: Arc<AtomicBool>,
 }
 
-/// Opens the database in `file`. Without saved checksums, redb verifies it, and so reads every page in use.
-pub(crate) fn open_database(
+/// Opens the database in `file`, which is `name` on `disk`. Without saved checksums, redb verifies it, and so reads every page in use.
+pub(crate) fn open_checked_database(
     disk: &dyn Disk,
     file: Box<dyn File>,
+    name: &str,
+    cache_bytes: usize,
 ) -> Result<Database, DatabaseError> {
-    let open_cache = |mode| disk.open_file(CHECKSUM_FILE_NAME, mode);
+    let cache_name = format!("{}{CHECKSUM_SUFFIX}", name.trim_end_matches(".redb"));
+    let open_cache = |mode| disk.open_file(&cache_name, mode);
     let cache = open_cache(OpenMode::Write).or_else(|_| open_cache(OpenMode::Create)).ok();
     let saved = cache.as_ref().and_then(|cache| Checksums::load(&**cache, &*file));
     let mut builder = Database::builder();
-    builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(saved.is_none());
+    builder.set_cache_size(cache_bytes).set_check_integrity_on_open(saved.is_none());
     let (checksums, is_verified) = (saved.unwrap_or_default().into(), Arc::<AtomicBool>::default());
-    let file = CheckedFile { file, cache, checksums, is_verified: is_verified.clone() };
+    let file =
+        CheckedFile { name: name.into(), file, cache, checksums, is_verified: is_verified.clone() };
     builder.create_with_backend(file).inspect(|_| is_verified.store(true, Relaxed))
 }
 
@@ -110,9 +111,8 @@ impl CheckedFile {
                 expected if *expected == checksum => {}
                 _ => {
                     let offset = index * PAGE_BYTES;
-                    return Err(report_corruption(format_args!(
-                        "the page at offset {offset} has changed"
-                    )));
+                    let cause = format!("{}: the page at offset {offset} has changed", self.name);
+                    return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
                 }
             }
         }
@@ -138,7 +138,7 @@ impl Drop for CheckedFile {
 
 impl fmt::Debug for CheckedFile {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(FILE_NAME)
+        formatter.write_str(&self.name)
     }
 }
 
@@ -178,12 +178,12 @@ mod tests {
     use quorumpay_storage::{MemoryDisk, MemoryMachine, read_file};
 
     use super::*;
-    use crate::{FileStore, Store};
+    use crate::{FileStore, Store, file_store::FILE_NAME};
 
     const KEY: &[u8] = b"an idempotency key";
 
     fn has_saved_checksums(disk: &MemoryDisk) -> bool {
-        let [cache, file] = [CHECKSUM_FILE_NAME, FILE_NAME]
+        let [cache, file] = ["state.checksums", FILE_NAME]
             .map(|name| disk.open_file(name, OpenMode::Read).unwrap());
         Checksums::load(&*cache, &*file).is_some()
     }

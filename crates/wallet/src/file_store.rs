@@ -9,9 +9,11 @@ use quorumpay_storage::{Disk, File, FileLock, OpenMode};
 use redb::{Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{Store, WriteBatch, checked_file::open_database};
+use crate::{Store, WriteBatch, checked_file::open_checked_database};
 
 pub(crate) const FILE_NAME: &str = "state.redb";
+/// Holds the pages that a payroll of 100,000 rows modifies.
+const CACHE_BYTES: usize = 128 << 20;
 const TABLE: TableDefinition<&[u8], Entry> = TableDefinition::new("wallet");
 
 /// A checksum and a value.
@@ -48,8 +50,19 @@ impl FileStore {
         }
     }
 
+    /// Opens another redb file with the same checks of its pages.
+    #[doc(hidden)]
+    pub fn open_database(
+        disk: &dyn Disk,
+        name: &str,
+        cache_bytes: usize,
+    ) -> Result<Database, redb::DatabaseError> {
+        open_checked_database(disk, disk.open_file(name, OpenMode::Write)?, name, cache_bytes)
+    }
+
     fn from_file(disk: &dyn Disk, file: Box<dyn File>) -> io::Result<Self> {
-        let database = open_database(disk, file).map_err(convert_error)?;
+        let database =
+            open_checked_database(disk, file, FILE_NAME, CACHE_BYTES).map_err(convert_error)?;
         Ok(Self { table: OnceLock::new(), database, lock: None })
     }
 

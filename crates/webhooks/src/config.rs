@@ -5,9 +5,13 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use quorumpay_service::{AdminConfig, ConfigError, LogConfig, load_config, resolve_path};
+use quorumpay_input::load_large_toml;
+use quorumpay_service::{AdminConfig, ConfigError, LogConfig, resolve_path};
 use quorumpay_wallet::StreamStart;
 use serde::Deserialize;
+
+/// Fits 100,000 addresses, each on a line with a comment.
+const MAX_CONFIG_BYTES: usize = 16 << 20;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -55,7 +59,7 @@ pub(crate) struct EndpointConfig {
 impl Config {
     /// Reads the file at `path`, and resolves the paths in it against its directory.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        let mut config: Self = load_config(path)?;
+        let mut config: Self = load_large_toml("configuration file", path, MAX_CONFIG_BYTES)?;
         let tokens = config.indexers.iter_mut().filter_map(|indexer| indexer.token_file.as_mut());
         let secrets = config.endpoints.iter_mut().map(|endpoint| &mut endpoint.secret_file);
         let others = [&mut config.network, &mut config.data_directory].into_iter();

@@ -7,14 +7,19 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use hmac::{Hmac, KeyInit, Mac};
 use quorumpay_http::{AccessFailure, ServerUrl};
 use quorumpay_service::{read_file, read_unix_time};
-use reqwest::{StatusCode, header::CONTENT_TYPE};
+use reqwest::{
+    StatusCode,
+    header::{CONTENT_TYPE, RETRY_AFTER, USER_AGENT},
+};
 use sha2::Sha256;
 
 use crate::{config::EndpointConfig, message::Message};
 
 /// The specification recommends 15 to 30 s.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
-/// The time without requests after a failed connection or a timeout.
+/// Shorter than [`REQUEST_TIMEOUT`], so that a silent host differs from a slow handler.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// The time without requests after a failed connection.
 const UNREACHABLE_PAUSE: Duration = Duration::from_secs(1);
 const SECRET_PREFIX: &str = "whsec_";
 const SECRET_LENGTHS: RangeInclusive<usize> = 24..=64;
@@ -27,7 +32,7 @@ pub enum Outcome {
     Delivered,
     /// The endpoint has answered 410, and so accepts no more webhooks.
     Gone,
-    /// `pause` applies to all requests to the endpoint.
+    /// `pause` applies to all requests to the endpoint. It is `None` if the message may be the cause.
     Failed {
         cause: String,
         pause: Option<Duration>,
@@ -57,7 +62,11 @@ impl Endpoint {
             name: name.clone(),
             max_concurrent_requests: max_concurrent_requests
                 .map_or(DEFAULT_CONCURRENT_REQUESTS, |count| count.get().into()),
-            http: url.configure_client().timeout(REQUEST_TIMEOUT).build()?,
+            http: url
+                .configure_client()
+                .connect_timeout(CONNECT_TIMEOUT)
+                .timeout(REQUEST_TIMEOUT)
+                .build()?,
             url,
             keys,
         })
@@ -67,6 +76,8 @@ impl Endpoint {
         let timestamp = read_unix_time().as_secs();
         let mut request = (self.http.post(self.url.get_request_target()))
             .header(CONTENT_TYPE, "application/json")
+            // Some firewalls refuse a request without it.
+            .header(USER_AGENT, "quorumpay-webhooks")
             .header("webhook-id", &message.id)
             .header("webhook-timestamp", timestamp)
             .header("webhook-signature", self.sign_message(&message, timestamp));
@@ -76,9 +87,10 @@ impl Endpoint {
         let mut response = match request.body(message.body).send().await {
             Ok(response) => response,
             Err(error) => {
+                let pause = error.is_connect().then_some(UNREACHABLE_PAUSE);
                 // The URL may hold an API key.
                 let cause = format!("{:#}", anyhow!(error.without_url()));
-                return Outcome::Failed { cause, pause: Some(UNREACHABLE_PAUSE) };
+                return Outcome::Failed { cause, pause };
             }
         };
         let mut byte_count = 0;
@@ -93,7 +105,12 @@ impl Endpoint {
             status => {
                 let get_header = |name: &str| response.headers().get(name)?.to_str().ok();
                 let failure = AccessFailure::from_response(status.as_u16(), get_header);
-                let pause = failure.and_then(|failure| failure.get_retry_delay());
+                // A proxy answers 502 or 504 if a handler crashes or hangs on one message.
+                let may_be_message =
+                    matches!(status, StatusCode::BAD_GATEWAY | StatusCode::GATEWAY_TIMEOUT)
+                        && !response.headers().contains_key(RETRY_AFTER);
+                let pause =
+                    failure.filter(|_| !may_be_message).and_then(|each| each.get_retry_delay());
                 Outcome::Failed { cause: format!("HTTP status {status}"), pause }
             }
         }

@@ -3,12 +3,15 @@
 //!
 //! Each endpoint has its own feed, cursor and outbox, so one that fails delays no other.
 
+mod backfill;
 mod config;
 mod delivery;
 mod endpoint;
+mod feed;
 mod message;
 mod outbox;
+mod schedule;
 mod server;
 
 pub use config::Config;
-pub use server::run;
+pub use server::{initialize_outboxes, run};

@@ -1,9 +1,12 @@
-//! An endpoint's durable state: its feed's cursor, and the messages before that which are undelivered.
+//! An endpoint's durable state: its feed's cursor, the addresses whose payments before that have entered
+//! the outbox, and the messages that are undelivered.
 
-use std::path::Path;
+use std::{collections::HashSet, io::ErrorKind, path::Path};
 
 use anyhow::{Context, Result, ensure};
-use quorumpay_protocol::NetworkId;
+use quorumpay_protocol::{Address, NetworkId};
+use quorumpay_storage::{Disk, FileLock, OsDisk};
+use quorumpay_wallet::FileStore;
 use redb::{Database, Durability, ReadableDatabase, ReadableTable, TableDefinition};
 
 use crate::message::Message;
@@ -13,14 +16,40 @@ const CACHE_BYTES: usize = 32 << 20;
 const PROPERTIES: TableDefinition<&str, &str> = TableDefinition::new("properties");
 /// The id and the body of each message, by the order of arrival.
 const MESSAGES: TableDefinition<u64, (&str, &str)> = TableDefinition::new("messages");
+/// The addresses whose payments before the cursor have all entered the outbox.
+const COMPLETE_ADDRESSES: TableDefinition<[u8; 32], ()> = TableDefinition::new("addresses");
 const CURSOR_KEY: &str = "cursor";
+/// The Unix time in milliseconds from which the endpoint gets payments. Release 0.5.0 has stored neither
+/// it nor the addresses.
+const START_TIME_KEY: &str = "start_time_ms";
 
-/// It locks its file.
-pub struct Outbox(Database);
+/// What one commit stores.
+#[derive(Default)]
+pub struct Changes {
+    pub added: Vec<(u64, Message)>,
+    /// Follows `added`.
+    pub cursor: Option<String>,
+    pub completed_addresses: Vec<Address>,
+    pub delivered: Vec<u64>,
+}
+
+/// Each page is verified when it is read.
+pub struct Outbox {
+    database: Database,
+    /// Declared after `database`, so that it is released after the file is closed.
+    _lock: FileLock,
+}
 
 impl Outbox {
-    pub fn open(path: &Path, network_id: &NetworkId) -> Result<Self> {
-        let database = Database::builder().set_cache_size(CACHE_BYTES).create(path)?;
+    /// Opens or creates the file `name` in `directory`, and locks it.
+    pub fn open(directory: &Path, name: &str, network_id: &NetworkId) -> Result<Self> {
+        let (disk, path) = (OsDisk::open(directory)?, directory.join(name));
+        if let Err(error) = std::fs::File::create_new(&path) {
+            ensure!(error.kind() == ErrorKind::AlreadyExists, error);
+        }
+        let _lock = FileLock::acquire(path)?;
+        disk.sync_directory()?;
+        let database = FileStore::open_database(&disk, name, CACHE_BYTES)?;
         let transaction = database.begin_write()?;
         transaction.open_table(MESSAGES)?;
         for (key, expected) in [("version", FORMAT_VERSION), ("network", &network_id.to_string())] {
@@ -34,47 +63,69 @@ impl Outbox {
             }
         }
         transaction.commit()?;
-        Ok(Self(database))
+        Ok(Self { database, _lock })
     }
 
     pub fn read_cursor(&self) -> Result<Option<String>> {
-        let properties = self.0.begin_read()?.open_table(PROPERTIES)?;
+        let properties = self.database.begin_read()?.open_table(PROPERTIES)?;
         Ok(properties.get(CURSOR_KEY)?.map(|cursor| cursor.value().into()))
+    }
+
+    /// Forgets the addresses that the feed no longer follows. Returns the endpoint's start time, and those
+    /// of `addresses` that are incomplete. An outbox without a cursor or a start time gets `start_time_ms`.
+    pub fn update_addresses(
+        &self,
+        addresses: &[Address],
+        start_time_ms: i64,
+    ) -> Result<(i64, HashSet<Address>)> {
+        let (transaction, has_cursor) =
+            (self.database.begin_write()?, self.read_cursor()?.is_some());
+        let mut properties = transaction.open_table(PROPERTIES)?;
+        let mut table = transaction.open_table(COMPLETE_ADDRESSES)?;
+        let mut incomplete = HashSet::from_iter(addresses.iter().copied());
+        table.retain(|address, ()| incomplete.remove(&Address(address)))?;
+        let stored = properties.get(START_TIME_KEY)?.map(|time| time.value().parse());
+        let stored = stored.transpose()?.filter(|_| has_cursor);
+        if stored.is_none() {
+            properties.insert(START_TIME_KEY, start_time_ms.to_string().as_str())?;
+            incomplete.drain().try_for_each(|address| table.insert(address.0, ()).map(drop))?;
+        }
+        drop((properties, table));
+        transaction.commit()?;
+        Ok((stored.unwrap_or(start_time_ms), incomplete))
     }
 
     /// Returns the numbers of the messages, in ascending order.
     pub fn list_numbers(&self) -> Result<Vec<u64>> {
-        let messages = self.0.begin_read()?.open_table(MESSAGES)?;
+        let messages = self.database.begin_read()?.open_table(MESSAGES)?;
         messages.iter()?.map(|entry| Ok(entry?.0.value())).collect()
     }
 
     pub fn read_message(&self, number: u64) -> Result<Message> {
-        let messages = self.0.begin_read()?.open_table(MESSAGES)?;
+        let messages = self.database.begin_read()?.open_table(MESSAGES)?;
         let entry =
             messages.get(number)?.with_context(|| format!("message {number} is missing"))?;
         let (id, body) = entry.value();
         Ok(Message { id: id.into(), body: body.into() })
     }
 
-    /// Stores `added` and the `cursor` after them, and removes the `delivered` numbers, in one synced commit.
-    pub fn commit_changes(
-        &self,
-        added: &[(u64, Message)],
-        cursor: Option<&str>,
-        delivered: &[u64],
-    ) -> Result<()> {
-        let mut transaction = self.0.begin_write()?;
+    /// Stores `changes` in one synced commit.
+    pub fn commit_changes(&self, changes: &Changes) -> Result<()> {
+        let mut transaction = self.database.begin_write()?;
         transaction.set_durability(Durability::Immediate)?;
         {
             let mut messages = transaction.open_table(MESSAGES)?;
-            for number in delivered {
+            for number in &changes.delivered {
                 messages.remove(number)?;
             }
-            for (number, Message { id, body }) in added {
+            for (number, Message { id, body }) in &changes.added {
                 messages.insert(number, (id.as_str(), body.as_str()))?;
             }
-            if let Some(cursor) = cursor {
-                transaction.open_table(PROPERTIES)?.insert(CURSOR_KEY, cursor)?;
+            for address in &changes.completed_addresses {
+                transaction.open_table(COMPLETE_ADDRESSES)?.insert(address.0, ())?;
+            }
+            if let Some(cursor) = &changes.cursor {
+                transaction.open_table(PROPERTIES)?.insert(CURSOR_KEY, cursor.as_str())?;
             }
         }
         Ok(transaction.commit()?)

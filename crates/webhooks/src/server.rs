@@ -1,26 +1,28 @@
 //! The process: one delivery task for each endpoint.
 
 use std::{
-    collections::HashSet,
-    fs::{DirBuilder, File},
-    num::NonZeroUsize,
-    os::unix::fs::DirBuilderExt,
-    sync::Arc,
+    collections::HashSet, fs::DirBuilder, num::NonZeroUsize, os::unix::fs::DirBuilderExt, sync::Arc,
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::FutureExt;
+use futures::{FutureExt, StreamExt, future::try_join_all, stream};
 use quorumpay_indexer_client::schema::MAX_STREAM_ADDRESSES;
 use quorumpay_protocol::{Address, Network, SigningKey};
 use quorumpay_service::{
-    AccessToken, AdminServer, Readiness, abort_on_panic, init_logging, start_runtime,
-    wait_for_shutdown,
+    AccessToken, AdminServer, Readiness, abort_on_panic, init_logging, read_unix_time,
+    start_runtime, wait_for_shutdown,
 };
-use quorumpay_wallet::{Indexers, VerifiedFeed};
+use quorumpay_wallet::{Indexers, StreamStart, VerifiedEvent, VerifiedFeed};
 use tokio::task::JoinSet;
 
 use crate::{
-    Config, config::IndexerConfig, delivery::Delivery, endpoint::Endpoint, outbox::Outbox,
+    Config,
+    backfill::{MAX_CONCURRENT_ADDRESSES, wait_for_credit_count},
+    config::IndexerConfig,
+    delivery::Delivery,
+    endpoint::Endpoint,
+    feed::{read_batches, wait_for_event},
+    outbox::Outbox,
 };
 
 /// Runs until SIGINT or SIGTERM. `key` is that of the configuration's `wallet`.
@@ -31,29 +33,49 @@ pub fn run(config: Config, key: Option<SigningKey>) -> Result<()> {
     start_runtime("webhooks", core_count)?.block_on(run_endpoints(config, key))
 }
 
+/// Stores the start of each endpoint that has none, and returns their names. Only this skips payments.
+pub fn initialize_outboxes(config: &Config, key: Option<SigningKey>) -> Result<Vec<String>> {
+    start_runtime("webhooks", 1)?.block_on(async {
+        let (source, endpoints) = PaymentSource::load(config, key)?;
+        let mut names = Vec::new();
+        for endpoint in endpoints {
+            let mut task = source.open_task(config, endpoint)?;
+            if task.cursor.is_none() {
+                if config.start == StreamStart::Latest {
+                    let event = source.open_latest_feed().read_event().await;
+                    task.store_start(event.context("cannot find the end of the feed")?)?;
+                }
+                names.push(task.name);
+            }
+        }
+        Ok(names)
+    })
+}
+
 async fn run_endpoints(config: Config, key: Option<SigningKey>) -> Result<()> {
     let (shutdown, readiness) = (wait_for_shutdown().boxed().shared(), Readiness::new());
-    let network = Arc::new(Network::load(&config.network).context("configuration key `network`")?);
-    let (indexers, addresses) = select_feed(&config, &network, key)?;
-    let endpoints = load_endpoints(&config, &network)?;
+    let (source, endpoints) = PaymentSource::load(&config, key)?;
     let _admin = AdminServer::start(&config.admin, readiness.clone()).await?;
-    let directory = &config.data_directory;
-    (DirBuilder::new().recursive(true).mode(0o700).create(directory))
-        .with_context(|| format!("cannot create {} (`data_directory`)", directory.display()))?;
-    let mut tasks = JoinSet::new();
-    for endpoint in endpoints {
-        let path = directory.join(format!("{}.redb", endpoint.name));
-        let failure = format!("cannot use the outbox {}", path.display());
-        let outbox = Outbox::open(&path, network.get_id()).context(failure.clone())?;
-        File::open(directory)?.sync_all()?;
-        let feed =
-            VerifiedFeed::new(indexers.clone(), &addresses, outbox.read_cursor()?, config.start);
-        let delivery = Delivery::new(network.clone(), endpoint, outbox).context(failure.clone())?;
-        tasks.spawn(delivery.run(feed, shutdown.clone()).map(|result| result.context(failure)));
+    let opened = endpoints.into_iter().map(|endpoint| source.open_task(&config, endpoint));
+    let (opened, mut tasks) = (opened.collect::<Result<Vec<_>>>()?, JoinSet::new());
+    let (unstarted, started): (Vec<_>, Vec<_>) = (opened.into_iter())
+        .partition(|task| task.cursor.is_none() && config.start == StreamStart::Latest);
+    for task in started {
+        tasks.spawn(source.clone().run_task(task, shutdown.clone()));
+    }
+    let starts = try_join_all(unstarted.into_iter().map(|task| source.start_without_init(task)));
+    let Some(started) = (tokio::select! {
+        result = starts => Some(result?),
+        () = shutdown.clone() => None,
+    }) else {
+        return tasks.join_all().await.into_iter().collect();
+    };
+    for task in started {
+        tasks.spawn(source.clone().run_task(task, shutdown.clone()));
     }
     readiness.set_ready();
     tracing::info!(
-        address_count = addresses.len(),
+        address_count = source.addresses.len(),
         endpoint_count = tasks.len(),
         "following the feed"
     );
@@ -61,6 +83,95 @@ async fn run_endpoints(config: Config, key: Option<SigningKey>) -> Result<()> {
         result??;
     }
     Ok(())
+}
+
+/// What all endpoints follow.
+#[derive(Clone)]
+struct PaymentSource {
+    network: Arc<Network>,
+    indexers: Indexers,
+    addresses: Arc<[Address]>,
+}
+
+/// An endpoint with its open outbox.
+struct EndpointTask {
+    name: String,
+    /// The context of an error of the outbox.
+    failure: String,
+    delivery: Delivery,
+    cursor: Option<String>,
+    start_time_ms: i64,
+    added_addresses: HashSet<Address>,
+}
+
+impl EndpointTask {
+    fn store_start(&mut self, event: VerifiedEvent) -> Result<()> {
+        self.cursor = Some(event.cursor.clone());
+        self.delivery.commit_batches(vec![event.into()]).context(self.failure.clone())
+    }
+}
+
+impl PaymentSource {
+    fn load(config: &Config, key: Option<SigningKey>) -> Result<(Self, Vec<Endpoint>)> {
+        let network =
+            Arc::new(Network::load(&config.network).context("configuration key `network`")?);
+        let (indexers, addresses) = select_feed(config, &network, key)?;
+        let endpoints = load_endpoints(config, &network)?;
+        Ok((Self { network, indexers, addresses: addresses.into() }, endpoints))
+    }
+
+    fn open_task(&self, config: &Config, endpoint: Endpoint) -> Result<EndpointTask> {
+        let (directory, name) = (&config.data_directory, endpoint.name.clone());
+        (DirBuilder::new().recursive(true).mode(0o700).create(directory))
+            .with_context(|| format!("cannot create {} (`data_directory`)", directory.display()))?;
+        let file_name = format!("{name}.redb");
+        let failure = format!("cannot use the outbox {}", directory.join(&file_name).display());
+        let default_time_ms = match config.start {
+            StreamStart::Oldest => 0,
+            StreamStart::Latest => read_unix_time().as_millis() as i64,
+        };
+        let open = || -> Result<_> {
+            let outbox = Outbox::open(directory, &file_name, self.network.get_id())?;
+            let (start_time_ms, added_addresses) =
+                outbox.update_addresses(&self.addresses, default_time_ms)?;
+            let cursor = outbox.read_cursor()?;
+            let delivery = Delivery::new(self.network.clone(), endpoint, outbox)?;
+            let failure = failure.clone();
+            Ok(EndpointTask { name, failure, delivery, cursor, start_time_ms, added_addresses })
+        };
+        open().context(failure)
+    }
+
+    fn open_latest_feed(&self) -> VerifiedFeed<Indexers> {
+        VerifiedFeed::new(self.indexers.clone(), &self.addresses, None, StreamStart::Latest)
+    }
+
+    /// A lost outbox looks like a new one, so `latest` may skip nothing here: no address may have a credit.
+    async fn start_without_init(&self, mut task: EndpointTask) -> Result<EndpointTask> {
+        let event = wait_for_event(&mut self.open_latest_feed(), &task.name, || {}).await;
+        let count_credits = async |address| wait_for_credit_count(&self.indexers, address).await;
+        let mut counts = stream::iter(self.addresses.iter().copied())
+            .map(count_credits)
+            .buffer_unordered(MAX_CONCURRENT_ADDRESSES);
+        while let Some(count) = counts.next().await {
+            ensure!(
+                count.total == 0,
+                "endpoint {:?} has no cursor in `data_directory`, and `start = \"latest\"` would skip \
+                 payments. Mount that volume. If the outbox is lost, set `start = \"oldest\"`. If the \
+                 endpoint is new, run `quorumpay webhooks init`",
+                task.name
+            );
+        }
+        task.store_start(event).map(|()| task)
+    }
+
+    async fn run_task(self, task: EndpointTask, shutdown: impl Future<Output = ()>) -> Result<()> {
+        let EndpointTask { name, failure, delivery, cursor, start_time_ms, added_addresses } = task;
+        let feed =
+            VerifiedFeed::new(self.indexers.clone(), &self.addresses, cursor, StreamStart::Oldest);
+        let batches = read_batches(feed, &self.indexers, &added_addresses, start_time_ms, &name);
+        delivery.run(batches, shutdown).await.context(failure)
+    }
 }
 
 fn load_endpoints(config: &Config, network: &Network) -> Result<Vec<Endpoint>> {

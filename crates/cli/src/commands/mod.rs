@@ -98,7 +98,7 @@ impl Command {
             Self::Exporter(arguments) => exporter::run(arguments, console),
             Self::Wallet(arguments) => wallet::run(arguments, console),
             Self::WalletService(arguments) => wallet_service::run(arguments, console),
-            Self::Webhooks(arguments) => webhooks::run(arguments),
+            Self::Webhooks(arguments) => webhooks::run(arguments, console),
             Self::Issuer(arguments) => issuer::run(arguments, console),
             Self::Certificate(arguments) => certificate::run(arguments, console),
             Self::Genesis(arguments) => genesis::run(arguments, console),

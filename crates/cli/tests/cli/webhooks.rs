@@ -219,3 +219,99 @@ async fn deployment_example_delivers_a_payment() {
     pay_order(&shell, &shop, "first");
     receiver.wait_for_attempts(204, "first", 1).await;
 }
+
+/// Writes `hooks.toml` for `addresses` and the endpoint `shop`.
+fn write_config(shell: &Shell, receiver: &Receiver, addresses: &[&String], start: &str) {
+    shell.write_file("secret", build_secret(1));
+    let endpoint = receiver.format_config("shop");
+    let config = format!("{PATHS}start = {start:?}\naddresses = {addresses:?}\n{endpoint}");
+    shell.write_file("hooks.toml", config);
+}
+
+/// Pays the wallet `name`, and returns once the indexer has that payment.
+fn pay_indexed_order(shell: &Shell, name: &str, address: &str, reference: &str) {
+    pay_order(shell, address, reference);
+    let read_history = || shell.run_command(&format!("wallet history --wallet {name}")).to_string();
+    assert!((0..100).any(|_| read_history().contains(reference)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_outbox_is_refused_instead_of_signed() {
+    let shell = Shell::start_devnet();
+    let (shop, receiver) =
+        (shell.create_wallet("shop"), Receiver::start(build_secret(1), 500).await);
+    write_config(&shell, &receiver, &[&shop], "oldest");
+    let process = shell.spawn_command("webhooks --config hooks.toml");
+    pay_order(&shell, &shop, "first");
+    receiver.wait_for_attempts(500, "first", 1).await;
+    drop(process);
+    // This closes the file cleanly, after which redb verifies nothing by itself.
+    shell.run_command("webhooks init --config hooks.toml");
+    let path = shell.get_path("outboxes/shop.redb");
+    let mut bytes = std::fs::read(&path).unwrap();
+    for index in 0..bytes.len() {
+        if bytes[index..].starts_with(b"2.000000") {
+            bytes[index] = b'3';
+        }
+    }
+    std::fs::write(path, bytes).unwrap();
+    assert!(shell.expect_error(1, "webhooks --config hooks.toml").contains("outboxes/shop.redb"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn added_address_gets_its_payments_since_the_start_of_the_endpoint() {
+    for (start, expected) in
+        [("oldest", &["added", "ancient", "last"][..]), ("latest", &["added", "last"])]
+    {
+        let shell = Shell::start_devnet();
+        let [shop, till] = ["shop", "till"].map(|name| shell.create_wallet(name));
+        let receiver = Receiver::start(build_secret(1), 204).await;
+        pay_indexed_order(&shell, "till", &till, "ancient");
+        write_config(&shell, &receiver, &[&shop], start);
+        shell.run_command("webhooks init --config hooks.toml");
+        let process = shell.spawn_command("webhooks --config hooks.toml");
+        pay_indexed_order(&shell, "till", &till, "added");
+        pay_order(&shell, &shop, "first");
+        receiver.wait_for_attempts(204, "first", 1).await;
+        drop(process);
+        write_config(&shell, &receiver, &[&shop, &till], start);
+        let _process = shell.spawn_command("webhooks --config hooks.toml");
+        receiver.wait_for_attempts(204, "added", 1).await;
+        pay_order(&shell, &till, "last");
+        receiver.wait_for_attempts(204, "last", 1).await;
+        let mut references = receiver.list_references(204);
+        references.retain(|reference| reference != "first");
+        references.sort();
+        assert_eq!(references, expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_init_skips_payments() {
+    let shell = Shell::start_devnet();
+    let (shop, receiver) =
+        (shell.create_wallet("shop"), Receiver::start(build_secret(1), 204).await);
+    write_config(&shell, &receiver, &[&shop], "latest");
+    pay_indexed_order(&shell, "shop", &shop, "earlier");
+    assert!(shell.expect_error(1, "webhooks --config hooks.toml").contains("webhooks init"));
+    shell.run_command("webhooks init --config hooks.toml");
+    pay_indexed_order(&shell, "shop", &shop, "later");
+    shell.run_command("webhooks init --config hooks.toml");
+    let process = shell.spawn_command("webhooks --config hooks.toml");
+    receiver.wait_for_attempts(204, "later", 1).await;
+    assert_eq!(receiver.list_references(204), ["later"]);
+    drop(process);
+    std::fs::remove_dir_all(shell.get_path("outboxes")).unwrap();
+    assert!(shell.expect_error(1, "webhooks --config hooks.toml").contains("has no cursor"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn configuration_holds_100000_addresses() {
+    let shell = Shell::start_devnet();
+    let (shop, receiver) =
+        (shell.create_wallet("shop"), Receiver::start(build_secret(1), 204).await);
+    write_config(&shell, &receiver, &vec![&shop; 100_000], "oldest");
+    let _process = shell.spawn_command("webhooks --config hooks.toml");
+    pay_order(&shell, &shop, "first");
+    receiver.wait_for_attempts(204, "first", 1).await;
+}
