@@ -1,7 +1,7 @@
 //! Writes each indexed payment once, to Parquet files that are partitioned by date.
 //!
-//! A file's name and contents depend only on a range of the log. The range is stored before its files,
-//! so after a crash the same files are written again.
+//! A file's name and contents depend only on a range of the log. A store can apply a write at any time
+//! after its failure, so the end of a range never changes: the log stores it before the first write.
 
 mod file;
 
@@ -25,6 +25,8 @@ use crate::store::{HistoryStore, Payment, StoreError};
 
 /// Query engines ignore a name that starts with an underscore.
 const PROGRESS_NAME: &str = "_progress";
+/// The metadata of the log with the start and the end of the newest range.
+const RANGE_KEY: &str = "parquet_range";
 const PARTITION_PREFIX: &str = "date=";
 pub const LAYOUT: DataLayout = DataLayout { directory: "", name_prefix: PARTITION_PREFIX };
 const PROGRESS_MAGIC: Magic = *b"QPPQ";
@@ -71,10 +73,13 @@ impl ParquetWriter {
             self.written_count.send_replace(start);
             let log_end = self.store.run_blocking(HistoryStore::get_record_numbers).await?.end;
             let next_start = file_starts.range(start + 1..).next().filter(|next| **next <= log_end);
-            let (range_end, payment_limit) = match (end.get_record_count(), next_start) {
-                (interrupted_end, _) if interrupted_end > start => (interrupted_end, usize::MAX),
-                (_, Some(next_start)) => (*next_start, usize::MAX),
-                _ => (log_end, TARGET_PAYMENT_COUNT),
+            let interrupted_end = Some(end.get_record_count()).filter(|end| *end > start);
+            let newest_range: [u64; 2] = self.store.get_log().load_metadata(RANGE_KEY)?;
+            let stored_end = newest_range.into_iter().find(|number| *number > start);
+            let written_end = next_start.copied().into_iter().chain(interrupted_end).min();
+            let (range_end, payment_limit) = match written_end {
+                Some(end) if stored_end.is_none_or(|stored| end <= stored) => (end, usize::MAX),
+                _ => (stored_end.unwrap_or(log_end), TARGET_PAYMENT_COUNT),
             };
             if start < range_end {
                 let network = self.network.clone();
@@ -83,6 +88,14 @@ impl ParquetWriter {
                 };
                 let files;
                 (end, files) = self.store.run_blocking(encode).await?;
+                if stored_end.is_none() {
+                    let range = [start, end.get_record_count()];
+                    let save_range = move |store: &HistoryStore| {
+                        store.get_log().save_metadata(RANGE_KEY, &range)?;
+                        store.get_log().sync_changes()
+                    };
+                    self.store.run_blocking(save_range).await?;
+                }
                 ensure!(
                     self.load_progress().await?.0 == start,
                     "{}/{PROGRESS_NAME} was replaced",

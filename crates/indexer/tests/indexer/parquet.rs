@@ -6,6 +6,8 @@ use parquet::{
     file::reader::SerializedFileReader,
     record::{Row, RowAccessor},
 };
+use quorumpay_protocol::recovery::ArchiveCursor;
+use quorumpay_storage::{decode_envelope, encode_envelope};
 
 use crate::support::{Fixture, wait_for_value};
 
@@ -84,4 +86,41 @@ async fn delayed_write_of_an_old_progress_repeats_no_row() {
     write_payments(&mut fixture, 2..3).await;
     fs::write(fixture.get_path("parquet/_progress"), progress).unwrap();
     write_payments(&mut fixture, 3..4).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn delayed_progress_of_a_longer_range_repeats_no_row() {
+    let mut fixture = configure_parquet().await;
+    for sequence in 0..3 {
+        write_payments(&mut fixture, sequence..sequence + 1).await;
+    }
+    let path = fixture.get_path("parquet/_progress");
+    let (_, end): (u64, ArchiveCursor) =
+        decode_envelope(*b"QPPQ", "_progress", &fs::read(&path).unwrap()).unwrap();
+    fs::write(path, encode_envelope(*b"QPPQ", &(1_u64, end))).unwrap();
+    write_payments(&mut fixture, 3..4).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn delayed_write_of_a_file_loses_no_row() {
+    let mut fixture = configure_parquet().await;
+    let [progress_path, file_path] = ["_progress", "date=1970-01-01/00000000000000000001.parquet"]
+        .map(|name| fixture.get_path(&format!("parquet/{name}")));
+    write_payments(&mut fixture, 0..1).await;
+    let (_, end): (u64, ArchiveCursor) =
+        decode_envelope(*b"QPPQ", "_progress", &fs::read(&progress_path).unwrap()).unwrap();
+    write_payments(&mut fixture, 1..2).await;
+    // The store shows no write of the second range until the indexer has written another.
+    let delayed_file = fs::read(&file_path).unwrap();
+    fs::remove_file(&file_path).unwrap();
+    fs::write(progress_path, encode_envelope(*b"QPPQ", &(1_u64, end))).unwrap();
+    fixture.config.parquet.take();
+    fixture.append_payments(2..3);
+    fixture.restart_indexer();
+    fixture.wait_for_credits(3, 0).await;
+    fixture.stop_indexer().await;
+    fixture.config.parquet = Some(fixture.build_store_config("parquet"));
+    write_payments(&mut fixture, 3..4).await;
+    fs::write(file_path, delayed_file).unwrap();
+    write_payments(&mut fixture, 4..5).await;
 }

@@ -148,7 +148,8 @@ async fn no_file_is_missing_after_the_location_was_empty_and_then_outdated() {
     wait_until(async || (indexer.fetch_metric(name).await.ok()? >= 2.0).then_some(())).await;
     fs::rename(&volume, &location).expect("nothing was written to the empty directory");
     wait_for_progress(3).await;
-    assert_eq!([0, 1, 2].map(|number| get_path(number).exists()), [true, true, false]);
+    // The second range keeps its end, so each file has one record.
+    assert_eq!([0, 1, 2, 3].map(|number| get_path(number).exists()), [true, true, true, false]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
