@@ -8,7 +8,12 @@ use std::{
 };
 
 use anyhow::Context;
-use axum::{Router, response::IntoResponse};
+use axum::{
+    Router,
+    body::{Body, HttpBody},
+    response::IntoResponse,
+};
+use http_body_util::BodyExt;
 use hyper::{Request, body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use metrics::{counter, gauge};
@@ -227,7 +232,7 @@ impl<H: Send + Sync + 'static> Server<H> {
     ) -> anyhow::Result<()> {
         let route = async |mut request: axum::extract::Request| {
             // A forwarded request counts as a connection of its client.
-            let (client, _permit) = match &peer {
+            let (client, permit) = match &peer {
                 Peer::Client((client, _)) => (client.clone(), None),
                 Peer::Proxy(proxy) => {
                     let address =
@@ -239,8 +244,19 @@ impl<H: Send + Sync + 'static> Server<H> {
                     (client, Some(permit))
                 }
             };
-            request.extensions_mut().insert(client);
-            Ok(route_request(&self.router, request).await)
+            request.extensions_mut().insert(client.clone());
+            let response = route_request(&self.router, request).await;
+            if permit.is_none() || response.body().size_hint().exact().is_some() {
+                return Ok(response);
+            }
+            // A stream is an open request until its body is dropped.
+            let admitted = (client, permit);
+            Ok(response.map(|body| {
+                Body::new(body.map_frame(move |frame| {
+                    let _held = &admitted;
+                    frame
+                }))
+            }))
         };
         let service = service_fn(|request: Request<Incoming>| {
             let service =

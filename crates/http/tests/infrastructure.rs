@@ -113,6 +113,35 @@ async fn open_request_counts_for_its_client_and_is_answered_at_a_shutdown() {
     timeout(TIMEOUT, server).await.unwrap().unwrap();
 }
 
+#[tokio::test]
+async fn forwarded_stream_counts_for_its_client_until_it_ends() {
+    let open_stream = async || {
+        let chunks = futures::stream::pending::<std::io::Result<Vec<u8>>>();
+        axum::body::Body::from_stream(chunks)
+    };
+    let config =
+        HttpConfig { max_client_connections: NonZero::new(1), ..build_config(&["127.0.0.1"]) };
+    let router = Router::new().route("/", get(open_stream));
+    let listener = HttpListener::bind(&config, router, || ()).unwrap();
+    let address = listener.get_address();
+    tokio::spawn(listener.run(CancellationToken::new()));
+    let connect = async || {
+        let (mut socket, mut head) = (TcpStream::connect(address).await.unwrap(), [0; 12]);
+        send_request(&mut socket, "", "x-forwarded-for: 192.0.2.1").await;
+        socket.read_exact(&mut head).await.unwrap();
+        (socket, head == *b"HTTP/1.1 200")
+    };
+    let (stream, is_open) = connect().await;
+    assert!(is_open && !connect().await.1);
+    drop(stream);
+    let reconnect = async {
+        while !connect().await.1 {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(TIMEOUT, reconnect).await.unwrap();
+}
+
 /// Writes a new certificate with its key, and returns a client that trusts no other.
 fn write_identity(path: &Path) -> TlsConnector {
     let identity = rcgen::generate_simple_self_signed(["localhost".to_string()]).unwrap();
