@@ -7,7 +7,7 @@ use quorumpay_service::read_unix_time;
 use quorumpay_storage::{Magic, decode_envelope, encode_envelope};
 
 use crate::{
-    Config, ObjectStore, SegmentStore, Source, StoreConfig,
+    Config, ObjectStore, SegmentStore, Source, StoreConfig, StoreWatermark,
     segment::{DIRECTORY, LAYOUT},
 };
 
@@ -38,7 +38,15 @@ pub async fn initialize_store(config: &Config, is_adoption: bool) -> Result<()> 
         true => StoreId::new_adopted(rand::random(), read_unix_time()),
         false => StoreId::new(rand::random()),
     };
-    save_version(&objects, StoreVersion::new(id)).await
+    let watermark = locate_watermark(config);
+    // As at the validator, only an adoption replaces a store that has sent an acknowledgment.
+    let is_bound = watermark.load_version().ok().flatten().is_some_and(|named| named.counter > 0);
+    let watermark = (is_adoption || !is_bound).then_some(watermark);
+    save_version(&objects, watermark, StoreVersion::new(id)).await
+}
+
+pub(crate) fn locate_watermark(config: &Config) -> StoreWatermark {
+    StoreWatermark::new(&config.key, config.store.location.as_ref())
 }
 
 /// Fails if `store` is a directory without an identity, so that nothing is written to a mount point.
@@ -64,6 +72,7 @@ pub(crate) async fn load_version(objects: &ObjectStore) -> Result<StoreVersion> 
 pub(crate) async fn acknowledge_records(
     source: &Source,
     store: &SegmentStore,
+    watermark: &StoreWatermark,
     version: &mut StoreVersion,
     last_number: Option<u64>,
     end: ArchivePosition,
@@ -73,7 +82,7 @@ pub(crate) async fn acknowledge_records(
     ensure!(is_current, "{location}/{VERSION_NAME} has been replaced");
     source.send_acknowledgment(*version, None).await?;
     *version = version.create_next(rand::random());
-    save_version(objects, *version).await?;
+    save_version(objects, Some(watermark.clone()), *version).await?;
     store.check_segment(last_number).await?;
     source.send_acknowledgment(*version, Some(end)).await
 }
@@ -88,9 +97,15 @@ pub(crate) async fn verify_identity(objects: &ObjectStore) -> Result<()> {
     Ok(())
 }
 
-async fn save_version(objects: &ObjectStore, version: StoreVersion) -> Result<()> {
+async fn save_version(
+    objects: &ObjectStore,
+    watermark: Option<StoreWatermark>,
+    version: StoreVersion,
+) -> Result<()> {
     objects.write_object(VERSION_NAME, encode_envelope(MAGIC, &version)).await?;
-    objects.check_volume().await
+    objects.check_volume().await?;
+    let Some(watermark) = watermark else { return Ok(()) };
+    tokio::task::spawn_blocking(move || watermark.save_version(version)).await?
 }
 
 fn describe_absence(location: &str) -> String {

@@ -17,6 +17,7 @@ mod source;
 mod store;
 mod verify;
 mod volume;
+mod watermark;
 
 pub use config::Config;
 pub use identity::initialize_store;
@@ -26,3 +27,4 @@ pub use source::Source;
 pub use store::{ObjectStore, StoreConfig};
 pub use verify::{Discontinuity, ExportSummary, verify_export};
 pub use volume::DataLayout;
+pub use watermark::StoreWatermark;

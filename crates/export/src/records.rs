@@ -15,7 +15,7 @@ use tokio::{
 };
 
 use crate::{
-    SegmentStore, Source,
+    SegmentStore, Source, StoreWatermark,
     health::{
         Activity::{RecordDownload, SegmentUpload},
         Health,
@@ -36,6 +36,7 @@ const REPAIR_POLL_INTERVAL: Duration = Duration::from_secs(2);
 pub(crate) async fn export_records(
     source: &Source,
     store: &SegmentStore,
+    watermark: &StoreWatermark,
     interval: Duration,
     health: &Health,
     next_number: &mut u64,
@@ -45,13 +46,20 @@ pub(crate) async fn export_records(
     *next_number = free_number.max(*next_number);
     let (start, omitted) = last.map(|last| (last.compute_end(), last.omitted)).unwrap_or_default();
     let mut version = health.watch_step(RecordDownload, load_version(&store.objects)).await?;
-    // A store that the validator refuses gets no segment.
+    // A store that the watermark or the validator refuses gets no segment.
+    watermark.check_version(version)?;
     source.send_acknowledgment(version, None).await?;
     // The position may have another meaning in a rebuilt archive.
     let list = source.list_records(start.position, 0).await?;
     if list.start == start {
-        let acknowledgment =
-            acknowledge_records(source, store, &mut version, previous_number, start.position);
+        let acknowledgment = acknowledge_records(
+            source,
+            store,
+            watermark,
+            &mut version,
+            previous_number,
+            start.position,
+        );
         health.watch_step(RecordDownload, acknowledgment).await?;
         if list.archive_end == start.position {
             // An upload that was reported as failed has succeeded.
@@ -69,8 +77,14 @@ pub(crate) async fn export_records(
             previous_number = Some(*next_number);
             *next_number += 1;
             counter!("quorumpay_exporter_records_total").increment(record_count as u64);
-            let acknowledgment =
-                acknowledge_records(source, store, &mut version, previous_number, end.position);
+            let acknowledgment = acknowledge_records(
+                source,
+                store,
+                watermark,
+                &mut version,
+                previous_number,
+                end.position,
+            );
             health.watch_step(SegmentUpload, acknowledgment).await?;
             health.record_success(SegmentUpload);
         }

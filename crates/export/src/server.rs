@@ -18,7 +18,7 @@ use crate::{
     Config, ObjectStore, SegmentStore, Source,
     checkpoints::export_checkpoints,
     health::{Activity, Health},
-    identity::{check_directory, load_version},
+    identity::{check_directory, load_version, locate_watermark},
     records::export_records,
     segment::LAYOUT,
 };
@@ -69,8 +69,10 @@ pub async fn run_export(config: &Config, readiness: Readiness) -> Result<Infalli
         anyhow::Ok(Source { network: store.network.clone(), connection })
     };
     let (interval, mut next_number) = (config.get_segment_interval(), 0);
+    let watermark = locate_watermark(config);
     let run_record_session = async || {
-        export_records(&connect_source().await?, &store, interval, &health, &mut next_number).await
+        let source = connect_source().await?;
+        export_records(&source, &store, &watermark, interval, &health, &mut next_number).await
     };
     let (interval_s, mut pending) = (config.get_checkpoint_interval_s(), None);
     let run_checkpoint_session = async || {

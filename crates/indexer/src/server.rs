@@ -4,7 +4,7 @@ use std::{net::SocketAddr, num::NonZeroUsize, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use quorumpay_client::{DelegateCredential, KeyFollower};
-use quorumpay_export::ObjectStore;
+use quorumpay_export::{ObjectStore, StoreWatermark};
 use quorumpay_http::HttpListener;
 use quorumpay_protocol::{Network, ValidatorIndex};
 use quorumpay_service::{
@@ -20,6 +20,7 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
     Config,
+    acknowledgment::{advance_watermark, maintain_watermark},
     backfill::ExportReader,
     follower::Follower,
     gaps::GapTracker,
@@ -76,7 +77,12 @@ pub fn initialize_store(
     is_adoption: bool,
 ) -> anyhow::Result<()> {
     let mode = if is_adoption { OpenMode::Adopt } else { OpenMode::Create };
-    open_store(config, network, mode).map(drop)
+    let store = open_store(config, network, mode)?;
+    locate_watermark(config).save_version(store.get_log().load_store_version(None)?)
+}
+
+fn locate_watermark(config: &Config) -> StoreWatermark {
+    StoreWatermark::new(&config.key, &config.data_directory)
 }
 
 fn open_store(config: &Config, network: &Network, mode: OpenMode) -> anyhow::Result<HistoryStore> {
@@ -106,7 +112,15 @@ impl Indexer {
             .context("configuration key `key`")?;
         let validators = config.list_sources(network.get_committee())?;
         let access = AccessPolicy::load(config, *network.get_id())?;
-        let store = open_store(config, &network, OpenMode::Run)?;
+        let mut store = open_store(config, &network, OpenMode::Run)?;
+        let watermark = locate_watermark(config);
+        match watermark.check_version(store.get_log().load_store_version(None)?) {
+            Ok(()) => advance_watermark(&store, &watermark)?,
+            Err(error) => {
+                tracing::error!("{error:#}");
+                store.is_outdated = true;
+            }
+        }
         let (store, draining) = (Arc::new(store), CancellationToken::new());
         let sources = Arc::new(Sources::new(
             network.clone(),
@@ -183,6 +197,9 @@ fn start_tasks(
     let exports: Vec<_> = config.exports.iter().map(open_export).collect::<Result<_, _>>()?;
     for export in &exports {
         tasks.spawn(export.clone().run());
+    }
+    if !sources.store.is_outdated {
+        tasks.spawn(maintain_watermark(sources.store.clone(), locate_watermark(config)));
     }
     tasks.spawn(maintain_log(sources.store.clone()));
     tasks.spawn(sources.clone().monitor_readiness());

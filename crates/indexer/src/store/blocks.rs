@@ -15,6 +15,8 @@ const LENGTH_BYTES: usize = size_of::<u64>();
 const SYNC_STEP_BYTES: usize = 4 << 20;
 /// Far above the size of a commit at the peak rate.
 const MAX_SEARCHED_BYTES: u64 = 64 << 20;
+/// The consecutive frames that damage may cover: a megabyte of the smallest commits.
+const MAX_DAMAGED_FRAMES: u64 = 1 << 14;
 
 /// Appends the checksum of `bytes[start..]`. `seed` names the block, so that it is valid nowhere else.
 pub fn append_checksum(bytes: &mut Vec<u8>, start: usize, seed: u64) {
@@ -96,7 +98,16 @@ impl Frame {
         // The next frame may be damaged too. An unwritten length is zero.
         let ends_early = find_block(0)
             .is_some_and(|block| !block.is_empty() && LENGTH_BYTES + block.len() < bytes.len());
+        // So may several, and the intact last one then has a later seed.
+        let is_last_frame = |start: usize| {
+            let block =
+                find_block(start).filter(|each| start + LENGTH_BYTES + each.len() == bytes.len());
+            block.is_some_and(|block| {
+                (seed..seed + MAX_DAMAGED_FRAMES).any(|seed| is_intact(block, seed))
+            })
+        };
         Ok(ends_early
+            || (0..bytes.len()).any(is_last_frame)
             || (0..bytes.len()).filter_map(find_block).any(|block| is_intact(block, seed)))
     }
 
@@ -143,5 +154,23 @@ impl SequentialWriter {
         self.offset = self.get_length();
         self.buffer.clear();
         Ok(self.file.sync()?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorumpay_storage::{Disk, MemoryMachine, OpenMode};
+
+    use super::*;
+
+    #[test]
+    fn intact_frame_after_several_zeroed_ones_is_found() {
+        let file = MemoryMachine::new(0).create_disk().open_file("log", OpenMode::Create).unwrap();
+        let frames =
+            Vec::from_iter((0..5).map(|seed| build_frame(seed, |bytes| bytes.extend([9; 50]))));
+        file.write_all_at(&vec![0; frames[..4].concat().len()], 0).unwrap();
+        assert!(!Frame::may_follow(&*file, 0, 1).unwrap());
+        file.write_all_at(&frames[4], file.get_length().unwrap()).unwrap();
+        assert!(Frame::may_follow(&*file, 0, 1).unwrap());
     }
 }

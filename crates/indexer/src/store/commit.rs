@@ -67,6 +67,7 @@ impl HistoryStore {
         let ids = Vec::from_iter(records.iter().map(HashedRecord::compute_id));
         let mut numbers = RecordNumbers::from_iter(ids.iter().map(|id| (*id, None)));
         numbers.extend(self.find_known_records(&ids)?);
+        let foreign_slots = self.list_foreign_slots(&records);
         let select = |(id, record)| Some((id, self.filter.select_transfers(record)?));
         let selected: Vec<_> = ids.into_par_iter().zip(records).filter_map(select).collect();
         // No partition has had format version 3, and none counts every recipient's expired credits.
@@ -91,6 +92,8 @@ impl HistoryStore {
             }
             self.publish_entries(&mut writer, &entries, index_entries, end)?;
         }
+        (foreign_slots.par_iter().with_min_len(MIN_LOOKUPS_PER_TASK))
+            .for_each(|slot| self.log.accounts.record_arrival(slot));
         numbers.extend(
             entries.iter().map(|entry| entry.listed_id).zip((first.get_record_count()..).map(Some)),
         );
@@ -103,6 +106,16 @@ impl HistoryStore {
         counter!("quorumpay_indexer_transfers_total").increment(transfer_count as u64);
         histogram!("quorumpay_indexer_commit_seconds").record(start_time.elapsed());
         Ok(numbers)
+    }
+
+    /// Returns the slots of senders outside the filter. Without a retention, the indexes suffice for those.
+    fn list_foreign_slots(&self, records: &[HashedRecord]) -> Vec<Slot> {
+        if !self.has_retention || !self.is_filtered() {
+            return Vec::new();
+        }
+        let transfers = records.par_iter().flat_map_iter(|hashed| &hashed.record.transfers);
+        let slots = transfers.map(|transfer| *transfer.get_slot());
+        slots.filter(|slot| !self.filter.contains_account(&slot.sender)).collect()
     }
 
     /// Marks the first occurrence in `records` of each slot that is neither indexed nor expired, and drops
@@ -138,7 +151,7 @@ impl HistoryStore {
         // An expired slot enters its sender's gap before it leaves the index.
         let has_expired = self.log.get_gap(&slot.sender).has_expired(slot.sequence);
         if has_expired && !is_gap_exact {
-            // Only a later transfer is known to have expired. If this one is new, a gap must count it.
+            // The gap may have forgotten this sequence. If the transfer is new, a comparison must count it.
             self.log
                 .save_comparison(Comparison { is_outdated: true, ..self.log.load_comparison()? })?;
         }

@@ -7,6 +7,8 @@ use quorumpay_service::read_unix_time;
 use super::{Result, StoreError, log::RecordLog};
 
 const ID_KEY: &str = "store_id";
+/// The version that the watermark beside the key follows.
+const LOCAL_VERSION_KEY: &str = "store_version/local";
 const PARTITION_KEY: &str = "partition";
 const HAS_PARQUET_KEY: &str = "has_parquet";
 
@@ -61,13 +63,18 @@ impl RecordLog {
         self.load_metadata(ID_KEY)
     }
 
-    pub fn load_store_version(&self, source: ValidatorIndex) -> Result<StoreVersion> {
+    /// Returns the version for `source`, or for the watermark.
+    pub fn load_store_version(&self, source: Option<ValidatorIndex>) -> Result<StoreVersion> {
         let id = self.load_store_id()?.ok_or(StoreError::Unidentified)?;
         let stored: Option<StoreVersion> = self.load_metadata(&build_version_key(source))?;
         Ok(stored.filter(|version| version.id == id).unwrap_or(StoreVersion::new(id)))
     }
 
-    pub fn save_store_version(&self, source: ValidatorIndex, version: StoreVersion) -> Result<()> {
+    pub fn save_store_version(
+        &self,
+        source: Option<ValidatorIndex>,
+        version: StoreVersion,
+    ) -> Result<()> {
         self.save_metadata(&build_version_key(source), &Some(version))?;
         self.sync_changes()?;
         self.check_files()
@@ -83,6 +90,6 @@ impl RecordLog {
     }
 }
 
-fn build_version_key(source: ValidatorIndex) -> String {
-    format!("store_version/{source}")
+fn build_version_key(source: Option<ValidatorIndex>) -> String {
+    source.map_or(LOCAL_VERSION_KEY.into(), |source| format!("store_version/{source}"))
 }

@@ -104,6 +104,9 @@ pub struct HistoryStore {
     exported_numbers: Mutex<NumberSet>,
     record_ids: RecordIdCache,
     min_replay_bytes: u64,
+    has_retention: bool,
+    /// Whether the watermark names another store, so that this one acknowledges nothing.
+    pub is_outdated: bool,
     /// Held during a commit. `None` after a failed one, when the log and the indexes may disagree.
     writer: Mutex<Option<IndexWriter>>,
     /// Released last.
@@ -282,21 +285,39 @@ pub(crate) mod tests {
     }
 
     #[test]
-    fn partition_keeps_no_list_of_foreign_sequences_and_indexes_no_expired_transfer_again() {
-        let (directory, keys) = (tempfile::tempdir().unwrap(), TestNetwork::new(4, &[1]));
-        let mut store = Arc::into_inner(open_store(directory.path())).unwrap();
-        let hash = Partition::hash_account(&TestNetwork::derive_address(0));
-        store.filter.partition = Partition { first: hash, last: hash };
-        store.log.bind_partition(store.filter.partition, OpenMode::Create).unwrap();
-        let transfers = [(0, 0, 1), (1, 3, 0), (1, 7, 0)].map(|(sender, sequence, recipient)| {
-            keys.sign_transfer(sender, sequence, &[(recipient, 1)])
-        });
-        let record = keys.certify_batch(&transfers).verify(&keys.network).unwrap();
-        store.commit_records(vec![record.clone()], RecordOrigin::Source).unwrap();
-        assert!(store.expire_records(1).unwrap());
-        store.commit_records(vec![record], RecordOrigin::Export).unwrap();
-        assert_eq!(store.get_record_numbers().unwrap(), 1..1);
-        assert!(store.log.get_gap(&TestNetwork::derive_address(1)).unexpired_sequences.is_empty());
+    fn filtered_store_indexes_a_late_credit_once_and_lists_no_dropped_sequence() {
+        let keys = TestNetwork::new(4, &[1]);
+        let [merchant, customer] = [0, 1].map(TestNetwork::derive_address);
+        let hash = Partition::hash_account(&merchant);
+        let certify = |sequences: std::ops::Range<u64>| {
+            // Each second transfer pays the merchant.
+            let sign =
+                |sequence| keys.sign_transfer(1, sequence, &[(sequence as usize % 2 * 2, 1)]);
+            let transfers = Vec::from_iter(sequences.map(sign));
+            vec![keys.certify_batch(&transfers).verify(&keys.network).unwrap()]
+        };
+        for filter in [
+            AccountFilter {
+                partition: Partition { first: hash, last: hash },
+                ..Default::default()
+            },
+            AccountFilter { accounts: Some([merchant].into()), ..Default::default() },
+        ] {
+            let directory = tempfile::tempdir().unwrap();
+            let mut store = Arc::into_inner(open_store(directory.path())).unwrap();
+            store.log.bind_partition(filter.partition, OpenMode::Create).unwrap();
+            (store.filter, store.has_retention) = (filter, true);
+            for (sequences, end) in [(0..2, 1), (4..200, 2), (2..4, 3), (0..200, 3)] {
+                store.commit_records(certify(sequences), RecordOrigin::Source).unwrap();
+                assert_eq!(store.get_record_numbers().unwrap().end, end);
+                store.expire_records(end).unwrap();
+            }
+            assert_eq!(store.log.get_gap(&merchant).expired_credit_count, 100);
+            let ranges = store.log.get_gap(&customer).unexpired_sequences;
+            itertools::assert_equal(ranges, std::iter::once(200..u64::MAX));
+            store.commit_records(certify(0..199), RecordOrigin::Export).unwrap();
+            assert_eq!(store.get_record_numbers().unwrap(), 3..3);
+        }
     }
 
     #[test]

@@ -96,6 +96,8 @@ impl HistoryStore {
         }
         let store = Self {
             filter,
+            has_retention: config.get_retention().is_some(),
+            is_outdated: false,
             progress_marks: log.load_progress_marks()?.into(),
             network_time_ms: Default::default(),
             sessions: Sessions::start(&log)?,

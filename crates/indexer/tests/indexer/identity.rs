@@ -59,6 +59,12 @@ async fn version_of_a_copied_or_second_log_follows_the_original_only_after_its_a
         let second = index_payments(&mut fixture, 1..2).await;
         assert!(second.can_follow(first) && !first.can_follow(second));
         fixture.swap_volume("data/log");
+        // On another host, only the validator can tell the two apart.
+        for entry in fs::read_dir(fixture.get_path("")).unwrap().map(Result::unwrap) {
+            if entry.file_name().to_str().unwrap().starts_with("indexer.key.store-") {
+                fs::remove_file(entry.path()).unwrap();
+            }
+        }
         for is_adopted in [false, true] {
             if is_adopted {
                 fixture.initialize_store(true).unwrap();
@@ -89,4 +95,35 @@ async fn restored_log_is_refused_while_the_indexes_cover_later_records() {
     fs::remove_dir_all(fixture.get_path("data/indexes")).unwrap();
     fixture.restart_indexer();
     fixture.wait_for_credits(20, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn earlier_log_under_a_mount_point_is_presented_to_no_validator() {
+    for is_copy in [true, false] {
+        let mut fixture = Fixture::start();
+        fixture.stop_indexer().await;
+        if is_copy {
+            copy_log(&fixture);
+        } else {
+            fixture.swap_volume("data/log");
+            fixture.reset_store();
+        }
+        index_payments(&mut fixture, 0..1).await;
+        fixture.swap_volume("data/log");
+        fixture.archives[0].lock().last_acknowledgment = None;
+        // It catches up, which must not make it the real store at its next start.
+        for count in 2..4 {
+            fixture.append_payments(count - 1..count);
+            fixture.restart_indexer();
+            fixture.wait_for_credits(count, 0).await;
+            tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+            fixture.stop_indexer().await;
+            assert!(fixture.archives[0].lock().last_acknowledgment.is_none());
+        }
+        fixture.swap_volume("data/log");
+        index_payments(&mut fixture, 3..4).await;
+        fixture.swap_volume("data/log");
+        fixture.initialize_store(true).unwrap();
+        index_payments(&mut fixture, 4..5).await;
+    }
 }

@@ -127,7 +127,7 @@ async fn partition_counts_the_pruned_and_the_expired_credits_from_another_partit
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn late_credit_from_another_partition_is_indexed_or_counted_as_missing() {
+async fn late_credit_from_another_partition_is_indexed() {
     let mut fixture = Fixture::start();
     fixture.stop_indexer().await;
     fixture.append_payments(0..100);
@@ -148,8 +148,8 @@ async fn late_credit_from_another_partition_is_indexed_or_counted_as_missing() {
         )])
     });
     fixture.publish_entries(0, late).await;
-    fixture.wait_for_credits(99, 1).await;
-    assert_eq!(fixture.read_feed(None).await.0, [91]);
+    fixture.wait_for_credits(100, 0).await;
+    assert_eq!(fixture.read_feed(None).await.0, [2, 91]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -268,3 +268,24 @@ async fn restore_imports_the_transfers_after_the_gap_of_an_indexer() {
     let result = create_wallets(&cluster.test, None).run_command("wallet restore --wallet payer");
     assert_eq!(result["missing_transfer_count"], cluster.transfer_count - retained_count);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn validator_without_a_binding_gets_no_earlier_export_from_under_a_mount_point() {
+    let (mut cluster, mut exporter) = (PruningCluster::start().await, Exporter::new());
+    let store = exporter.build_store_table("export");
+    let [path, earlier_path] = ["export", "earlier"].map(|name| exporter.shell.get_path(name));
+    exporter.initialize_and_start(&cluster.test, &store);
+    exporter.kill();
+    fs::rename(&path, &earlier_path).unwrap();
+    exporter.initialize_and_start(&cluster.test, &store);
+    exporter.kill();
+    fs::remove_dir_all(&path).unwrap();
+    fs::rename(earlier_path, path).unwrap();
+    add_history_key(&cluster.test, &exporter.public_key).await;
+    exporter.start(&cluster.test, &store);
+    exporter.wait_for_failure("names another store").await;
+    cluster.pay_until_pruned(&[1, 2, 3]).await;
+    assert_eq!(cluster.count_pruned_records(0).await, 0);
+    exporter.shell.run_command(&format!("{INIT_COMMAND} --adopt"));
+    cluster.pay_until_pruned(&[0]).await;
+}

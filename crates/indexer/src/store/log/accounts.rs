@@ -74,6 +74,14 @@ impl AccountTable {
         account.holes &= !1_u64.unbounded_shl((account.sequence_end - end).min(64) as u32);
     }
 
+    /// Records a durable or dropped transfer of a sender outside the filter, if the log has had one of its
+    /// transfers. So its gap lists only sequences that may still arrive, and not every dropped one.
+    pub fn record_arrival(&self, slot: &Slot) {
+        if let Some(account) = self.get_shard(&slot.sender).write().get_mut(&slot.sender) {
+            account.gap.get_or_insert_default().record_arrival(slot.sequence);
+        }
+    }
+
     pub fn get_gap(&self, address: &Address) -> AccountGap {
         let shard = self.get_shard(address).read();
         shard.get(address).and_then(|account| account.gap.as_deref().cloned()).unwrap_or_default()

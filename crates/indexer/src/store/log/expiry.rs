@@ -119,10 +119,9 @@ impl RecordLog {
             for ExpiredRecord { chain, slots, recipients } in &records {
                 for slot in slots.iter().filter(|slot| is_own(&slot.sender)) {
                     self.accounts.update_gap(&slot.sender, |gap| {
-                        match partition.contains_account(&slot.sender) {
-                            true => gap.expire_transfer(slot.sequence),
-                            // Most of its sequences never arrive, so a list of those would grow for ever.
-                            false => gap.expired_end = gap.expired_end.max(slot.sequence + 1),
+                        gap.expire_transfer(slot.sequence);
+                        if !partition.contains_account(&slot.sender) {
+                            gap.limit_ranges();
                         }
                     });
                 }

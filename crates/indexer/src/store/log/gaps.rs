@@ -13,6 +13,8 @@ use crate::{
 
 const COMPARISON_KEY: &str = "comparison";
 const FILL_END_KEY: &str = "fill_end";
+/// Bounds the memory for a sender in another partition, whose arrivals since the snapshot a restart forgets.
+const MAX_FOREIGN_RANGES: usize = 256;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AccountGap {
@@ -26,7 +28,8 @@ pub struct AccountGap {
     /// What a checkpoint includes, and the log has never had.
     pub missing_transfer_count: u64,
     pub missing_credit_count: u64,
-    /// The sequences below `expired_end` that have not expired: they arrived later, or not yet.
+    /// The sequences below `expired_end` that have not expired: they arrived later, or not yet. For a
+    /// sender outside the filter, it has all sequences up to `u64::MAX` that have not arrived.
     #[borsh(serialize_with = "write_ranges", deserialize_with = "read_ranges")]
     pub unexpired_sequences: NumberSet,
     /// The position after the last expired credit, or 0 if that has expired before release 0.6.0. Only an
@@ -67,12 +70,33 @@ impl AccountGap {
     }
 
     pub(super) fn expire_transfer(&mut self, sequence: Sequence) {
-        if sequence < self.expired_end {
+        if sequence < self.expired_end || self.is_tracking_arrivals() {
             self.unexpired_sequences.remove(sequence.0..sequence.0 + 1);
         } else if sequence > self.expired_end {
             self.unexpired_sequences.insert(self.expired_end.0..sequence.0);
         }
         self.expired_end = self.expired_end.max(sequence + 1);
+    }
+
+    fn is_tracking_arrivals(&self) -> bool {
+        self.unexpired_sequences.contains(&(u64::MAX - 1))
+    }
+
+    /// Records that the log has the transfer of a sender outside the filter, or that the filter has dropped it.
+    pub(super) fn record_arrival(&mut self, sequence: Sequence) {
+        if !self.is_tracking_arrivals() {
+            self.unexpired_sequences.insert(self.expired_end.0..u64::MAX);
+        }
+        self.unexpired_sequences.remove(sequence.0..sequence.0 + 1);
+    }
+
+    /// Forgets the oldest ranges beyond [`MAX_FOREIGN_RANGES`].
+    pub(super) fn limit_ranges(&mut self) {
+        while self.unexpired_sequences.len() > MAX_FOREIGN_RANGES
+            && let Some(oldest) = self.unexpired_sequences.first().cloned()
+        {
+            self.unexpired_sequences.remove(oldest);
+        }
     }
 }
 
