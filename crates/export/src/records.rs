@@ -42,7 +42,7 @@ pub(crate) async fn export_records(
     next_number: &mut u64,
 ) -> Result<Infallible> {
     let (free_number, last) = health.watch_step(RecordDownload, store.find_end()).await?;
-    let mut previous_number = free_number.checked_sub(1);
+    let (mut previous_number, last) = last.unzip();
     *next_number = free_number.max(*next_number);
     let (start, omitted) = last.map(|last| (last.compute_end(), last.omitted)).unwrap_or_default();
     let mut version = health.watch_step(RecordDownload, load_version(&store.objects)).await?;

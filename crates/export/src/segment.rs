@@ -97,7 +97,7 @@ impl SegmentStore {
     }
 
     /// Returns the next free number, and the last readable header, whose segment is durable.
-    pub(crate) async fn find_end(&self) -> Result<(u64, Option<SegmentHeader>)> {
+    pub(crate) async fn find_end(&self) -> Result<(u64, Option<(u64, SegmentHeader)>)> {
         self.objects.bind_volume().await?;
         let mut next_number = 0;
         for group in self.objects.list_numbers(DIRECTORY).await?.into_iter().rev() {
@@ -106,7 +106,7 @@ impl SegmentStore {
                 next_number = next_number.max(number.saturating_add(1));
                 if let Some(header) = self.read_header_unless_damaged(number).await? {
                     self.objects.sync_object(&get_segment_name(number)).await?;
-                    return Ok((next_number, Some(header)));
+                    return Ok((next_number, Some((number, header))));
                 }
             }
         }
