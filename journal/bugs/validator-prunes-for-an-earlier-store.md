@@ -17,6 +17,6 @@
 
 **Tests.** `earlier_log_under_a_mount_point_is_presented_to_no_validator`, `validator_without_a_binding_gets_no_earlier_export_from_under_a_mount_point`.
 
-**Cost.** One small synced file for each segment, or every 5 s for an indexer with new records.
+**Cost.** One small synced file for each segment, or every 5 s for an indexer with new records. After a mistaken `init` on a mount point, the real store needs `init --adopt`.
 
 **Limits.** If the validator has no binding and the watermark is absent too, the first store is still accepted. So is a copy that the real store has never run ahead of.

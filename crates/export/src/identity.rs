@@ -38,11 +38,7 @@ pub async fn initialize_store(config: &Config, is_adoption: bool) -> Result<()> 
         true => StoreId::new_adopted(rand::random(), read_unix_time()),
         false => StoreId::new(rand::random()),
     };
-    let watermark = locate_watermark(config);
-    // As at the validator, only an adoption replaces a store that has sent an acknowledgment.
-    let is_bound = watermark.load_version().ok().flatten().is_some_and(|named| named.counter > 0);
-    let watermark = (is_adoption || !is_bound).then_some(watermark);
-    save_version(&objects, watermark, StoreVersion::new(id)).await
+    save_version(&objects, &locate_watermark(config), StoreVersion::new(id)).await
 }
 
 pub(crate) fn locate_watermark(config: &Config) -> StoreWatermark {
@@ -82,7 +78,7 @@ pub(crate) async fn acknowledge_records(
     ensure!(is_current, "{location}/{VERSION_NAME} has been replaced");
     source.send_acknowledgment(*version, None).await?;
     *version = version.create_next(rand::random());
-    save_version(objects, Some(watermark.clone()), *version).await?;
+    save_version(objects, watermark, *version).await?;
     store.check_segment(last_number).await?;
     source.send_acknowledgment(*version, Some(end)).await
 }
@@ -99,12 +95,12 @@ pub(crate) async fn verify_identity(objects: &ObjectStore) -> Result<()> {
 
 async fn save_version(
     objects: &ObjectStore,
-    watermark: Option<StoreWatermark>,
+    watermark: &StoreWatermark,
     version: StoreVersion,
 ) -> Result<()> {
     objects.write_object(VERSION_NAME, encode_envelope(MAGIC, &version)).await?;
     objects.check_volume().await?;
-    let Some(watermark) = watermark else { return Ok(()) };
+    let watermark = watermark.clone();
     tokio::task::spawn_blocking(move || watermark.save_version(version)).await?
 }
 

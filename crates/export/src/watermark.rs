@@ -34,7 +34,7 @@ impl StoreWatermark {
         Self { directory, name: format!("{key_name}.store-{hash:016x}") }
     }
 
-    pub(crate) fn load_version(&self) -> Result<Option<StoreVersion>> {
+    fn load_version(&self) -> Result<Option<StoreVersion>> {
         let bytes = read_file(&OsDisk::new(&self.directory), &self.name)?;
         Ok(bytes.map(|bytes| decode_envelope(MAGIC, &self.name, &bytes)).transpose()?)
     }

@@ -4,7 +4,7 @@ use std::{fs, net::TcpListener, path::PathBuf};
 
 use futures::FutureExt;
 use quorumpay_export::{ExportSummary, StoreConfig, initialize_store, run_export, verify_export};
-use quorumpay_protocol::{CheckpointRank, message::Rejection};
+use quorumpay_protocol::CheckpointRank;
 use quorumpay_service::Readiness;
 use tokio::task::spawn_blocking;
 
@@ -314,13 +314,15 @@ async fn export_continues_on_a_volume_that_is_mounted_before_the_first_segment()
     fixture.archives[0].lock().checkpoint = None;
     fixture.swap_volume("export");
     fixture.create_export().await;
-    fixture.archives[0].lock().is_rejecting = true;
+    // The last `init` names the real store, and the mount point keeps the other one.
+    fixture.swap_volume("export");
+    initialize_store(&fixture.build_exporter_config(), true).await.unwrap();
+    fixture.swap_volume("export");
     fixture
         .run_exporter(async |readiness| {
-            wait_for_failure(&readiness, &Rejection::NotActive.to_string()).await;
+            wait_for_failure(&readiness, "names another store").await;
             fixture.swap_volume("export");
             fixture.append_payments(9..10);
-            fixture.archives[0].lock().is_rejecting = false;
             wait_until(|| fixture.archives[0].lock().acknowledged_count == 10).await;
         })
         .await;
