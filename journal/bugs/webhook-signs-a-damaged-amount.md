@@ -11,3 +11,4 @@
 **Test.** `damaged_outbox_is_refused_instead_of_signed`.
 
 **Cost.** 8 bytes of memory for each page, and one pass over the file after a crash or the upgrade. A damaged outbox stops the process.
+A backlog of 20,001 took 3.3, 2.9 and 4.3 s with a development build, and 2.4, 2.4 and 2.5 s with the release build of 0.5.0, alternately on 4 busy cores with 4 validators. The builds differ, so this only bounds the cost.

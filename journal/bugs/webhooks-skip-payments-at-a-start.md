@@ -18,4 +18,5 @@ The outbox lists its complete addresses, and the history of each other one is re
 
 **Tests.** `only_init_skips_payments`, `added_address_gets_its_payments_since_the_start_of_the_endpoint`.
 
-**Cost.** Two requests to each indexer for each added address, and its history if it has a credit. An outbox of 0.5.0 takes the addresses of its first start as complete.
+**Cost.** Two requests to each indexer for each added address, and its history if it has a credit. With one payment each, 1 added address took 0.05 s from the start, and 3,000 took 8.1 s (one run each, a development build, 4 validators on 4 busy cores).
+An outbox of 0.5.0 takes the addresses of its first start as complete.
