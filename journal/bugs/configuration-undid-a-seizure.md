@@ -23,6 +23,10 @@ Only `--discard all` starts anew, and lists the seizures to keep. A baseline tha
 The first version let a routine configuration take effect alone. In simulator seed 441, a validator missed a `--discard all` that had kept a seizure in its baseline, and got its successor first. That ended the
 earlier seizure there. A successor now waits for such a baseline, which every source lists before it.
 
+In seed 2781, a routine baseline omitted an account's freeze because a seizure had replaced it, and a validator that had shed the seizure was left with neither. `issuer configure` drafted such a baseline even if only
+one validator had the seizure. It now first has a quorum store its entries (`draft_of_a_configuration_spreads_the_seizures_that_it_omits`). `submit` and relays send a seizure before the configuration, so only a delegate
+that bypasses them leaves one of the other validators briefly without an order. The simulator's issuer sends entries in any order, so its routine baselines are now drafts from before the seizure, and keep the freeze.
+
 ## Tests
 
 `KeepEarlierSeizures`, `AdoptEarlierSeizures` and `RequireLastBaseline` each have a counterexample in `crates/model/tests/freeze.rs`. The simulator's issuer built each baseline from its own perfect knowledge, and now lists no seizure in three of four.

@@ -392,6 +392,26 @@ async fn stranded_amount_outlasts_a_recovery_that_abstains() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn draft_of_a_configuration_spreads_the_seizures_that_it_omits() {
+    let (test, shell) = (TestCluster::start(&[1000, 100]).await, Shell::new());
+    configure_issuer(&test, &shell);
+    test.kill_relays().await;
+    test.get_validator(3).kill().await.unwrap();
+    shell.run_command(&format!(
+        "issuer seize {} --reference case-17 {KEYS}",
+        format_address(&test, 1)
+    ));
+    test.get_validator(3).start().unwrap();
+    test.get_relay(3).start().unwrap();
+    test.wait_for_status(3, |status| status.phase == Phase::Active).await;
+    test.get_validator(0).kill().await.unwrap();
+    let configure = build_configure_command(&shell, &format_address(&test, 0));
+    shell.run_command(&format!("{configure} --output next"));
+    let transfer = test.keys.sign_transfer(1, 0, &[(0, 1)]);
+    assert_eq!(test.request_vote(3, &transfer).await.reasons, [RefusalReason::Frozen]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn freeze_holds_across_a_restart_an_installation_and_a_recovery() {
     let validator_settings = toml::toml! { checkpoint_interval_s = 1 archive_limit_bytes = 2000 };
     let configure = |options| ClusterOptions { validator_settings, ..options };

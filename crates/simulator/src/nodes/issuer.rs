@@ -243,16 +243,15 @@ impl IssuerNode {
             self.sign_order(0, OrderState::Seized);
             (1..TARGETS.len()).for_each(|target| self.sign_order(target, OrderState::Unfrozen));
         } else if random.random_ratio(1, 40) {
-            // A routine configuration lists no seizure. The others follow a theft, and list each.
+            // A routine configuration is drafted as if before every seizure. The others follow a theft, and list each.
             let is_routine = random.random_ratio(3, 4);
             let effective =
                 self.orders.iter().zip(&self.query.addresses).filter_map(|(orders, address)| {
                     let order = *orders
                         .iter()
+                        .filter(|order| !is_routine || order.state != OrderState::Seized)
                         .max_by_key(|order| (order.state == OrderState::Seized, order.version))?;
-                    let is_kept = is_routine && order.state == OrderState::Seized;
-                    (order.state != OrderState::Unfrozen && !is_kept)
-                        .then(|| build_list(order, *address))
+                    (order.state != OrderState::Unfrozen).then(|| build_list(order, *address))
                 });
             self.config_number += 1;
             self.test.validator_keys.clone_from(&environment.scenario.validator_keys);

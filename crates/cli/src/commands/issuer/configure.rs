@@ -81,6 +81,8 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
             .extend(list_order_lists(load_proposal(&network, path)?.get_entries().to_vec()));
     }
     arguments.client.run_client(&network, async |client| {
+        // The baseline omits a seized account's freeze, so a quorum must have the seizure first.
+        client.fetch_quorums(&terms.treasuries[..1]).await?;
         let proposal = Proposal::draft_config(&network, client.get_table(), terms)?;
         write_draft(&network, &proposal, &arguments.output, console)
     })
