@@ -409,6 +409,10 @@ fn refused_long_locks_back_off_and_delay_no_new_lock() {
     cluster.run_for(50 * SECOND);
     let applied_count = cluster.get_status(0).applied_count;
     assert!(applied_count < 100, "{applied_count} of the long transfers were admitted");
+    let batches = cluster.requests.iter().filter_map(|sent| sent.request.get_batch());
+    let offer_count: usize = batches.map(|batch| batch.transfers.len()).sum();
+    // Ten for each lock. Without the backoff, rescans take it past twelve by now.
+    assert!(offer_count < 3000, "the relays have requested {offer_count} votes");
     cluster.lock_transfers(0..4, &sign_transfers(&cluster, 600..620, 1));
     cluster.wait_until(MAX_RECENT_LOCK_AGE + 3 * SECOND, |cluster| {
         let addresses = Vec::from_iter((600..620).map(TestNetwork::derive_address));
