@@ -32,6 +32,9 @@ With 4 validators on 4 cores of a busy machine, `wallet cancel` of an unsigned p
 **A mistake in the fix.** A poll could end a blocked payment whose cancellation was waiting for evidence, and the idle wallet then ran no step that answered the call. Python's
 `test_payment_behind_a_missing_transfer_is_blocked` hung. The dispatcher now runs another step at once.
 
+**Another.** Seed 1511 gave a backup a cancellation and its newer copy's transfer in one lookup. The caller got `Blocked` for a payment that the same step had ended as `Indeterminate`. The poll now reports only
+payments that are still blocked: `backup_reports_no_payment_as_blocked_that_the_same_lookup_ends`.
+
 ## What is left
 
 - No transfer names an expired key, so another device pays it when the user repeats it there: `known_issue_second_device_pays_a_key_that_has_expired_on_the_first`.

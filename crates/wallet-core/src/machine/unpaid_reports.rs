@@ -126,6 +126,7 @@ impl<S: Store> WalletMachine<S> {
 
     /// Ends the detached payments that have their evidence, and forgets the payments that have ended.
     pub(super) fn finish_unpaid_reports(&mut self) {
+        self.state.report_blocked_payments();
         if self.state.detached.count_cancelling() > 0 {
             let is_finished = |each: &QueuedPayment| {
                 each.state.is_cancelling() && !self.lacks_unpaid_evidence(&each.payment.key)

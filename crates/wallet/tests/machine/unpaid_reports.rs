@@ -205,3 +205,23 @@ fn known_issue_backup_makes_a_payment_that_was_cancelled_before_the_first_credit
         "known issue: an address without a credit closes no slot"
     );
 }
+
+#[test]
+fn backup_reports_no_payment_as_blocked_that_the_same_lookup_ends() {
+    let mut model = Model::new(100);
+    let store = create_store(KeyOrigin::Generated);
+    let mut newer = open_device(&mut model, store.clone(), 0);
+    let mut other = open_device(&mut model, create_store(KeyOrigin::Generated), 1);
+    pay_key(&mut model, &mut newer, "earlier").unwrap();
+    newer.enqueue(&[build_payment("a", 1)]).unwrap();
+    newer.commit_changes().unwrap();
+    let backup = store.copy_contents();
+    // The first lookup fetches only this transfer, and the second the two that follow.
+    pay_key(&mut model, &mut other, "b").unwrap();
+    model.cancel_payments(&mut newer, &["a"]).unwrap();
+    model.run_machine(&mut newer);
+    pay_key(&mut model, &mut newer, "a").unwrap();
+    model.is_pruned = true;
+    let results = model.run_machine(&mut model.open_default(backup));
+    assert!(matches!(results[..], [(_, Err(WalletError::Indeterminate(_)))]), "{results:?}");
+}

@@ -21,6 +21,8 @@ pub(crate) struct DetachedPayments {
     indexes: BTreeMap<IdempotencyKey, usize>,
     next_number: u64,
     cancelling_count: usize,
+    /// The payments that have become blocked since the last poll.
+    unreported_keys: Vec<IdempotencyKey>,
 }
 
 impl DetachedPayments {
@@ -83,12 +85,20 @@ impl<S: Store> State<S> {
     /// Takes an `entry` that has left the queue.
     pub(super) fn detach_entry(&mut self, mut entry: QueuedPayment) {
         if !entry.state.is_cancelling() {
-            let key = entry.payment.key.clone();
             entry.state = PaymentState::Blocked;
-            self.results.push((key.clone(), Err(WalletError::Blocked(key))));
+            self.detached.unreported_keys.push(entry.payment.key.clone());
         }
         self.detached.push_entry(self.detached.next_number, entry);
         self.write_detached(self.detached.entries.len() - 1);
+    }
+
+    /// Adds a result for each newly blocked payment, unless a later certificate of the same step has ended it.
+    pub fn report_blocked_payments(&mut self) {
+        for key in std::mem::take(&mut self.detached.unreported_keys) {
+            if self.detached.has_state(&key, PaymentState::is_blocked) {
+                self.results.push((key.clone(), Err(WalletError::Blocked(key))));
+            }
+        }
     }
 
     /// Applies `event` to the detached payments that `is_selected` accepts. One that does not end returns to the queue.
