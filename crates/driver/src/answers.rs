@@ -248,6 +248,10 @@ impl Answers {
                 // A wallet submits the first.
                 evidence.transfers.sort_by_key(|known| std::cmp::Reverse(known.lock_count));
                 let max_lock_count = evidence.transfers.first().map(|most| most.lock_count as u16);
+                // The stream protocol has no count, so a wallet would take a second transfer for a lock of the account.
+                if max_lock_count >= Some(network.get_committee().get_quorum() as u16) {
+                    evidence.transfers.truncate(1);
+                }
                 let transfers = evidence.transfers.into_iter().map(|known| known.signed).collect();
                 let report = states.into_quorum(network).map(|all| SlotReport::new(all, transfers));
                 report.map(|report| {

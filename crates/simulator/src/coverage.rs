@@ -98,6 +98,8 @@ pub enum Counter {
     RelayDecisions,
     WalletCrashes,
     WalletBackupRestores,
+    /// Devices that stop for good while their slot is revoked.
+    LostDevices,
     WalletPayments,
     DevicePayments,
     /// Submissions by a device that owns the slot.

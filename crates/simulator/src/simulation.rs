@@ -18,7 +18,10 @@ use crate::{
     environment::{Draw, Environment, Event, Random, Scheduler, Timer, trace},
     faults::{Fault, schedule_faults},
     network::{ClientId, Delivery, LinkEvent, Links},
-    nodes::{Damage, Device, GatewayNode, Host, IssuerNode, RelayNode, Tag, WalletNode},
+    nodes::{
+        Damage, Device, GatewayNode, Host, IssuerNode, RelayNode, Tag, WalletNode,
+        start_device_loss_step,
+    },
     scenario::{Scenario, WALLET_ACCOUNTS},
     traffic::{Sender, schedule_traffic},
 };
@@ -39,6 +42,8 @@ pub struct Simulation {
     issuer: Option<IssuerNode>,
     trace_hasher: Xxh3,
     convergence_deadline: Duration,
+    /// The next step of the loss of a device, if the run has one.
+    device_loss_step: Option<usize>,
     has_converged: bool,
 }
 
@@ -101,7 +106,9 @@ impl Simulation {
         let issuer =
             (seed.is_multiple_of(3) && !is_directed).then(|| IssuerNode::new(&mut environment));
         environment.scheduler.set_timer(Timer::Convergence, fault_period);
+        let has_device_loss = seed % 3 == 1 && !is_directed && validators.len() <= 7;
         Self {
+            device_loss_step: has_device_loss.then_some(0),
             environment,
             hosts,
             relays,
@@ -353,7 +360,15 @@ impl Simulation {
         let now = self.environment.scheduler.now;
         if self.attacks.iter().all(Attack::is_finished) {
             match self.check_convergence() {
-                Ok(()) => self.has_converged = true,
+                Ok(()) => {
+                    let (environment, wallets) = (&mut self.environment, &mut self.wallets);
+                    let step = self
+                        .device_loss_step
+                        .filter(|step| start_device_loss_step(environment, wallets, *step));
+                    (self.has_converged, self.device_loss_step) =
+                        (step.is_none(), step.map(|step| step + 1));
+                    self.convergence_deadline = now + CONVERGENCE_TIMEOUT;
+                }
                 Err(violation) if now >= self.convergence_deadline => return Err(violation),
                 Err(_) => {}
             }

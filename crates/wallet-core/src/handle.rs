@@ -248,8 +248,9 @@ impl WalletHandle {
 
     /// Also waits for a running restore, and returns at once if the wallet needs one.
     async fn wait_for_state_query(&self) -> Result<Progress, WalletError> {
+        let request_count = self.get_progress()?.query_request_count;
         self.wait_for_progress(|progress| match progress.restore {
-            RestoreState::NotNeeded => progress.is_state_queried,
+            RestoreState::NotNeeded => progress.answered_query_count >= request_count,
             restore => restore.is_stopped(),
         })
         .await

@@ -39,27 +39,49 @@ pub trait Store: Send + 'static {
     /// Announces a read of `key`, to a store that fetches its values in batches. Until it has one,
     /// reading it fails with [`io::ErrorKind::WouldBlock`].
     fn prefetch_value(&self, _key: &[u8]) {}
+
+    /// Returns a value that is the same at each opening of this store, and differs for each copy of it, such as
+    /// the inode and the creation time of its file. It is empty for a store that excludes copies by other means.
+    ///
+    /// A wallet whose store has another identity than at its last opening, or none, cancels the slot that it has owned
+    /// before it signs, because the original may sign for that slot too.
+    fn get_identity(&self) -> Option<Vec<u8>> {
+        None
+    }
 }
 
 /// A store for tests and simulations. Clones share the contents, so they outlive a wallet's crash.
 #[derive(Clone, Debug, Default)]
-pub struct MemoryStore(Arc<Mutex<BTreeMap<Vec<u8>, Vec<u8>>>>);
+pub struct MemoryStore {
+    values: Arc<Mutex<BTreeMap<Vec<u8>, Vec<u8>>>>,
+    identity: Vec<u8>,
+}
 
 impl MemoryStore {
-    /// Returns an independent copy, as a backup would make.
+    /// Returns an independent copy with the same identity, as the snapshot of a machine would make.
     #[must_use]
     pub fn copy_contents(&self) -> Self {
-        Self(Arc::new(Mutex::new(self.0.lock().clone())))
+        self.copy_with_identity(self.identity.clone())
+    }
+
+    /// Returns an independent copy whose [`Store::get_identity`] is `identity`.
+    #[must_use]
+    pub fn copy_with_identity(&self, identity: Vec<u8>) -> Self {
+        Self { values: Arc::new(Mutex::new(self.values.lock().clone())), identity }
     }
 }
 
 impl Store for MemoryStore {
+    fn get_identity(&self) -> Option<Vec<u8>> {
+        Some(self.identity.clone())
+    }
+
     fn read_value(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        Ok(self.0.lock().get(key).cloned())
+        Ok(self.values.lock().get(key).cloned())
     }
 
     fn commit_batch(&mut self, batch: &WriteBatch) -> io::Result<()> {
-        let mut values = self.0.lock();
+        let mut values = self.values.lock();
         for (key, value) in batch {
             match value {
                 Some(value) => values.insert(key.clone(), value.clone()),

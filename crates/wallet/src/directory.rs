@@ -60,7 +60,9 @@ impl WalletDirectory {
         // The key is written after the store, so a store beside a key is never replaced.
         let key_path = directory.path.join(KEY_NAME);
         if !key_path.try_exists()? {
-            initialize_store(&mut FileStore::create(&disk)?, directory.address, origin)?;
+            let mut store = FileStore::create(&disk)?.with_file_identity(&directory.path)?;
+            initialize_store(&mut store, directory.address, origin)?;
+            drop(store);
             KeyFile::create(&key_path, key, passphrase)?;
         } else if directory.load_key(passphrase).is_ok() && FileStore::open(&disk).is_ok() {
             replace_file(&disk, KEY_NAME, encode_key(key, passphrase)?.as_bytes())?;
@@ -109,7 +111,8 @@ impl WalletDirectory {
     ) -> Result<WalletMachine<FileStore>, WalletError> {
         let key = self.load_key(passphrase)?;
         let lock = self.acquire_lock()?;
-        let mut store = FileStore::open(&OsDisk::open(&self.path)?)?;
+        let mut store =
+            FileStore::open(&OsDisk::open(&self.path)?)?.with_file_identity(&self.path)?;
         store.lock = Some(lock);
         WalletMachine::open(network, key, store, rand::random())
     }

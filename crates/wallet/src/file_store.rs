@@ -3,8 +3,9 @@
 //! A value's checksum cannot show that a corrupt index hides a key, which would repeat a payment. So
 //! each page is verified too, in `checked_file.rs`.
 
-use std::{fmt, io, sync::OnceLock};
+use std::{fmt, io, os::unix::fs::MetadataExt, path::Path, sync::OnceLock, time::UNIX_EPOCH};
 
+use quorumpay_protocol::codec;
 use quorumpay_storage::{Disk, File, FileLock, OpenMode};
 use redb::{Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -28,6 +29,7 @@ pub struct FileStore {
     database: Database,
     /// Declared after `database`, so that it is released after the file is closed.
     pub(crate) lock: Option<FileLock>,
+    identity: Option<Vec<u8>>,
 }
 
 impl FileStore {
@@ -63,7 +65,21 @@ impl FileStore {
     fn from_file(disk: &dyn Disk, file: Box<dyn File>) -> io::Result<Self> {
         let database =
             open_checked_database(disk, file, FILE_NAME, CACHE_BYTES).map_err(convert_error)?;
-        Ok(Self { table: OnceLock::new(), database, lock: None })
+        Ok(Self { table: OnceLock::new(), database, lock: None, identity: None })
+    }
+
+    /// Sets [`Store::get_identity`], which is otherwise `None`.
+    #[must_use]
+    pub fn with_identity(self, identity: Vec<u8>) -> Self {
+        Self { identity: Some(identity), ..self }
+    }
+
+    /// Takes the identity from the inode and the creation time of the store's file in `directory`. No copy keeps both.
+    pub(crate) fn with_file_identity(self, directory: &Path) -> io::Result<Self> {
+        let metadata = std::fs::metadata(directory.join(FILE_NAME))?;
+        let created = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        let identity = (metadata.ino(), created.map(|time| time.as_nanos()));
+        Ok(self.with_identity(codec::encode(&identity)))
     }
 
     fn read_entry(&self, key: &[u8]) -> Result<Option<(u64, Vec<u8>)>, redb::Error> {
@@ -97,6 +113,10 @@ impl FileStore {
 }
 
 impl Store for FileStore {
+    fn get_identity(&self) -> Option<Vec<u8>> {
+        self.identity.clone()
+    }
+
     fn read_value(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
         match self.read_entry(key).map_err(convert_error)? {
             Some((checksum, value)) if checksum != compute_checksum(key, &value) => {

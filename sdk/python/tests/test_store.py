@@ -7,6 +7,7 @@ import shutil
 import subprocess
 import sys
 from base64 import b64decode
+from contextlib import closing
 from dataclasses import replace
 from hashlib import sha256
 from pathlib import Path
@@ -265,3 +266,30 @@ def test_opening_commits_what_it_has_read(devnet, key, proxy) -> None:
     store.durable = {}
     with qp.Wallet(client, key, store):
         assert store.durable == store
+
+
+def test_only_an_unchanged_file_keeps_its_identity(tmp_path):
+    def commit_entry(path):
+        with closing(qp.SqliteStore(path)) as store:
+            store.commit_batch({"key": os.urandom(8).hex()})
+            return store.identity
+
+    (tmp_path / "original").mkdir()
+    path = tmp_path / "original" / "wallet"
+    identity = commit_entry(path)
+    shutil.copytree(path.parent, tmp_path / "copy")
+    assert commit_entry(path) == identity
+    assert commit_entry(tmp_path / "copy" / "wallet") != identity
+    shutil.copy2(tmp_path / "copy" / "wallet", path)
+    assert commit_entry(path) != identity
+
+
+@pytest.mark.parametrize("identity", [None, "installation"])
+def test_reopened_store_without_an_identity_fences_its_slot(devnet, key, payment, identity):
+    store = MemoryStore()
+    store.identity = identity
+    for name in ("first", "second"):
+        with qp.Wallet(devnet.client, key, store, origin="generated") as wallet:
+            wallet.pay(replace(payment, key=name), TIMEOUT_S)
+            next_sequence = wallet.get_progress().next_sequence
+    assert next_sequence == (2 if identity else 3)

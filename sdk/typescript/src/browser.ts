@@ -14,6 +14,8 @@ type Database = IDBPDatabase<{ entries: { key: string; value: string } }>;
 const COMMIT_COUNT = "commit-count";
 /** The Cache API takes only URLs as keys. It is never fetched. */
 const COMMIT_COUNT_URL = `https://quorumpay.invalid/${COMMIT_COUNT}`;
+/** An export of the database lacks this response. */
+const IDENTITY_URL = "https://quorumpay.invalid/identity";
 
 export interface IndexedDbOptions {
   /** Opens the store even if the browser may delete it, with its payments and idempotency keys. */
@@ -27,6 +29,7 @@ export class IndexedDbStore implements Store {
     private readonly cache: Cache,
     private commitCount: number,
     private readonly releaseLock: () => Promise<void>,
+    readonly identity: string,
   ) {}
 
   /**
@@ -59,7 +62,9 @@ export class IndexedDbStore implements Store {
             "`IndexedDbStore.deleteStore`, and restore the wallet",
         );
       }
-      return new IndexedDbStore(database, cache, commitCount, releaseLock);
+      const identity = (await (await cache.match(IDENTITY_URL))?.text()) ?? crypto.randomUUID();
+      await cache.put(IDENTITY_URL, new Response(identity));
+      return new IndexedDbStore(database, cache, commitCount, releaseLock, identity);
     } catch (error) {
       database?.close();
       await releaseLock();

@@ -45,6 +45,7 @@ export class FileStore implements Store {
     private readonly database: ClassicLevel,
     private readonly countFile: FileHandle,
     private commitCount: number,
+    readonly identity: string,
   ) {}
 
   /**
@@ -74,7 +75,7 @@ export class FileStore implements Store {
       if (!(commitCount >= expectedCount)) {
         throw buildCorruptStore(`${path} has ${commitCount} of ${expectedCount} commits`);
       }
-      return new FileStore(database, countFile, commitCount);
+      return new FileStore(database, countFile, commitCount, await readIdentity(path));
     } catch (error) {
       await closeFiles(database, countFile).catch(() => undefined);
       openDirectories.delete(path);
@@ -136,6 +137,16 @@ async function lockFile(file: FileHandle, directory: string): Promise<void> {
   if (child.exitCode !== 0) {
     throw buildFailure(`flock ended with ${String(child.exitCode ?? child.signalCode)}`);
   }
+}
+
+/**
+ * LevelDB never changes its lock file, and no copy keeps the time of a file's last change. A tool
+ * that skips unchanged files replaces the file of the commit count.
+ */
+async function readIdentity(directory: string): Promise<string> {
+  const lock = await stat(`${directory}/LOCK`, { bigint: true });
+  const count = await stat(`${directory}/${COMMIT_COUNT}`, { bigint: true });
+  return [lock.ino, lock.ctimeNs, count.ino].join(" ");
 }
 
 /** `countFile` holds the lock, and LevelDB's compaction writes and deletes files until it has closed. */

@@ -4,6 +4,11 @@ export type Batch = ReadonlyMap<string, string | undefined>;
 
 /** A key-value store that only one wallet can have open at a time, across processes and tabs. */
 export interface Store {
+  /**
+   * The same at each opening, and different for each copy or backup of the store. Without it, the
+   * first payment after each opening takes seven more requests.
+   */
+  readonly identity?: string;
   /** Returns the last committed value of `key`. */
   readValue(key: string): Promise<string | undefined>;
   /**

@@ -125,6 +125,7 @@ export class Wallet {
       isGenerated: origin === "generated",
       device,
       hasFencing,
+      storeIdentity: store.identity,
     };
     try {
       await client.engine.executeCall("open_wallet", { wallet: wallet.id, options });

@@ -327,3 +327,20 @@ test("format 1 is migrated", async (context) => {
   context.after(() => wallet.close());
   await assert.rejects(wallet.enqueue(payments), { code: "corrupt_store" });
 });
+
+test("a copy of a store has another identity, and fences its slot", async (context) => {
+  const { key, payment } = await createFixture(context);
+  const directory = mkdtempSync(`${devnet.directory}/identity-`);
+  async function payFromStore(name: string, paymentKey: string) {
+    const store = await FileStore.open(`${directory}/${name}`);
+    const wallet = await qp.Wallet.open(devnet.client, key, store, GENERATED);
+    await wallet.pay({ ...payment, key: paymentKey }, WAIT);
+    const { nextSequence } = await wallet.getProgress();
+    await wallet.close();
+    return nextSequence;
+  }
+  await payFromStore("original", "first");
+  assert.equal(await payFromStore("original", "second"), 2n);
+  cpSync(`${directory}/original`, `${directory}/copy`, { recursive: true });
+  assert.equal(await payFromStore("copy", "third"), 4n);
+});

@@ -101,6 +101,23 @@ fn slot_query_counts_replies_and_returns_only_genuine_transfers() {
 }
 
 #[test]
+fn slot_query_shows_no_conflict_if_a_quorum_has_locked_one_transfer() {
+    for (lock_count, expected_count) in [(2, 2), (3, 1)] {
+        let mut simulation = Simulation::new(4);
+        let transfers = [1, 2].map(|n| simulation.sign_transfer(0, 0, &[(1, n)]));
+        simulation.lock_transfer(0..lock_count, &transfers[0]);
+        simulation.lock_transfer(3..4, &transfers[1]);
+        simulation.set_round_trip(1..2, 400);
+        let (slot, proof) =
+            (*transfers[0].transfer.get_slot(), SlotProof::Transfer((&transfers[0]).into()));
+        let tag = simulation.submit_operation(Operation::QuerySlot { slot, proof, nonce: [7; 16] });
+        simulation.run_until_idle();
+        let Reply::Slot(report) = simulation.get_reply(tag) else { panic!("no report") };
+        assert_eq!(report.transfers, transfers[..expected_count]);
+    }
+}
+
+#[test]
 fn gateway_cannot_hide_a_lock() {
     let mut simulation = Simulation::new(4);
     let locked = simulation.sign_transfer(0, 0, &[(1, 1)]);

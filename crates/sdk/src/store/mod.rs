@@ -58,10 +58,15 @@ pub struct HostStore {
     host: Host,
     wallet: Id,
     has_fencing: bool,
+    identity: Vec<u8>,
     cache: Arc<Mutex<Cache>>,
 }
 
 impl Store for HostStore {
+    fn get_identity(&self) -> Option<Vec<u8>> {
+        Some(self.identity.clone())
+    }
+
     fn read_value(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
         let Cache { trie, misses, unflushed, .. } = &mut *self.cache.lock();
         if let Some(value) = unflushed.get(key) {
@@ -90,8 +95,12 @@ impl Store for HostStore {
 }
 
 impl HostStore {
-    pub fn new(host: Host, wallet: Id, has_fencing: bool) -> Self {
-        Self { host, wallet, has_fencing, cache: Arc::default() }
+    /// A store without an `identity` gets a new one at each opening, and so owns a slot only until it is closed.
+    pub fn new(host: Host, wallet: Id, has_fencing: bool, identity: Option<String>) -> Self {
+        let identity = identity.filter(|text| !text.is_empty());
+        let identity =
+            identity.map_or_else(|| rand::random::<[u8; 16]>().into(), String::into_bytes);
+        Self { host, wallet, has_fencing, identity, cache: Arc::default() }
     }
 
     /// Returns false if the store is empty. The next flush completes the migration of format 1.

@@ -48,6 +48,8 @@ pub struct WalletOptions {
     device: Option<u8>,
     /// Whether the store checks a commit's fence itself.
     has_fencing: bool,
+    /// A value that no copy of the store has.
+    store_identity: Option<String>,
 }
 
 /// The idempotency key, the output, and the expiry in milliseconds since the Unix epoch.
@@ -112,7 +114,8 @@ impl Wallet {
                 )
             }
         };
-        let mut store = HostStore::new(host.clone(), id, options.has_fencing);
+        let mut store =
+            HostStore::new(host.clone(), id, options.has_fencing, options.store_identity);
         if !store.load_contents(&network).await? {
             let origin =
                 if options.is_generated { KeyOrigin::Generated } else { KeyOrigin::Imported };

@@ -13,4 +13,4 @@ pub use gateway::{GatewayNode, Tag};
 pub use host::{Crash, Host, HostEvent};
 pub use issuer::IssuerNode;
 pub use relay::RelayNode;
-pub use wallet::{Device, WalletNode};
+pub use wallet::{Device, WalletNode, start_device_loss_step};

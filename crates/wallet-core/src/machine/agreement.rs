@@ -240,6 +240,10 @@ impl<S: Store> WalletMachine<S> {
                 }
                 if self.agreement.record_unanswered_phase() {
                     self.pauses.own = OwnRequest::default();
+                    // Validators state no reason for refusing a ballot.
+                    if self.state.get_proposal().is_none() && self.distrust_file_fee() {
+                        return Ok(None);
+                    }
                 }
                 let planned = self.plan_own_transfer()?;
                 return self.start_ballot(now, Phase::Promise, planned).map(Some);
@@ -278,11 +282,7 @@ impl<S: Store> WalletMachine<S> {
     fn select_openings(&self, planned: &Transfer) -> Result<Option<Arc<Transfer>>, WalletError> {
         let (outputs, mut selected) = (planned.get_outputs(), Vec::new());
         for (index, output) in outputs.iter().enumerate() {
-            let is_existing = || match self.recipients.get_quoted(&output.recipient) {
-                Some(exists) => Ok(exists),
-                None => self.state.is_existing_account(&output.recipient),
-            };
-            if index + 1 == outputs.len() || !is_existing()? {
+            if index + 1 == outputs.len() || !self.is_existing_recipient(&output.recipient)? {
                 selected.push(Output { memo: Memo::default(), ..output.clone() });
             }
         }
@@ -339,18 +339,34 @@ impl<S: Store> WalletMachine<S> {
 
     /// Returns the device's only transfer for the slot, unless it has no funded payment with a checked fee.
     fn store_own_proposal(&mut self) -> Result<Option<Arc<ProposedTransfer>>, WalletError> {
-        let is_checked =
-            |each: &&Output| self.agreement.checked_recipients.contains(&each.recipient);
-        let checked_count = self.iter_next_outputs().take_while(is_checked).count();
-        if self.state.get_proposal().is_none() && checked_count > 0 {
-            self.agreement.max_payment_count =
-                Some(checked_count.min(self.agreement.get_max_payment_count()));
+        if self.state.get_proposal().is_none() {
+            let checked_count = self.count_checked_payments()?;
+            if checked_count == 0 {
+                // The planned payments have ended during the first phase, as the next few would.
+                self.agreement.has_failed_promise = false;
+                return Ok(None);
+            }
+            self.agreement.max_payment_count = Some(checked_count);
             if let Some(transfer) = self.build_funded_transfer()? {
                 self.state.set_proposal(Some(transfer));
                 self.state.apply_to_signed(&PaymentEvent::Sign);
             }
         }
         Ok(self.state.get_proposal().cloned().map(ProposedTransfer::new_payment))
+    }
+
+    /// Returns how many leading payments fit the ballot, and need no fee that its first phase has not checked.
+    fn count_checked_payments(&self) -> Result<usize, WalletError> {
+        let mut count = 0;
+        for output in self.iter_next_outputs().take(self.agreement.get_max_payment_count()) {
+            if !self.agreement.checked_recipients.contains(&output.recipient)
+                && !self.is_existing_recipient(&output.recipient)?
+            {
+                break;
+            }
+            count += 1;
+        }
+        Ok(count)
     }
 
     /// Returns `report` if it is a quorum's valid answer to `proposal`, and otherwise counts a failure of the route.

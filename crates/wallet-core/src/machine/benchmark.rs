@@ -48,12 +48,6 @@ pub fn build_state_query(slot: Slot, nonce: [u8; 16], failure_count: u32) -> Sta
 
 /// Returns whether `result` proves that a quorum is at the slot of `query`, and hides no lock.
 pub fn verify_open_slot(network: &Network, query: &StateQuery, result: ActionResult) -> bool {
-    let verified = match result {
-        ActionResult::QueryState(replies) => query.verify_replies(network, replies),
-        ActionResult::QueryGateway { reads, report } => {
-            query.verify_gateway_replies(network, reads, report)
-        }
-        _ => return false,
-    };
+    let verified = query.verify_result(network, result);
     verified.balances.len().min(verified.disclosed_count) >= network.get_committee().get_quorum()
 }

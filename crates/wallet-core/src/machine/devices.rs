@@ -84,14 +84,17 @@ impl StoredTransfer {
 
 impl<S: Store> WalletMachine<S> {
     /// Replaces the automatic device number by `number` for good, once a state query shows that the wallet
-    /// is current. Such a store [agrees on every transfer](Self::require_agreement).
+    /// is current. From the next commit on, the store [agrees on every transfer](Self::require_agreement).
     pub fn set_device(&mut self, number: u8) -> Result<(), WalletError> {
         match self.state.get_device().filter(|_| !self.state.is_number_automatic()) {
             Some(Device { number: expected, .. }) if expected != number => {
                 return Err(WalletError::WrongDevice { expected, actual: number });
             }
             Some(_) => {}
-            None => (self.requested_device, self.needs_state_query) = (Some(number), true),
+            None => {
+                self.state.set_requested_device(Some(number));
+                self.needs_state_query = true;
+            }
         }
         Ok(())
     }
@@ -115,7 +118,8 @@ impl<S: Store> WalletMachine<S> {
         if self.state.get_open_transfer().is_some() {
             return;
         }
-        let (stored, requested) = (self.state.get_device(), self.requested_device.take());
+        let (stored, requested) = (self.state.get_device(), self.state.get_requested_device());
+        self.state.set_requested_device(None);
         let number = match (requested, stored) {
             (Some(number), _) => number,
             _ if was_outdated && self.state.is_number_automatic() => self.draw_device_number(),
@@ -151,7 +155,7 @@ impl<S: Store> WalletMachine<S> {
 
     pub(super) fn get_own_number(&self) -> u8 {
         let stored = self.state.get_device().map(|device| device.number);
-        stored.or(self.requested_device).unwrap_or(INITIAL_NUMBER)
+        stored.or(self.state.get_requested_device()).unwrap_or(INITIAL_NUMBER)
     }
 
     /// Another device may lock the slot at any time, so a device proposes only right after a state query.
@@ -216,7 +220,7 @@ impl<S: Store> WalletMachine<S> {
         let [low, high, prefix_length] = KeyTag::from_keys(&self.get_address(), keys).to_bytes();
         let header = [self.get_own_number(), DEVICE_MARKER, low, high, prefix_length];
         bytes[..header.len()].copy_from_slice(&header);
-        if self.is_claiming() {
+        if self.choose_claim() {
             bytes[CLAIM_INDEX] |= CLAIM_FLAG;
         }
         add_checksum(bytes, outputs)

@@ -6,6 +6,31 @@ use std::{future::poll_fn, pin::pin, task::Poll, time::Duration};
 use super::{ActionResult, InFlight, WalletMachine};
 use crate::{PaymentRequest, PaymentStatus, Store, WalletError};
 
+/// A transfer needs up to three round trips and their commits after its payments are selected.
+const MARGIN_FACTOR: u32 = 4;
+const MIN_MARGIN: Duration = Duration::from_millis(100);
+
+/// The lifetime that a payment needs to join a transfer. One that expires before the transfer is final cancels the slot
+/// for all others, and the oldest payment of a backlog always would. So the margin starts with the first such slot.
+#[derive(Default)]
+pub(super) struct ExpiryMargin {
+    /// Rises with each slot that an expiry has cancelled, and falls with each final transfer.
+    level: u32,
+    /// That of the last successful action.
+    pub action_duration: Duration,
+}
+
+impl ExpiryMargin {
+    pub fn record_final_transfer(&mut self) {
+        self.level = self.level.saturating_sub(1);
+    }
+
+    fn get_duration(&self) -> Option<Duration> {
+        let factor = 2u32.saturating_pow(self.level.checked_sub(1)?);
+        Some((self.action_duration * MARGIN_FACTOR).max(MIN_MARGIN).saturating_mul(factor))
+    }
+}
+
 /// The Unix time at one time of the machine.
 #[derive(Default)]
 pub(super) struct WallClock {
@@ -79,10 +104,39 @@ impl<S: Store> WalletMachine<S> {
         if std::mem::take(&mut self.is_submission_outdated) {
             self.in_flight.take_if(|action| matches!(action, InFlight::Submit));
         }
-        let keys = self.state.expire_payments((now + unix_time).saturating_sub(time));
+        if self.state.queue.count_unfinished() == 0 {
+            self.expiry_margin.level = 0;
+        }
+        let unix_now = (now + unix_time).saturating_sub(time);
+        let mut keys = self.state.expire_payments(unix_now);
+        let revoking_keys = self.state.queue.get_revoking_keys();
+        if !self.state.is_revoked() && keys.iter().any(|key| revoking_keys.contains(key)) {
+            self.expiry_margin.level += 1;
+        }
+        if let Some(cutoff) = self.find_early_expiry_time(unix_now) {
+            for key in self.state.expire_payments(cutoff) {
+                self.unpaid_reports.record_earlier_expiry(key.clone());
+                keys.push(key);
+            }
+        }
         if !keys.is_empty() {
             keys.into_iter().for_each(|key| self.unpaid_reports.record_expiry(key));
             self.start_copy_check();
         }
+    }
+
+    /// Returns the latest expiry time that is too early for the transfer that the wallet is about to build. The margin is
+    /// at most half of the longest remaining lifetime, so it never ends all payments.
+    fn find_early_expiry_time(&self, unix_now: Duration) -> Option<Duration> {
+        let is_selecting = self.in_flight.is_none()
+            && self.failure_count == 0
+            && self.state.get_open_transfer().is_none()
+            && !self.state.is_revoked()
+            && !self.is_queue_blocked();
+        let margin = self.expiry_margin.get_duration().filter(|_| is_selecting)?;
+        let entries = self.state.queue.iter_entries().filter(|each| !each.state.is_ending());
+        let latest =
+            entries.map(|each| each.lifetime.get_expiry().unwrap_or(Duration::MAX)).max()?;
+        Some(unix_now + margin.min(latest.saturating_sub(unix_now) / 2))
     }
 }

@@ -90,6 +90,9 @@ impl<S: Store> WalletMachine<S> {
             if Some(output.amount) <= balance.checked_sub(opening_fee) {
                 return;
             }
+            if is_stored && self.promote_waiting_payments(balance) {
+                return;
+            }
             let first_number =
                 self.state.queue.get_provisional().get_first_number().filter(|_| !is_stored);
             let provisional_end = queue_ends.provisional;
@@ -103,6 +106,22 @@ impl<S: Store> WalletMachine<S> {
             let cause = FailureCause::InsufficientFunds { opening_fee, balance };
             self.state.apply_to_leading(1, |_| PaymentEvent::Refuse(cause.clone()));
         }
+    }
+
+    /// Stored payments precede provisional ones. But those that `balance` covers wait for one credit only, and then pass
+    /// the stored ones that have arrived later. Returns whether any has.
+    fn promote_waiting_payments(&mut self, balance: Amount) -> bool {
+        let state = &mut self.state;
+        let ended_wait =
+            self.funds_check.wait.filter(|wait| !state.is_first_payment_before(wait.queue_ends));
+        let end = ended_wait.map_or(0, |wait| wait.queue_ends.provisional);
+        let waiting = state.queue.get_provisional().iter_before(end);
+        let funded = waiting.filter(|payment| payment.output.amount <= balance);
+        let keys = Vec::from_iter(funded.map(|payment| payment.key.clone()));
+        if !keys.is_empty() {
+            state.promote_provisional(&keys);
+        }
+        !keys.is_empty()
     }
 
     /// Ends the provisional payments whose deadline has passed. That also ends their wait for a credit.

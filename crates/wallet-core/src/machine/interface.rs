@@ -107,9 +107,18 @@ impl ActionResult {
         reads: Result<Vec<Signed<ReadReply>>, E>,
         report: SlotReport,
     ) -> Result<Self, E> {
-        let has_evidence = !report.transfers.is_empty() || report.revocation.is_some();
+        let has_evidence =
+            !report.transfers.is_empty() || report.revocation.is_some() || report.applied_count > 0;
         let reads = if has_evidence { reads.unwrap_or_default() } else { reads? };
         Ok(Self::QueryGateway { reads, report })
+    }
+
+    pub(super) fn is_fee_refusal(&self) -> bool {
+        match self {
+            Self::Submit(outcome) => matches!(outcome, Outcome::Refused(Refusal::OpeningFee(_))),
+            Self::Failed(error) => error.code == "opening_fee",
+            _ => false,
+        }
     }
 
     /// Returns whether a gateway has shed the action under load.
@@ -246,6 +255,10 @@ pub struct Progress {
     pub undelivered_slots: Vec<Slot>,
     /// Whether a state query that began after the last request for one has succeeded.
     pub is_state_queried: bool,
+    /// The requests for a state query or a preparation since the opening.
+    pub query_request_count: u64,
+    /// How many of those a successful state query has followed.
+    pub answered_query_count: u64,
     /// Whether the wallet has yet to fetch a transfer from before its opening, which may be a newer copy's.
     pub has_unfetched_transfers: bool,
     pub copy_status: CopyStatus,

@@ -33,6 +33,7 @@ mod refunds;
 mod repeats;
 mod results;
 mod revocation;
+mod sequence_search;
 mod state;
 mod state_query;
 mod unconfirmed;
@@ -47,8 +48,8 @@ pub use account_lock::{Conflict, LockStatus};
 use agreement::Agreement;
 use copy_check::CopyCheck;
 pub use copy_check::CopyStatus;
-use expiry::WallClock;
 pub use expiry::run_until_expiry;
+use expiry::{ExpiryMargin, WallClock};
 pub use funds::CREDIT_TIMEOUT;
 use funds::FundsCheck;
 pub use interface::{
@@ -67,6 +68,7 @@ use quorumpay_sansio::Backoff;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use revocation::Revoker;
+use sequence_search::SequenceSearch;
 pub use state::{
     KeyOrigin, StoreContents, StoreUpgrade, StoredStatus, import_store, initialize_store,
 };
@@ -104,6 +106,7 @@ enum InFlight {
         state_query: StateQuery,
         queue_ends: QueueEnds,
     },
+    SearchSequence(StateQuery),
     /// `slots` are those of the first `received_count` received certificates, and then that of the
     /// last own one if it is undelivered.
     Deliver {
@@ -137,6 +140,7 @@ pub struct WalletMachine<S> {
     restore: RestoreState,
     in_flight: Option<InFlight>,
     action_start_time: Duration,
+    last_build_time: Option<Duration>,
     /// Whether a state query is due, or the preflight that replaces it.
     needs_state_query: bool,
     preflights: PreflightPolicy,
@@ -145,15 +149,16 @@ pub struct WalletMachine<S> {
     conflict_check: ConflictCheck,
     funds_check: FundsCheck,
     wall_clock: WallClock,
+    expiry_margin: ExpiryMargin,
     /// Whether a state query has found no lock since the last poll.
     is_slot_unlocked: bool,
-    requested_device: Option<u8>,
     is_agreement_required: bool,
     agreement: Agreement,
     pauses: Pauses,
     revoker: Revoker,
     /// The account has provably used every earlier sequence.
     proven_sequence: Sequence,
+    sequence_search: Option<SequenceSearch>,
     search: CertificateSearch,
     /// A lookup is committed as a whole, so it requests several certificates only after small ones.
     max_lookup_count: usize,
@@ -203,6 +208,7 @@ impl<S: Store> WalletMachine<S> {
             restore: if needs_restore { RestoreState::Needed } else { RestoreState::NotNeeded },
             in_flight: None,
             action_start_time: Duration::ZERO,
+            last_build_time: None,
             needs_state_query: true,
             preflights: PreflightPolicy::default(),
             copy_check: CopyCheck::default(),
@@ -210,13 +216,14 @@ impl<S: Store> WalletMachine<S> {
             conflict_check: ConflictCheck::default(),
             funds_check: FundsCheck::default(),
             wall_clock: WallClock::default(),
+            expiry_margin: ExpiryMargin::default(),
             is_slot_unlocked: false,
-            requested_device: None,
             is_agreement_required: false,
             agreement: Agreement::default(),
             pauses: Pauses::default(),
             revoker: Revoker::default(),
             proven_sequence: Sequence::ZERO,
+            sequence_search: None,
             search: CertificateSearch::default(),
             max_lookup_count: 1,
             is_submission_due: false,
@@ -271,8 +278,8 @@ impl<S: Store> WalletMachine<S> {
 
     pub fn get_progress(&self) -> Progress {
         let header = &self.state.header;
-        let is_querying_state = self.in_flight.as_ref().is_some_and(InFlight::is_state_check)
-            || matches!(self.restore, RestoreState::Running(_));
+        let (query_request_count, answered_query_count) =
+            (self.preflights.request_count, self.count_answered_queries());
         Progress {
             next_sequence: header.next_sequence,
             proven_balance: header.proven_balance,
@@ -283,9 +290,10 @@ impl<S: Store> WalletMachine<S> {
             missing_sequences: self.state.get_missing_sequences().to_vec(),
             undelivered_count: self.get_undelivered_count(),
             undelivered_slots: self.list_undelivered_slots(),
-            is_state_queried: !self.needs_state_query
-                && !is_querying_state
-                && self.preflights.unprepared.is_empty(),
+            is_state_queried: self.is_state_query_finished()
+                && answered_query_count == query_request_count,
+            query_request_count,
+            answered_query_count,
             has_unfetched_transfers: self
                 .copy_check
                 .has_unfetched_transfers(self.describe_next_slot()),
@@ -355,11 +363,6 @@ impl<S: Store> WalletMachine<S> {
         Ok(())
     }
 
-    /// Refreshes the proven balance, and checks again that the wallet is not an outdated copy.
-    pub fn request_state_query(&mut self) {
-        (self.needs_state_query, self.preflights.needs_exact_balance) = (true, true);
-    }
-
     /// Delivers the unacknowledged certificates without the usual delay.
     pub fn request_delivery(&mut self) {
         self.delivery_time = Duration::ZERO;
@@ -371,6 +374,7 @@ impl<S: Store> WalletMachine<S> {
         self.restore = RestoreState::Running(policy);
         self.agreement.restart_search();
         self.request_state_query();
+        self.start_query_requests();
     }
 
     /// Makes all changes durable, without starting an action.
@@ -399,6 +403,7 @@ impl<S: Store> WalletMachine<S> {
             && !self.state.is_revoked()
             && !self.is_next_slot_used();
         self.agreement.discard_outdated_progress(self.state.header.next_sequence, may_sign);
+        self.advance_query_requests();
         let is_due = self.get_next_action_time().is_some_and(|time| time <= now);
         let start_action = || match self.is_revoking() {
             true => Ok(self.start_revocation_action(now)),
@@ -448,6 +453,7 @@ impl<S: Store> WalletMachine<S> {
                     || self.state.is_revoked()
                     || self.agreement.has_step()
                     || !self.preflights.unprepared.is_empty()
+                    || self.preflights.has_waiting_requests()
                     || self.iter_next_outputs().next().is_some()
             }
             RestoreState::Running(_) => true,
@@ -583,18 +589,21 @@ impl<S: Store> WalletMachine<S> {
     }
 
     fn start_state_query(&mut self) -> Action {
+        let searched_slot = self.get_searched_slot();
         let grace_period = match self.restore {
-            RestoreState::Running(_) => Duration::MAX,
+            RestoreState::Running(_) if searched_slot.is_none() => Duration::MAX,
             _ => GRACE_PERIOD.get_delay(self.failure_count),
         };
-        let slot = self.get_next_slot();
+        let slot = searched_slot.unwrap_or(self.get_next_slot());
         let read =
             ReadRequest { nonce: self.nonce_generator.random(), addresses: vec![slot.sender] };
         let state_query = StateQuery { read, slot, grace_period };
         let queue_ends = self.state.get_queue_ends();
-        self.in_flight =
-            Some(InFlight::QueryState { state_query: state_query.clone(), queue_ends });
-        self.needs_state_query = false;
+        self.in_flight = Some(match searched_slot {
+            Some(_) => InFlight::SearchSequence(state_query.clone()),
+            None => InFlight::QueryState { state_query: state_query.clone(), queue_ends },
+        });
+        self.needs_state_query = searched_slot.is_some();
         Action::QueryState(state_query)
     }
 

@@ -3,7 +3,8 @@
 //! address for good.
 //!
 //! The amount and the account of the fee are those that f + 1 of the same answers state. The network id does
-//! not cover the fee in the network file, which therefore only shows which payments need no read.
+//! not cover the fee in the network file, which therefore only shows which payments need no read, until validators
+//! refuse one.
 
 use std::collections::{BTreeSet, HashMap};
 
@@ -25,6 +26,10 @@ pub(super) struct Recipients {
     reads: RecipientReads,
     /// The fee in the latest read that has proven one.
     signed_fee: Option<OpeningFee>,
+    /// Whether validators have refused a transfer in a way that the network file's fee may explain.
+    is_file_fee_suspect: bool,
+    /// Whether the wallet has revoked a slot for that.
+    has_revoked: bool,
     /// Whether each recipient of the last fee quote has an account. It is never iterated.
     quoted_existence: HashMap<Address, bool>,
 }
@@ -34,8 +39,8 @@ pub(super) struct Recipients {
 struct RecipientReads {
     /// The recipients that they have not proven to exist.
     absent: BTreeSet<Address>,
-    /// The length of the queue at the first read. Later payments do not delay the transfer.
-    payment_count: Option<usize>,
+    /// The recipients that were unread at the first read. Later payments do not delay the transfer.
+    window: BTreeSet<Address>,
     /// How often a gateway's rate limit has halved their maximum length.
     halving_count: u32,
 }
@@ -46,7 +51,7 @@ impl Recipients {
         self.reads = RecipientReads::default();
     }
 
-    pub fn get_quoted(&self, recipient: &Address) -> Option<bool> {
+    fn get_quoted(&self, recipient: &Address) -> Option<bool> {
         self.quoted_existence.get(recipient).copied()
     }
 
@@ -118,8 +123,6 @@ impl<S: Store> WalletMachine<S> {
 
     /// Returns the recipients of the next read that has to precede signing.
     pub(super) fn select_unread_recipients(&mut self) -> Result<Vec<Address>, WalletError> {
-        let payment_count =
-            self.recipients.reads.payment_count.unwrap_or(self.state.queue.count_unfinished());
         // After `too_large`, a delivery can replace the retry reason with `rate_limited`.
         if let Some(RetryReason::Request(error)) = &self.retry_reason
             && ["too_large", "rate_limited"].contains(&&*error.code)
@@ -128,14 +131,22 @@ impl<S: Store> WalletMachine<S> {
             self.recipients.reads.halving_count += 1;
         }
         let max_length = MAX_SIGNED_READ_ADDRESSES >> self.recipients.reads.halving_count;
-        let mut addresses = BTreeSet::new();
-        for Output { recipient, .. } in self.iter_next_outputs().take(payment_count) {
-            if addresses.len() < max_length && self.needs_read(recipient)? {
-                addresses.insert(*recipient);
-            }
+        let mut unread = Vec::new();
+        for Output { recipient, .. } in self.iter_next_outputs() {
+            unread.extend(self.needs_read(recipient)?.then_some(*recipient));
         }
-        if !addresses.is_empty() {
-            self.recipients.reads.payment_count = Some(payment_count);
+        // If the window's payments have ended, no transfer can start without a new one.
+        let first = self.iter_next_outputs().next().map(|output| output.recipient);
+        let first_unread = first.filter(|first| unread.first() == Some(first));
+        let window = &mut self.recipients.reads.window;
+        if window.is_empty() || first_unread.is_some_and(|first| !window.contains(&first)) {
+            *window = unread.iter().copied().collect();
+        }
+        let mut addresses = BTreeSet::new();
+        for recipient in unread.into_iter().filter(|recipient| window.contains(recipient)) {
+            if addresses.len() < max_length {
+                addresses.insert(recipient);
+            }
         }
         let free_count = max_length - addresses.len();
         addresses.extend(self.preflights.unprepared.iter().take(free_count));
@@ -166,7 +177,7 @@ impl<S: Store> WalletMachine<S> {
         let (mut outputs, mut fee, mut opened) = (Outputs::new(), None, BTreeSet::new());
         let proven_balance = self.state.header.proven_balance;
         let max_output_count = count_covered_outputs(
-            self.network.get_opening_fee(),
+            self.get_expected_fee().unwrap_or(self.network.get_opening_fee()),
             &self.get_address(),
             proven_balance,
         );
@@ -203,12 +214,46 @@ impl<S: Store> WalletMachine<S> {
         self.state.queue.iter_payments().take(count).map(|payment| &payment.output)
     }
 
+    /// Returns the fee of the network file, or after a refusal that of the validators once a read has shown it.
+    fn get_expected_fee(&self) -> Option<&OpeningFee> {
+        match self.recipients.is_file_fee_suspect {
+            true => self.recipients.signed_fee.as_ref(),
+            false => Some(self.network.get_opening_fee()),
+        }
+    }
+
+    /// Makes the wallet read its recipients and their fee, whatever the network file says. Returns false if it does already.
+    pub(super) fn distrust_file_fee(&mut self) -> bool {
+        let is_new = !std::mem::replace(&mut self.recipients.is_file_fee_suspect, true);
+        if is_new && self.recipients.signed_fee.is_none() {
+            self.recipients.quoted_existence.clear();
+        }
+        is_new
+    }
+
+    /// Cancels the slot of a transfer that validators refuse for its fee, so that its payments move to one with the fee.
+    /// The refusal is unsigned, so the wallet does that once for each opening.
+    pub(super) fn handle_fee_refusal(&mut self) {
+        self.distrust_file_fee();
+        if !self.is_next_slot_used() && !std::mem::replace(&mut self.recipients.has_revoked, true) {
+            self.revoke_next_slot();
+        }
+    }
+
+    pub(super) fn is_existing_recipient(&self, recipient: &Address) -> Result<bool, WalletError> {
+        match self.recipients.quoted_existence.get(recipient) {
+            Some(exists) => Ok(*exists),
+            None => self.state.is_existing_account(recipient),
+        }
+    }
+
     fn needs_read(&self, recipient: &Address) -> Result<bool, WalletError> {
-        let unsigned_fee = self.network.get_opening_fee();
+        let is_free = self.get_expected_fee().is_some_and(|fee| {
+            fee.is_exempt(&self.get_address()) || fee.account == Some(*recipient)
+        });
         Ok(!self.recipients.quoted_existence.contains_key(recipient)
             && !self.recipients.reads.absent.contains(recipient)
-            && !unsigned_fee.is_exempt(&self.get_address())
-            && unsigned_fee.account != Some(*recipient)
+            && !is_free
             && !self.state.is_existing_account(recipient)?)
     }
 

@@ -6,10 +6,16 @@
 //! | has a certified transfer with a claim | owned by the store that has built that transfer |
 //! | has any other certificate | shared |
 //!
+//! A copy of the owner, which has another [identity](Store::get_identity), is no owner.
+//!
 //! A store that neither owns the slot nor has the proof that it is shared builds no transfer for it. It fences the
 //! slot: its [revocation](super::revocation) ends in a certificate, and a cancellation leaves the next slot shared.
 //! An owner closes its slot in the same way before it reports a payment as unpaid, unless it knows that it has no
 //! newer copy. `quorumpay_model::ownership` checks these rules.
+
+use std::time::Duration;
+
+use quorumpay_protocol::Sequence;
 
 use super::{RestoreState, WalletMachine, devices::has_claim};
 use crate::Store;
@@ -17,6 +23,12 @@ use crate::Store;
 /// A store claims the next slot once it has built this many consecutive certified transfers. The store of a
 /// generated key starts with this count, and an owner never has a lower one.
 pub(super) const CLAIM_THRESHOLD: u8 = 3;
+
+/// A busy owner leaves one of this many slots shared. No fence reaches a slot in time, but its ballot then shows it the
+/// other devices' requests for a pause.
+const SHARED_SLOT_INTERVAL: u64 = 128;
+/// An owner is busy if it builds a transfer within this time of the last. A longer gap has room for a fence.
+const BUSY_GAP: Duration = Duration::from_secs(2);
 
 /// How a store may use its next slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +51,17 @@ impl<S: Store> WalletMachine<S> {
     }
 
     pub fn get_slot_access(&self) -> SlotAccess {
+        // No claim shows that the original of a store at the first slot skips the agreement.
+        let may_agree =
+            self.is_agreement_required && self.state.header.next_sequence == Sequence::ZERO;
+        match self.get_original_slot_access() {
+            SlotAccess::Owned if !self.state.is_original() && !may_agree => SlotAccess::Foreign,
+            access => access,
+        }
+    }
+
+    /// Returns the access of this store, or of the one from which it was copied.
+    fn get_original_slot_access(&self) -> SlotAccess {
         let last = self.state.get_last_certificate().map(|last| &last.transfer);
         if last.is_some_and(|transfer| !has_claim(transfer)) {
             SlotAccess::Shared
@@ -51,13 +74,23 @@ impl<S: Store> WalletMachine<S> {
         }
     }
 
-    /// Returns whether a transfer that the wallet builds now claims the slot after its own. The devices of release
+    /// Returns whether a transfer that the wallet builds now may claim the slot after its own. The devices of release
     /// 0.4.0 agree but ignore claims, and all have chosen numbers.
-    pub(super) fn is_claiming(&self) -> bool {
+    fn is_claiming(&self) -> bool {
         self.state.get_own_transfer_count() == CLAIM_THRESHOLD
+            && self.state.is_original()
             && !self.is_agreement_required
-            && self.requested_device.is_none()
+            && self.state.get_requested_device().is_none()
             && self.state.is_number_automatic()
+    }
+
+    /// Takes the transfer that the wallet builds now, and returns whether it has a claim.
+    pub(super) fn choose_claim(&mut self) -> bool {
+        let now = self.action_start_time;
+        let is_busy = self.last_build_time.replace(now).is_some_and(|time| now < time + BUSY_GAP);
+        let is_shared =
+            (self.state.header.next_sequence.0 + 1).is_multiple_of(SHARED_SLOT_INTERVAL);
+        self.is_claiming() && !(is_busy && is_shared)
     }
 
     pub(super) fn can_skip_agreement(&self) -> bool {
@@ -68,8 +101,8 @@ impl<S: Store> WalletMachine<S> {
     /// and a silent validator, a Byzantine validator or a gateway can hold it, so no replies prove its absence. A wallet that
     /// always agrees closes it only for a payment.
     pub(super) fn may_have_owning_copy(&self) -> bool {
-        self.get_slot_access() == SlotAccess::Owned
-            && self.requested_device.is_none()
+        self.get_original_slot_access() == SlotAccess::Owned
+            && self.state.get_requested_device().is_none()
             && self.state.is_number_automatic()
             && self.can_check_close_slot()
             && !(self.is_agreement_required && self.state.queue.get_cancelling_keys().is_empty())
@@ -107,6 +140,11 @@ impl<S: Store> WalletMachine<S> {
 
     /// Takes a slot that a certificate has closed. `is_own` tells whether this store has built its transfer.
     pub(super) fn record_author(&mut self, is_own: bool) {
+        // A claim that a copy has inherited gives the next slot to its original.
+        let is_shared = self.get_original_slot_access() == SlotAccess::Shared;
+        if is_shared && !self.state.is_original() {
+            self.state.adopt_identity();
+        }
         let count = if is_own { self.state.get_own_transfer_count() + 1 } else { 0 };
         self.state.set_own_transfer_count(count.min(CLAIM_THRESHOLD));
     }

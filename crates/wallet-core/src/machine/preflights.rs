@@ -35,6 +35,18 @@ pub(super) struct PreflightPolicy {
     pub unprepared: BTreeSet<Address>,
     /// The others, each with its opening fee.
     pub prepared_fees: Vec<(Address, Amount)>,
+    /// The recipients that join `unprepared` when their requests start.
+    deferred_recipients: BTreeSet<Address>,
+    /// How many requests for a state query have arrived, have started, and have their answer.
+    pub request_count: u64,
+    started_count: u64,
+    answered_count: u64,
+}
+
+impl PreflightPolicy {
+    pub fn has_waiting_requests(&self) -> bool {
+        self.started_count < self.request_count
+    }
 }
 
 impl<S: Store> WalletMachine<S> {
@@ -50,9 +62,53 @@ impl<S: Store> WalletMachine<S> {
         if !quorumpay_crypto::is_valid_public_key(&recipient.0) {
             return Err(WalletError::InvalidRecipient);
         }
-        self.preflights.unprepared.insert(recipient);
+        self.preflights.deferred_recipients.insert(recipient);
         self.request_state_query();
         Ok(())
+    }
+
+    /// Refreshes the proven balance, and checks again that the wallet is not an outdated copy.
+    pub fn request_state_query(&mut self) {
+        self.preflights.answered_count = self.count_answered_queries();
+        self.preflights.request_count += 1;
+        if self.in_flight.is_none() && !self.agreement.has_step() {
+            self.start_query_requests();
+        }
+    }
+
+    /// Starts the waiting requests. They wait for the action in flight, and for the transfer that a query has just
+    /// permitted, so that a stream of them outdates no answer and stops no payment.
+    pub(super) fn advance_query_requests(&mut self) {
+        self.preflights.answered_count = self.count_answered_queries();
+        let can_sign = self.agreement.has_step()
+            || (self.is_slot_unlocked && self.iter_next_outputs().next().is_some());
+        if self.in_flight.is_none() && !can_sign {
+            self.start_query_requests();
+        }
+    }
+
+    pub(super) fn start_query_requests(&mut self) {
+        let policy = &mut self.preflights;
+        if policy.has_waiting_requests() {
+            policy.started_count = policy.request_count;
+            policy.unprepared.append(&mut policy.deferred_recipients);
+            (self.needs_state_query, policy.needs_exact_balance) = (true, true);
+        }
+    }
+
+    /// Returns whether no state query or preparation is due or in flight, apart from requests that have not started.
+    pub(super) fn is_state_query_finished(&self) -> bool {
+        !self.needs_state_query
+            && !self.in_flight.as_ref().is_some_and(InFlight::is_state_check)
+            && !matches!(self.restore, RestoreState::Running(_))
+            && self.preflights.unprepared.is_empty()
+    }
+
+    pub(super) fn count_answered_queries(&self) -> u64 {
+        match self.is_state_query_finished() {
+            true => self.preflights.started_count,
+            false => self.preflights.answered_count,
+        }
     }
 
     /// Returns the recipients that are prepared since the last call, each with its opening fee at that time.

@@ -47,6 +47,9 @@ impl<S: Store> WalletMachine<S> {
             self.agreement.retry_shed_proposal(proposal, &result);
         }
         self.record_contested_result(&result);
+        if matches!(self.in_flight, Some(InFlight::Submit)) && result.is_fee_refusal() {
+            self.handle_fee_refusal();
+        }
         let is_shed = result.is_shed();
         if matches!(self.in_flight, Some(InFlight::Submit)) {
             self.preflights.is_submission_shed = is_shed;
@@ -83,6 +86,10 @@ impl<S: Store> WalletMachine<S> {
             }
             (Some(InFlight::FetchCertificates), ActionResult::Failed(error)) => {
                 self.handle_lookup(now, Err(error))
+            }
+            (Some(InFlight::SearchSequence(query)), result) => {
+                self.handle_search_result(&query, result);
+                Ok(())
             }
             (Some(InFlight::Submit), ActionResult::Submit(outcome)) => {
                 self.is_submission_due = false;
@@ -134,6 +141,9 @@ impl<S: Store> WalletMachine<S> {
             self.state.withdraw_signed_payments();
         }
         self.copy_check.record_result(now, self.describe_next_slot(), result.is_err());
+        if result.is_ok() && !is_signature {
+            self.expiry_margin.action_duration = now.saturating_sub(self.action_start_time);
+        }
         if let Err(retry_reason) = result {
             self.revoker.record_failure(now, &retry_reason);
             self.revoke_frozen_restore(&retry_reason);
@@ -260,10 +270,8 @@ impl<S: Store> WalletMachine<S> {
         queue_ends: QueueEnds,
     ) -> Result<(), RetryReason> {
         self.activate_unused_store();
+        self.record_proven_sequence(&verified);
         let certificates = &mut verified.certificates;
-        let certified_end = certificates.keys().last().map(|last| *last + 1).unwrap_or_default();
-        self.proven_sequence =
-            self.proven_sequence.max(verified.signed_sequence).max(certified_end);
         if verified.read_count >= self.network.get_committee().get_quorum() {
             self.copy_check.record_quorum(self.describe_next_slot());
         }
@@ -430,6 +438,9 @@ impl<S: Store> WalletMachine<S> {
 
         self.recipients.record_transfer(&mut self.state, transfer);
         let payment_count = self.state.count_payments(transfer);
+        if payment_count > 0 {
+            self.expiry_margin.record_final_transfer();
+        }
         for payment in self.state.queue.iter_payments().take(payment_count) {
             self.confirmed_keys.remove(&payment.key);
         }

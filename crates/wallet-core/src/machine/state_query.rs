@@ -57,6 +57,8 @@ pub(super) struct VerifiedAccountState {
     pub balances: Vec<Amount>,
     /// The highest next sequence that f + 1 validators, and so an honest one, have signed.
     pub signed_sequence: Sequence,
+    /// The sequence after the slot if f + 1 validators state that they have applied it, and otherwise 0.
+    pub applied_sequence: Sequence,
     /// Validators whose locks cannot be hidden: they answered directly, or signed that they have none.
     pub disclosed_count: usize,
     /// Validators that are at the slot and have no lock.
@@ -81,6 +83,12 @@ impl VerifiedAccountState {
             read_count: quorum,
             ..Self::default()
         }
+    }
+
+    /// Returns the next sequence that the reads and their certificates prove as a lower bound.
+    pub fn get_read_sequence(&self) -> Sequence {
+        let certified_end = self.certificates.keys().last().map(|last| *last + 1);
+        self.signed_sequence.max(certified_end.unwrap_or_default())
     }
 }
 
@@ -118,14 +126,29 @@ impl StateQuery {
 
     /// Returns what the `result` of this query shows about a locked account.
     pub fn verify_lock_status(&self, network: &Network, result: ActionResult) -> LockStatus {
-        let verified = match result {
+        self.verify_result(network, result).get_lock_status(network)
+    }
+
+    /// A failure proves nothing.
+    pub(super) fn verify_result(
+        &self,
+        network: &Network,
+        result: ActionResult,
+    ) -> VerifiedAccountState {
+        match result {
             ActionResult::QueryState(replies) => self.verify_replies(network, replies),
             ActionResult::QueryGateway { reads, report } => {
                 self.verify_gateway_replies(network, reads, report)
             }
             _ => VerifiedAccountState::default(),
-        };
-        verified.get_lock_status(network)
+        }
+    }
+
+    fn get_applied_sequence(&self, network: &Network, applied_count: usize) -> Sequence {
+        match applied_count > network.get_committee().get_max_faulty() {
+            true => self.slot.sequence + 1,
+            false => Sequence::ZERO,
+        }
     }
 
     pub(super) fn verify_replies(
@@ -133,7 +156,11 @@ impl StateQuery {
         network: &Network,
         replies: BTreeMap<ValidatorIndex, StateReply>,
     ) -> VerifiedAccountState {
-        let mut verified = VerifiedAccountState::default();
+        let applied_count =
+            replies.values().filter(|each| each.status == SlotStatus::Applied).count();
+        let applied_sequence = self.get_applied_sequence(network, applied_count);
+        let mut verified =
+            VerifiedAccountState { applied_sequence, ..VerifiedAccountState::default() };
         let mut evidence =
             SlotEvidence { max_transfers: usize::MAX, ..SlotEvidence::new(self.slot) };
         let (read_hash, mut sequences) = (self.read.compute_hash(), Vec::new());
@@ -207,6 +234,7 @@ impl StateQuery {
             max_lock_count: report.max_lock_count.map(usize::from),
             balances,
             signed_sequence: select_signed_sequence(network, sequences),
+            applied_sequence: self.get_applied_sequence(network, report.applied_count.into()),
             disclosed_count: unlocked_count,
             unlocked_count,
             locked_count,

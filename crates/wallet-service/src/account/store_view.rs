@@ -59,6 +59,11 @@ impl Contents {
 }
 
 impl Store for StoreView {
+    /// Leases exclude a second writer, and the watermark detects a backup.
+    fn get_identity(&self) -> Option<Vec<u8>> {
+        Some(Vec::new())
+    }
+
     fn read_value(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
         Ok(self.0.lock().find_value(key).ok_or(io::ErrorKind::WouldBlock)?.cloned())
     }

@@ -310,7 +310,8 @@ fn allowance_of_one_validator_blocks_neither_a_payment_nor_a_restore() {
     let mut model = start_with_allowances(1, &[100, 1]);
     let mut outdated = open_device_without_fee();
     outdated.enqueue(&[build_payment_to(10, "a", 1)]).unwrap();
-    model.run_machine(&mut outdated);
+    // Both of its first phases fail. It would then read the fee.
+    model.run_actions(&mut outdated, 4).unwrap();
     let mut restored = restore_device(&mut model, 1);
     assert_eq!(restored.get_progress().restore, RestoreState::NotNeeded);
     model.set_down_count(2);
@@ -340,8 +341,9 @@ fn payment_that_arrives_during_the_first_phase_is_not_proposed_without_its_fee()
         assert!(device.poll(model.now).unwrap().action.is_none());
         device.handle_result(model.now, model.perform_action(first_phase));
         model.run_machine(&mut device);
-        let flags = Vec::from_iter(device.list_unfinished().iter().map(|each| each.is_signed));
-        assert_eq!(flags, [false], "is_replacement = {is_replacement}");
+        model.run_machine(&mut device);
+        let (payments, fee) = model.certified.values().last().unwrap().transfer.split_opening_fee();
+        assert_eq!((payments[0].memo.as_bytes(), fee.0), (&b"late"[..], 10), "{is_replacement}");
     }
 }
 

@@ -12,9 +12,13 @@ use crate::model::*;
 
 fn create_disk(computer: &MemoryMachine) -> MemoryDisk {
     let disk = computer.create_disk();
-    let mut store = FileStore::create(&disk).unwrap();
+    let mut store = FileStore::create(&disk).unwrap().with_identity(Vec::new());
     initialize_store(&mut store, TestNetwork::derive_address(0), KeyOrigin::Generated).unwrap();
     disk
+}
+
+fn open_store(disk: &MemoryDisk) -> std::io::Result<FileStore> {
+    Ok(FileStore::open(disk)?.with_identity(Vec::new()))
 }
 
 /// The model asserts that no slot gets two transfers.
@@ -30,7 +34,7 @@ fn power_losses_and_outages_never_repeat_or_lose_a_payment() {
             model.distributes_certificates = random.random();
             computer.lose_power_after(random.random_range(0..80));
             let mut run_session = || {
-                let mut machine = model.open_machine(FileStore::open(&disk)?)?;
+                let mut machine = model.open_machine(open_store(&disk)?)?;
                 machine.enqueue(&payments[..requested_count])?;
                 model.run_actions(&mut machine, random.random_range(1..6))?;
                 // The power fails before the store is closed.
@@ -44,7 +48,7 @@ fn power_losses_and_outages_never_repeat_or_lose_a_payment() {
 
         model.set_down_count(0);
         model.apply_certificates();
-        let mut machine = model.open_machine(FileStore::open(&disk).unwrap()).unwrap();
+        let mut machine = model.open_machine(open_store(&disk).unwrap()).unwrap();
         machine.enqueue(&payments).unwrap();
         model.run_machine(&mut machine);
         let expected: Vec<_> = payments.iter().map(|payment| payment.key.as_str()).collect();
@@ -61,7 +65,7 @@ fn power_losses_and_outages_never_repeat_or_lose_a_payment() {
 fn failed_commit_releases_no_transfer() {
     let (computer, mut model) = (MemoryMachine::new(0), Model::new(100));
     let disk = create_disk(&computer);
-    let mut machine = model.open_machine(FileStore::open(&disk).unwrap()).unwrap();
+    let mut machine = model.open_machine(open_store(&disk).unwrap()).unwrap();
     model.run_machine(&mut machine);
     machine.enqueue(&[build_payment("a", 1)]).unwrap();
     disk.fail_next_sync();
@@ -74,7 +78,7 @@ fn corruption_is_reported_or_harmless() {
     let (computer, mut model) = (MemoryMachine::new(0), Model::new(1000));
     let disk = create_disk(&computer);
     let payments: Vec<_> = (0..500).map(|index| build_payment(&index.to_string(), 1)).collect();
-    let mut machine = model.open_machine(FileStore::open(&disk).unwrap()).unwrap();
+    let mut machine = model.open_machine(open_store(&disk).unwrap()).unwrap();
     machine.enqueue(&payments).unwrap();
     model.run_machine(&mut machine);
     let expected = machine.read_statuses(&payments).unwrap();
@@ -84,8 +88,7 @@ fn corruption_is_reported_or_harmless() {
     for _ in 0..500 {
         disk.load_image(&image);
         let position = disk.corrupt_random_byte();
-        let read_statuses =
-            || model.open_machine(FileStore::open(&disk)?)?.read_statuses(&payments);
+        let read_statuses = || model.open_machine(open_store(&disk)?)?.read_statuses(&payments);
         match read_statuses() {
             Ok(statuses) => assert!(statuses == expected, "{position:?}"),
             Err(_) => error_count += 1,
@@ -100,7 +103,7 @@ fn corrupt_header_after_a_crash_repeats_no_payment() {
     const HEADER_BITS: u64 = 320 * 8;
     let (computer, mut model) = (MemoryMachine::new(0), Model::new(1000));
     let (disk, payments) = (create_disk(&computer), [build_payment("a", 1)]);
-    let mut machine = model.open_machine(FileStore::open(&disk).unwrap()).unwrap();
+    let mut machine = model.open_machine(open_store(&disk).unwrap()).unwrap();
     model.run_machine(&mut machine);
     machine.enqueue(&payments).unwrap();
     // The submission.
@@ -110,7 +113,7 @@ fn corrupt_header_after_a_crash_repeats_no_payment() {
     for bit in 0..HEADER_BITS {
         disk.load_image(&image);
         flip_bits(&disk, bit / 8, 1 << (bit % 8));
-        let open_machine = || model.open_machine(FileStore::open(&disk)?);
+        let open_machine = || model.open_machine(open_store(&disk)?);
         if let Ok(mut machine) = open_machine() {
             assert_eq!(
                 machine.enqueue(&payments).unwrap(),

@@ -298,6 +298,37 @@ fn payment_is_confirmed_although_recovered_validators_withhold_its_account() {
 }
 
 #[test]
+fn other_stores_close_the_revoked_slot_of_a_lost_device_after_recoveries() {
+    for (transfer_count, is_restore) in [(1, false), (1, true), (40, false), (40, true)] {
+        let mut model = Model::new(100);
+        let (_, mut other) = open_device(&model, 2);
+        model.run_machine(&mut other);
+        let (_, mut lost) = open_device(&model, 1);
+        for index in 0..transfer_count {
+            lost.enqueue(&[build_payment(&index.to_string(), 1)]).unwrap();
+            model.run_machine(&mut lost);
+        }
+        sign_and_expire(&mut model, &mut lost, &[build_expiring("a")], 0..1);
+        model.run_actions(&mut lost, 1).unwrap();
+        let records =
+            Vec::from_iter(model.certified.values().map(|each| each.to_record().unwrap()));
+        (0..VALIDATOR_COUNT).for_each(|index| model.cluster.replace_disks(index, &records));
+        if is_restore {
+            other = model.open_machine(create_store(KeyOrigin::Imported)).unwrap();
+            other.request_restore(RestorePolicy::AllValidators);
+            // That is fewer than one for each transfer.
+            model.run_actions(&mut other, 30).unwrap();
+            assert_eq!(other.get_progress().restore, RestoreState::NotNeeded);
+            other.accept_missing_history();
+        }
+        other.enqueue(&[build_payment("next", 1)]).unwrap();
+        model.run_actions(&mut other, 50).unwrap();
+        assert!(model.certified[&transfer_count].transfer.is_cancellation());
+        assert_eq!(model.get_paid_memos().last(), Some(&"next"), "{transfer_count} {is_restore}");
+    }
+}
+
+#[test]
 fn each_action_that_can_complete_a_transfer_has_its_earliest_expiry_time() {
     let mut model = Model::new(100).with_agreement();
     let mut machine = model.open_machine(create_store(KeyOrigin::Generated)).unwrap();

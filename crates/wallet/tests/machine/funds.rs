@@ -97,3 +97,17 @@ fn deadline_ends_the_wait_with_a_refusal() {
         assert_eq!(model.now, CREDIT_TIMEOUT / 4);
     });
 }
+
+#[test]
+fn funded_payment_with_a_timeout_passes_a_stream_of_unfunded_ones() {
+    test_both_modes(|mut model, mut machine| {
+        machine.enqueue_with_deadline(&build_payment("funded", 1), 3 * CREDIT_TIMEOUT).unwrap();
+        let mut results = Vec::new();
+        for index in 0..40 {
+            machine.enqueue(&[build_payment(&index.to_string(), 500)]).unwrap();
+            results.extend(model.run_actions(&mut machine, 1).unwrap());
+        }
+        collect_results(&mut model, &mut machine, 41 - results.len());
+        assert_eq!(model.get_paid_memos(), ["funded"]);
+    });
+}

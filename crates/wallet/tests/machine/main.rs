@@ -12,6 +12,7 @@ mod expiry;
 mod format;
 mod funds;
 mod model;
+mod open_loop;
 mod openings;
 mod ownership;
 mod payment_uris;

@@ -3,12 +3,12 @@
 use std::{cell::Cell, collections::BTreeMap, ops::Range, time::Duration};
 
 use futures::FutureExt;
-use quorumpay_client::{ExpiryOutcome, Failure, Outcome, PendingReason};
+use quorumpay_client::{ExpiryOutcome, Failure, Outcome, PendingReason, Refusal};
 use quorumpay_protocol::{
     Address, Amount, Certificate, CertificateFile, Memo, Output, Signed, SignedTransfer, Slot,
     Transfer, ValidatorIndex,
     expiry::{Certified, ExpiryBatch, SlotDetails},
-    message::{ReadReply, ReadRequest, Rejection, Request, Response},
+    message::{ReadReply, ReadRequest, RefusalReason, Rejection, Request, Response},
     preflight::{AccountHint, Predicate, Preflight, PreflightBatch, PreflightProof},
     proposal::{AcceptorReport, Proposal},
     testing::TestNetwork,
@@ -344,7 +344,7 @@ impl Model {
                 return Outcome::Superseded(certified.clone());
             }
         }
-        let mut votes = Vec::new();
+        let (mut votes, mut fee_refusal_count) = (Vec::new(), 0);
         for index in self.reachable.clone() {
             if let Some(applied) = self.fetch_certificate(index, *transfer.get_slot())
                 && applied.transfer == *transfer
@@ -354,10 +354,14 @@ impl Model {
             let request = build_vote_request(vec![signed.clone()]);
             if let Some(Response::Vote(reply)) =
                 self.cluster.send_intercepted_request(index, request)
-                && reply.reasons.is_empty()
             {
-                votes.push(reply.vote);
+                fee_refusal_count += usize::from(reply.reasons == [RefusalReason::OpeningFee]);
+                votes.extend(reply.reasons.is_empty().then_some(reply.vote));
             }
+        }
+        if fee_refusal_count > VALIDATOR_COUNT - QUORUM {
+            let fee = self.cluster.test.network.get_opening_fee().amount;
+            return Outcome::Refused(Refusal::OpeningFee(fee));
         }
         if votes.len() < QUORUM {
             return Outcome::Pending(PendingReason::NoQuorum);

@@ -230,6 +230,10 @@ fn is_account_key(key: &[u8]) -> bool {
 }
 
 impl Store for CountingStore {
+    fn get_identity(&self) -> Option<Vec<u8>> {
+        self.0.get_identity()
+    }
+
     fn read_value(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
         self.1[0].fetch_add(is_account_key(key).into(), Relaxed);
         self.0.read_value(key)

@@ -1,6 +1,6 @@
 //! Owners, claims and fences of stores with default options.
 
-use quorumpay_protocol::{Randomness, Seed};
+use quorumpay_protocol::{Randomness, Seed, proposal::get_device_number};
 use quorumpay_wallet::{SlotAccess::*, *};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
@@ -212,6 +212,83 @@ fn three_phones_pay_each_key_once_in_any_interleaving() {
         paid.sort_unstable();
         assert_eq!(paid, keys, "seed={seed}");
     }
+}
+
+/// The copy is taken before the first transfer, while one is signed, and after it.
+#[test]
+fn copy_of_an_owner_fences_and_never_signs_a_second_transfer() {
+    for (action_count, is_copy_first) in (0..3).flat_map(|count| [(count, false), (count, true)]) {
+        let (mut model, [store, _]) = create_phones();
+        let mut original = model.open_default(store.clone());
+        if action_count > 0 {
+            original.enqueue(&[build_payment("first", 1)]).unwrap();
+            match action_count {
+                1 => drop(model.sign_payments(&mut original, &[])),
+                _ => drop(model.run_machine(&mut original)),
+            }
+        }
+        let mut copy = model.open_default(store.copy_with_identity(vec![1]));
+        model.run_machine(&mut copy);
+        model.run_machine(&mut original);
+        assert_eq!([original.get_slot_access(), copy.get_slot_access()], [Owned, Foreign]);
+        let signed = model.sign_payments(&mut original, &[build_payment("a", 1)]);
+        model.reachable = 0..if is_copy_first { 0 } else { 3 };
+        model.submit_transfer(signed);
+        model.set_down_count(0);
+        copy.enqueue(&[build_payment("b", 1)]).unwrap();
+        model.run_machine(&mut copy);
+        model.run_machine(&mut original);
+        let (expected, outdated) = if is_copy_first { ("b", original) } else { ("a", copy) };
+        assert_eq!(model.get_paid_memos().last(), Some(&expected));
+        assert_eq!(outdated.get_progress().restore, RestoreState::Needed);
+    }
+}
+
+#[test]
+fn moved_store_fences_once_and_owns_the_slot_again() {
+    let (mut model, [store, _]) = create_phones();
+    let moved = store.copy_with_identity(vec![1]);
+    for key in ["a", "b", "c", "d"] {
+        let mut machine = model.open_default(moved.clone());
+        pay_key(&mut model, &mut machine, key).unwrap();
+    }
+    assert_eq!(
+        (count_cancellations(&model), model.open_default(moved).get_slot_access()),
+        (1, Owned)
+    );
+}
+
+#[test]
+fn busy_owner_leaves_a_slot_shared_for_a_slower_device() {
+    let (mut model, [mut owner, mut other]) = open_phones();
+    other.enqueue(&[build_payment("other", 1)]).unwrap();
+    let mut in_flight = None;
+    // The owner makes a transfer during each request of the other device.
+    for index in 0..300 {
+        owner.enqueue(&[build_payment(&index.to_string(), 1)]).unwrap();
+        model.now += std::time::Duration::from_millis(10);
+        for _ in 0..2 {
+            if let Some(action) = owner.poll(model.now).unwrap().action {
+                owner.handle_result(model.now, model.perform_action(action));
+            }
+        }
+        if let Some(action) = in_flight.take() {
+            other.handle_result(model.now, model.perform_action(action));
+        }
+        in_flight = other.poll(model.now).unwrap().action;
+    }
+    assert!(model.get_paid_memos().contains(&"other"));
+}
+
+#[test]
+fn chosen_number_is_stored_before_the_first_state_query() {
+    let (mut model, [store, _]) = create_phones();
+    let mut machine = model.open_default(store.clone());
+    machine.set_device(5).unwrap();
+    machine.commit_changes().unwrap();
+    let mut machine = model.open_default(store);
+    assert_eq!(trace_key(&mut model, &mut machine, "a"), AGREEMENT);
+    assert_eq!(get_device_number(&model.certified[&0].transfer), Some(5));
 }
 
 #[test]

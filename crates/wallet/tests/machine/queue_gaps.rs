@@ -19,6 +19,10 @@ use crate::model::*;
 struct CountingStore(MemoryStore, Arc<AtomicUsize>);
 
 impl Store for CountingStore {
+    fn get_identity(&self) -> Option<Vec<u8>> {
+        self.0.get_identity()
+    }
+
     fn read_value(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
         self.0.read_value(key)
     }

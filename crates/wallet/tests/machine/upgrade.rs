@@ -305,17 +305,14 @@ fn sequences_without_a_payment_of_the_store_are_missing() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a transfer without its fee waits for the allowance")]
-fn known_issue_transfer_signed_without_its_fee_waits_for_the_allowance() {
+fn transfer_signed_without_its_fee_is_replaced_by_one_with_the_fee() {
     let (mut model, ..) = crate::openings::open_wallet(100);
     let mut machine = open_old_store(&model, |contents| {
         contents.queue = vec![crate::openings::build_payment_to(10, "a", 1)];
         contents.pending = Some(sign_first_transfer(&model, &contents.queue));
     });
-    assert!(
-        matches!(model.run_machine(&mut machine)[..], [(_, Ok(_))]),
-        "known issue: a transfer without its fee waits for the allowance"
-    );
+    assert!(matches!(model.run_machine(&mut machine)[..], [(_, Ok(_))]));
+    assert_eq!(model.certified[&1].transfer.split_opening_fee().1, Amount(10));
 }
 
 #[test]
@@ -326,7 +323,7 @@ fn transfer_signed_without_its_fee_is_cancelled_and_the_repeat_pays_the_fee() {
         contents.queue = vec![payment.clone()];
         contents.pending = Some(sign_first_transfer(&model, &contents.queue));
     });
-    assert!(model.run_machine(&mut machine).is_empty());
+    assert!(model.run_actions(&mut machine, 2).unwrap().is_empty());
     machine.prepare_cancellation(std::slice::from_ref(&payment.key)).unwrap();
     let results = model.run_machine(&mut machine);
     assert!(matches!(results[..], [(_, Err(WalletError::Cancelled(_)))]), "{results:?}");

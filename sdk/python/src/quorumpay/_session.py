@@ -127,6 +127,7 @@ class Session:
             "is_generated": origin == "generated",
             "device": device,
             "has_fencing": hasattr(self._store, "commit_fenced_batch"),
+            "store_identity": getattr(self._store, "identity", None),
         }
         async with self._lock:
             owner = _store_owners.setdefault(id(self._store), self)

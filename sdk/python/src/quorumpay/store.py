@@ -2,10 +2,11 @@
 
 import ctypes
 import os
+import secrets
 import sqlite3
 import sys
 from collections.abc import Iterator, Mapping
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager, suppress
 from os import PathLike
 from pathlib import Path
 from typing import Protocol
@@ -17,6 +18,7 @@ from ._runtime import check_process
 from .errors import WalletError
 
 _HEADER_BYTES = 100
+_IDENTITY_BYTES = 16
 _PRIMARY_CODE_MASK = 0xFF
 # The statements are constant, so `SQLITE_ERROR` means a corrupt schema or file header.
 _CORRUPTION_CODES = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_ERROR, sqlite3.SQLITE_NOTADB
@@ -27,8 +29,10 @@ _connections: dict[Path, tuple[int, sqlite3.Connection]] = {}
 class Store(Protocol):
     """A key-value store that only one wallet can have open at a time, across all processes.
 
-    The wallet calls it from several threads, but never concurrently. Two methods are optional:
+    The wallet calls it from several threads, but never concurrently. Three members are optional:
 
+    - `identity` is a string that is the same at each opening, and differs for each copy or backup
+      of the store. Without it, the first payment after each opening takes seven more requests.
     - `list_keys()` returns every key. Migrating the entries of a release before 0.3.0 needs it.
     - `commit_fenced_batch(batch, key, token)` replaces `commit_batch`. In one transaction, it
       writes `batch` only if `key` has the value `token`, and returns whether it did. A store whose
@@ -63,6 +67,7 @@ class SqliteStore:
                 close_inherited_connection(entry[1], self._path)
             marker_path = Path(f"{self._path}.created")
             self._check_truncation(marker_path)
+            self.identity = self._read_identity(marker_path)
             self._connection = sqlite3.connect(self._path, timeout=0, check_same_thread=False)
             resources.callback(self._connection.close)
             self._connection.text_factory = bytes.decode
@@ -79,8 +84,9 @@ class SqliteStore:
                 COMMIT;
                 """
             )
-            if not marker_path.exists():
-                marker_path.touch()
+            marker_path.touch()
+            self._marker = resources.enter_context(marker_path.open("r+b", buffering=0))
+            self._write_identity()
             _connections[self._path] = self._process_id, self._connection
             resources.callback(_connections.pop, self._path, None)
             # A child that closed the connection would delete or roll back its parent's journal.
@@ -105,6 +111,7 @@ class SqliteStore:
         with self._translate_errors(), self._connection as transaction:
             transaction.executemany("DELETE FROM entries WHERE key = ?", removed)
             transaction.executemany("REPLACE INTO entries VALUES (?, ?)", written)
+        self._write_identity()
 
     def close(self) -> None:
         # It is atomic, so only one caller releases the reference.
@@ -113,6 +120,25 @@ class SqliteStore:
             ctypes.pythonapi.Py_DecRef(ctypes.py_object(resources))
             with get_call_lock():
                 resources.close()
+
+    def _format_file_version(self) -> bytes:
+        """No copy keeps these values, even one over the same file."""
+        status = self._path.stat()
+        return b" %040d %020d %020d" % (status.st_ino, status.st_ctime_ns, status.st_mtime_ns)
+
+    def _read_identity(self, marker_path: Path) -> str:
+        """Returns a new identity unless the database file is as the last commit has left it."""
+        with suppress(FileNotFoundError, UnicodeDecodeError):
+            text = marker_path.read_bytes()
+            if text[2 * _IDENTITY_BYTES :] == self._format_file_version():
+                return text[: 2 * _IDENTITY_BYTES].decode()
+        return secrets.token_hex(_IDENTITY_BYTES)
+
+    def _write_identity(self) -> None:
+        """A lost or failed write only changes the identity, so it is not synced."""
+        with suppress(OSError):
+            self._marker.seek(0)
+            self._marker.write(self.identity.encode() + self._format_file_version())
 
     def _check_truncation(self, marker_path: Path) -> None:
         """SQLite takes an empty file for a new database. `marker_path` shows that it held one."""

@@ -182,7 +182,22 @@ pub fn make_payment(
             console.print_notice(notice);
         }
         let timeout = lifetime.unwrap_or_default() + session.timeout;
-        let result = match wallet.pay_with_timeout(request, timeout).await {
+        let result = loop {
+            let start = wallet.get_progress()?;
+            let result = wallet.pay_with_timeout(request.clone(), timeout).await;
+            let is_timeout = matches!(
+                result,
+                Err(WalletError::Timeout(_)
+                    | WalletError::NotSent(_)
+                    | WalletError::Unavailable(_))
+            );
+            if !is_timeout
+                || !super::session::has_followed_transfers(&start, &wallet.get_progress()?)
+            {
+                break result;
+            }
+        };
+        let result = match result {
             Err(error @ WalletError::Timeout(_)) => {
                 return Err(CommandError::new(
                     ErrorKind::Unfinished,

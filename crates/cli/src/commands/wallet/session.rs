@@ -13,8 +13,8 @@ use quorumpay_client::{
 };
 use quorumpay_protocol::{AccountState, Network};
 use quorumpay_wallet::{
-    FileStore, RestoreState, RetryReason, RouteRotation, Wallet, WalletDirectory, WalletMachine,
-    complete_copy_check, fetch_gateway_time, fetch_network_time,
+    FileStore, Progress, RestoreState, RetryReason, RouteRotation, Wallet, WalletDirectory,
+    WalletMachine, complete_copy_check, fetch_gateway_time, fetch_network_time,
 };
 use tokio::runtime::Runtime;
 
@@ -155,8 +155,17 @@ impl Session {
         operation: impl Future<Output = T>,
     ) -> CommandResult<T> {
         let get_extension = async || self.estimate_transit_time(wallet).await.unwrap_or_default();
-        if let Some(value) = wait_with_extension(operation, self.timeout, get_extension).await {
-            return Ok(value);
+        let mut operation = std::pin::pin!(operation);
+        loop {
+            let start = wallet.get_progress()?;
+            if let Some(value) =
+                wait_with_extension(&mut operation, self.timeout, &get_extension).await
+            {
+                return Ok(value);
+            }
+            if !has_followed_transfers(&start, &wallet.get_progress()?) {
+                break;
+            }
         }
         let progress = wallet.get_progress()?;
         let cause = progress.obstacle.map(|obstacle| obstacle.to_string());
@@ -299,6 +308,12 @@ async fn wait_with_extension<T>(
         value = operation => Some(value),
         () = expiry => None,
     }
+}
+
+/// Returns whether the wallet has advanced since `start`, and has not caught up with the transfers that other devices
+/// made before its opening. That is progress, so a timeout starts again.
+pub(super) fn has_followed_transfers(start: &Progress, end: &Progress) -> bool {
+    end.next_sequence > start.next_sequence && end.has_unfetched_transfers
 }
 
 #[cfg(test)]

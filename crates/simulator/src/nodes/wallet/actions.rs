@@ -17,7 +17,7 @@ use quorumpay_wallet::{
 };
 use rand::Rng;
 
-use super::{Device, WalletNode};
+use super::{Device, LossState, WalletNode};
 use crate::{
     Counter,
     checker::{Checked, require},
@@ -122,7 +122,12 @@ impl WalletNode {
                     self.index
                 );
                 let result = ActionResult::Submit(Outcome::Pending(PendingReason::Unreachable));
-                (result, vec![Operation::Submit { transfer, notify_spendable: false }])
+                if self.loss == LossState::Due {
+                    self.submit_before_loss(environment, transfer);
+                    (result, Vec::new())
+                } else {
+                    (result, vec![Operation::Submit { transfer, notify_spendable: false }])
+                }
             }
             Action::SubmitExpiry(step) => {
                 let request = self.sign_expiry(environment, &step)?;
@@ -132,6 +137,9 @@ impl WalletNode {
                 )
             }
             Action::Propose { proposal, awaits_all, .. } => {
+                if proposal.terms.is_decision && self.lose_device(environment) {
+                    return Ok(());
+                }
                 environment.checker.record_proposal(proposal.slot);
                 let Environment { scenario, scheduler, .. } = environment;
                 let is_adopted = proposal.transfer.as_ref().is_some_and(|transfer| {
@@ -343,7 +351,12 @@ impl WalletNode {
         )
     }
 
-    fn send_request(&self, environment: &mut Environment, validator: usize, body: Request) {
+    pub(super) fn send_request(
+        &self,
+        environment: &mut Environment,
+        validator: usize,
+        body: Request,
+    ) {
         let (client, request) =
             (ClientId::Wallet(self.index), Envelope { id: self.action_count, body });
         environment.links.send_request(&mut environment.scheduler, client, validator, &request);

@@ -2,6 +2,7 @@
 
 mod actions;
 mod backups;
+mod loss;
 
 use std::{collections::BTreeSet, io, time::Duration};
 
@@ -15,6 +16,8 @@ use quorumpay_wallet::{
 use rand::Rng;
 
 use self::actions::OpenAction;
+use self::loss::LossState;
+pub use self::loss::start_device_loss_step;
 use crate::{
     Counter,
     checker::{Checked, Checker, require},
@@ -31,6 +34,10 @@ struct FailingStore {
 }
 
 impl Store for FailingStore {
+    fn get_identity(&self) -> Option<Vec<u8>> {
+        self.contents.get_identity()
+    }
+
     fn read_value(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
         self.contents.read_value(key)
     }
@@ -79,6 +86,7 @@ pub struct WalletNode {
     /// A copy of `contents`, which a restart may restore.
     backup: Option<MemoryStore>,
     has_restored_backup: bool,
+    loss: LossState,
     machine: WalletMachine<FailingStore>,
     clock: Clock,
     /// The gateways that it uses, or its own direct client.
@@ -161,6 +169,7 @@ impl WalletNode {
             contents,
             backup: None,
             has_restored_backup: false,
+            loss: LossState::None,
             machine,
             clock,
             gateways,
@@ -241,6 +250,9 @@ impl WalletNode {
     }
 
     pub fn poll_machine(&mut self, environment: &mut Environment) -> Checked {
+        if self.loss == LossState::Lost {
+            return Ok(());
+        }
         let (now, local_time) =
             (environment.scheduler.now, self.clock.get_time(&environment.scheduler));
         let enqueued_count = self.enqueued_count;

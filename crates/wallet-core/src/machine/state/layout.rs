@@ -97,6 +97,10 @@ pub(super) enum StoreKey<'a> {
     RefundLimit(&'a Memo),
     /// How many numbers between the first and the last unfinished payment are unused.
     GapCount,
+    /// The number that the user has chosen, until the [`Device`](super::Device) has it.
+    RequestedDevice,
+    /// The [`Store::get_identity`] for which [`Self::OwnTransferCount`] holds. Absent means the empty one.
+    Identity,
 }
 
 #[derive(Default)]

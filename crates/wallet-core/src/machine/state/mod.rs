@@ -138,6 +138,10 @@ pub fn initialize_store(
     if origin == KeyOrigin::Generated {
         values.write(StoreKey::OwnTransferCount, &CLAIM_THRESHOLD);
     }
+    let identity = store.get_identity();
+    if identity != Some(Vec::new()) {
+        values.write(StoreKey::Identity, &identity);
+    }
     Ok(store.commit_batch(&values.0)?)
 }
 
@@ -165,7 +169,10 @@ pub(crate) struct State<S> {
     last_certificate: Option<Arc<Certificate>>,
     device: Option<Device>,
     is_number_automatic: bool,
+    requested_device: Option<u8>,
     own_transfer_count: u8,
+    /// Whether `own_transfer_count` is this store's, and not that of one from which it was copied.
+    is_original: bool,
     tag_prefix_lengths: BTreeSet<u8>,
     min_pause_sequences: BTreeMap<u8, Sequence>,
     account_lock: Option<Conflict>,
@@ -199,7 +206,10 @@ impl<S: Store> State<S> {
             true => Some(staged.read_required(&store, last_key)?),
             false => staged.read(&store, last_key)?,
         };
+        let identity = staged.read(&store, StoreKey::Identity)?.unwrap_or(Some(Vec::new()));
         let mut state = Self {
+            is_original: identity.is_some() && identity == store.get_identity(),
+            requested_device: staged.read(&store, StoreKey::RequestedDevice)?,
             committed_header: header.clone(),
             header,
             blocking_sequence: restrictions.blocking_sequence,
@@ -257,6 +267,7 @@ impl<S: Store> State<S> {
                 StoreKey::Unreported,
                 StoreKey::Device,
                 StoreKey::IsNumberAutomatic,
+                StoreKey::RequestedDevice,
             ]
             .map(|key| codec::encode(&key));
             let has_changed = self.header != self.committed_header
@@ -618,6 +629,30 @@ impl<S: Store> State<S> {
 
     pub fn get_device(&self) -> Option<Device> {
         self.device
+    }
+
+    pub fn get_requested_device(&self) -> Option<u8> {
+        self.requested_device
+    }
+
+    pub fn set_requested_device(&mut self, number: Option<u8>) {
+        match number {
+            _ if number == self.requested_device => {}
+            Some(number) => self.staged.write(StoreKey::RequestedDevice, &number),
+            None => self.staged.remove(StoreKey::RequestedDevice),
+        }
+        self.requested_device = number;
+    }
+
+    pub fn is_original(&self) -> bool {
+        self.is_original
+    }
+
+    /// Discards the count of transfers that the store has inherited, and binds the new one to its identity.
+    pub fn adopt_identity(&mut self) {
+        self.set_own_transfer_count(0);
+        self.staged.write(StoreKey::Identity, &self.store.get_identity());
+        self.is_original = true;
     }
 
     pub fn get_own_transfer_count(&self) -> u8 {

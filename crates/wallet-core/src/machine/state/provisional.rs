@@ -21,6 +21,11 @@ impl ProvisionalQueue {
         self.entries.values().map(|(entry, _)| entry)
     }
 
+    /// Returns the payments whose number is below `end`.
+    pub fn iter_before(&self, end: u64) -> impl Iterator<Item = &Payment> {
+        self.entries.range(..end).map(|(_, (entry, _))| &entry.payment)
+    }
+
     pub fn get_payment(&self, key: &IdempotencyKey) -> Option<&Payment> {
         Some(&self.entries[self.numbers.get(key)?].0.payment)
     }

@@ -327,6 +327,16 @@ impl<S: Store> State<S> {
         }
     }
 
+    /// Stores the provisional payments with `keys` in front of the stored ones, of which none is signed or loaded.
+    pub fn promote_provisional(&mut self, keys: &[IdempotencyKey]) {
+        let stored_count = self.queue.stored.len();
+        keys.iter().for_each(|key| self.apply_to_provisional(key, PaymentEvent::RemoveDeadline));
+        for _ in 0..stored_count {
+            let entry = self.pop_entry(None);
+            self.push_entry(entry);
+        }
+    }
+
     /// Gives the first `count` stored payments consecutive numbers.
     pub(super) fn close_gaps(&mut self, count: usize) {
         for (number, index) in (self.header.queue_start..).zip(0..count) {

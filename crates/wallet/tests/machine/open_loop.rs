@@ -1,0 +1,109 @@
+//! Callers that do not wait for each other, across an outage that is longer than their deadlines.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use quorumpay_protocol::testing::TestNetwork;
+use quorumpay_wallet::*;
+
+use crate::{model::*, openings};
+
+const ROUND_TRIP: Duration = Duration::from_millis(100);
+const ARRIVAL_INTERVAL: Duration = Duration::from_millis(20);
+const LIFETIME: Duration = Duration::from_secs(3);
+const OUTAGE: Duration = Duration::from_secs(4);
+/// Payments that arrive this long after the outage must be made.
+const RECOVERY_TIME: Duration = Duration::from_secs(2);
+const MEASURED_TIME: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Caller {
+    Expiring,
+    WithTimeout,
+    /// It also prepares a payment to another recipient.
+    Preparing,
+}
+
+/// Runs 50 callers per second. The outage starts with the action at `outage_index`.
+fn run_callers(caller: Caller, has_number: bool, has_new_recipients: bool, outage_index: usize) {
+    let case = format!("{caller:?} {has_number} {has_new_recipients} {outage_index}");
+    let (mut model, _, mut machine) = openings::open_wallet(1_000_000);
+    if has_number {
+        machine.set_device(1).unwrap();
+    }
+    let (mut in_flight, mut action_count, mut outage_end) = (None, 0, None);
+    let (mut measured, mut paid, mut request_count) = (BTreeSet::new(), BTreeSet::new(), 0);
+    for index in 0.. {
+        model.now += ARRIVAL_INTERVAL;
+        let now = model.now;
+        let start = outage_end.map_or(Duration::MAX - OUTAGE, |end| end + RECOVERY_TIME);
+        if now.saturating_sub(start) > MEASURED_TIME + LIFETIME {
+            break;
+        }
+        let mut payment = build_payment(&index.to_string(), 1);
+        if has_new_recipients {
+            payment.output.recipient = TestNetwork::derive_address(10 + index);
+        }
+        if caller == Caller::Preparing {
+            machine.request_preparation(TestNetwork::derive_address(10_000 + index)).unwrap();
+        }
+        if (start..start + MEASURED_TIME).contains(&now) {
+            measured.insert(payment.key.clone());
+            request_count = machine.get_progress().query_request_count;
+        }
+        if caller == Caller::Expiring {
+            let request = PaymentRequest { payment, expires_at: Some(now + LIFETIME) };
+            machine.enqueue_requests(&[request]).unwrap();
+        } else {
+            machine.enqueue_with_deadline(&payment, now + LIFETIME).unwrap();
+        }
+        if let Some((action, _)) = in_flight.take_if(|(_, end_time)| *end_time <= now) {
+            let result = match outage_end.is_some_and(|end| now < end) {
+                true => ActionResult::Failed(RequestError::new("unreachable", "the link is down")),
+                false => model.perform_action(action),
+            };
+            machine.handle_result(now, result);
+        }
+        let effects = machine.poll(now).unwrap();
+        paid.extend(effects.results.into_iter().filter(|each| each.1.is_ok()).map(|each| each.0));
+        if let Some(action) = effects.action {
+            outage_end = outage_end.or((action_count == outage_index).then_some(now + OUTAGE));
+            (in_flight, action_count) = (Some((action, now + ROUND_TRIP)), action_count + 1);
+        }
+    }
+    assert_eq!((measured.len(), measured.difference(&paid).count()), (50, 0), "{case}");
+    assert!(machine.get_progress().answered_query_count >= request_count, "{case}");
+    let memos = BTreeSet::from_iter(model.get_paid_memos());
+    assert!(paid.iter().all(|key| memos.contains(key.as_str())), "{case}");
+}
+
+/// Starts an outage at each request of a transfer, for an owner and for a numbered device.
+fn run_outages(caller: Caller, has_new_recipients: bool) {
+    for (has_number, outage_indexes) in [(false, 5..7), (true, 5..10)] {
+        outage_indexes.for_each(|index| run_callers(caller, has_number, has_new_recipients, index));
+    }
+}
+
+#[test]
+fn expiring_payments_resume_after_an_outage() {
+    run_outages(Caller::Expiring, false);
+}
+
+#[test]
+fn expiring_payments_to_new_recipients_resume_after_an_outage() {
+    run_outages(Caller::Expiring, true);
+}
+
+#[test]
+fn payments_with_timeouts_resume_after_an_outage() {
+    run_outages(Caller::WithTimeout, false);
+}
+
+#[test]
+fn payments_with_timeouts_to_new_recipients_resume_after_an_outage() {
+    run_outages(Caller::WithTimeout, true);
+}
+
+#[test]
+fn preparations_and_payments_do_not_starve_each_other() {
+    run_outages(Caller::Preparing, true);
+}
