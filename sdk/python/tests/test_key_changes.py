@@ -80,7 +80,8 @@ def test_gateway_that_lacks_the_key_changes_spoils_no_receipt_or_feed(tmp_path, 
     with start_devnet(tmp_path / "devnet") as devnet:
         key = devnet.create_funded_key(1000)
         shutil.copy(devnet.network_path, devnet.directory / "current.toml")
-        for seat in (0, 1):
+        # Seat 0 has signed the indexer's delegation.
+        for seat in (1, 2):
             rotate_key(devnet, seat)
         payment = qp.Payment(key="order", recipient=devnet.create_address(), amount=100)
 
