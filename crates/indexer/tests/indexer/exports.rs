@@ -155,8 +155,8 @@ async fn verification_lists_the_range_of_installations_and_one_at_the_end() {
     assert_eq!(Vec::from_iter(ranges), [(9, 11), (11, 12), (16, 16)]);
 }
 
-#[tokio::test]
-async fn record_beyond_repair_becomes_a_discontinuity() {
+/// Exports 20 records, of which the validator cannot read one until the exporter's timeout.
+async fn export_past_unreadable_record() -> Fixture {
     let fixture = export_payments().await;
     fixture.append_payments(9..20);
     fixture.archives[0].lock().unreadable_position = Some(13);
@@ -180,6 +180,22 @@ async fn record_beyond_repair_becomes_a_discontinuity() {
             wait_until(|| fixture.archives[0].lock().acknowledged_count == 20).await;
         })
         .await;
+    fixture
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the export lacks the repaired record")]
+async fn known_issue_record_that_is_repaired_late_is_not_exported() {
+    let fixture = export_past_unreadable_record().await;
+    fixture.archives[0].lock().unreadable_position = None;
+    fixture.export_archive().await;
+    let transfer_count = read_summary(&fixture).await.transfer_count;
+    assert_eq!(transfer_count, 20, "known issue: the export lacks the repaired record");
+}
+
+#[tokio::test]
+async fn record_beyond_repair_becomes_a_discontinuity() {
+    let fixture = export_past_unreadable_record().await;
     let ExportSummary { transfer_count, discontinuities, .. } = read_summary(&fixture).await;
     assert_eq!(
         (transfer_count, discontinuities[0].previous_end, discontinuities[0].start),
