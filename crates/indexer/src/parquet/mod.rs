@@ -134,6 +134,12 @@ impl ParquetWriter {
             return self.save_progress(progress).await.map(|()| progress);
         };
         let (start, end): Progress = decode_envelope(PROGRESS_MAGIC, PROGRESS_NAME, &bytes)?;
+        if start < log_start.get_record_count()
+            && let Some(progress) =
+                self.find_retained_progress(log_start.get_record_count()).await?
+        {
+            return self.save_progress(progress).await.map(|()| progress);
+        }
         ensure!(
             start >= log_start.get_record_count()
                 && log.read_chain(end.get_record_count())? == Some(end.chain),
@@ -142,7 +148,23 @@ impl ParquetWriter {
         Ok((start, end))
     }
 
-    /// Removes staged files, and returns the first record of each file after record `start`. Such files
+    /// Returns a progress from `log_start` that the files prove, after a delayed write has stored one whose
+    /// records have expired. A file is written after those of all earlier ranges, so an outdated copy proves none.
+    async fn find_retained_progress(&self, log_start: u64) -> Result<Option<Progress>> {
+        let log = self.store.get_log();
+        if !log.load_has_parquet()? {
+            return Ok(None);
+        }
+        let [newest_start, newest_end]: [u64; 2] = log.load_metadata(RANGE_KEY)?;
+        let file_starts = self.scan_partitions(newest_start.min(log_start)).await?;
+        let start = (file_starts.range(log_start..).next().copied())
+            .or(file_starts.contains(&newest_start).then_some(newest_end));
+        let Some(start) = start.filter(|start| *start <= newest_end) else { return Ok(None) };
+        let position = ArchivePosition(start);
+        Ok(log.read_chain(start)?.map(|chain| (start, ArchiveCursor { position, chain })))
+    }
+
+    /// Removes staged files, and returns the first record of each file from record `start`. Such files
     /// exist if a delayed write has replaced the progress with an older one.
     async fn scan_partitions(&self, start: u64) -> Result<BTreeSet<u64>> {
         self.objects.remove_staged_files("").await?;
@@ -152,7 +174,7 @@ impl ParquetWriter {
             let names = self.objects.list_names(&partition).await?;
             let numbers =
                 names.iter().filter_map(|name| name.strip_suffix(".parquet")?.parse::<u64>().ok());
-            file_starts.extend(numbers.filter(|number| *number > start));
+            file_starts.extend(numbers.filter(|number| *number >= start));
         }
         Ok(file_starts)
     }

@@ -124,3 +124,27 @@ async fn delayed_write_of_a_file_loses_no_row() {
     fs::write(file_path, delayed_file).unwrap();
     write_payments(&mut fixture, 4..5).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn delayed_progress_whose_records_have_expired_is_replaced_unless_a_file_is_missing() {
+    let mut fixture = configure_parquet().await;
+    let [progress_path, file_path] = ["_progress", "date=1970-01-01/00000000000000000001.parquet"]
+        .map(|name| fixture.get_path(&format!("parquet/{name}")));
+    write_payments(&mut fixture, 0..1).await;
+    let progress = fs::read(&progress_path).unwrap();
+    write_payments(&mut fixture, 1..2).await;
+    fixture.restart_indexer();
+    fixture.expire_payments().await;
+    fixture.stop_indexer().await;
+    fs::write(&progress_path, &progress).unwrap();
+    let file = fs::read(&file_path).unwrap();
+    fs::remove_file(&file_path).unwrap();
+    fixture.append_payments(2..3);
+    fixture.restart_indexer();
+    fixture.wait_for_credits(3, 0).await;
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    fixture.stop_indexer().await;
+    assert_eq!(fs::read(progress_path).unwrap(), progress);
+    fs::write(file_path, file).unwrap();
+    write_payments(&mut fixture, 3..4).await;
+}
