@@ -8,4 +8,5 @@
 
 **Test.** `one_request_counts_more_credits_than_its_rate_could_read`, and the ranks in `file_and_memory_return_every_range_and_a_damaged_page_is_an_error`.
 
-**Cost.** Up to 512 KiB more for each index file, on disk and in memory. Files of release 0.5.0 are counted as before until a merge or a rebuild replaces them.
+**Cost.** With 16 million credits and 4 validators on 4 shared cores, `wallet search` took 0.1 s, and `wallet totals` after a restart under 0.05 s, as with 400,000 credits (one run each).
+Up to 512 KiB more for each index file, on disk and in memory. Files of release 0.5.0 are counted as before until a merge or a rebuild replaces them.

@@ -5,6 +5,7 @@ import type * as native from "#core";
 import type { Certificate, Receipt } from "./certificate.js";
 import { buildError, callNative, type CoreError } from "./core.js";
 import { WalletError } from "./errors.js";
+import { shareConnection } from "./feed-connections.js";
 import type { Network } from "./network.js";
 
 type Entry = [key: string, value: string | undefined];
@@ -146,12 +147,17 @@ export class Engine {
     const controller = new AbortController();
     this.requests.set(id, controller);
     const [{ signal }, method] = [controller, body ? "POST" : "GET"];
-    const response = await fetch(url, { method, headers, body, signal, redirect: "error" });
-    this.sendResponse(id, { head: { status: response.status, headers: response.headers } });
-    const sink = new WritableStream<Uint8Array>({
-      write: (chunk) => this.sendResponse(id, { chunk }),
+    await shareConnection(url, async (mustEnd) => {
+      const response = await fetch(url, { method, headers, body, signal, redirect: "error" });
+      this.sendResponse(id, { head: { status: response.status, headers: response.headers } });
+      const sink = new WritableStream<Uint8Array>({
+        write: async (chunk) => {
+          this.sendResponse(id, { chunk });
+          if (await mustEnd(chunk)) controller.abort();
+        },
+      });
+      await response.body?.pipeTo(sink, { signal });
     });
-    await response.body?.pipeTo(sink, { signal });
     return "done";
   }
 

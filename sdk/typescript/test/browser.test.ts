@@ -15,17 +15,22 @@ import { startDevnet, startServer, waitUntil } from "./support.js";
 /** The bundle's global name. */
 declare const bundle: typeof script;
 
+async function buildBundle(): Promise<string | undefined> {
+  const { outputFiles } = await build({
+    entryPoints: [fileURLToPath(new URL("page.js", import.meta.url))],
+    bundle: true,
+    globalName: "bundle",
+    write: false,
+  });
+  return outputFiles[0]?.text;
+}
+
 test(
   "page with a wrong clock pays once, and only one tab holds the wallet, which needs persistence",
   { skip },
   async (context) => {
     const devnet = await startDevnet();
-    const { outputFiles } = await build({
-      entryPoints: [fileURLToPath(new URL("page.js", import.meta.url))],
-      bundle: true,
-      globalName: "bundle",
-      write: false,
-    });
+    const content = await buildBundle();
     const url = await startServer(context, (_, response) => response.end("<!doctype html>"));
     const browser = await launchChromium(context);
     const profile = await browser.newContext();
@@ -33,7 +38,7 @@ test(
       const page = await profile.newPage();
       await page.clock.setFixedTime(Date.now() + 31 * 60_000);
       await page.goto(url);
-      await page.addScriptTag({ content: outputFiles[0]?.text });
+      await page.addScriptTag({ content });
       return page;
     };
     const seed = [...(await devnet.createFundedKey(1000n)).exportSeed()];
@@ -73,3 +78,20 @@ test(
     ]);
   },
 );
+
+test("feeds of several tabs leave connections for other requests", { skip }, async (context) => {
+  const [devnet, content] = [await startDevnet(), await buildBundle()];
+  const url = await startServer(context, (_, response) => response.end("<!doctype html>"));
+  const profile = await (await launchChromium(context)).newContext();
+  const values: Parameters<typeof script.readBesideFeeds> = [
+    readFileSync(devnet.networkPath, "utf8"),
+    [...(await devnet.createFundedKey(1000n)).exportSeed()],
+    4,
+  ];
+  for (let index = 0; index < 2; index++) {
+    const page = await profile.newPage();
+    await page.goto(url);
+    await page.addScriptTag({ content });
+    assert.equal(await page.evaluate((each) => bundle.readBesideFeeds(...each), values), 1);
+  }
+});

@@ -41,3 +41,17 @@ export async function payOrder(
   const receipt = await wallet.pay(payment, { timeoutMs: 60_000 });
   return qp.verifyPayment(network, receipt.certificate, payment).transferId;
 }
+
+/** Leaves `feedCount` feeds open after their first events, and returns the length of the history. */
+export async function readBesideFeeds(
+  networkFile: string,
+  seed: number[],
+  feedCount: number,
+): Promise<number> {
+  const client = new qp.Client(qp.Network.parse(networkFile));
+  const key = new qp.SigningKey(Uint8Array.from(seed));
+  for (let index = 0; index < feedCount; index++) await qp.followFeed(client, key).next();
+  const entries = [];
+  for await (const entry of qp.readHistory(client, key)) entries.push(entry);
+  return entries.length;
+}

@@ -611,3 +611,23 @@ async fn feed_with_cancelled_reads_leaves_a_malformed_cursor_unknown_events_and_
     };
     assert_eq!(tokio::time::timeout(TIMEOUT, read_event).await.unwrap().payments.len(), 3);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: an indexer falsifies a search and totals")]
+async fn known_issue_falsified_search_and_totals_have_only_a_notice() {
+    let (_test, shell, url) = start_with_credits().await;
+    let url = start_editing_indexer(&url, |path, body| {
+        if !path.contains("/counts") {
+            (body["entries"], body["days"]) = (json!([]), json!([]));
+        }
+    });
+    let exit_codes =
+        [("search", "can omit a match"), ("totals", "not verified")].map(|(name, notice)| {
+            let command = format!("wallet {name} --wallet payee --from 2020-01-01 --indexer {url}");
+            let output = shell.build_command(&command).output().unwrap();
+            let stderr = String::from_utf8_lossy(&output.stderr);
+            assert!(!output.status.success() || stderr.contains(notice), "{stderr}");
+            output.status.code()
+        });
+    assert_eq!(exit_codes, [Some(7); 2], "known issue: an indexer falsifies a search and totals");
+}

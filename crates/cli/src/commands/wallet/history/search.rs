@@ -97,6 +97,7 @@ pub fn print_payments(arguments: SearchArguments, console: Console) -> CommandRe
         rows.truncate(limit.get());
         console.print_notice(format_args!("more than {limit} payments match; raise --limit"));
     }
+    console.print_notice("each entry is verified, but the indexer can omit a match; `wallet history` checks for omissions");
     let text = join_lines(rows.iter().map(Row::to_string).collect());
     Ok(console.print_result(&json!({ "entries": rows, "is_truncated": is_truncated }), text)?)
 }
@@ -121,6 +122,7 @@ pub fn print_totals(arguments: QueryArguments, console: Console) -> CommandResul
             "debit_amount": day.debit_amount,
         })
     };
+    console.print_notice("these sums are the indexer's claim, and are not verified; `wallet history --csv` verifies each entry");
     let document = json!({ "days": Vec::from_iter(days.iter().map(convert_day)) });
     Ok(console.print_result(&document, join_lines(days.iter().map(format_day).collect()))?)
 }
