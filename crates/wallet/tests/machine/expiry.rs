@@ -312,7 +312,8 @@ fn other_stores_close_the_revoked_slot_of_a_lost_device_after_recoveries() {
         model.run_actions(&mut lost, 1).unwrap();
         let records =
             Vec::from_iter(model.certified.values().map(|each| each.to_record().unwrap()));
-        (0..VALIDATOR_COUNT).for_each(|index| model.cluster.replace_disks(index, &records));
+        // The holder of the lock is last, so every validator inherits it.
+        (0..VALIDATOR_COUNT).rev().for_each(|index| model.cluster.replace_disks(index, &records));
         if is_restore {
             other = model.open_machine(create_store(KeyOrigin::Imported)).unwrap();
             other.request_restore(RestorePolicy::AllValidators);
@@ -323,8 +324,9 @@ fn other_stores_close_the_revoked_slot_of_a_lost_device_after_recoveries() {
         }
         other.enqueue(&[build_payment("next", 1)]).unwrap();
         model.run_actions(&mut other, 50).unwrap();
-        assert!(model.certified[&transfer_count].transfer.is_cancellation());
-        assert_eq!(model.get_paid_memos().last(), Some(&"next"), "{transfer_count} {is_restore}");
+        // Validators with a lock refuse the revocation, so the slot ends with a confirmation.
+        let paid = &model.get_paid_memos()[transfer_count..];
+        assert_eq!(paid, ["a", "next"], "{transfer_count} {is_restore}");
     }
 }
 

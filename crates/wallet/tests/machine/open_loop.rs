@@ -40,9 +40,8 @@ fn run_callers(caller: Caller, has_number: bool, has_new_recipients: bool, outag
             break;
         }
         let mut payment = build_payment(&index.to_string(), 1);
-        if has_new_recipients {
-            payment.output.recipient = TestNetwork::derive_address(10 + index);
-        }
+        let recipient_index = if has_new_recipients { index } else { index % 8 };
+        payment.output.recipient = TestNetwork::derive_address(10 + recipient_index);
         if caller == Caller::Preparing {
             machine.request_preparation(TestNetwork::derive_address(10_000 + index)).unwrap();
         }

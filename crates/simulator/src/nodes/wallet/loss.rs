@@ -1,5 +1,5 @@
 //! The loss of a device whose slot is revoked. After a run has converged, one device of an account pays, revokes a
-//! transfer that one validator has locked, and stops for good. Then f + 1 validators recover, one after another, and so
+//! transfer that one validator has locked, and stops for good. Then the honest validators recover, one after another, and so
 //! withhold the account. The other device, which is a transfer behind, must still pay.
 
 use std::time::Duration;
@@ -42,7 +42,7 @@ pub fn start_device_loss_step(
     {
         return false;
     }
-    let recovery_count = environment.scenario.get_max_faulty() + 1;
+    let recovery_count = environment.scenario.uncompromised.len();
     match index.checked_sub(2) {
         None => {
             lost.loss = if index == 1 { LossState::Due } else { LossState::None };
