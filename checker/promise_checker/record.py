@@ -16,7 +16,7 @@ from .protocol import Account, Certificate, Network, Output, Proof, Receipt, Slo
 RECORD_VERSION = 1
 # The faults after which a validator must recover, and an indexer may refuse a cursor.
 DISK_LOSSES = ("wipe", "rollback", "restore", "corrupt", "delete_watermark")
-# The new key starts on the directories of the old one, or on empty ones. It recovers too.
+# The new key starts on the directories of the old one, or recovers on empty ones.
 KEY_CHANGES = ("rotate_key", "replace_holder")
 # After these replies of the wallet service, a client repeats its request.
 UNFINISHED_STATUSES = ("pending", "no_response", "unavailable", "overloaded")

@@ -33,6 +33,7 @@ mod ledger;
 mod loader;
 mod local;
 mod lock_entry;
+mod log_summary;
 mod network_entries;
 mod precheck;
 mod prepared;
@@ -68,6 +69,7 @@ pub use crate::{
         openings::OpeningAllowance,
     },
     lock_entry::{LockEntryFormat, decode_lock_entry, read_lock_entry},
+    log_summary::LogSummary,
     precheck::{PrecheckResult, mark_invalid_recipients},
     prepared::PreparedTransfers,
     replicated::{AccountStore, ResolvedAccounts},

@@ -487,7 +487,7 @@ fn compare_installations(
 }
 
 /// Ends at a malformed entry, which the replay reports.
-fn iter_entries(payload: &[u8]) -> impl Iterator<Item = LogEntry<'static>> {
+pub(crate) fn iter_entries(payload: &[u8]) -> impl Iterator<Item = LogEntry<'static>> {
     let mut bytes = strip_version(payload).unwrap_or_default();
     std::iter::from_fn(move || LogEntry::deserialize(&mut bytes).ok())
 }

@@ -93,7 +93,7 @@ impl Disks {
     /// Fails if the snapshot or the log names another network than `network_id`.
     pub(crate) fn check_network_id(&self, network_id: &NetworkId) -> Result<(), OpenError> {
         let (inspection, logged_id) =
-            Log::inspect_payloads(&self.get_log_disks(), |id: &mut Option<_>, payload| {
+            Log::inspect_payloads(&self.get_log_disks(), |id: &mut Option<_>, payload, _| {
                 *id = id.or_else(|| LedgerLoader::find_network_id(payload));
             })?;
         let snapshot_id = inspection.first_chunk.as_deref().map(LedgerLoader::read_network_id);
@@ -190,7 +190,7 @@ impl Disks {
             result => result?.map(|entry| entry.payload),
         };
         let (_, logged) =
-            Log::inspect_payloads(&self.get_log_disks(), |first: &mut Option<_>, payload| {
+            Log::inspect_payloads(&self.get_log_disks(), |first: &mut Option<_>, payload, _| {
                 *first = first.take().or_else(|| LedgerLoader::find_first_record(payload));
             })?;
         Ok(archived != logged)

@@ -95,21 +95,24 @@ impl Log {
     /// Reads the snapshot and the log, and returns the error or the verdict that [`Self::open`] would
     /// lead to. It modifies nothing, and the log's writer may be running.
     pub fn inspect(disks: &LogDisks) -> Result<Inspection> {
-        Self::inspect_payloads(disks, |(), _| {}).map(|(inspection, ())| inspection)
+        Self::inspect_payloads(disks, |(), _, _| {}).map(|(inspection, ())| inspection)
     }
 
-    /// [`Self::inspect`], which also folds the payloads after the snapshot into a `T`.
+    /// [`Self::inspect`], which also folds the payloads after the snapshot into a `T`. The last argument of
+    /// `visit` says whether the payload follows the watermark's position.
     pub fn inspect_payloads<T: Default>(
         disks: &LogDisks,
-        visit: impl Fn(&mut T, &[u8]),
+        visit: impl Fn(&mut T, &[u8], bool),
     ) -> Result<(Inspection, T)> {
         loop {
             let (snapshot, start) = open_start(&disks.data)?;
             // The frames come first, because the snapshot's handle survives a newer snapshot.
             let mut replay = Replay::start(disks, LogConfig::default(), 0, start)?;
             let mut summary = T::default();
+            let mut is_beyond_watermark = replay.contains_watermark;
             while let Some(payload) = replay.read_payload()? {
-                visit(&mut summary, payload);
+                visit(&mut summary, payload, is_beyond_watermark);
+                is_beyond_watermark = replay.contains_watermark;
             }
             let loss = replay.find_loss(replay.frames.get_position());
             if loss.is_some() && open_start(&disks.data)?.1 != start {

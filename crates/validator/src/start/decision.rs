@@ -22,7 +22,7 @@
 //! | a | The log's header and snapshot are readable. | data |
 //! | b | The watermark is readable. | watermark |
 //! | c | The log is not restored, and passes through the watermark's position: [`quorumpay_storage::Replay`]. It has the snapshot of each checkpoint that it has installed. | data |
-//! | c′ | The watermark names no other seat than the key's as the log's [owner](super::owner). | watermark |
+//! | c′ | The watermark names no other seat than the key's as the log's [owner](super::owner), and the log has no whole recovery beyond its position. | watermark |
 //! | d | The log has [`ArchiveFacts::min_record_count`] records, because a record is archived only after its commit. | archive |
 //! | e | Both archives exist, unless the log is empty, and have the entries that its snapshot counts. | archive |
 //!

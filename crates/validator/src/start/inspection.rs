@@ -1,6 +1,6 @@
 //! Reads the [`Facts`] of a start. It modifies nothing, and the validator may be running.
 
-use quorumpay_ledger::{ChangeLog, Changes, LedgerLoader};
+use quorumpay_ledger::{ChangeLog, LedgerLoader, LogSummary};
 use quorumpay_protocol::ValidatorIndex;
 use quorumpay_storage::{Inspection, Integrity, Log};
 
@@ -40,14 +40,8 @@ impl Disks {
 
     /// Conditions a to c′.
     pub(super) fn inspect_log(&self, seat: ValidatorIndex) -> Result<MatchingLog, OpenError> {
-        let (Inspection { integrity, first_chunk }, (logged_table, logged_count)) =
-            Log::inspect_payloads(
-                &self.get_log_disks(),
-                |(table, count): &mut (_, u64), payload| {
-                    *table = LedgerLoader::find_checkpoint_table(payload).or(*table);
-                    *count += Changes::count_records(payload);
-                },
-            )?;
+        let (Inspection { integrity, first_chunk }, summary) =
+            Log::inspect_payloads(&self.get_log_disks(), LogSummary::add_payload)?;
         let watermark = Log::read_watermark(&*self.watermark)
             .map_err(|error| OpenError::from_storage(Directory::Watermark, error))?;
         if let Integrity::Lost(reason) = integrity {
@@ -55,12 +49,20 @@ impl Disks {
             return Err(OpenError::Incomplete { directory: Directory::Data, reason });
         }
         self.check_owner(seat)?;
-        if let Some(table) = logged_table {
+        // The log's own watermark passes the start of a recovery before that sends anything, or is replaced at
+        // its end. So another watermark has named this log since, and this one cannot show a rollback.
+        if summary.has_recovery_beyond_watermark {
+            let reason = "the watermark is outdated: the log has a whole recovery beyond it".into();
+            return Err(OpenError::Incomplete { directory: Directory::Watermark, reason });
+        }
+        if let Some(table) = summary.checkpoint_table {
             LedgerLoader::check_installation(first_chunk.as_deref(), &table)?;
         }
         let snapshot_log = read_snapshot_log(first_chunk)?;
-        let record_count =
-            snapshot_log.get_archive_cursor().get_record_count().saturating_add(logged_count);
+        let record_count = snapshot_log
+            .get_archive_cursor()
+            .get_record_count()
+            .saturating_add(summary.record_count);
         Ok(MatchingLog {
             record_count,
             has_commits: watermark.get_commit_count() > 0,

@@ -184,6 +184,24 @@ fn successor_recovers_on_a_log_that_lacks_an_attested_vote() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a new key's recovery must complete")]
+fn known_issue_log_does_not_return_after_a_new_key_has_announced_a_recovery() {
+    let mut cluster = start_cluster();
+    rotate_key(&mut cluster, 0, &[1, 2]);
+    let images = cluster.save_images(0);
+    cluster.wipe_node(0);
+    cluster.deliver_attestations(0, &[1, 2]);
+    cluster.deliver_reports(0, &[1]);
+    cluster.nodes[0].stop();
+    cluster.load_images(0, &images[..2]);
+    cluster.nodes[0].start();
+    assert_eq!(cluster.get_phase(0), Phase::Checking);
+    cluster.deliver_key_attestations(0, &[1]);
+    let phase = cluster.get_phase(0);
+    assert_eq!(phase, Phase::Active, "known issue: a new key's recovery must complete");
+}
+
+#[test]
 fn earlier_key_completes_no_recovery_with_a_reporter_that_stores_a_later_one() {
     let mut cluster = start_cluster();
     cluster.replace_host(0);

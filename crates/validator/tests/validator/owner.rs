@@ -1,6 +1,7 @@
-//! A key on the log and the watermark of another seat.
+//! A key on the log of another seat, or beside a watermark that its log has left.
 
 use quorumpay_protocol::{Incarnation, recovery::Phase, testing::TestNetwork};
+use quorumpay_storage::DiskImage;
 
 use crate::{format::load_fixture, support::Cluster};
 
@@ -45,6 +46,46 @@ fn log_returns_to_its_own_key_during_the_recovery_of_another() {
     assert_eq!(cluster.request_vote(0, &second), None);
 }
 
+/// Returns validator 0 to `images`, which lack its vote for `first` in the incarnation 1,000.
+fn assert_recovery_on_former_watermark(cluster: &mut Cluster, images: [DiskImage; 3]) {
+    let [first, second] = cluster.sign_equivocation();
+    cluster.collect_votes(&[0, 1], &first);
+    cluster.load_images(0, &images);
+    assert_eq!(
+        cluster.nodes[0].verify_files().unwrap_err().to_string(),
+        "the watermark is outdated: the log has a whole recovery beyond it"
+    );
+    cluster.restart_node(0);
+    assert_eq!(cluster.recover_node(0, &[1, 2]), Incarnation(2000));
+    assert_eq!(cluster.request_vote(0, &second), None);
+    cluster.restart_node(0);
+    cluster.pass_start_up_check(0);
+}
+
+#[test]
+fn former_watermark_does_not_hide_the_rollback_of_a_log_that_has_moved() {
+    let mut cluster = Cluster::start(4, 1);
+    let [_, _, watermark] = cluster.save_images(0);
+    cluster.nodes[0].watermark.wipe();
+    cluster.restart_node(0);
+    cluster.recover_node(0, &[1, 2]);
+    let [data, archive, _] = cluster.save_images(0);
+    assert_recovery_on_former_watermark(&mut cluster, [data, archive, watermark]);
+}
+
+#[test]
+fn former_watermark_does_not_accept_a_log_that_another_seat_has_continued() {
+    let mut cluster = Cluster::start(4, 1);
+    let [data, archive, watermark] = cluster.save_images(0);
+    cluster.replace_host(0);
+    cluster.recover_node(0, &[1, 2]);
+    cluster.load_images(1, &[data, archive]);
+    cluster.restart_node(1);
+    cluster.recover_node(1, &[0, 2]);
+    let [data, archive, _] = cluster.save_images(1);
+    assert_recovery_on_former_watermark(&mut cluster, [data, archive, watermark]);
+}
+
 #[test]
 fn log_that_has_never_run_has_an_owner() {
     let cluster = quorumpay_testkit::Cluster::create(TestNetwork::new(4, &[1]));
@@ -64,4 +105,15 @@ fn log_of_an_earlier_release_gets_its_owner_from_the_first_start_up_check() {
         cluster.load_images(1, &cluster.save_images(0));
         assert_eq!(cluster.nodes[1].verify_files().unwrap_err().to_string(), MISMATCH, "{release}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the files of release 0.5.0 accept the key of any seat")]
+fn known_issue_keys_are_exchanged_in_the_restart_of_their_upgrade() {
+    let cluster = load_fixture("0.5.0");
+    cluster.load_images(1, &cluster.save_images(0));
+    assert!(
+        cluster.nodes[1].verify_files().is_err(),
+        "known issue: the files of release 0.5.0 accept the key of any seat"
+    );
 }
