@@ -37,6 +37,8 @@ binary was a development build, so the differences are rough. The peak rate was 
 | An instance that returned after the restore recorded a second rollback | A watermark has its time, and a later rollback covers it |
 | A payment that the backup was cancelling was left to the wallet, which abandoned it for good once the account proved to be outdated | It is released too, and its cancellation is kept for its repeat. Cancelling an `indeterminate` payment is such a repeat. That missed a signed one, which the wallet still abandons: the service ends it once the imported history lacks it |
 | A watermark followed a counter that the primary showed without its standby, so a synchronous failover looked like a loss | The statement that reads the counters also writes one, and so waits for the standby |
+| The systemd unit did not wait for a volume at `watermark_directory`, and a start without those files is a rollback. A later model found this by reading | `RequiresMountsFor` names it, which `unit_of_each_history_store_waits_for_its_volume` checks |
+| The runbook offered the return to the newer store instead of a restore, but that store lacks the commit that has recorded the rollback | The runbook requires the restore in both cases |
 
 The restore of an account also asks the validators for its last transfer now, as a wallet does. Without an indexer, a backup that was one transfer behind had left every new payment at `possible_repeat`.
 

@@ -6,8 +6,8 @@ use futures::future::{Fuse, FusedFuture, FutureExt};
 use quorumpay_protocol::limits::MAX_OUTPUTS;
 use quorumpay_service::read_unix_time;
 use quorumpay_wallet::{
-    AccountSigner, Action, ActionResult, IdempotencyKey, Progress, UnfinishedPayment, WalletError,
-    WalletMachine,
+    AccountSigner, Action, ActionResult, IdempotencyKey, Progress, RestoreState, UnfinishedPayment,
+    WalletError, WalletMachine,
 };
 use tokio::time::sleep_until;
 
@@ -251,12 +251,14 @@ impl<'a> Worker<'a> {
     }
 
     /// Turns the cancellation of an indeterminate payment into a repeat that is cancelled at once, for which the wallet
-    /// checks the account's history. Returns whether `calls` had one.
+    /// checks the account's history. Returns whether `calls` had one. An account that needs a restore refuses it instead.
     fn convert_cancellations(&mut self, calls: &mut [Call]) -> Result<bool, WalletError> {
         let mut has_converted = false;
         for call in calls {
             if let Command::Cancel(key) = &call.command
                 && let Some(repeat) = self.payments.build_repeat(&self.accounts.network, key)
+                && self.accounts.check_view_restored(&self.view).is_ok()
+                && self.machine.get_progress().restore == RestoreState::NotNeeded
             {
                 self.view.record_cancellation(key)?;
                 (call.command, has_converted) = (Command::Pay(repeat), true);
@@ -295,6 +297,9 @@ impl<'a> Worker<'a> {
             Command::Cancel(key) => match status {
                 None => Err(ServiceError::new_unknown_payment(name, key.as_str())),
                 Some(PaymentStatus::Pending) => cancel_payment(machine, key),
+                Some(PaymentStatus::Indeterminate) => {
+                    Err(machine.get_progress().get_restore_error().into())
+                }
                 Some(_) => Ok(key),
             },
             Command::Restore(options) => {

@@ -134,7 +134,7 @@ impl BatchedStore {
     pub fn start(database: Arc<dyn Database>, detector: &RollbackDetector) -> Self {
         let (list_readers, last_failure) =
             (|| vec![database.clone(); READER_COUNT], LastFailure::default());
-        let writers = detector.watermarks[1..].iter().cloned().map(|watermark| Writer {
+        let writers = detector.watermarks[2..].iter().cloned().map(|watermark| Writer {
             database: database.clone(),
             watermark,
             last_failure: last_failure.clone(),
@@ -158,7 +158,11 @@ impl BatchedStore {
                     let counters = watermarks.iter().map(|each| each.get_counter()).collect();
                     let earliest = *starts.iter().min().expect("a group is not empty");
                     Box::pin(async move {
-                        db.confirm_reads(earliest, counters).await.map(|()| vec![(); starts.len()])
+                        let values = db.confirm_reads(earliest, counters).await?;
+                        for (watermark, value) in watermarks.iter().zip(values) {
+                            watermark.raise_value(value, earliest.rollback_id).await?;
+                        }
+                        Ok(vec![(); starts.len()])
                     })
                 },
             ),

@@ -247,10 +247,13 @@ pub(crate) trait Database: Send + Sync + 'static {
     async fn read_votes(&self, id: Hash) -> Result<Vec<u8>>;
 
     /// Returns once everything that reads have seen since `start` is as durable as a confirmed commit. It fails if the
-    /// store may have lost commits without a rollback that the reader knows.
-    async fn confirm_reads(&self, _start: ReadStart, _counters: Vec<CommitCounter>) -> Result<()> {
-        Ok(())
-    }
+    /// store may have lost commits without a rollback that the reader knows. The result has a value for each of
+    /// `counters`, and no store that lacks a commit that was read has all of them. For that it may increment the second.
+    async fn confirm_reads(
+        &self,
+        start: ReadStart,
+        counters: Vec<CommitCounter>,
+    ) -> Result<Vec<u64>>;
 
     /// Durably adds those of `accounts` whose names are unused.
     async fn create_accounts(&self, accounts: Vec<AccountRecord>) -> Result<()>;

@@ -14,7 +14,7 @@ use super::{Database, Rollback, Watermarks, read_microseconds, watermark::Waterm
 
 pub(crate) struct RollbackDetector {
     database: Arc<dyn Database>,
-    /// That of the renewals, and then each writer's.
+    /// That of the renewals, that of the confirmations of reads, and then each writer's.
     pub(super) watermarks: Vec<Arc<Watermark>>,
     /// The time for which other instances can still show that the store has their commits.
     verification_timeout: Duration,
@@ -23,7 +23,7 @@ pub(crate) struct RollbackDetector {
 
 impl RollbackDetector {
     pub fn count_watermarks(database: &dyn Database) -> usize {
-        1 + database.get_writer_count()
+        2 + database.get_writer_count()
     }
 
     /// Verifies all of `watermarks`, and keeps [`Self::count_watermarks`] of them.
@@ -82,5 +82,34 @@ impl RollbackDetector {
             counters.iter_mut().for_each(|counter| counter.value += 1);
             self.database.record_rollback(id, counters).await?;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tempfile::TempDir;
+
+    use super::*;
+    use crate::store::{BatchedStore, EmbeddedDatabase, Identity, ReadStart};
+
+    #[tokio::test]
+    async fn confirmation_of_reads_raises_the_watermark_of_an_unconfirmed_commit() {
+        let directory = TempDir::new().unwrap();
+        let database =
+            Arc::new(EmbeddedDatabase::open(&directory.path().join("data"), true).unwrap());
+        let identity =
+            Identity { format_version: 1, network_id: String::new(), keys: String::new() };
+        let count = RollbackDetector::count_watermarks(&*database);
+        let watermarks =
+            Watermarks::open(&directory.path().join("watermarks"), &identity, count).unwrap();
+        let start = RollbackDetector::start(database.clone(), watermarks, Duration::ZERO);
+        let detector = start.await.unwrap().0;
+        let watermark = detector.watermarks.last().unwrap();
+        database.commit_accounts(Vec::new(), watermark.get_counter()).await.unwrap();
+        assert_eq!(watermark.get_counter().value, 0);
+
+        let store = BatchedStore::start(database, &detector);
+        store.confirm_reads(ReadStart { time: Instant::now(), rollback_id: 0 }).await.unwrap();
+        assert_eq!(watermark.get_counter().value, 1);
     }
 }

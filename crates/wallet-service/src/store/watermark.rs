@@ -128,6 +128,9 @@ impl Watermark {
         let watermark = self.clone();
         let write_file = move || {
             let file = watermark.file.lock();
+            if watermark.durable_value.load(Relaxed) >= value {
+                return Ok(());
+            }
             let confirmed = *watermark.confirmed.lock();
             file.write_all_at(&confirmed.encode_file(), 0)?;
             file.sync_data()?;

@@ -126,8 +126,12 @@ fn oversized_pem_file_is_refused_with_its_limit() {
 
 #[test]
 fn unit_of_each_history_store_waits_for_its_volume() {
-    for (role, keys) in [("exporter", &["store", "location"][..]), ("indexer", &["data_directory"])]
-    {
+    for (role, keys) in [
+        ("exporter", &["store", "location"][..]),
+        ("indexer", &["data_directory"]),
+        ("wallet-service", &["data_directory"]),
+        ("wallet-service", &["watermark_directory"]),
+    ] {
         let config: toml::Value =
             toml::from_str(&super::read_repository_file(&format!("deploy/config/{role}.toml")))
                 .unwrap();

@@ -1,7 +1,9 @@
 //! A store that has lost confirmed commits, by the recovery of a backup or a failover.
 
-use std::{fs, path::Path, process::Command};
+use std::{fs, num::NonZeroU32, path::Path, process::Command};
 
+use quorumpay_harness::process_id::ProcessId;
+use quorumpay_wallet_service::PostgresConfig;
 use serde_json::{Value, json};
 
 use super::{TestService, postgres::PostgresServer};
@@ -153,6 +155,42 @@ async fn signed_payment_that_the_backup_was_cancelling_ends_as_cancelled() {
 }
 
 #[tokio::test]
+async fn cancellation_that_gets_needs_restore_is_not_stored() {
+    let mut service = TestService::start(1, None).await;
+    service.set_outage(true);
+    assert_eq!(service.submit_payment(&service.build_payment("user-0", "order", "1")).await.0, 202);
+    service.restart_without_watermarks().await;
+    service.set_outage(false);
+    let refusal =
+        service.post_json("/v1/accounts/user-0/payments/order/cancel", &json!({})).await.1;
+    assert_eq!(refusal["code"], "needs_restore");
+    service.restore_store().await;
+    assert_eq!(service.pay_order("order").await, "final");
+}
+
+#[tokio::test]
+async fn loss_of_a_commit_that_only_a_lookup_has_reported_is_a_rollback() {
+    let mut postgres = PostgresServer::start().await;
+    // No renewal follows the first.
+    let config =
+        PostgresConfig { lease_timeout_ms: NonZeroU32::new(3_600_000), ..postgres.build_config() };
+    let mut service = TestService::start(1, Some(config)).await;
+    service.set_outage(true);
+    assert_eq!(service.submit_payment(&service.build_payment("user-0", "order", "1")).await.0, 202);
+    service.copy_store(Some(&mut postgres), false).await;
+    // No watermark covers this commit, like one whose reply is lost.
+    postgres.run_query("UPDATE quorumpay.payments SET status = 'cancelled'");
+    let path = "/v1/accounts/user-0/payments/order";
+    wait_until(async || (service.get_json(path).await.1["status"] == "cancelled").then_some(()))
+        .await;
+    service.network.instances[0].kill().unwrap();
+    service.copy_store(Some(&mut postgres), true).await;
+    service.set_outage(false);
+    service.network.instances[0].start().await.unwrap();
+    assert_eq!(service.wait_for_outcome("user-0", "order").await["status"], "indeterminate");
+}
+
+#[tokio::test]
 async fn embedded_store_needs_a_restore_on_a_host_without_its_watermarks() {
     let mut service = TestService::start(1, None).await;
     assert_eq!(service.pay_order("first").await, "final");
@@ -275,4 +313,21 @@ async fn known_issue_snapshot_of_the_whole_machine_makes_a_failed_payment() {
     service.network.instances[0].start().await.unwrap();
     let status = service.make_payment(&payment).await["status"].clone();
     assert_ne!(status, "final", "known issue: the watermarks have gone back too");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a refused restore has stopped the account")]
+async fn known_issue_refused_restore_stops_a_current_account() {
+    let service = TestService::start(1, None).await;
+    assert_eq!(service.pay_order("first").await, "final");
+    let validator = service.network.cluster.get_process(ProcessId::validator(3));
+    validator.kill().await.unwrap();
+    let restore_account =
+        async || service.post_json("/v1/accounts/user-0/restore", &json!({})).await.1;
+    wait_until(async || (restore_account().await["code"] == "restore_unconfirmed").then_some(()))
+        .await;
+    validator.start().unwrap();
+    service.network.cluster.wait_until_ready().await.unwrap();
+    let status = service.pay_order("second").await;
+    assert_eq!(status, "final", "known issue: a refused restore has stopped the account");
 }

@@ -19,7 +19,7 @@ use tokio::{sync::Mutex, task::spawn_blocking, time::timeout};
 use self::engine::{Batch, Engine};
 use super::{
     AccountCommit, AccountRecord, CommitCounter, CounterReport, Database, GroupResult, Identity,
-    Leases, Owner, PARTITION_COUNT, PaymentRecord, ReadResults, Rollback, STORE_TIMEOUT,
+    Leases, Owner, PARTITION_COUNT, PaymentRecord, ReadResults, ReadStart, Rollback, STORE_TIMEOUT,
     compute_partition, run_with_timeout,
 };
 
@@ -225,6 +225,14 @@ impl Database for EmbeddedDatabase {
 
     async fn read_votes(&self, id: Hash) -> Result<Vec<u8>> {
         self.run_blocking(move |store| store.read_votes(id)).await
+    }
+
+    /// It writes nothing, so lookups continue on a full disk. This process has every counter.
+    async fn confirm_reads(&self, _: ReadStart, counters: Vec<CommitCounter>) -> Result<Vec<u64>> {
+        self.run_blocking(move |store| {
+            counters.iter().map(|each| store.read_counter(each)).collect()
+        })
+        .await
     }
 
     async fn create_accounts(&self, accounts: Vec<AccountRecord>) -> Result<()> {

@@ -57,20 +57,28 @@ pub(super) async fn record_rollback(
     connections.query_rows(statement, &[&id, &ids, &values]).await.map(drop)
 }
 
-/// Returns whether the store has every known commit. A commit becomes visible without its synchronous standby if the
-/// primary restarts, or ends its session. Locking a row writes to the log, so this waits until the standby has all of it.
+/// Increments the second of `counters` and returns the confirmed values, unless the store may lack a known commit.
+///
+/// A commit can be visible although no watermark covers it, if its reply is lost, or although its synchronous standby
+/// lacks it, if the primary restarts or ends its session. The increment follows it in the log, and so covers both cases.
 pub(super) async fn confirm_reads(
     connections: &Connections,
+    instance_id: i64,
     rollback_id: i64,
     counters: &[CommitCounter],
-) -> Result<bool> {
-    let statement = "SELECT id = $1 AND NOT EXISTS (SELECT FROM quorumpay.unverified_counters) AND NOT EXISTS ( \
-            SELECT FROM unnest($2::bigint[], $3::bigint[]) AS confirmed (id, value) \
-            LEFT JOIN quorumpay.counters AS stored USING (id) WHERE coalesce(stored.value, 0) < confirmed.value \
-        ), EXISTS ( \
-            SELECT FROM quorumpay.identity WHERE current_setting('synchronous_standby_names') <> '' FOR KEY SHARE \
-        ) FROM quorumpay.last_rollback";
-    let (ids, values) = split_counters(counters);
-    let rows = connections.query_rows(statement, &[&rollback_id, &ids, &values]).await?;
-    Ok(rows.first().is_some_and(|row| row.get(0)))
+) -> Result<Option<Vec<u64>>> {
+    let statement = "UPDATE quorumpay.counters SET (value, instance, history, is_replicated) = ( \
+            value + 1, $4, current_setting('quorumpay.history'), current_setting('synchronous_standby_names') <> '' \
+        ) WHERE id = ($2::bigint[])[2] AND (SELECT id FROM quorumpay.last_rollback) = $1 \
+            AND NOT EXISTS (SELECT FROM quorumpay.unverified_counters) AND NOT EXISTS ( \
+                SELECT FROM unnest($2::bigint[], $3::bigint[]) AS confirmed (id, value) \
+                LEFT JOIN quorumpay.counters AS stored USING (id) WHERE coalesce(stored.value, 0) < confirmed.value \
+        ) RETURNING value";
+    let (ids, mut values) = split_counters(counters);
+    let rows =
+        connections.query_rows(statement, &[&rollback_id, &ids, &values, &instance_id]).await?;
+    Ok(rows.first().map(|row| {
+        values[1] = row.get(0);
+        values.into_iter().map(|value| value as u64).collect()
+    }))
 }

@@ -1,4 +1,4 @@
--- An instance counts its renewals in one row and each writer's commits in another, and keeps copies outside the database.
+-- An instance counts its renewals, its confirmations of reads and each writer's commits in a row each, and keeps copies outside the database.
 CREATE TABLE IF NOT EXISTS quorumpay.counters (
     id bigint PRIMARY KEY,
     value bigint NOT NULL,

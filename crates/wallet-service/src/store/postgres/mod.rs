@@ -12,7 +12,7 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use async_trait::async_trait;
 use quorumpay_protocol::Hash;
 use tokio_postgres::{Row, types::ToSql};
@@ -158,14 +158,15 @@ impl Database for PostgresDatabase {
             .get(0))
     }
 
-    async fn confirm_reads(&self, start: ReadStart, counters: Vec<CommitCounter>) -> Result<()> {
-        let is_current =
-            counters::confirm_reads(&self.writers, start.rollback_id, &counters).await?;
-        ensure!(
-            is_current && !self.connector.has_failed_over_since(start.time),
-            "the database has failed over or was recovered, and is being verified"
-        );
-        Ok(())
+    async fn confirm_reads(
+        &self,
+        start: ReadStart,
+        counters: Vec<CommitCounter>,
+    ) -> Result<Vec<u64>> {
+        counters::confirm_reads(&self.writers, self.instance.id, start.rollback_id, &counters)
+            .await?
+            .filter(|_| !self.connector.has_failed_over_since(start.time))
+            .context("the database has failed over or was recovered, and is being verified")
     }
 
     async fn create_accounts(&self, accounts: Vec<AccountRecord>) -> Result<()> {
