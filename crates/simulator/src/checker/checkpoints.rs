@@ -34,6 +34,8 @@ pub struct CheckpointChecker {
     cuts: HashMap<StateRoot, Cut>,
     /// What the next signature of a validator in one incarnation must include.
     lower_bounds: HashMap<(ValidatorIndex, Incarnation), Cut>,
+    /// The incarnation of each validator's last recovery, unless it has signed a checkpoint since.
+    unsigned_recoveries: HashMap<ValidatorIndex, Incarnation>,
     checked_signatures: HashSet<[u8; 64]>,
     /// By transfer count.
     certified_roots: BTreeMap<u64, StateRoot>,
@@ -49,6 +51,7 @@ impl CheckpointChecker {
             checked_files: HashSet::default(),
             cuts: HashMap::default(),
             lower_bounds: HashMap::default(),
+            unsigned_recoveries: HashMap::default(),
             checked_signatures: HashSet::default(),
             certified_roots: BTreeMap::new(),
         }
@@ -63,6 +66,18 @@ impl CheckpointChecker {
     pub fn record_recovery(&mut self, validator: ValidatorIndex, ledger: &Ledger) {
         let incarnation = ledger.get_incarnations().get_incarnation(validator);
         self.lower_bounds.insert((validator, incarnation), self.read_cut(ledger));
+        self.unsigned_recoveries.insert(validator, incarnation);
+    }
+
+    /// Forgets a recovery that has ended only in memory: the watermark still names the earlier log of
+    /// `ledger`, which has returned and resumes in that recovery's incarnation.
+    pub fn record_returned_log(&mut self, validator: ValidatorIndex, ledger: &Ledger) {
+        let logged = ledger.get_incarnations().get_incarnation(validator);
+        if let Some(&incarnation) = self.unsigned_recoveries.get(&validator)
+            && incarnation > logged
+        {
+            self.lower_bounds.remove(&(validator, incarnation));
+        }
     }
 
     /// Checks a file without a certificate, which consists of its chunks, once it has all in order.
@@ -176,6 +191,7 @@ impl CheckpointChecker {
         );
         let (cut, incarnation) =
             (&self.cuts[&checkpoint.root], signature.body.0.get_incarnation(signer));
+        self.unsigned_recoveries.remove(&signer);
         let lower_bound =
             self.lower_bounds.insert((signer, incarnation), cut.clone()).unwrap_or_default();
         require!(

@@ -284,6 +284,7 @@ impl Host {
             let ledger = parts.validator.get_ledger();
             environment.checker.check_acknowledgments(self.index, &lost.state, ledger)?;
             environment.checker.cancel_disk_loss(self.index, lost.state);
+            environment.checker.checkpoints.record_returned_log(seat, ledger);
         }
         if scenario.is_honest(self.index) {
             environment.checker.check_restart(self.index, parts.validator.get_ledger())?;
