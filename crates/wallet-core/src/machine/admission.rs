@@ -92,7 +92,7 @@ impl<S: Store> WalletMachine<S> {
     }
 
     /// Fails if another copy or device may have made one of `new_payments`, whose keys are unused. An equal
-    /// output counts if it is a copy's, or has a matching key tag. [`may_share_key`](super::key_tag::may_share_key) decides for another output. Any refund of the same payment counts.
+    /// output counts if it is a copy's, or has a matching key tag. `may_share_key` decides for another output. Any refund of the same payment counts.
     pub fn check_repeats<'a>(
         &self,
         new_payments: impl IntoIterator<Item = &'a Payment>,
