@@ -22,11 +22,13 @@ const MAX_FILE_BYTES: usize = 64 << 20;
 const HEADER_WORDS: [&str; 3] = ["address", "account", "wallet"];
 /// No label has a word of this length, and a damaged address or a key does.
 const MIN_KEY_LENGTH: usize = 24;
+/// An abbreviated address has this many bytes after its prefix.
+const MIN_ABBREVIATION_LENGTH: usize = 10;
 
 #[derive(Debug, PartialEq)]
 pub struct AddressList {
     pub addresses: BTreeSet<Address>,
-    /// The row and the text of a header that names no address column. It may be a row without an address.
+    /// The row and the text of a header that names no address column, or not only one. It may be a row without an address.
     pub assumed_header: Option<(u64, String)>,
 }
 
@@ -103,21 +105,22 @@ impl Column {
     /// Takes the column of the first address. Its header is the last cell above it with one of
     /// [`HEADER_WORDS`], or else the first that is a label.
     fn find_by_values(start: &[u8], prefix: AddressPrefix) -> Result<Self, TableError> {
-        let find_address = |row: &Row| {
-            let index = row.cells.iter().position(|cell| is_address(cell, prefix));
-            Ok(index.map(|index| (index, row.number)))
-        };
-        let (delimiter, (index, first_number)) =
-            find_row(start, find_address)?.ok_or(TableError::NoAddress)?;
+        let (delimiter, index, first_number) = find_first_address(start, prefix)?;
         let mut rows = RowReader::new(start, delimiter);
         let (mut header_row_number, mut assumed_header, mut mismatch) = (0, None, None);
+        let mut has_wide_header = false;
         while let Some(row) = rows.read_row()?.filter(|row| row.number < first_number) {
             let text = row.cells.get(index).map(quote_cell).unwrap_or_default();
             if is_comment(row) || !is_label(&text, prefix) {
                 continue;
             }
             if has_header_word(&text) {
-                (header_row_number, assumed_header, mismatch) = (row.number, None, None);
+                // It may be a row such as `Tom,no wallet`, or the header of two address columns.
+                let labels = row.cells.iter().map(quote_cell).filter(|cell| has_header_word(cell));
+                let is_uncertain = has_wide_header || labels.count() > 1;
+                assumed_header = is_uncertain.then_some((row.number, text));
+                (header_row_number, mismatch) = (row.number, None);
+                has_wide_header |= row.cells.iter().filter(|cell| !is_blank(cell)).count() > 1;
             } else if header_row_number == 0 {
                 let expected = row.cells.iter().map(quote_cell).find(|cell| has_header_word(cell));
                 mismatch = expected.map(|expected| TableError::UnexpectedAddressColumn {
@@ -135,10 +138,9 @@ impl Column {
     /// Returns `None` for an empty row, a comment, a title and the header.
     fn parse_row(&self, row: &Row, prefix: AddressPrefix) -> Result<Option<Address>, RowError> {
         check_quotes(row, prefix)?;
-        let count_addresses = || {
-            let fields = row.cells.iter().flat_map(|cell| cell.split(|b| DELIMITERS.contains(b)));
-            fields.filter(|field| is_address(field, prefix)).count()
-        };
+        let iter_fields =
+            || row.cells.iter().flat_map(|cell| cell.split(|byte| DELIMITERS.contains(byte)));
+        let count_addresses = || iter_fields().filter(|field| is_address(field, prefix)).count();
         if is_comment(row) && row.number != self.header_row_number {
             return if count_addresses() == 0 { Ok(None) } else { Err(RowError::CommentedAddress) };
         }
@@ -148,20 +150,64 @@ impl Column {
                 false => Ok(None),
             };
         }
+        let address = row.parse_address(self.index, prefix)?;
         match self.cell_count {
-            None if count_addresses() > 1 => return Err(RowError::SeveralAddresses),
-            // An unquoted delimiter may have moved another column's address into this one.
-            Some(expected)
-                if !row.cells.iter().skip(expected).all(is_blank)
-                    && self.index > 0
-                    && count_addresses() > 1 =>
-            {
-                return Err(RowError::ExtraCells { expected, actual: row.cells.len() });
+            // A damaged address may be the intended one.
+            None if iter_fields().filter(|field| resembles_address(field, prefix)).count() > 1 => {
+                return Err(RowError::SeveralAddresses);
             }
-            _ => {}
+            Some(expected) => self.check_shift(row, expected, prefix)?,
+            None => {}
         }
-        row.parse_address(self.index, prefix).map(Some)
+        Ok(Some(address))
     }
+
+    /// Fails if an unquoted delimiter may have moved another column's address into this one.
+    fn check_shift(
+        &self,
+        row: &Row,
+        expected: usize,
+        prefix: AddressPrefix,
+    ) -> Result<(), RowError> {
+        let mut later_cells = row.cells.iter().skip(self.index + 1);
+        if self.index == 0 || !later_cells.any(|cell| resembles_address(cell, prefix)) {
+            return Ok(());
+        }
+        if row.cells.len() > expected {
+            return Err(RowError::ExtraCells { expected, actual: row.cells.len() });
+        }
+        // A row that omits its last cell has room for `Smith, John`.
+        let has_leading_space = |index: usize| row.cells[index].starts_with(b" ");
+        match (1..self.index).any(has_leading_space) && !has_leading_space(self.index) {
+            true => Err(RowError::ShiftedAddress),
+            false => Ok(()),
+        }
+    }
+}
+
+/// Returns the delimiter that gives the most rows an address, and the column and the row of the first.
+fn find_first_address(start: &[u8], prefix: AddressPrefix) -> Result<(u8, usize, u64), TableError> {
+    let (mut best, mut best_count) = (None, 0);
+    for delimiter in DELIMITERS {
+        let (mut rows, mut first, mut row_count) = (RowReader::new(start, delimiter), None, 0);
+        while let Some(row) = rows.read_row()? {
+            if let Some(index) = row.cells.iter().position(|cell| is_address(cell, prefix)) {
+                first.get_or_insert((delimiter, index, row.number));
+                row_count += 1;
+            }
+        }
+        if row_count > best_count {
+            (best, best_count) = (first, row_count);
+        }
+    }
+    best.ok_or(TableError::NoAddress)
+}
+
+/// Returns whether `cell` is one word that starts as an address does, and is longer than a short id.
+fn resembles_address(cell: &[u8], prefix: AddressPrefix) -> bool {
+    let text = quote_cell(cell).to_ascii_lowercase();
+    let data = text.strip_prefix(prefix.as_str()).and_then(|rest| rest.strip_prefix('1'));
+    data.is_some_and(|data| data.len() >= MIN_ABBREVIATION_LENGTH && !data.contains(' '))
 }
 
 fn quote_cell(cell: &[u8]) -> String {

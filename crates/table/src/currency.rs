@@ -45,6 +45,9 @@ const CURRENCY_NAMES: &str = "baht bitcoin cedi dinar dirham dólar dollar ether
     franken hryvnia koruna krona krone kronor kroner lira naira peso pfund pound quid reais real \
     renminbi ringgit riyal rouble ruble rupee rupiah sat satoshi shekel shilling sterling tenge \
     won yen yuan zloty złoty";
+/// A column with one of these in its header has proper names, such as `Li Yuan` or `Ciudad Real`.
+const PROPER_NAME_WORDS: [&str; 8] =
+    ["beneficiary", "city", "employee", "name", "nom", "nombre", "payee", "recipient"];
 /// A [`CandidateColumn`] is no longer read once other values outnumber its currencies by this much.
 const MAX_EXCESS_COUNT: i64 = 100;
 
@@ -79,6 +82,13 @@ fn is_currency_name(text: &str) -> bool {
         CURRENCY_NAMES.split(' ').any(|name| name == *word || Some(name) == singular)
     };
     words.len() <= 3 && !text.contains(char::is_numeric) && words.last().is_some_and(is_name)
+}
+
+/// Returns whether `text` has the form of a date, unlike a currency with its rate, as in `EUR (rate 1.08)`.
+pub fn is_date_text(text: &str) -> bool {
+    let numbers = text.split(|c: char| !c.is_ascii_digit()).filter(|number| !number.is_empty());
+    let mut words = text.split(|c: char| !c.is_alphabetic() && !is_currency_symbol(c));
+    numbers.count() > 1 && !words.any(|word| is_currency(word) || is_currency_name(word))
 }
 
 /// Returns whether the text around the digits of a displayed amount marks it as negative.
@@ -130,7 +140,7 @@ pub fn extract_currency(text: &str) -> String {
 
 /// Splits `text` before its first digit and after its last.
 pub fn split_affixes(text: &str) -> (&str, &str, &str) {
-    let is_affix = |c: char| !c.is_ascii_digit();
+    let is_affix = |c: char| !matches!(c, '0'..='9' | '０'..='９');
     let (prefix, rest) = text.split_at(text.len() - text.trim_start_matches(is_affix).len());
     let (number, suffix) = rest.split_at(rest.trim_end_matches(is_affix).len());
     (prefix, number, suffix)
@@ -169,6 +179,7 @@ impl ColumnCurrency {
 pub struct CandidateColumn {
     index: usize,
     name: String,
+    has_proper_names: bool,
     currency: ColumnCurrency,
     /// The number of other values minus the number of currencies.
     excess_count: i64,
@@ -178,7 +189,9 @@ pub struct CandidateColumn {
 impl CandidateColumn {
     pub fn new(index: usize, name: String) -> Self {
         let (currency, errors) = Default::default();
-        Self { index, name, currency, excess_count: 0, errors }
+        let has_proper_names = (name.to_lowercase().split(|c: char| !c.is_alphabetic()))
+            .any(|word| PROPER_NAME_WORDS.contains(&word));
+        Self { index, name, has_proper_names, currency, excess_count: 0, errors }
     }
 
     /// Returns whether later rows are still needed.
@@ -193,7 +206,7 @@ impl CandidateColumn {
             self.excess_count += match is_match {
                 true => -1,
                 // The list of names is incomplete, so one of them outweighs an unknown value.
-                false if is_currency_name(&text) => -2,
+                false if !self.has_proper_names && is_currency_name(&text) => -2,
                 false => 1,
             };
             if let Err(error) = self.currency.check_row(row.number, &text) {

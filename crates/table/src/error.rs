@@ -93,6 +93,10 @@ pub enum RowError {
         "it has several addresses; name the column `address` in a header, or with --address-column"
     )]
     SeveralAddresses,
+    #[error(
+        "a delimiter inside a cell may have moved another address into the address column; quote that cell, or remove the space after the delimiter"
+    )]
+    ShiftedAddress,
     #[error("it starts with `#`, but has an address; delete the row, or the `#`")]
     CommentedAddress,
     #[error("the amount is zero")]

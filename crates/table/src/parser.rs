@@ -9,7 +9,9 @@ use unicode_normalization::UnicodeNormalization;
 use crate::{
     TableOptions, TableSummary,
     amount::{is_number, parse_amount},
-    currency::{CandidateColumn, ColumnCurrency, extract_currency, has_numeric_codes},
+    currency::{
+        CandidateColumn, ColumnCurrency, extract_currency, has_numeric_codes, is_date_text,
+    },
     delimited::DELIMITERS,
     display::{DisplayedAmount, display_amount},
     error::{RowError, RowErrors, TableError},
@@ -189,8 +191,7 @@ impl<'a, F: FnMut(u64, Output) -> Result<(), RowError>> RowParser<'a, F> {
             let is_numeric = matches!(kind, CellKind::Number(_) | CellKind::Uncalculated)
                 || is_number(&text, None);
             // `Valuta` is also the header of value dates.
-            let is_date = matches!(kind, CellKind::Date(_))
-                || text.split(|c: char| !c.is_ascii_digit()).filter(|n| !n.is_empty()).count() > 1;
+            let is_date = matches!(kind, CellKind::Date(_)) || is_date_text(&text);
             if !(is_numeric || is_date) || is_code_column() {
                 let result = column.check_row(row.number, &truncate_middle(&text, MAX_CELL_BYTES));
                 result.map_err(|error| RowError::InCurrencyColumn(error.into(), name.clone()))?;

@@ -19,6 +19,8 @@ fn each_spelling_gives_the_same_addresses() {
         "\u{feff}$A\r$B\r\r$A\r",
         "# case 1\n$A\n#\n# case 2, of May\n$B",
         "Ana,$A\nBen,$B",
+        "$A;first\n$B",
+        "Wallet\tNote\n$A\n$B\tsecond",
         "Frozen accounts\nWallet\n$A\n$B",
         "Sanctions, May\nid,Wallet address\n#1,$A\n#2,$B",
         &format!("Sanctions\r\n\r\nName;Address\r\n\"A, Ltd\";\"$A\"\r\n;\r\nB; $B ;{key}\r\n"),
@@ -38,6 +40,8 @@ fn mentioned_address_is_not_listed() {
         "address,victim\n$A,$B",
         "victim;address\n$B;$A",
         "address,note\n$A,paid by $B, in May",
+        "name, city, address, victim\nAna, Lima, $A, $B",
+        "name,victim,address\nAna,$B,$A,",
         "Victim:,,$B\nname,address\nAna,$A",
     ] {
         assert_eq!(parse_list(template, None), build_list(&[0]), "{template}");
@@ -67,6 +71,10 @@ fn row_without_its_own_address_is_named() {
         ("$A,$B", "row 1: it has several addresses"),
         ("Ana;$A;see,$B", "row 1: it has several addresses"),
         ("name,victim,address\nSmith, Jo,$B,$A", "row 2: it has 4 cells"),
+        ("name,victim,address,note\nSmith,Jo,$B,$A,", "row 2: it has 5 cells"),
+        ("name,victim,address,note\nSmith, Jo,$B,$A", "row 2: a delimiter inside a cell"),
+        (&format!("{},$B", &address[..address.len() - 1]), "row 1: it has several addresses"),
+        (&format!("Wallet,Victim wallet\n{}…,$B", &address[..12]), "row 2: it has several"),
         ("wallet,victim\n,$B", "under \"victim\" in row 1, and not under \"wallet\""),
         ("address\n", "it has no address"),
         ("PK\x03\x04\0", "it is no text file"),
@@ -81,4 +89,22 @@ fn row_without_its_own_address_is_named() {
 fn header_that_names_no_address_column_is_reported() {
     let list = parse_list("Name,Konto\nAna,$A", None).unwrap();
     assert_eq!((list.addresses.len(), list.assumed_header), (1, Some((1, "Konto".into()))));
+}
+
+#[test]
+fn header_that_may_be_a_row_or_another_column_is_reported() {
+    for (template, row_number, text) in [
+        ("Name,Wallet\nTom,no account\nAna,$A", 2, "no account"),
+        ("Wallet,Victim wallet\n,$A", 1, "Victim wallet"),
+    ] {
+        let expected = Some((row_number, text.into()));
+        assert_eq!(parse_list(template, None).unwrap().assumed_header, expected);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a shifted row gives another address")]
+fn known_issue_shifted_row_gives_another_address() {
+    let result = parse_list("name,victim,address,note\nSmith,Jo,$B,$A", None);
+    assert!(result.is_err(), "known issue: a shifted row gives another address");
 }

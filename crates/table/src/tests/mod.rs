@@ -317,5 +317,17 @@ fn value_dates_are_no_currencies() {
     for cells in [["31.05.2027", "01.06.2027"], ["2027-05-31", "May 30, 2027"]] {
         assert_eq!(parse_cells(cells).unwrap().len(), 2);
     }
-    assert!(parse_cells(["SEK", "NOK"]).unwrap_err().contains("the currency is"));
+    for cells in
+        [["SEK", "NOK"], ["EUR (rate 1.08)", "JPY (rate 160.25)"], ["Euro (1.08)", "Yen (160.25)"]]
+    {
+        assert!(parse_cells(cells).unwrap_err().contains("the currency is"), "{cells:?}");
+    }
+}
+
+#[test]
+fn personal_names_are_no_currencies() {
+    for header in ["name", "Employee", "Payee's full name"] {
+        let template = format!("{header},address,amount\nLi Yuan,$A,5\nKim Ji-won,$B,6");
+        assert_eq!(parse_template(&template).unwrap().len(), 2);
+    }
 }
