@@ -90,6 +90,12 @@ impl IssuerClient {
         })
     }
 
+    /// Returns whether validators have dropped a configuration, with its treasuries and its seizures.
+    pub fn has_dropped_config(&self) -> bool {
+        let config = self.table.get_orders().get_config();
+        config.is_some_and(|(_, config)| config.keeps_seizures_from.unwrap_or(config.number) > 1)
+    }
+
     /// Hands `proposal` to the validators. Returns a quorum of acknowledgments for each address of its orders, whose
     /// order is the proposed one unless a higher one is in force. For a configuration, it waits until a quorum has that.
     pub async fn submit_proposal(

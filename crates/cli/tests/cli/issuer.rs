@@ -285,6 +285,22 @@ fn new_treasury_counts_the_reissues_of_the_former_one() {
 }
 
 #[test]
+fn second_seizure_after_a_discarded_one_counts_the_former_treasury() {
+    let shell = Shell::start_devnet();
+    let lost = shell.create_funded_wallet("lost", 10);
+    let successor = shell.create_funded_wallet("successor", 5);
+    let recipient = shell.create_funded_wallet("new", 1);
+    let recover = format!("issuer recover {lost} --to {recipient} {KEYS} --reference case-13");
+    shell.run_command(&format!("{recover} {TREASURY}"));
+    let configure = build_configure_command(&shell, &successor);
+    shell.run_command(&format!("{configure} --discard all --output next"));
+    shell.run_command(&format!("issuer submit next {}", approve_config(&shell, "next")));
+    shell.run_command(&format!("wallet pay {TREASURY} --to {lost} --amount 4"));
+    let result = shell.run_command(&format!("{recover} --wallet successor --earlier-reissues 10"));
+    assert_eq!(result["reissued"], "4.000000");
+}
+
+#[test]
 fn new_configuration_keeps_or_discards_the_orders() {
     let shell = Shell::start_devnet();
     let [kept, stolen, seized] = ["a", "b", "c"].map(|name| shell.create_wallet(name));

@@ -93,9 +93,10 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
             ),
             error => error.into(),
         })?;
+        let reissued = Amount(own_sum.0.saturating_add(former_sum.0));
         if let Some(reference) = arguments.reference.as_ref().filter(|_| !is_seized) {
             let quote = session.wait_for(wallet, wallet.prepare_payment(recipient)).await??;
-            let max_amount = quote.proven_balance.0.saturating_sub(quote.opening_fee.0).saturating_add(own_sum.0);
+            let max_amount = quote.proven_balance.0.saturating_sub(quote.opening_fee.0).saturating_add(reissued.0);
             seize_account(&mut client, address, reference, &keys, Amount(max_amount)).await?;
         }
         client.store_seizure_bounds(&[address]).await?;
@@ -105,7 +106,6 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
         }
         let account = AccountView::new(network, &client.build_order_index(), &address, &quorum);
         let stranded = account.stranded.ok_or(Error::NotSeized)?;
-        let reissued = Amount(own_sum.0.saturating_add(former_sum.0));
         if reissued > stranded {
             let problem = format!(
                 "{account}\nThe earlier reissues exceed the stranded amount: {own_sum} by this treasury, and {former_sum} of --earlier-reissues"
@@ -220,6 +220,8 @@ fn check_former_sum(
             )))
         }
         (false, None | Some(Amount::ZERO)) => Ok(Amount::ZERO),
+        // A configuration may have ended an earlier seizure of the account, which was reissued.
+        (false, Some(sum)) if client.has_dropped_config() => Ok(sum),
         (false, Some(_)) => Err(CommandError::new(
             ErrorKind::InvalidInput,
             "omit --earlier-reissues: this treasury has been the first since the seizure, and the command adds up its reissues",
