@@ -177,8 +177,11 @@ impl NetworkEntryTable {
                 bounds.check_shape(committee)?;
                 let is_kept =
                     bounds.get_config_id().is_some_and(|id| self.orders.find_config(&id).is_some());
-                (is_kept && !self.bounds.list_new_bounds(committee, bounds).is_empty())
-                    .then(|| bounds.verify(committee))
+                let is_unknown = !self.has_entry(&bounds.compute_id());
+                (is_kept
+                    && is_unknown
+                    && !self.bounds.list_new_bounds(committee, bounds).is_empty())
+                .then(|| bounds.verify(committee))
             }
         };
         Ok(verification.transpose()?.is_some())

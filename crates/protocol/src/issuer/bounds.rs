@@ -9,22 +9,27 @@ use std::collections::{BTreeMap, HashMap};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{
-    AcknowledgmentQuorum, IssuerError, OrderAcknowledgment, OrderState, PendingDebit,
-    acknowledgment::verify_acknowledgments,
+    AccountAcknowledgment, AcknowledgmentQuorum, IssuerError, OrderAcknowledgment, OrderState,
+    PendingDebit, acknowledgment::verify_acknowledgments,
 };
 use crate::{
-    Address, Committee, Domain, EntryId, Sequence, Signature, Signed, ValidatorIndex,
-    codec::{self, read_validator_list},
+    Address, Committee, Domain, EntryId, IncarnationVector, Sequence, Signature, Signed,
+    ValidatorIndex,
+    codec::{self, read_list, read_validator_list},
     message::ReadRequest,
 };
 
-/// An entry then has about 16 KB, and at most 750 KB if the acknowledgments of 40 validators all differ.
+/// An entry then has about 25 KB, and at most 800 KB if 40 validators differ in every account.
 pub const MAX_BOUNDED_ADDRESSES: usize = 256;
 
 /// The validators that have signed one acknowledgment. Usually that is all of them.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct SignerGroup {
-    body: OrderAcknowledgment,
+    view: IncarnationVector,
+    config_id: Option<EntryId>,
+    /// The accounts that differ from [`SeizureBounds::accounts`], by index. Under load, most validators have some.
+    #[borsh(deserialize_with = "read_list")]
+    differences: Vec<(u16, AccountAcknowledgment)>,
     #[borsh(deserialize_with = "read_validator_list")]
     signatures: Vec<(ValidatorIndex, Signature)>,
 }
@@ -33,6 +38,9 @@ struct SignerGroup {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SeizureBounds {
     request: ReadRequest,
+    /// Those of the first acknowledgment.
+    #[borsh(deserialize_with = "read_list")]
+    accounts: Vec<AccountAcknowledgment>,
     #[borsh(deserialize_with = "read_validator_list")]
     groups: Vec<SignerGroup>,
 }
@@ -76,17 +84,23 @@ impl SeizureBounds {
         request: ReadRequest,
         acknowledgments: impl IntoIterator<Item = &'a Signed<OrderAcknowledgment>>,
     ) -> Self {
-        let mut groups = Vec::<SignerGroup>::new();
+        let mut bodies = Vec::<(&OrderAcknowledgment, Vec<_>)>::new();
         for Signed { signer, body, signature } in acknowledgments {
-            match groups.iter_mut().find(|group| group.body == *body) {
-                Some(group) => group.signatures.push((*signer, *signature)),
-                None => groups.push(SignerGroup {
-                    body: body.clone(),
-                    signatures: vec![(*signer, *signature)],
-                }),
+            match bodies.iter_mut().find(|(other, _)| *other == body) {
+                Some((_, signatures)) => signatures.push((*signer, *signature)),
+                None => bodies.push((body, vec![(*signer, *signature)])),
             }
         }
-        Self { request, groups }
+        let accounts = bodies.first().map(|(body, _)| body.accounts.clone()).unwrap_or_default();
+        let groups = Vec::from_iter(bodies.into_iter().map(|(body, signatures)| {
+            let differences = (0..=u16::MAX)
+                .zip(body.accounts.iter().copied())
+                .filter(|(index, account)| accounts.get(usize::from(*index)) != Some(account))
+                .collect();
+            let (view, config_id) = (body.view.clone(), body.config_id);
+            SignerGroup { view, config_id, differences, signatures }
+        }));
+        Self { request, accounts, groups }
     }
 
     pub fn get_addresses(&self) -> &[Address] {
@@ -94,7 +108,7 @@ impl SeizureBounds {
     }
 
     pub fn get_config_id(&self) -> Option<EntryId> {
-        self.groups.first()?.body.config_id
+        self.groups.first()?.config_id
     }
 
     pub fn compute_id(&self) -> EntryId {
@@ -107,11 +121,15 @@ impl SeizureBounds {
         let signer_count: usize = self.groups.iter().map(|group| group.signatures.len()).sum();
         let is_valid = address_count <= MAX_BOUNDED_ADDRESSES
             && signer_count <= committee.get_size()
-            && self.groups.iter().all(|SignerGroup { body, signatures }| {
-                !signatures.is_empty()
-                    && body.accounts.len() == address_count
-                    && body.config_id == self.get_config_id()
-            });
+            && self.groups.iter().all(
+                |SignerGroup { config_id, differences, signatures, .. }| {
+                    !signatures.is_empty()
+                        && self.accounts.len() == address_count
+                        && differences.is_sorted_by(|(first, _), (second, _)| first < second)
+                        && differences.iter().all(|(index, _)| usize::from(*index) < address_count)
+                        && *config_id == self.get_config_id()
+                },
+            );
         is_valid.then_some(()).ok_or(IssuerError::InvalidBounds)
     }
 
@@ -121,7 +139,12 @@ impl SeizureBounds {
 
     fn list_acknowledgments(&self) -> Vec<Signed<OrderAcknowledgment>> {
         let mut list = Vec::new();
-        for SignerGroup { body, signatures } in &self.groups {
+        for SignerGroup { view, config_id, differences, signatures } in &self.groups {
+            let mut accounts = self.accounts.clone();
+            for (index, account) in differences {
+                accounts[usize::from(*index)] = *account;
+            }
+            let body = OrderAcknowledgment { view: view.clone(), config_id: *config_id, accounts };
             list.extend(signatures.iter().map(|&(signer, signature)| Signed {
                 signer,
                 body: body.clone(),

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use quorumpay_protocol::{
-    Amount, Batch, BatchTree, NetworkEntry, PartialBatch, Sequence, Signed, SignedTransfer,
-    VoteBody,
+    Amount, Batch, BatchTree, NetworkEntry, NetworkEntryTable, PartialBatch, Sequence, Signed,
+    SignedTransfer, VoteBody,
+    codec::get_encoded_length,
     expiry::Certified,
     issuer::{
         AccountAcknowledgment, OrderAcknowledgment, OrderState,
@@ -263,6 +264,31 @@ fn stored_quorum_limits_the_locks_that_a_recovery_spreads() {
 }
 
 #[test]
+fn bounds_store_only_the_accounts_in_which_acknowledgments_differ() {
+    let (mut cluster, config) = start_cluster();
+    cluster.submit_order(&config, 1, Seized);
+    let addresses = Vec::from_iter((0..256).rev().map(TestNetwork::derive_address));
+    let request = ReadRequest { nonce: [1; 16], addresses };
+    let mut body = cluster.fetch_acknowledgment(0).body;
+    body.accounts = vec![body.accounts[0]; 256];
+    let [equal_length, different_length] = [0, 1].map(|step| {
+        let acknowledgments = [0, 1, 2].map(|index| {
+            let mut body = body.clone();
+            body.accounts[255].balance = Amount(step * index as u64);
+            cluster.forge_statement(index, &request.compute_hash(), body)
+        });
+        let bounds = SeizureBounds::new(request.clone(), &acknowledgments);
+        let entry = NetworkEntry::SeizureBounds(bounds.into());
+        let mut table = NetworkEntryTable::default();
+        for each in [&config, &entry] {
+            assert_eq!(table.adopt_entry(&cluster.test.network, each), Ok(true));
+        }
+        get_encoded_length(&entry)
+    });
+    assert!(different_length < equal_length + 500, "{different_length} and {equal_length} bytes");
+}
+
+#[test]
 fn bound_needs_a_quorum_of_valid_signatures() {
     let (mut cluster, config) = start_cluster();
     cluster.collect_votes(&[2], &cluster.sign_transfer(0, 5));
@@ -450,5 +476,27 @@ fn known_issue_configuration_ends_a_freeze_that_follows_its_draft() {
         cluster.get_order_state(0),
         Some(Frozen),
         "known issue: a configuration ends a freeze that follows its draft"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a seizure in a baseline loses its stored quorum")]
+fn known_issue_seizure_in_a_baseline_loses_its_stored_quorum() {
+    let (mut cluster, config) = start_cluster();
+    let seizure = cluster.sign_order(&config, 1, Seized);
+    cluster.submit_entry(&[0, 1], &seizure);
+    let [a, b] = [0, 1].map(|index| cluster.fetch_acknowledgment(index));
+    let c = cluster.forge_statement(3, &build_query().compute_hash(), a.body.clone());
+    let bounds = SeizureBounds::new(build_query(), [&a, &b, &c]);
+    cluster.collect_votes(&[2], &cluster.sign_transfer(0, BALANCE));
+    let list = TestNetwork::build_order_list(1, Seized, [0]);
+    let next_config = cluster.test.sign_issuer_config(3, vec![list]);
+    for entry in [seizure, NetworkEntry::SeizureBounds(bounds.into()), next_config] {
+        cluster.submit_entry(&[2], &entry);
+    }
+    assert_eq!(
+        cluster.fetch_acknowledgment(2).body.accounts[0].pending,
+        PendingDebit::None,
+        "known issue: a seizure in a baseline loses its stored quorum"
     );
 }
