@@ -10,6 +10,8 @@ use quorumpay_http::HttpConfig;
 use quorumpay_service::{AdminConfig, ConfigError, LogConfig, load_config, resolve_path};
 use serde::{Deserialize, Serialize};
 
+use crate::store::STORE_TIMEOUT;
+
 /// Two seconds of 25,000 payments per second. An account stays active until its certificate is delivered.
 const DEFAULT_MAX_ACTIVE_ACCOUNTS: usize = 50_000;
 /// All requests may come from one load balancer.
@@ -81,9 +83,11 @@ impl Config {
     }
 
     /// Returns the time for which the other instances can verify the store after its history has changed. It covers a
-    /// statement's timeout and a reconnection.
+    /// statement's timeout and a reconnection, whatever the lease timeout is.
     pub(crate) fn get_verification_timeout(&self) -> Duration {
-        self.postgres.as_ref().map_or(Duration::ZERO, |_| 6 * self.get_lease_timeout())
+        self.postgres
+            .as_ref()
+            .map_or(Duration::ZERO, |_| 2 * (STORE_TIMEOUT + self.get_lease_timeout()))
     }
 
     pub(crate) fn get_max_active_accounts(&self) -> usize {
@@ -98,5 +102,21 @@ impl Config {
     pub(crate) fn build_http_config(&self) -> HttpConfig {
         let max_client_rate = self.http.max_client_rate.or(Some(DEFAULT_MAX_CLIENT_RATE));
         HttpConfig { max_client_rate, ..self.http.clone() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn verification_outlasts_a_statement_and_a_reconnection_with_a_short_lease() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let text = "network = 'network.toml'\nseed_file = 'seed.toml'\ntoken_file = 'token'\n\
+            postgres = { url = 'postgresql://localhost/wallets', lease_timeout_ms = 1000 }\n\
+            http.listen = '127.0.0.1:8400'";
+        std::fs::write(file.path(), text).unwrap();
+        let config: Config = load_config(file.path()).unwrap();
+        assert!(config.get_verification_timeout() > 2 * STORE_TIMEOUT);
     }
 }

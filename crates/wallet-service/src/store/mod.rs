@@ -35,7 +35,7 @@ use crate::ServiceError;
 pub(crate) const PARTITION_COUNT: usize = 256;
 
 /// The time that the store has for one call.
-const STORE_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const STORE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Runs `task`, which uses a disk, on a thread that may block. It continues after the timeout.
 async fn run_with_timeout<T: Send + 'static>(
