@@ -14,7 +14,7 @@ const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_REPAIR_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_REPAIR_INTERVAL: Duration = Duration::from_secs(300);
 /// Ends the cursor of a feed from `oldest` that has started after expired credits, because the first indexer
-/// has failed. That indexer then starts from `oldest` again.
+/// has failed. That indexer then starts from `oldest` again, unless a credit after the cursor has expired there.
 const LATE_START_SUFFIX: &str = "-late";
 
 /// The connections to one or more indexers, which `index` selects, and the clocks.
@@ -157,8 +157,12 @@ impl<S: FeedSource> FailoverReader<S> {
             self.connect_time = self.source.get_time() + RECONNECT_INTERVAL;
             let request = self.build_request();
             let cursor = request.cursor.as_deref().and_then(parse_cursor);
+            let stream = self.source.open_stream(self.indexer_index, &request).await?;
+            if request.cursor.is_none() {
+                self.check_late_cursor().await?;
+            }
             self.connection = Some(Connection {
-                stream: self.source.open_stream(self.indexer_index, &request).await?,
+                stream,
                 complete_time_ms: cursor.map(|(cursor, _)| cursor.complete_time_ms),
                 has_delivered: false,
                 has_progressed: false,
@@ -166,6 +170,17 @@ impl<S: FeedSource> FailoverReader<S> {
         }
         let connection = self.connection.as_mut().expect("the connection is open");
         self.source.read_event(&mut connection.stream).await
+    }
+
+    /// Fails unless the current indexer accepts the reader's cursor, if that has [`LATE_START_SUFFIX`].
+    /// Its stream from `oldest` would otherwise skip the credits that have expired after that cursor.
+    async fn check_late_cursor(&mut self) -> Result<(), S::Error> {
+        let Some((cursor, true)) = self.request.cursor.as_deref().and_then(parse_cursor) else {
+            return Ok(());
+        };
+        let request = StreamRequest { cursor: Some(cursor.encode(None)), ..self.request.clone() };
+        let mut stream = self.source.open_stream(self.indexer_index, &request).await?;
+        self.source.read_event(&mut stream).await.map(drop)
     }
 
     /// Returns the request with the cursor from which the current indexer repeats the least.

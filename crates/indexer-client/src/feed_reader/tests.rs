@@ -126,12 +126,20 @@ fn start_after_expired_credits_is_repeated_at_the_first_indexer_across_a_restart
         read_events(&mut create_reader(None, vec![vec![], vec![late.clone()]]), 1).remove(0);
     assert!(event.has_missing_credits);
 
-    let connections = vec![vec![], vec![build_event(8, 950)], vec![build_event(1, 0)]];
+    // The first indexer refuses the first cursor, as after the expiry of a later credit, and accepts the second.
+    let connections = vec![
+        vec![build_event(2, 0)],
+        vec![],
+        vec![build_event(8, 950)],
+        vec![build_event(1, 0)],
+        vec![build_event(9, 950)],
+    ];
     let mut reader = create_reader(Some(event.cursor), connections);
     let events = read_events(&mut reader, 2);
+    let [first, second] = [late.cursor.clone(), build_cursor(8, 950)].map(Some);
     assert_eq!(
         *reader.source.requests.lock(),
-        [(0, None), (1, Some(late.cursor.clone())), (0, None)]
+        [(0, None), (0, first.clone()), (1, first), (0, None), (0, second)]
     );
     assert!(events[0].has_missing_credits && !events[1].has_missing_credits);
     assert_eq!(events[1].cursor, build_cursor(1, 0));
