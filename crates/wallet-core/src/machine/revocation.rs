@@ -275,7 +275,7 @@ impl<S: Store> WalletMachine<S> {
                 if report.transfer.is_none() {
                     self.copy_check.record_undecided_slot(proposal.slot.sequence);
                     if candidate.is_cancellation() {
-                        self.unpaid_reports.record_open_slot();
+                        self.unpaid_reports.record_undecided_slot();
                     }
                 }
                 let decision = report.transfer.unwrap_or(candidate);
@@ -283,7 +283,6 @@ impl<S: Store> WalletMachine<S> {
             }
             _ => {
                 self.state.set_revocation(proposal.transfer);
-                self.unpaid_reports.record_decision();
                 self.advance_revocation(Step::Revoke);
             }
         }

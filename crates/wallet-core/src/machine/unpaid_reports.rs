@@ -27,8 +27,9 @@ pub(super) struct UnpaidReports {
     epoch: u64,
     action_epoch: u64,
     transfer_epoch: u64,
-    /// A backup that has the slot's decision takes the cancellation for its own.
-    decision_epoch: u64,
+    /// That of the last ballot that has found no decision. A copy that has an earlier decision takes the
+    /// cancellation for its own, and keeps its payments.
+    undecided_epoch: u64,
     /// The epoch of each payment that lacks the evidence of the module's first or second row.
     unread_epochs: BTreeMap<IdempotencyKey, u64>,
     unmarked_epochs: BTreeMap<IdempotencyKey, u64>,
@@ -62,8 +63,10 @@ impl UnpaidReports {
         self.transfer_epoch = self.epoch;
     }
 
-    pub fn record_decision(&mut self) {
-        self.decision_epoch = self.epoch;
+    /// Takes the last action's proof that the next slot is revoked, and has no decision yet.
+    pub fn record_undecided_slot(&mut self) {
+        self.undecided_epoch = self.action_epoch;
+        self.record_open_slot();
     }
 
     /// Takes the last action's proof that the next slot is open, and has no transfer of another store.
@@ -115,12 +118,16 @@ impl<S: Store> WalletMachine<S> {
             reports.unread_epochs.retain(|_, epoch| *epoch > reports.transfer_epoch);
             reports.record_marker(reports.transfer_epoch);
         } else if transfer.is_cancellation() {
-            let has_decision = self.state.get_decision().is_some();
-            reports.record_marker(if has_decision {
-                reports.decision_epoch
-            } else {
-                reports.epoch
-            });
+            reports.record_marker(reports.undecided_epoch);
+        }
+    }
+
+    /// A backup takes transfers with a new device number for another device's, so they are no marker for the payments
+    /// that it may have. One closed slot blocks all of those.
+    pub(super) fn mark_renumbering(&mut self) {
+        let count = self.state.queue.get_stored().len() + self.state.detached.count_cancelling();
+        if count > 0 && self.can_close_slot() {
+            self.revoke_next_slot();
         }
     }
 

@@ -743,6 +743,9 @@ fn cancel_beside_lower_ballot(acceptors: Range<usize>, is_from_copy: bool) -> bo
     model.reachable = 0..QUORUM;
     model.run_actions(&mut other, 50).unwrap();
     assert_eq!(model.get_paid_memos(), ["other"]);
+    model.reachable = 0..VALIDATOR_COUNT;
+    model.run_machine(&mut machine);
+    assert_eq!(model.get_paid_memos(), ["other", "proposed"]);
     is_cancelled
 }
 

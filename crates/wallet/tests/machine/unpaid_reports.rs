@@ -56,6 +56,62 @@ fn backup_makes_no_payment_that_was_cancelled_or_got_an_expiry_time_since() {
 }
 
 #[test]
+fn backup_makes_no_payment_that_was_cancelled_under_a_new_device_number() {
+    for is_cancelled_first in [false, true] {
+        let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+        let mut newer = model.open_default(store.clone());
+        pay_key(&mut model, &mut newer, "earlier").unwrap();
+        newer.enqueue(&[build_payment("a", 1)]).unwrap();
+        newer.commit_changes().unwrap();
+        let backup = store.copy_contents();
+        newer.set_device(5).unwrap();
+        if !is_cancelled_first {
+            model.run_actions(&mut newer, 1).unwrap();
+        }
+        newer.enqueue(&[build_payment("b", 1)]).unwrap();
+        end_payment(&mut model, &mut newer, None);
+        assert!(is_reported_unpaid(&model.run_machine(&mut newer)));
+        model.run_machine(&mut model.open_default(backup));
+        assert_eq!(model.get_paid_memos(), ["earlier", "b"], "{is_cancelled_first}");
+    }
+}
+
+#[test]
+fn copy_that_has_closed_a_slot_makes_no_payment_that_its_backup_cancels_later() {
+    let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+    let mut newer = open_device(&mut model, store.clone(), 0);
+    pay_key(&mut model, &mut newer, "earlier").unwrap();
+    newer.enqueue(&[build_payment("a", 1), build_payment("b", 1)]).unwrap();
+    newer.commit_changes().unwrap();
+    let mut backup = model.open_default(store.copy_contents());
+    model.cancel_payments(&mut newer, &["a"]).unwrap();
+    newer.commit_changes().unwrap();
+    model.cancel_payments(&mut backup, &["b"]).unwrap();
+    model.run_machine(&mut model.open_default(store));
+    assert_eq!(model.get_paid_memos(), ["earlier"]);
+}
+
+#[test]
+fn store_has_a_version_that_release_0_5_0_refuses_while_a_payment_is_blocked() {
+    const VERSION_KEY: u8 = 0;
+    let mut model = Model::new(100);
+    let (mut newer, backup) = back_up_request(&mut model, build_request(None));
+    let read_version = || backup.read_value(&[VERSION_KEY]).unwrap().unwrap();
+    end_payment(&mut model, &mut newer, None);
+    model.run_machine(&mut newer);
+    model.run_machine(&mut model.open_default(backup.clone()));
+    assert_eq!(read_version(), 5u32.to_le_bytes());
+
+    let mut machine = model.open_default(backup.clone());
+    machine.enqueue(&[build_payment("b", 1)]).unwrap();
+    model.cancel_payments(&mut machine, &["b"]).unwrap();
+    model.run_machine(&mut machine);
+    assert_eq!(read_version(), 5u32.to_le_bytes());
+    pay_key(&mut model, &mut machine, "a").unwrap();
+    assert_eq!(read_version(), 4u32.to_le_bytes());
+}
+
+#[test]
 fn expiry_time_that_is_stored_with_its_payment_closes_no_slot() {
     let mut model = Model::new(100);
     let (mut machine, _) = back_up_request(&mut model, build_request(Some(EXPIRY)));

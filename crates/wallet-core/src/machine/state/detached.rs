@@ -34,6 +34,10 @@ impl DetachedPayments {
         self.get_entry(key).is_some_and(|entry| is_match(entry.state))
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
     pub fn count_cancelling(&self) -> usize {
         self.cancelling_count
     }
@@ -129,6 +133,7 @@ impl<S: Store> State<S> {
     }
 
     fn write_detached(&mut self, index: usize) {
+        self.raise_version();
         self.staged.write(StoreKey::DetachedCount, &(self.detached.entries.len() as u32));
         if let Some((number, entry)) = self.detached.entries.get(index) {
             self.detached.indexes.insert(entry.payment.key.clone(), index);

@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{Certificate, Output, Sequence, proposal::ProposedTransfer};
 
-use super::{CertificateCache, EXPIRY_VERSION, State, StoreKey};
+use super::{CertificateCache, DETACHED_VERSION, EXPIRY_VERSION, State, StoreKey};
 use crate::{
     Expiry, IdempotencyKey, Payment, PaymentStatus, Store, WalletError,
     machine::payment_state::{Lifetime, PaymentEvent, QueuedPayment},
@@ -94,9 +94,10 @@ impl<S: Store> State<S> {
         self.raise_version();
     }
 
-    /// Keeps earlier releases from opening the store, and making a payment after its expiry.
+    /// Keeps earlier releases from opening the store, and making a payment after its expiry or beside a detached one.
     pub(super) fn raise_version(&mut self) {
-        self.staged.write(StoreKey::Version, &EXPIRY_VERSION);
+        let version = if self.detached.is_empty() { EXPIRY_VERSION } else { DETACHED_VERSION };
+        self.staged.write(StoreKey::Version, &version);
     }
 
     /// Uses the key of `payment` for good.

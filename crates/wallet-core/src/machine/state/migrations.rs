@@ -9,8 +9,8 @@ use quorumpay_protocol::{
 };
 
 use super::{
-    Device, EXPIRY_VERSION, FORMAT_VERSION, Header, KeyOrigin, StagedValues, State, StoreKey,
-    StoredStatus, initialize_store,
+    DETACHED_VERSION, Device, EXPIRY_VERSION, FORMAT_VERSION, Header, KeyOrigin, StagedValues,
+    State, StoreKey, StoredStatus, initialize_store,
 };
 use crate::{Payment, Store, WalletError, WriteBatch};
 
@@ -91,8 +91,8 @@ impl StoreUpgrade {
         let version = values.read_required(store, StoreKey::Version)?;
         match version {
             1..FORMAT_VERSION => {}
-            FORMAT_VERSION => return Ok(None),
-            _ => return WalletError::check_version(EXPIRY_VERSION, version).map(|()| None),
+            FORMAT_VERSION | EXPIRY_VERSION => return Ok(None),
+            _ => return WalletError::check_version(DETACHED_VERSION, version).map(|()| None),
         }
         let header: Header = values.read_required(store, StoreKey::Header)?;
         let device: Option<Device> = values.read(store, StoreKey::Device)?;

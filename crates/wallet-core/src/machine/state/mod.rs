@@ -44,6 +44,8 @@ use crate::{Conflict, Fence, IdempotencyKey, Payment, PaymentStatus, Receipt, St
 const FORMAT_VERSION: u32 = 3;
 /// Replaces [`FORMAT_VERSION`] with the first expiry time or revocation.
 const EXPIRY_VERSION: u32 = 4;
+/// Replaces either while a payment is [`detached`]. Release 0.5.0 would take its key for unused.
+const DETACHED_VERSION: u32 = 5;
 
 /// Thousands of payments can share one certificate.
 type CertificateCache = BTreeMap<Sequence, (TransferId, Arc<Certificate>)>;
