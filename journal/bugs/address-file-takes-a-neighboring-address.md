@@ -13,6 +13,7 @@
 Tests: `row_without_its_own_address_is_named`, `each_spelling_gives_the_same_addresses`, `value_dates_are_no_currencies` and `personal_names_are_no_currencies`.
 
 `４,２００` in full-width digits still paid 4, because only ASCII digits ended a currency. `value_that_may_be_split_is_an_error` had that case, and failed.
+The Swedish `250:-` was refused as negative, and is now a case of `amount_that_is_displayed_as_negative_is_an_error`.
 
 ## Not changed
 

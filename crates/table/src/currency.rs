@@ -95,8 +95,8 @@ pub fn is_date_text(text: &str) -> bool {
 pub fn has_negative_sign(text: &str) -> bool {
     let (prefix, _, suffix) = split_affixes(text);
     let is_dash = |c: char| c == '−' || c.general_category() == GeneralCategory::DashPunctuation;
-    // `250.-`, `250,--` and `250/-` are whole amounts.
-    let suffix = match suffix.strip_prefix(['.', ',', '/']) {
+    // `250.-`, `250,--`, `250:-` and `250/-` are whole amounts.
+    let suffix = match suffix.strip_prefix(['.', ',', ':', '/']) {
         Some(rest) => rest.trim_start_matches(is_dash),
         None => suffix,
     };

@@ -394,9 +394,15 @@ fn amount_that_is_displayed_as_negative_is_an_error() {
     {
         assert!(matches!(display(code), Err(RowError::DisplayedSign(_))), "{code}");
     }
-    for code in
-        ["0\".-\"", "0\",--\"", "0\"/-\"", "0.00_);(0.00)", "0.00\" (EUR)\"", "[$€-407]0.00"]
-    {
+    for code in [
+        "0\".-\"",
+        "0\":-\"",
+        "0\",--\"",
+        "0\"/-\"",
+        "0.00_);(0.00)",
+        "0.00\" (EUR)\"",
+        "[$€-407]0.00",
+    ] {
         assert_eq!(display(code).unwrap(), Amount(250_000_000), "{code}");
     }
 }
