@@ -281,3 +281,22 @@ fn backup_reports_no_payment_as_blocked_that_the_same_lookup_ends() {
     let results = model.run_machine(&mut model.open_default(backup));
     assert!(matches!(results[..], [(_, Err(WalletError::Indeterminate(_)))]), "{results:?}");
 }
+
+#[test]
+#[should_panic(expected = "known issue: a listed blocked payment counts as a repeat")]
+fn known_issue_backup_that_enqueues_its_unfinished_payments_makes_a_cancelled_one() {
+    let mut model = Model::new(100);
+    let (mut newer, backup) = back_up_request(&mut model, build_request(None));
+    end_payment(&mut model, &mut newer, None);
+    assert!(is_reported_unpaid(&model.run_machine(&mut newer)));
+    let mut machine = model.open_default(backup);
+    model.run_machine(&mut machine);
+    let payments = Vec::from_iter(machine.list_unfinished().into_iter().map(|each| each.payment));
+    machine.enqueue(&payments).unwrap();
+    model.run_machine(&mut machine);
+    assert_eq!(
+        model.get_paid_memos(),
+        ["earlier"],
+        "known issue: a listed blocked payment counts as a repeat"
+    );
+}
