@@ -331,6 +331,59 @@ fn other_stores_close_the_revoked_slot_of_a_lost_device_after_recoveries() {
 }
 
 #[test]
+fn backup_makes_no_payment_that_expired_early_before_a_reopening() {
+    let mut model = Model::new(100);
+    let (store, mut machine) = open_device(&model, 1);
+    sign_and_expire(&mut model, &mut machine, &[build_expiring("first")], 0..0);
+    machine.enqueue(&[build_payment("unlimited", 1)]).unwrap();
+    while model.certified.is_empty() {
+        model.run_actions(&mut machine, 1).unwrap();
+    }
+    let expires_at = Some(model.now + Duration::from_millis(50));
+    machine.enqueue_requests(&[PaymentRequest { expires_at, ..build_expiring("a") }]).unwrap();
+    machine.commit_changes().unwrap();
+    let backup = store.copy_contents();
+    machine.poll(model.now).unwrap();
+
+    let mut machine = model.open_machine(store).unwrap();
+    let is_expired = |(key, result): &(IdempotencyKey, Result<Receipt, WalletError>)| {
+        key.as_str() == "a" && matches!(result, Err(WalletError::Expired(_)))
+    };
+    // The action that accompanies the report is lost with the device.
+    for action_count in 0.. {
+        let effects = machine.poll(model.now).unwrap();
+        if effects.results.iter().any(is_expired) {
+            break;
+        }
+        assert!(action_count < 20, "the payment has not expired");
+        machine.handle_result(model.now, model.perform_action(effects.action.unwrap()));
+    }
+    model.run_machine(&mut model.open_machine(backup).unwrap());
+    assert!(!model.get_paid_memos().contains(&"a"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the backup has made an expired payment")]
+fn known_issue_reopening_forgets_that_a_repeat_has_added_an_expiry_time() {
+    let mut model = Model::new(100);
+    let (store, mut machine) = open_device(&model, 1);
+    model.run_machine(&mut machine);
+    machine.enqueue(&[build_payment("a", 1)]).unwrap();
+    machine.commit_changes().unwrap();
+    let backup = store.copy_contents();
+    machine.enqueue_requests(&[build_expiring("a")]).unwrap();
+    machine.commit_changes().unwrap();
+    model.now = EXPIRY;
+    let results = model.run_machine(&mut model.open_machine(store).unwrap());
+    assert!(matches!(results[..], [(_, Err(WalletError::Expired(_)))]), "{results:?}");
+    model.run_machine(&mut model.open_machine(backup).unwrap());
+    assert!(
+        model.get_paid_memos().is_empty(),
+        "known issue: the backup has made an expired payment"
+    );
+}
+
+#[test]
 fn each_action_that_can_complete_a_transfer_has_its_earliest_expiry_time() {
     let mut model = Model::new(100).with_agreement();
     let mut machine = model.open_machine(create_store(KeyOrigin::Generated)).unwrap();
