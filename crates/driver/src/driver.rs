@@ -165,7 +165,10 @@ impl<T: Clone> Driver<T> {
         let id = codec::decode(frame.get(..size_of::<u64>()).unwrap_or_default())?;
         let response = match self.context.peers.admit_response(now, validator, id, frame.len()) {
             true => codec::decode(frame)?,
-            false => Envelope { id, body: Response::Rejected(Rejection::Overloaded) },
+            false => {
+                self.queries.record_dropped_response(validator, id, frame.len());
+                Envelope { id, body: Response::Rejected(Rejection::Overloaded) }
+            }
         };
         self.handle_response(now, validator, response);
         Ok(())

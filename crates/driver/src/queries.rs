@@ -41,6 +41,8 @@ struct Query<T> {
     responded: ValidatorSet,
     /// The validators that do not support the request. They are not asked again.
     unsupported: ValidatorSet,
+    /// The length of each validator's latest response that its budget of long responses did not admit.
+    dropped_lengths: BTreeMap<ValidatorIndex, usize>,
     start_time: Duration,
     deadline: Duration,
 }
@@ -61,6 +63,13 @@ impl<T> Query<T> {
         context.network.get_committee().get_size() - self.unsupported.len() < context.get_quorum()
     }
 
+    /// Returns a length that an honest validator's dropped response has reached, if more than f have been dropped.
+    /// Retries would only download those again, ahead of other clients' queries.
+    fn find_dropped_length(&self, max_faulty: usize) -> Option<usize> {
+        let lengths = self.dropped_lengths.values().copied();
+        lengths.min().filter(|_| self.dropped_lengths.len() > max_faulty)
+    }
+
     /// Returns whether the query has ended.
     fn poll(&mut self, context: &mut Context<T>) -> bool {
         let awaited = context.peers.get_connected() - self.answered - self.unsupported;
@@ -68,6 +77,7 @@ impl<T> Query<T> {
             || (self.find_incomplete_proofs(context.get_quorum()))
                 .is_some_and(|proofs| (awaited - proofs.list_unserved()).is_empty())
             || self.is_unsupported(context)
+            || self.find_dropped_length(context.get_max_faulty()).is_some()
             || self.answers.is_refused(&context.network)
             || (self.answered.len() >= context.get_quorum()
                 && (self.answers.is_complete(&context.network)
@@ -148,10 +158,25 @@ impl<T: Clone> Queries<T> {
             answered: ValidatorSet::default(),
             responded: ValidatorSet::default(),
             unsupported: ValidatorSet::default(),
+            dropped_lengths: BTreeMap::new(),
             start_time,
             deadline: start_time + upload_time + self.timeout,
         };
         self.queries.insert(query.request.id, query);
+    }
+
+    /// Records that a response of `byte_count` bytes was not decoded.
+    pub fn record_dropped_response(
+        &mut self,
+        validator: ValidatorIndex,
+        request_id: u64,
+        byte_count: usize,
+    ) {
+        if let Some(query) = self.queries.get_mut(&request_id)
+            && query.round.get_outstanding().contains(validator)
+        {
+            query.dropped_lengths.insert(validator, byte_count);
+        }
     }
 
     pub fn handle_response(
@@ -175,7 +200,10 @@ impl<T: Clone> Queries<T> {
                 return;
             }
             match query.answers.add_response(&context.network, validator, response) {
-                true => query.answered.insert(validator),
+                true => {
+                    query.answered.insert(validator);
+                    query.dropped_lengths.remove(&validator);
+                }
                 false => query.round.record_failure(validator),
             }
             if query.answers.count_verified() == context.get_quorum() {
@@ -201,8 +229,10 @@ impl<T: Clone> Queries<T> {
     pub fn poll(&mut self, context: &mut Context<T>) {
         let ended = self.queries.extract_if(.., |_, query| query.poll(context));
         for (_, query) in ended.collect::<Vec<_>>() {
-            let (slot, fetched_bytes) =
-                (query.answers.get_slot(), query.answers.count_fetched_bytes());
+            let dropped_length = query.find_dropped_length(context.get_max_faulty());
+            let fetched_bytes =
+                query.answers.count_fetched_bytes().max(dropped_length.unwrap_or(0));
+            let slot = query.answers.get_slot();
             let error = query.find_incomplete_proofs(context.get_quorum()).and_then(|proofs| {
                 self.incomplete.insert_query(proofs.clone());
                 proofs.find_error()
@@ -210,6 +240,7 @@ impl<T: Clone> Queries<T> {
             let reply = match error {
                 Some(error) => Reply::Failed(Failure::InvalidProof(error)),
                 None if query.is_unsupported(context) => Reply::Failed(Failure::Unsupported),
+                None if dropped_length.is_some() => Reply::Failed(Failure::Overloaded),
                 None => query.answers.into_reply(&context.network),
             };
             if matches!(reply, Reply::Failed(Failure::NoQuorum)) {

@@ -87,6 +87,8 @@ pub struct Expiries<T> {
     /// For each queued or open request, oldest first. A resubmission joins it.
     submitters: BTreeMap<LeafId, VecDeque<Submitter<T>>>,
     deadlines: BTreeSet<(Duration, LeafId)>,
+    /// The open requests that a quorum has answered.
+    answered_ids: BTreeSet<LeafId>,
     /// By request id.
     batches: BTreeMap<u64, OpenBatch>,
 }
@@ -100,6 +102,7 @@ impl<T: Clone> Expiries<T> {
             announcements: Announcements::default(),
             submitters: BTreeMap::new(),
             deadlines: BTreeSet::new(),
+            answered_ids: BTreeSet::new(),
             batches: BTreeMap::new(),
         }
     }
@@ -122,6 +125,8 @@ impl<T: Clone> Expiries<T> {
         let deadline = context.get_time() + upload_time + self.timeout;
         if !self.submitters.contains_key(&id) {
             self.batcher.push_item((id, request), output_count);
+        } else if self.answered_ids.contains(&id) {
+            context.output.answered.push(tag.clone());
         }
         self.submitters.entry(id).or_default().push_back(Submitter { tag, class, deadline });
         self.deadlines.insert((deadline, id));
@@ -134,7 +139,8 @@ impl<T: Clone> Expiries<T> {
         request_id: u64,
         response: Response,
     ) {
-        let Some(OpenBatch { round, tally, ids, batch, .. }) = self.batches.get_mut(&request_id)
+        let Some(OpenBatch { round, tally, ids, batch, open_indexes, .. }) =
+            self.batches.get_mut(&request_id)
         else {
             return;
         };
@@ -146,7 +152,9 @@ impl<T: Clone> Expiries<T> {
                 let had_quorum = tally.iter_votes().len() >= context.get_quorum();
                 tally.add_reply(context, &mut self.announcements, validator, reply, None);
                 if !had_quorum && tally.iter_votes().len() >= context.get_quorum() {
-                    let submitters = ids.iter().filter_map(|id| self.submitters.get(id)).flatten();
+                    let open_ids = open_indexes.iter().map(|index| &ids[*index]);
+                    self.answered_ids.extend(open_ids.clone());
+                    let submitters = open_ids.filter_map(|id| self.submitters.get(id)).flatten();
                     context.output.answered.extend(submitters.map(|each| each.tag.clone()));
                 }
             }
@@ -232,6 +240,7 @@ impl<T: Clone> Expiries<T> {
         result: &LeafResult,
         lookups: &mut Vec<ExpiryLookup<T>>,
     ) {
+        self.answered_ids.remove(&id);
         for Submitter { tag, class, deadline } in self.submitters.remove(&id).into_iter().flatten()
         {
             self.deadlines.remove(&(deadline, id));

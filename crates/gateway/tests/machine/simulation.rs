@@ -33,6 +33,7 @@ pub struct Simulation<const N: usize = 4> {
     pub now: Duration,
     /// For each validator, the delay of every response but a status.
     pub queueing_delays_ms: [u64; N],
+    pub service_time_per_byte: Duration,
     /// The duration of each verification job.
     pub verification_delay_ms: u64,
     /// For each validator, its requests and the encoded length of each response.
@@ -84,6 +85,7 @@ impl<const N: usize> Simulation<N> {
             machine,
             now: START_TIME,
             queueing_delays_ms: [0; N],
+            service_time_per_byte: SERVICE_TIME_PER_BYTE,
             verification_delay_ms: 0,
             requests: [const { Vec::new() }; N],
             replies: BTreeMap::new(),
@@ -215,7 +217,7 @@ impl<const N: usize> Simulation<N> {
         if request != Request::GetStatus {
             let cost = compute_request_cost(&request, frame.len()) + response_bytes;
             let idle_time = &mut self.idle_times[index];
-            *idle_time = self.now.max(*idle_time) + SERVICE_TIME_PER_BYTE * cost as u32;
+            *idle_time = self.now.max(*idle_time) + self.service_time_per_byte * cost as u32;
             send_time = *idle_time + Duration::from_millis(self.queueing_delays_ms[index]);
         }
         let key = (send_time + ROUND_TRIP, self.requests[index].len(), validator);

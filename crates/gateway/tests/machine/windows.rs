@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorumpay_client::{Operation, Reply};
+use quorumpay_client::{ExpiryOutcome, Failure, Operation, Reply};
 use quorumpay_gateway::ClientId;
 use quorumpay_protocol::{
     Amount, Sequence,
@@ -87,4 +87,53 @@ fn slow_validator_gets_few_certificates_of_clients_at_a_time() {
     assert!(simulation.replies.values().all(|(_, reply)| *reply == Reply::Acknowledged));
     let count = simulation.sum_requests(3, |request| matches!(request, Request::Apply(_)).into());
     assert!(count <= 3, "{count} certificates are ahead of the validator's next batch");
+}
+
+#[test]
+fn repeats_of_an_undecided_expiry_request_take_no_room() {
+    let mut simulation = Simulation::new();
+    simulation.queueing_delays_ms = [0, 0, 0, 9000];
+    let test = &simulation.cluster.test;
+    let [locked, other] = [1, 2].map(|amount| test.sign_transfer(0, 0, &[(1, amount)]));
+    let repeated = Operation::SubmitExpiry(test.sign_confirmation(0, &other).into());
+    simulation.cluster.lock_transfers(0..1, &[locked]);
+    let mut tags = Vec::new();
+    for time_ms in 0..5000 {
+        simulation.submit_operation(ClientId(1), repeated.clone());
+        if time_ms % 50 == 0 {
+            let request = simulation.cluster.test.sign_revocation(1 + time_ms, 0);
+            let operation = Operation::SubmitExpiry(request.into());
+            tags.push(simulation.submit_operation(HONEST_CLIENT, operation));
+        }
+        simulation.run_for(1);
+    }
+    simulation.run_until_idle();
+    for (_, reply) in tags.iter().map(|tag| &simulation.replies[tag]) {
+        assert!(matches!(reply, Reply::Expiry(ExpiryOutcome::Revoked(_))), "{reply:?}");
+    }
+}
+
+#[test]
+fn queries_beyond_the_budget_of_long_responses_are_shed_without_retries() {
+    let mut simulation = Simulation::new();
+    let mut queries = Vec::new();
+    for sender in 0..60 {
+        let outputs = [(1, 1); MAX_OUTPUTS];
+        let signed = simulation.cluster.test.sign_transfer(sender, 0, &outputs);
+        let (slot, proof) = (*signed.transfer.get_slot(), SlotProof::Transfer((&signed).into()));
+        simulation.cluster.lock_transfers(0..4, &[signed]);
+        queries.extend(vec![Operation::QuerySlot { slot, proof, nonce: [7; 16] }; 4]);
+    }
+    // The validators respond at once, so that only the budget limits the responses.
+    simulation.service_time_per_byte = Duration::ZERO;
+    let query_count = queries.len();
+    queries.into_iter().for_each(|query| _ = simulation.submit_operation(ClientId(1), query));
+    simulation.run_until_idle();
+    let request_count = simulation.sum_requests(0, |request| {
+        matches!(request, Request::QuerySignedSlotDetails { .. }).into()
+    });
+    assert!(request_count <= query_count, "{request_count} requests for {query_count} queries");
+    for (_, reply) in simulation.replies.values() {
+        assert!(matches!(reply, Reply::Slot(_) | Reply::Failed(Failure::Overloaded)), "{reply:?}");
+    }
 }
