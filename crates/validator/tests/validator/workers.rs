@@ -143,3 +143,41 @@ fn validator_asks_for_hints_only_while_its_verifications_are_slow() {
     node.wait_for_replies();
     assert_eq!(request_demand(node), Response::HintDemand { needs_hints: false });
 }
+
+#[test]
+fn batch_is_verified_while_reads_keep_the_queue_busy() {
+    let mut cluster = Cluster::start(4, 1);
+    let body = build_vote_request(vec![cluster.sign_transfer(0, 1)]);
+    let (node, gateway) = (cluster.get_node(1), RequestSource::new(1, Role::Gateway));
+    node.submit_request(gateway, Envelope { id: 0, body });
+    for id in 1..=500 {
+        node.submit_request(gateway, Envelope { id, body: Request::ReadAccounts(Vec::new()) });
+    }
+    let start_time = node.get_time();
+    let ValidatorComponents { validator, store, .. } = node.get_components();
+    let mut has_vote = false;
+    // Each step takes 1 ms, so the reads outlast the loop.
+    for step in 0..200 {
+        let now = start_time + std::time::Duration::from_millis(step);
+        assert!(validator.run_step(now), "the reads have ended at step {step}");
+        while let Some(effect) = validator.poll_effect(now) {
+            let actions = match effect {
+                Effect::Action(action) => vec![action],
+                Effect::Commit(commit) => {
+                    let actions = store.commit(commit).unwrap().actions;
+                    validator.handle_event(now, Event::Committed);
+                    actions
+                }
+            };
+            for action in actions {
+                match action {
+                    Action::Job(job) => validator.handle_event(now, Event::Completed(job.run())),
+                    Action::Reply(reply) => {
+                        has_vote |= matches!(reply.response.body, Response::Vote(_))
+                    }
+                }
+            }
+        }
+    }
+    assert!(has_vote, "the batch has no vote after 200 steps");
+}

@@ -32,6 +32,9 @@ const TARGET_JOB_TRANSFERS: usize = 2048;
 /// This many go to an idle worker at once, so that a backlog is verified in parallel. A signature costs a
 /// fifth less among 768 than among 256.
 const MIN_PARALLEL_JOB_TRANSFERS: usize = 768;
+/// How long staged batches wait for the other ready tasks of their class, which may be further batches. Under an
+/// overload of reads or preflights there is always such a task.
+const MAX_STAGING_DELAY: Duration = Duration::from_millis(50);
 /// While the validator lacks CPU time, smaller jobs start at most this often. Batches then share a
 /// multi-scalar multiplication and a commit (journal/prepared-batches.md).
 const HIGH_LOAD_JOB_INTERVAL: Duration = Duration::from_millis(4);
@@ -53,6 +56,8 @@ pub(crate) struct VotePipeline {
     worker_count: usize,
     staged: Vec<StagedBatch>,
     staged_transfer_count: usize,
+    /// When the oldest of `staged` was added.
+    staging_time: Duration,
     /// The serial number that the job for `staged` will have.
     next_serial: u64,
     running_jobs: BTreeSet<u64>,
@@ -68,6 +73,7 @@ impl VotePipeline {
             worker_count,
             staged: Vec::new(),
             staged_transfer_count: 0,
+            staging_time: Duration::ZERO,
             next_serial: 0,
             running_jobs: BTreeSet::new(),
             next_dispatch_time: Duration::ZERO,
@@ -76,7 +82,10 @@ impl VotePipeline {
         }
     }
 
-    pub fn stage_batch(&mut self, permit: AdmissionPermit, request: VoteRequest) {
+    pub fn stage_batch(&mut self, now: Duration, permit: AdmissionPermit, request: VoteRequest) {
+        if self.staged.is_empty() {
+            self.staging_time = now;
+        }
         self.staged_transfer_count += request.get_batch().transfers.len();
         self.staged.push(StagedBatch { permit, request });
     }
@@ -103,9 +112,13 @@ impl VotePipeline {
         if self.staged_transfer_count >= job_size {
             return Some(Duration::ZERO);
         }
-        let can_grow =
-            scheduler.has_ready_task(self.class) || running_count >= self.worker_count.max(1);
-        (!self.staged.is_empty() && !can_grow).then_some(self.next_dispatch_time)
+        if self.staged.is_empty() || running_count >= self.worker_count.max(1) {
+            return None;
+        }
+        Some(match scheduler.has_ready_task(self.class) {
+            true => self.next_dispatch_time.max(self.staging_time + MAX_STAGING_DELAY),
+            false => self.next_dispatch_time,
+        })
     }
 
     /// Hands the staged batches to a worker.

@@ -39,16 +39,16 @@ impl Validator {
         let votes = &mut self.vote_pipelines[permit.class as usize];
         match request {
             Request::Vote(batch) => {
-                votes.stage_batch(permit, VoteRequest::Whole(batch, Vec::new()))
+                votes.stage_batch(context.now, permit, VoteRequest::Whole(batch, Vec::new()))
             }
             Request::HintedVote(HintedBatch { batch, hints }) => {
-                votes.stage_batch(permit, VoteRequest::Whole(batch, hints))
+                votes.stage_batch(context.now, permit, VoteRequest::Whole(batch, hints))
             }
             Request::PrefixedVote(prefixed) => {
-                votes.stage_batch(permit, VoteRequest::Prefixed(prefixed))
+                votes.stage_batch(context.now, permit, VoteRequest::Prefixed(prefixed))
             }
             Request::PartialVote(partial) => {
-                votes.stage_batch(permit, VoteRequest::Partial(partial))
+                votes.stage_batch(context.now, permit, VoteRequest::Partial(partial))
             }
             Request::Certify(certificate) => {
                 scheduler.push_back(Task::Certify(permit, PendingCertificate::new(certificate)))
