@@ -152,14 +152,29 @@ fn mixed_traffic_continues_on_a_longer_route() {
     check_scenario(Scenario { disturbance, has_mixed_traffic: true, ..scenario });
 }
 
-/// Runs light payments through one gateway, beside ten times the capacity of each of `classes`. Whatever is
-/// admitted must be served, and so must all payments.
-fn check_floods(behavior: Behavior, classes: &[FloodClass], link_factor: f64) -> Measurements {
+/// Runs payments through one gateway, beside ten times the capacity of each of `classes`.
+fn run_floods(
+    behavior: Behavior,
+    classes: &[FloodClass],
+    load_factor: f64,
+    link_factor: f64,
+) -> Measurements {
     let floods = classes.iter().map(|class| (*class, 10.0)).collect();
-    let scenario =
-        Scenario { floods, link_factor, gateway_count: 1, ..Scenario::new(&[behavior], 0.02) };
+    let scenario = Scenario {
+        floods,
+        link_factor,
+        gateway_count: 1,
+        ..Scenario::new(&[behavior], load_factor)
+    };
     let measurements = run_scenario(&scenario);
     println!("{scenario:?}\n{measurements}");
+    measurements
+}
+
+/// Runs light payments beside the floods. Whatever is admitted must be served, and so must all payments.
+fn check_floods(behavior: Behavior, classes: &[FloodClass], link_factor: f64) -> Measurements {
+    let measurements = run_floods(behavior, classes, 0.02, link_factor);
+    assert!(measurements.vote_amplification <= 1.2);
     // Too few payments arrive for a ratio over 2 s. Each must be final at its first attempt.
     assert!(measurements.timeline.iter().all(|(_, latency)| *latency < 3 * SECOND / 2));
     for flood in &measurements.floods {
@@ -179,7 +194,11 @@ fn each_class_keeps_the_capacity_of_a_slow_validator_under_overload() {
 
 #[test]
 fn no_class_times_out_or_stops_payments_on_a_limited_link() {
-    FloodClass::ALL.par_iter().for_each(|class| _ = check_floods(Behavior::Silent, &[*class], 0.5));
+    for link_factor in [0.25, 0.5] {
+        let check_class =
+            |class: &FloodClass| _ = check_floods(Behavior::Silent, &[*class], link_factor);
+        FloodClass::ALL.par_iter().for_each(check_class);
+    }
 }
 
 #[test]
@@ -187,4 +206,20 @@ fn all_classes_are_served_while_all_are_overloaded() {
     [(Behavior::Down, 10.0), (Behavior::Silent, 1.0)].par_iter().for_each(
         |(behavior, link_factor)| _ = check_floods(*behavior, &FloodClass::ALL, *link_factor),
     );
+}
+
+#[test]
+#[should_panic(expected = "known issue: goodput")]
+fn known_issue_floods_take_the_payments_share_of_a_slow_validator() {
+    let ratio = run_floods(Behavior::Down, &FloodClass::ALL, 0.5, 10.0).goodput_ratio;
+    assert!(ratio >= 0.25, "payments keep {ratio} of their goodput");
+    assert!(ratio >= 0.9, "known issue: goodput is {ratio}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: timeouts")]
+fn known_issue_flood_of_revocations_times_out_beside_a_byzantine_validator() {
+    let flood = run_floods(Behavior::Mixed, &[FloodClass::Revocation], 0.02, 10.0).floods[0];
+    let failure_count = flood.flooding_client.failed + flood.modest_client.failed;
+    assert_eq!(failure_count, 0, "known issue: timeouts");
 }
