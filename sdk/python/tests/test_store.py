@@ -11,6 +11,7 @@ from contextlib import closing
 from dataclasses import replace
 from hashlib import sha256
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from types import SimpleNamespace
 
 import pytest
@@ -266,6 +267,20 @@ def test_opening_commits_what_it_has_read(devnet, key, proxy) -> None:
     store.durable = {}
     with qp.Wallet(client, key, store):
         assert store.durable == store
+
+
+def test_unwritable_marker_is_replaced():
+    script = """if True:
+        import os, sys, quorumpay as qp
+        if os.geteuid() == 0:
+            os.setuid(65534)
+        qp.SqliteStore(sys.argv[1]).close()
+        os.chmod(sys.argv[1] + ".created", 0o400)
+        qp.SqliteStore(sys.argv[1]).close()
+    """
+    with TemporaryDirectory() as directory:
+        os.chmod(directory, 0o777)
+        subprocess.run([sys.executable, "-c", script, f"{directory}/wallet"], check=True)
 
 
 def test_only_an_unchanged_file_keeps_its_identity(tmp_path):

@@ -28,7 +28,7 @@ pub(super) struct Recipients {
     signed_fee: Option<OpeningFee>,
     /// Whether validators have refused a transfer in a way that the network file's fee may explain.
     is_file_fee_suspect: bool,
-    /// Whether the wallet has revoked a slot for that.
+    /// Whether the wallet has revoked a slot for that since the last final payment.
     has_revoked: bool,
     /// Whether each recipient of the last fee quote has an account. It is never iterated.
     quoted_existence: HashMap<Address, bool>,
@@ -58,6 +58,7 @@ impl Recipients {
     /// Records that the recipients of the certified `transfer` have accounts.
     pub fn record_transfer(&mut self, state: &mut State<impl Store>, transfer: &Transfer) {
         let (payments, opening_fee) = transfer.split_opening_fee();
+        self.has_revoked &= payments.is_empty();
         for Output { recipient, .. } in payments {
             self.reads.absent.remove(recipient);
             let quoted = self.quoted_existence.get_mut(recipient);
@@ -232,7 +233,7 @@ impl<S: Store> WalletMachine<S> {
     }
 
     /// Cancels the slot of a transfer that validators refuse for its fee, so that its payments move to one with the fee.
-    /// The refusal is unsigned, so the wallet does that once for each opening.
+    /// The refusal is unsigned, so the wallet does that at most once between two final payments.
     pub(super) fn handle_fee_refusal(&mut self) {
         self.distrust_file_fee();
         if !self.is_next_slot_used() && !std::mem::replace(&mut self.recipients.has_revoked, true) {

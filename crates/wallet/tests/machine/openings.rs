@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use quorumpay_client::{Outcome, Refusal};
 use quorumpay_protocol::{
     Amount, Network, NetworkFile, OpeningFee,
     preflight::{Preflight, PreflightProof},
@@ -318,4 +319,25 @@ fn recipient_read_is_halved_while_the_gateway_answers_too_large() {
     }
     assert_eq!(refused_lengths, [1024, 512, 256, 128, 64]);
     assert_eq!(list_transfers(&model), [(1, 0), (1100, 11_000)]);
+}
+
+#[test]
+fn fee_refusal_cancels_one_slot_before_each_final_payment() {
+    let (mut model, _, mut machine) = open_wallet(100);
+    for key in ["a", "b"] {
+        machine.enqueue(&[build_payment(key, 1)]).unwrap();
+        loop {
+            let action = machine.poll(model.now).unwrap().action.unwrap();
+            if matches!(action, Action::Submit(..)) {
+                break;
+            }
+            machine.handle_result(model.now, model.perform_action(action));
+        }
+        let refusal = Refusal::OpeningFee(Amount(10));
+        let outcome = Outcome::Refused(refusal);
+        machine.handle_result(model.now, ActionResult::Submit(outcome));
+        assert!(matches!(model.run_machine(&mut machine)[..], [(_, Ok(_))]));
+    }
+    let cancellations = model.certified.values().map(|each| each.transfer.is_cancellation());
+    assert_eq!(Vec::from_iter(cancellations), [true, false, true, false]);
 }

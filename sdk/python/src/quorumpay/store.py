@@ -67,6 +67,7 @@ class SqliteStore:
                 close_inherited_connection(entry[1], self._path)
             marker_path = Path(f"{self._path}.created")
             self._check_truncation(marker_path)
+            _remove_unwritable_file(marker_path)
             self.identity = self._read_identity(marker_path)
             self._connection = sqlite3.connect(self._path, timeout=0, check_same_thread=False)
             resources.callback(self._connection.close)
@@ -169,3 +170,12 @@ class SqliteStore:
             if code in _CORRUPTION_CODES or isinstance(error, UnicodeDecodeError):
                 raise WalletError("corrupt_store", f"{self._path}: {error}") from error
             raise
+
+
+def _remove_unwritable_file(path: Path) -> None:
+    """The file may have another owner. SQLite's journal needs a writable directory too."""
+    try:
+        with suppress(FileNotFoundError):
+            path.open("r+b").close()
+    except PermissionError:
+        path.unlink()
