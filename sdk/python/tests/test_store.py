@@ -283,6 +283,26 @@ def test_unwritable_marker_is_replaced():
         subprocess.run([sys.executable, "-c", script, f"{directory}/wallet"], check=True)
 
 
+def test_kill_within_a_commit_keeps_the_identity(tmp_path):
+    script = """if True:
+        import os, sys, quorumpay as qp
+        class KilledStore(qp.SqliteStore):
+            def _write_identity(self, **options):
+                if not options and getattr(self, "is_open", False):
+                    os._exit(0)
+                super()._write_identity(**options)
+        store = KilledStore(sys.argv[1])
+        store.is_open = True
+        print(store.identity, flush=True)
+        store.commit_batch({"key": "x" * 100_000})
+        sys.exit(1)
+    """
+    path = tmp_path / "wallet"
+    identity = subprocess.check_output([sys.executable, "-c", script, path], text=True).strip()
+    with closing(qp.SqliteStore(path)) as store:
+        assert (store.identity, store.list_keys()) == (identity, ["key"])
+
+
 def test_only_an_unchanged_file_keeps_its_identity(tmp_path):
     def commit_entry(path):
         with closing(qp.SqliteStore(path)) as store:

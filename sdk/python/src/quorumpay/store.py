@@ -5,6 +5,7 @@ import os
 import secrets
 import sqlite3
 import sys
+import time
 from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, closing, contextmanager, suppress
 from os import PathLike
@@ -19,6 +20,8 @@ from .errors import WalletError
 
 _HEADER_BYTES = 100
 _IDENTITY_BYTES = 16
+# The longest write whose interruption keeps the identity.
+_MAX_WRITE_NS = 30 * 10**9
 _PRIMARY_CODE_MASK = 0xFF
 # The statements are constant, so `SQLITE_ERROR` means a corrupt schema or file header.
 _CORRUPTION_CODES = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_ERROR, sqlite3.SQLITE_NOTADB
@@ -69,6 +72,9 @@ class SqliteStore:
             self._check_truncation(marker_path)
             _remove_unwritable_file(marker_path)
             self.identity = self._read_identity(marker_path)
+            with suppress(OSError), marker_path.open("r+b", buffering=0) as self._marker:
+                # SQLite may roll back a journal.
+                self._write_identity(is_writing=True)
             self._connection = sqlite3.connect(self._path, timeout=0, check_same_thread=False)
             resources.callback(self._connection.close)
             self._connection.text_factory = bytes.decode
@@ -110,6 +116,7 @@ class SqliteStore:
         removed = [(key,) for key, value in batch.items() if value is None]
         written = [(key, value) for key, value in batch.items() if value is not None]
         with self._translate_errors(), self._connection as transaction:
+            self._write_identity(is_writing=True)
             transaction.executemany("DELETE FROM entries WHERE key = ?", removed)
             transaction.executemany("REPLACE INTO entries VALUES (?, ?)", written)
         self._write_identity()
@@ -122,24 +129,29 @@ class SqliteStore:
             with get_call_lock():
                 resources.close()
 
-    def _format_file_version(self) -> bytes:
-        """No copy keeps these values, even one over the same file."""
-        status = self._path.stat()
-        return b" %040d %020d %020d" % (status.st_ino, status.st_ctime_ns, status.st_mtime_ns)
-
     def _read_identity(self, marker_path: Path) -> str:
-        """Returns a new identity unless the database file is as the last commit has left it."""
-        with suppress(FileNotFoundError, UnicodeDecodeError):
-            text = marker_path.read_bytes()
-            if text[2 * _IDENTITY_BYTES :] == self._format_file_version():
-                return text[: 2 * _IDENTITY_BYTES].decode()
+        """Returns a new identity unless the database file is as the last write has left it.
+
+        No copy keeps the inode and the change time, even one over the same file.
+        """
+        with suppress(FileNotFoundError, ValueError):
+            identity, inode, earliest, latest = marker_path.read_bytes().decode().split()
+            status = self._path.stat()
+            if status.st_ino == int(inode) and int(earliest) <= status.st_ctime_ns <= int(latest):
+                return identity
         return secrets.token_hex(_IDENTITY_BYTES)
 
-    def _write_identity(self) -> None:
-        """A lost or failed write only changes the identity, so it is not synced."""
+    def _write_identity(self, *, is_writing: bool = False) -> None:
+        """Records the change times that the file can have, also if a kill interrupts a write.
+
+        A lost or failed record only changes the identity, so it is not synced.
+        """
         with suppress(OSError):
+            status = self._path.stat()
+            latest = time.time_ns() + _MAX_WRITE_NS if is_writing else status.st_ctime_ns
+            text = f"{self.identity} {status.st_ino:040} {status.st_ctime_ns:020} {latest:020}"
             self._marker.seek(0)
-            self._marker.write(self.identity.encode() + self._format_file_version())
+            self._marker.write(text.encode())
 
     def _check_truncation(self, marker_path: Path) -> None:
         """SQLite takes an empty file for a new database. `marker_path` shows that it held one."""
