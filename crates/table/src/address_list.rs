@@ -22,6 +22,8 @@ const MAX_FILE_BYTES: usize = 64 << 20;
 const HEADER_WORDS: [&str; 3] = ["address", "account", "wallet"];
 /// No label has a word of this length, and a damaged address or a key does.
 const MIN_KEY_LENGTH: usize = 24;
+/// An address without its prefix has more bytes.
+const MIN_DAMAGED_LENGTH: usize = 50;
 /// An abbreviated address has this many bytes after its prefix.
 const MIN_ABBREVIATION_LENGTH: usize = 10;
 
@@ -170,10 +172,17 @@ impl Column {
         prefix: AddressPrefix,
     ) -> Result<(), RowError> {
         let mut later_cells = row.cells.iter().skip(self.index + 1);
-        if self.index == 0 || !later_cells.any(|cell| resembles_address(cell, prefix)) {
+        // From the third column on, one column can be split and another can have addresses.
+        let may_be_shifted = self.index > 1
+            || self.index == 1 && later_cells.any(|cell| resembles_address(cell, prefix));
+        if !may_be_shifted {
             return Ok(());
         }
-        if row.cells.len() > expected {
+        let mut later_cells = row.cells.iter().skip(self.index + 1);
+        let has_extra_cells = !row.cells.iter().skip(expected).all(is_blank)
+            || row.cells.len() > expected
+                && later_cells.any(|cell| resembles_address(cell, prefix));
+        if has_extra_cells {
             return Err(RowError::ExtraCells { expected, actual: row.cells.len() });
         }
         // A row that omits its last cell has room for `Smith, John`.
@@ -203,11 +212,15 @@ fn find_first_address(start: &[u8], prefix: AddressPrefix) -> Result<(u8, usize,
     best.ok_or(TableError::NoAddress)
 }
 
-/// Returns whether `cell` is one word that starts as an address does, and is longer than a short id.
+/// Returns whether `cell` starts with an address that may be abbreviated or damaged, unlike a short id or a hash.
 fn resembles_address(cell: &[u8], prefix: AddressPrefix) -> bool {
     let text = quote_cell(cell).to_ascii_lowercase();
-    let data = text.strip_prefix(prefix.as_str()).and_then(|rest| rest.strip_prefix('1'));
-    data.is_some_and(|data| data.len() >= MIN_ABBREVIATION_LENGTH && !data.contains(' '))
+    let word = text.split(' ').next().unwrap_or_default();
+    let data = word.strip_prefix(prefix.as_str()).and_then(|rest| rest.strip_prefix('1'));
+    data.is_some_and(|data| data.len() >= MIN_ABBREVIATION_LENGTH)
+        || word.len() >= MIN_DAMAGED_LENGTH
+            && word.bytes().all(|byte| byte.is_ascii_alphanumeric())
+            && !word.trim_start_matches("0x").bytes().all(|byte| byte.is_ascii_hexdigit())
 }
 
 fn quote_cell(cell: &[u8]) -> String {

@@ -73,6 +73,12 @@ fn is_currency(text: &str) -> bool {
         || (has_symbol && (letters.is_empty() || SYMBOL_QUALIFIERS.contains(&letters)))
 }
 
+/// Returns whether `text` is a currency in any letter case, or one of [`LOCAL_UNITS`].
+fn is_currency_unit(text: &str) -> bool {
+    let lowercase = text.to_lowercase();
+    is_currency(&text.to_uppercase()) || LOCAL_UNITS.split(' ').any(|local| local == lowercase)
+}
+
 /// Returns whether `text` is a name such as `Yen`, `US Dollar` or `Swiss francs`.
 fn is_currency_name(text: &str) -> bool {
     let lowercase = text.to_lowercase();
@@ -88,7 +94,7 @@ fn is_currency_name(text: &str) -> bool {
 pub fn is_date_text(text: &str) -> bool {
     let numbers = text.split(|c: char| !c.is_ascii_digit()).filter(|number| !number.is_empty());
     let mut words = text.split(|c: char| !c.is_alphabetic() && !is_currency_symbol(c));
-    numbers.count() > 1 && !words.any(|word| is_currency(word) || is_currency_name(word))
+    numbers.count() > 1 && !words.any(|word| is_currency_unit(word) || is_currency_name(word))
 }
 
 /// Returns whether the text around the digits of a displayed amount marks it as negative.
@@ -115,13 +121,10 @@ pub fn has_only_currency_affixes(text: &str, code: &str) -> bool {
         let mut tags = code.split("[$").skip(1).filter_map(|rest| rest.split(['-', ']']).next());
         !unit.contains(is_currency_symbol) && tags.any(|tag| extract_currency(tag) == unit)
     };
-    [prefix, suffix].map(extract_currency).iter().all(|unit| {
-        let lowercase = unit.to_lowercase();
-        unit.is_empty()
-            || is_currency(&unit.to_uppercase())
-            || LOCAL_UNITS.split(' ').any(|local| local == lowercase)
-            || is_tagged(unit)
-    })
+    [prefix, suffix]
+        .map(extract_currency)
+        .iter()
+        .all(|unit| unit.is_empty() || is_currency_unit(unit) || is_tagged(unit))
 }
 
 /// Removes from `text` a currency before or after its digits.
@@ -189,8 +192,11 @@ pub struct CandidateColumn {
 impl CandidateColumn {
     pub fn new(index: usize, name: String) -> Self {
         let (currency, errors) = Default::default();
-        let has_proper_names = (name.to_lowercase().split(|c: char| !c.is_alphabetic()))
-            .any(|word| PROPER_NAME_WORDS.contains(&word));
+        let label = name.to_lowercase();
+        let has_word = |words: &[&str]| {
+            label.split(|c: char| !c.is_alphabetic()).any(|word| words.contains(&word))
+        };
+        let has_proper_names = has_word(&PROPER_NAME_WORDS) && !has_word(&HEADERS);
         Self { index, name, has_proper_names, currency, excess_count: 0, errors }
     }
 

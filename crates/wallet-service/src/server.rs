@@ -234,8 +234,11 @@ impl WalletService {
     pub async fn stop(mut self) {
         self.draining.cancel();
         self.ownership_tasks.shutdown().await;
-        timeout(SHUTDOWN_TIMEOUT, self.accounts.store.database.release_leases()).await.ok();
         timeout(SHUTDOWN_TIMEOUT, self.http_task.join_next()).await.ok();
+        // The release vouches for every answer of this instance, so none may follow it.
+        self.http_task.shutdown().await;
+        self.accounts.shutdown.cancel();
+        timeout(SHUTDOWN_TIMEOUT, self.accounts.store.database.release_leases()).await.ok();
     }
 }
 

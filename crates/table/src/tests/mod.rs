@@ -325,6 +325,18 @@ fn value_dates_are_no_currencies() {
 }
 
 #[test]
+fn coin_names_and_units_with_rates_are_currencies() {
+    for (header, first, second) in [
+        ("Coin name", "Bitcoin", "Ether"),
+        ("Valuta", "eur (1.08)", "jpy (160.25)"),
+        ("Valuta", "kr 11.20", "zł 4.30"),
+    ] {
+        let template = format!("address;amount;{header}\n$A;5;{first}\n$B;6;{second}");
+        assert!(parse_template(&template).unwrap_err().contains("the currency is"), "{first}");
+    }
+}
+
+#[test]
 fn personal_names_are_no_currencies() {
     for header in ["name", "Employee", "Payee's full name"] {
         let template = format!("{header},address,amount\nLi Yuan,$A,5\nKim Ji-won,$B,6");
