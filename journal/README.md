@@ -157,6 +157,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The audit starts with a second pass over the attacked slots](bench-deferred-slots.md)
 - [The peak on one machine](peak.md)
 - [Where the time goes in release 0.5.0](time-0.5.md)
+- [Where the time goes in release 0.6.0](time-0.6.md)
 - [What the fixes of release 0.6.0 cost an ordinary payment](cost-of-fixes-0.6.md)
 - [Runs on separate machines](separate-machines.md)
 - [Why a validator is one process on one machine](one-machine-per-validator.md)
