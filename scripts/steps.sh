@@ -30,8 +30,15 @@ has_failed_step() {
     grep -q FAILED "$log_directory/results"
 }
 
-# Prints the results, and fails if a step has failed.
+# Prints the end of each failed step's log and the results, and fails if a step has failed.
 finish_steps() {
+    local step result
+    while read -r step result _; do
+        if [[ $result == FAILED ]]; then
+            echo "==== End of $step"
+            tail -n 40 "$log_directory/$step.log"
+        fi
+    done <"$log_directory/results"
     echo "==== Summary"
     cat "$log_directory/results"
     ! has_failed_step

@@ -195,5 +195,8 @@ pub fn generate_wallet_seeds() -> Vec<Vec<u8>> {
         [&key[..1], &value].concat()
     };
     let pending = codec::encode(&(2u8, TEST.sign_transfer(1, 0, &[(1, 5)])));
-    keys.into_iter().map(read_seed).chain([pending]).collect()
+    // Any kind of record may be a count of others.
+    let counts = (0..64u8)
+        .flat_map(|kind| [codec::encode(&(kind, u32::MAX)), codec::encode(&(kind, u64::MAX >> 1))]);
+    keys.into_iter().map(read_seed).chain([pending]).chain(counts).collect()
 }

@@ -72,11 +72,10 @@ fn build_key(index: usize) -> StoreKey<'static> {
 impl<S: Store> State<S> {
     pub(super) fn load_detached(&mut self) -> Result<(), WalletError> {
         let count: u32 = self.staged.read(&self.store, StoreKey::DetachedCount)?.unwrap_or(0);
-        let (indexes, cache) = (0..count as usize, &mut CertificateCache::new());
-        indexes.clone().for_each(|index| self.prefetch_value(build_key(index)));
-        for index in indexes {
-            let (number, payment, status): (u64, Payment, StoredStatus) =
-                self.staged.read_required(&self.store, build_key(index))?;
+        let records: Vec<(u64, Payment, StoredStatus)> =
+            self.staged.read_list(&self.store, count.into(), StoreKey::Detached)?;
+        let cache = &mut CertificateCache::new();
+        for (number, payment, status) in records {
             let mut entry = self.build_loaded_entry(payment, status, false, cache)?;
             if !entry.state.is_cancelling() {
                 entry.state = PaymentState::Blocked;

@@ -128,6 +128,21 @@ impl StagedValues {
         value.ok_or_else(|| WalletError::Corrupt(format!("the store lacks the entry {name}")))
     }
 
+    /// Reads the entries with the indexes `0..count`. The last comes first, so that a damaged `count` fails at once.
+    pub fn read_list<T: BorshDeserialize>(
+        &self,
+        store: &impl Store,
+        count: u64,
+        build_key: fn([u8; 8]) -> StoreKey<'static>,
+    ) -> Result<Vec<T>, WalletError> {
+        let keys = (0..count).map(|index| build_key(index.to_be_bytes()));
+        if let Some(last_key) = keys.clone().next_back() {
+            self.read_required::<T>(store, last_key)?;
+        }
+        keys.clone().for_each(|key| store.prefetch_value(&codec::encode(&key)));
+        keys.map(|key| self.read_required(store, key)).collect()
+    }
+
     pub fn write(&mut self, key: StoreKey, value: &impl BorshSerialize) {
         self.0.insert(codec::encode(&key), Some(codec::encode(value)));
     }

@@ -49,15 +49,9 @@ impl<S: Store> State<S> {
     /// Returns the amounts of the final refunds with `memo` of other copies and devices.
     pub fn read_foreign_refunds(&self, memo: &Memo) -> Result<Vec<Amount>, WalletError> {
         let count = if self.has_foreign_refund(memo)? { self.foreign_refund_count } else { 0 };
-        let keys = (0..count).map(|number| StoreKey::ForeignRefundAmount(number.to_be_bytes()));
-        keys.clone().for_each(|key| self.prefetch_value(key));
-        let mut amounts = Vec::new();
-        for key in keys {
-            let (other_memo, amount): (Memo, Amount) =
-                self.staged.read_required(&self.store, key)?;
-            amounts.extend((other_memo == *memo).then_some(amount));
-        }
-        Ok(amounts)
+        let refunds: Vec<(Memo, Amount)> =
+            self.staged.read_list(&self.store, count, StoreKey::ForeignRefundAmount)?;
+        Ok(refunds.iter().filter(|refund| refund.0 == *memo).map(|refund| refund.1).collect())
     }
 
     pub fn has_foreign_refund(&self, memo: &Memo) -> Result<bool, WalletError> {
