@@ -39,6 +39,11 @@ impl StoreWatermark {
         Ok(bytes.map(|bytes| decode_envelope(MAGIC, &self.name, &bytes)).transpose()?)
     }
 
+    /// Returns whether no store has been named, as after the upgrade from release 0.5.0.
+    pub fn is_absent(&self) -> bool {
+        matches!(self.load_version(), Ok(None))
+    }
+
     /// Fails if the store with `version` is another one, or an outdated copy.
     pub fn check_version(&self, version: StoreVersion) -> Result<()> {
         let check = || {

@@ -51,6 +51,7 @@ pub async fn acknowledge_records(
     if outcome != Outcome::Accepted(end) {
         return Ok(outcome);
     }
+    store.acceptance.notify_one();
     let version = version.create_next(rand::random());
     store
         .run_blocking(move |store| store.get_log().save_store_version(Some(source), version))
@@ -72,16 +73,23 @@ pub fn advance_watermark(
 }
 
 /// Advances the watermark whenever the store has new records. Returns only when the store fails.
+///
+/// An absent watermark is written only once a validator accepts the store: until then, that validator's binding
+/// is the only evidence of which store is the real one.
 pub async fn maintain_watermark(store: Arc<HistoryStore>, watermark: StoreWatermark) -> StoreError {
-    let mut record_count = store.get_published_count();
+    let mut named_count = Some(store.get_published_count());
+    if watermark.is_absent() {
+        store.acceptance.notified().await;
+        named_count = None;
+    }
     loop {
-        sleep(WATERMARK_INTERVAL).await;
         let (count, watermark) = (store.get_published_count(), watermark.clone());
-        if std::mem::replace(&mut record_count, count) != count
+        if named_count.replace(count) != Some(count)
             && let Err(error) =
                 store.run_blocking(move |store| advance_watermark(store, &watermark)).await
         {
             return error;
         }
+        sleep(WATERMARK_INTERVAL).await;
     }
 }

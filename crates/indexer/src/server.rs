@@ -115,6 +115,7 @@ impl Indexer {
         let mut store = open_store(config, &network, OpenMode::Run)?;
         let watermark = locate_watermark(config);
         match watermark.check_version(store.get_log().load_store_version(None)?) {
+            Ok(()) if watermark.is_absent() => {}
             Ok(()) => advance_watermark(&store, &watermark)?,
             Err(error) => {
                 tracing::error!("{error:#}");

@@ -1,6 +1,6 @@
 //! Only `init` creates a store, and each acknowledgment identifies it.
 
-use std::{fs, process::Command};
+use std::{fs, path::PathBuf, process::Command};
 
 use quorumpay_protocol::StoreVersion;
 
@@ -21,6 +21,13 @@ async fn index_payments(fixture: &mut Fixture, sequences: std::ops::Range<u64>) 
 fn copy_log(fixture: &Fixture) {
     let paths = ["data/log", "hidden"].map(|name| fixture.get_path(name));
     assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
+}
+
+fn find_watermark(fixture: &Fixture) -> Option<PathBuf> {
+    let mut entries = fs::read_dir(fixture.get_path("")).unwrap().map(Result::unwrap);
+    let is_watermark =
+        |name: &str| name.starts_with("indexer.key.store-") && !name.contains(".tmp");
+    entries.find(|entry| is_watermark(entry.file_name().to_str().unwrap())).map(|each| each.path())
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -60,11 +67,7 @@ async fn version_of_a_copied_or_second_log_follows_the_original_only_after_its_a
         assert!(second.can_follow(first) && !first.can_follow(second));
         fixture.swap_volume("data/log");
         // On another host, only the validator can tell the two apart.
-        for entry in fs::read_dir(fixture.get_path("")).unwrap().map(Result::unwrap) {
-            if entry.file_name().to_str().unwrap().starts_with("indexer.key.store-") {
-                fs::remove_file(entry.path()).unwrap();
-            }
-        }
+        fs::remove_file(find_watermark(&fixture).unwrap()).unwrap();
         for is_adopted in [false, true] {
             if is_adopted {
                 fixture.initialize_store(true).unwrap();
@@ -126,4 +129,29 @@ async fn earlier_log_under_a_mount_point_is_presented_to_no_validator() {
         fixture.initialize_store(true).unwrap();
         index_payments(&mut fixture, 4..5).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn first_start_without_a_watermark_names_only_a_store_that_a_validator_accepts() {
+    let mut fixture = Fixture::start();
+    fixture.stop_indexer().await;
+    copy_log(&fixture);
+    let bound = index_payments(&mut fixture, 0..1).await;
+    for archive in &fixture.archives {
+        archive.lock().accepted_version = Some(bound);
+    }
+    // Release 0.5.0 has written none.
+    fs::remove_file(find_watermark(&fixture).unwrap()).unwrap();
+    fixture.swap_volume("data/log");
+    fixture.archives[0].lock().last_acknowledgment = None;
+    fixture.restart_indexer();
+    wait_for_value(true, async || fixture.archives[0].lock().last_acknowledgment.is_some()).await;
+    fixture.stop_indexer().await;
+    assert_eq!(find_watermark(&fixture), None);
+
+    fixture.swap_volume("data/log");
+    fixture.append_payments(1..2);
+    fixture.restart_indexer();
+    wait_for_value(2, async || fixture.archives[0].lock().acknowledged_count).await;
+    wait_for_value(true, async || find_watermark(&fixture).is_some()).await;
 }
