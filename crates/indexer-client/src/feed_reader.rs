@@ -15,6 +15,8 @@ const MIN_REPAIR_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_REPAIR_INTERVAL: Duration = Duration::from_secs(300);
 /// Ends the cursor of a feed from `oldest` that has started after expired credits, because the first indexer
 /// has failed. That indexer then starts from `oldest` again, unless a credit after the cursor has expired there.
+/// Its own cursor replaces this one only once it is complete up to the same time, because the other indexer
+/// refuses an earlier time, and may have a credit that the first lacks.
 const LATE_START_SUFFIX: &str = "-late";
 
 /// The connections to one or more indexers, which `index` selects, and the clocks.
@@ -72,6 +74,16 @@ struct Connection<T> {
     has_delivered: bool,
     /// Whether it has delivered more than one empty event.
     has_progressed: bool,
+    late_check: Option<LateCheck<T>>,
+}
+
+/// Presents a cursor with [`LATE_START_SUFFIX`] to the indexer whose stream has started from `oldest`. That
+/// stream would otherwise skip the credits that have expired after the cursor.
+struct LateCheck<T> {
+    cursor: StreamCursor,
+    /// Only an event shows that the stream has started, so that a later expiry ends it.
+    first_event: Option<FeedEvent>,
+    stream: Option<T>,
 }
 
 /// Returns the indexer's cursor in a reader's `text`, and whether that has [`LATE_START_SUFFIX`].
@@ -132,6 +144,9 @@ impl<S: FeedSource> FailoverReader<S> {
                     Some(Connection { has_progressed: true, .. }) => {}
                     Some(Connection { has_delivered: true, .. }) => self.select_next_indexer(),
                     _ => {
+                        if self.get_pending_late_cursor().is_some() {
+                            self.own_cursors[0] = None;
+                        }
                         self.select_next_indexer();
                         self.failure_count = (self.failure_count + 1) % self.own_cursors.len();
                         if self.failure_count == 0 {
@@ -158,29 +173,46 @@ impl<S: FeedSource> FailoverReader<S> {
             let request = self.build_request();
             let cursor = request.cursor.as_deref().and_then(parse_cursor);
             let stream = self.source.open_stream(self.indexer_index, &request).await?;
-            if request.cursor.is_none() {
-                self.check_late_cursor().await?;
-            }
+            let late_cursor = self.get_pending_late_cursor().filter(|_| cursor.is_none());
             self.connection = Some(Connection {
                 stream,
                 complete_time_ms: cursor.map(|(cursor, _)| cursor.complete_time_ms),
                 has_delivered: false,
                 has_progressed: false,
+                late_check: late_cursor.map(|cursor| LateCheck {
+                    cursor,
+                    first_event: None,
+                    stream: None,
+                }),
             });
         }
-        let connection = self.connection.as_mut().expect("the connection is open");
-        self.source.read_event(&mut connection.stream).await
+        let Self { source, request, indexer_index, connection, .. } = self;
+        let connection = connection.as_mut().expect("the connection is open");
+        let Some(check) = &mut connection.late_check else {
+            return source.read_event(&mut connection.stream).await;
+        };
+        if check.first_event.is_none() {
+            let Some(event) = source.read_event(&mut connection.stream).await? else {
+                return Ok(None);
+            };
+            check.first_event = Some(event);
+        }
+        let stream = match &mut check.stream {
+            Some(stream) => stream,
+            absent => {
+                let cursor = Some(check.cursor.encode(None));
+                let request = StreamRequest { cursor, ..request.clone() };
+                absent.insert(source.open_stream(*indexer_index, &request).await?)
+            }
+        };
+        let is_accepted = source.read_event(stream).await?.is_some();
+        Ok(connection.late_check.take().filter(|_| is_accepted).and_then(|each| each.first_event))
     }
 
-    /// Fails unless the current indexer accepts the reader's cursor, if that has [`LATE_START_SUFFIX`].
-    /// Its stream from `oldest` would otherwise skip the credits that have expired after that cursor.
-    async fn check_late_cursor(&mut self) -> Result<(), S::Error> {
-        let Some((cursor, true)) = self.request.cursor.as_deref().and_then(parse_cursor) else {
-            return Ok(());
-        };
-        let request = StreamRequest { cursor: Some(cursor.encode(None)), ..self.request.clone() };
-        let mut stream = self.source.open_stream(self.indexer_index, &request).await?;
-        self.source.read_event(&mut stream).await.map(drop)
+    /// Returns the reader's cursor if it has [`LATE_START_SUFFIX`], and the first indexer is selected.
+    fn get_pending_late_cursor(&self) -> Option<StreamCursor> {
+        let (cursor, is_late) = parse_cursor(self.request.cursor.as_deref()?)?;
+        (is_late && self.indexer_index == 0).then_some(cursor)
     }
 
     /// Returns the request with the cursor from which the current indexer repeats the least.
@@ -188,7 +220,8 @@ impl<S: FeedSource> FailoverReader<S> {
         let mut request = self.request.clone();
         match request.cursor.as_deref().and_then(parse_cursor) {
             Some((_, true)) if self.indexer_index == 0 => {
-                (request.cursor, request.start) = (None, StreamStart::Oldest);
+                request.cursor = self.own_cursors[0].map(|own| own.encode(None));
+                request.start = StreamStart::Oldest;
             }
             Some((last, _)) => {
                 let own = self.own_cursors[self.indexer_index]
@@ -201,13 +234,14 @@ impl<S: FeedSource> FailoverReader<S> {
     }
 
     fn accept_event(&mut self, mut event: FeedEvent) -> FeedEvent {
+        let is_repairing = self.get_pending_late_cursor().is_some() && !event.has_missing_credits;
         self.update_cursor(&mut event);
         let connection = self.connection.as_mut().expect("it has delivered `event`");
         connection.has_progressed |= connection.has_delivered || !event.payments.is_empty();
         connection.has_delivered = true;
         let is_stalled = self.has_delivered && !event.is_current && event.payments.is_empty();
         let now = self.source.get_time();
-        let is_repair_due = event.has_missing_credits && now >= self.repair_time;
+        let is_repair_due = event.has_missing_credits && !is_repairing && now >= self.repair_time;
         if is_repair_due {
             self.repair_time = now + self.repair_interval;
             self.repair_interval = MAX_REPAIR_INTERVAL.min(2 * self.repair_interval);
@@ -223,6 +257,7 @@ impl<S: FeedSource> FailoverReader<S> {
     /// Other indexers trust a cursor's time, so it neither falls nor passes the present.
     fn update_cursor(&mut self, event: &mut FeedEvent) {
         let Some((mut cursor, _)) = parse_cursor(&event.cursor) else { return };
+        let late_cursor = self.get_pending_late_cursor();
         let connection = self.connection.as_mut().expect("it has delivered `event`");
         // A payment's date corrects a local clock that is behind.
         let dates_ms = event.payments.iter().map(|each| each.indexed_at.as_millisecond().max(0));
@@ -234,9 +269,15 @@ impl<S: FeedSource> FailoverReader<S> {
             self.own_cursors.fill(None);
         }
         self.own_cursors[self.indexer_index] = Some(cursor);
-        let is_late_start = match is_start {
-            true => event.has_expired_credits && self.indexer_index > 0,
-            false => {
+        let is_late_start = match late_cursor {
+            Some(late) => {
+                let is_behind =
+                    event.has_missing_credits || cursor.complete_time_ms < late.complete_time_ms;
+                cursor = if is_behind { late } else { cursor };
+                is_behind
+            }
+            None if is_start => event.has_expired_credits && self.indexer_index > 0,
+            None => {
                 self.request.cursor.as_ref().is_some_and(|text| text.ends_with(LATE_START_SUFFIX))
             }
         };

@@ -7,7 +7,7 @@ use metrics::gauge;
 use quorumpay_protocol::Address;
 use quorumpay_wallet::{Indexers, VerifiedEvent, VerifiedFeed, VerifiedPayment};
 
-use crate::backfill::{MAX_CONCURRENT_ADDRESSES, read_earlier_payments};
+use crate::backfill::read_earlier_payments;
 
 /// Bounds the ids that are kept to drop a payment which both the feed and a history return, to about 10 MB.
 const MAX_REMEMBERED_PAYMENTS: usize = 240_000;
@@ -35,10 +35,7 @@ pub fn read_batches<'a>(
     start_time_ms: i64,
     name: &'a str,
 ) -> impl Stream<Item = Batch> + Send + 'a {
-    let read_history =
-        move |address| read_earlier_payments(indexers, address, start_time_ms).boxed();
-    let histories = stream::iter(added_addresses.iter().copied())
-        .flat_map_unordered(MAX_CONCURRENT_ADDRESSES, read_history);
+    let histories = read_earlier_payments(indexers, added_addresses, start_time_ms);
     let mut ids = HashSet::new();
     let drop_repeats = move |mut batch: Batch| {
         batch.payments.retain(|payment| {

@@ -1,7 +1,7 @@
 //! An endpoint's durable state: its feed's cursor, the addresses whose payments before that have entered
 //! the outbox, and the messages that are undelivered.
 
-use std::{collections::HashSet, io::ErrorKind, path::Path};
+use std::{collections::HashSet, io::ErrorKind, path::Path, time::UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use quorumpay_protocol::{Address, NetworkId};
@@ -36,6 +36,8 @@ pub struct Changes {
 /// Each page is verified when it is read.
 pub struct Outbox {
     database: Database,
+    /// The Unix time at which the endpoint has created the file, or 0 if the file system does not show it.
+    creation_time_ms: i64,
     /// Declared after `database`, so that it is released after the file is closed.
     _lock: FileLock,
 }
@@ -47,6 +49,12 @@ impl Outbox {
         if let Err(error) = std::fs::File::create_new(&path) {
             ensure!(error.kind() == ErrorKind::AlreadyExists, error);
         }
+        let metadata = std::fs::metadata(&path)?;
+        // A copy that is newer than its contents has lost the original's time.
+        let creation_time =
+            metadata.created().ok().filter(|time| Some(*time) <= metadata.modified().ok());
+        let creation_time = creation_time.and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        let creation_time_ms = creation_time.unwrap_or_default().as_millis() as i64;
         let _lock = FileLock::acquire(path)?;
         disk.sync_directory()?;
         let database = FileStore::open_database(&disk, name, CACHE_BYTES)?;
@@ -63,7 +71,7 @@ impl Outbox {
             }
         }
         transaction.commit()?;
-        Ok(Self { database, _lock })
+        Ok(Self { database, creation_time_ms, _lock })
     }
 
     pub fn read_cursor(&self) -> Result<Option<String>> {
@@ -72,7 +80,8 @@ impl Outbox {
     }
 
     /// Forgets the addresses that the feed no longer follows. Returns the endpoint's start time, and those
-    /// of `addresses` that are incomplete. An outbox without a cursor or a start time gets `start_time_ms`.
+    /// of `addresses` that are incomplete. An outbox without a cursor gets `start_time_ms`, and one of release
+    /// 0.5.0 at most the time of its creation.
     pub fn update_addresses(
         &self,
         addresses: &[Address],
@@ -86,6 +95,10 @@ impl Outbox {
         table.retain(|address, ()| incomplete.remove(&Address(address)))?;
         let stored = properties.get(START_TIME_KEY)?.map(|time| time.value().parse());
         let stored = stored.transpose()?.filter(|_| has_cursor);
+        let start_time_ms = match has_cursor {
+            true => start_time_ms.min(self.creation_time_ms),
+            false => start_time_ms,
+        };
         if stored.is_none() {
             properties.insert(START_TIME_KEY, start_time_ms.to_string().as_str())?;
             incomplete.drain().try_for_each(|address| table.insert(address.0, ()).map(drop))?;
@@ -129,5 +142,25 @@ impl Outbox {
             }
         }
         Ok(transaction.commit()?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorumpay_service::read_unix_time;
+
+    use super::*;
+
+    #[test]
+    fn outbox_of_release_0_5_starts_no_later_than_its_creation() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_outbox = || Outbox::open(directory.path(), "shop", &NetworkId([0; 32])).unwrap();
+        let changes = Changes { cursor: Some("cursor".into()), ..Changes::default() };
+        open_outbox().commit_changes(&changes).unwrap();
+        let payment_time_ms = read_unix_time().as_millis() as i64;
+        for upgrade_time_ms in [1, 2].map(|count| payment_time_ms + count * 60_000) {
+            let (start_time_ms, _) = open_outbox().update_addresses(&[], upgrade_time_ms).unwrap();
+            assert!(start_time_ms <= payment_time_ms, "{start_time_ms} > {payment_time_ms}");
+        }
     }
 }

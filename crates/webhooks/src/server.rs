@@ -155,7 +155,7 @@ impl PaymentSource {
             .buffer_unordered(MAX_CONCURRENT_ADDRESSES);
         while let Some(count) = counts.next().await {
             ensure!(
-                count.total == 0,
+                count == 0,
                 "endpoint {:?} has no cursor in `data_directory`, and `start = \"latest\"` would skip \
                  payments. Mount that volume. If the outbox is lost, set `start = \"oldest\"`. If the \
                  endpoint is new, run `quorumpay webhooks init`",

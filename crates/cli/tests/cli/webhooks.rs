@@ -4,19 +4,19 @@ use std::{
     collections::BTreeSet,
     sync::{
         Arc, Mutex,
-        atomic::{AtomicU16, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU16, Ordering::SeqCst},
     },
 };
 
 use axum::{
-    Router,
-    http::{HeaderMap, StatusCode, header::LOCATION},
-    routing::post,
+    Json, Router,
+    http::{HeaderMap, StatusCode, Uri, header::LOCATION},
+    routing::{get, post},
 };
 use base64::{Engine, prelude::BASE64_STANDARD};
 use quorumpay_protocol::{CertificateFile, Network};
 use rustix::process::Signal;
-use serde_json::Value;
+use serde_json::{Value, json};
 use standardwebhooks::Webhook;
 use tokio::net::TcpListener;
 
@@ -314,4 +314,59 @@ async fn configuration_holds_100000_addresses() {
     let _process = shell.spawn_command("webhooks --config hooks.toml");
     pay_order(&shell, &shop, "first");
     receiver.wait_for_attempts(204, "first", 1).await;
+}
+
+/// Starts a proxy of the devnet's indexer whose history has only the credit `reference`, and states the other as expired.
+async fn start_indexer_with_gap(
+    shell: &Shell,
+    reference: &'static str,
+    is_up: Arc<AtomicBool>,
+) -> String {
+    let network = Network::load(&shell.get_path("devnet/network.toml")).unwrap();
+    let (upstream, listener) =
+        (network.get_file().indexers[0].clone(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let handle_request = async move |uri: Uri| {
+        is_up.load(SeqCst).then_some(()).ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
+        let client = reqwest::Client::builder().no_proxy().build().unwrap();
+        let response = client.get(format!("{upstream}{uri}")).send().await.unwrap();
+        let mut document: Value = response.json().await.unwrap();
+        if let Some(Value::Array(entries)) = document.get_mut("entries") {
+            entries.retain(|entry| entry["memo_hex"] == hex::encode(reference));
+        }
+        document["gap"] = json!({
+            "expired_transfer_count": "0", "expired_credit_count": "1",
+            "missing_transfer_count": "0", "missing_credit_count": "0",
+        });
+        Ok::<_, StatusCode>(Json(document))
+    };
+    let router = Router::new().route("/v1/accounts/{address}/{route}", get(handle_request));
+    tokio::spawn(axum::serve(listener, router).into_future());
+    url
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn added_address_gets_the_credits_of_each_indexer_with_a_gap() {
+    let shell = Shell::start_devnet();
+    let [shop, till] = ["shop", "till"].map(|name| shell.create_wallet(name));
+    let receiver = Receiver::start(build_secret(1), 204).await;
+    for reference in ["early", "late"] {
+        pay_indexed_order(&shell, "till", &till, reference);
+    }
+    write_config(&shell, &receiver, &[&shop], "oldest");
+    let process = shell.spawn_command("webhooks --config hooks.toml");
+    pay_order(&shell, &shop, "first");
+    receiver.wait_for_attempts(204, "first", 1).await;
+    drop(process);
+
+    let is_up = Arc::new(AtomicBool::new(false));
+    let first = start_indexer_with_gap(&shell, "early", Arc::new(true.into())).await;
+    let second = start_indexer_with_gap(&shell, "late", is_up.clone()).await;
+    write_config(&shell, &receiver, &[&shop, &till], "oldest");
+    let indexers = format!("indexers = [{{ url = {first:?} }}, {{ url = {second:?} }}]\n");
+    shell.write_file("hooks.toml", indexers + &shell.read_file("hooks.toml"));
+    let _process = shell.spawn_command("webhooks --config hooks.toml");
+    receiver.wait_for_attempts(204, "early", 1).await;
+    is_up.store(true, SeqCst);
+    receiver.wait_for_attempts(204, "late", 1).await;
 }

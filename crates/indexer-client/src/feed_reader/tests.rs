@@ -131,7 +131,7 @@ fn start_after_expired_credits_is_repeated_at_the_first_indexer_across_a_restart
         vec![build_event(2, 0)],
         vec![],
         vec![build_event(8, 950)],
-        vec![build_event(1, 0)],
+        vec![build_event(1, 950)],
         vec![build_event(9, 950)],
     ];
     let mut reader = create_reader(Some(event.cursor), connections);
@@ -142,8 +142,43 @@ fn start_after_expired_credits_is_repeated_at_the_first_indexer_across_a_restart
         [(0, None), (0, first.clone()), (1, first), (0, None), (0, second)]
     );
     assert!(events[0].has_missing_credits && !events[1].has_missing_credits);
-    assert_eq!(events[1].cursor, build_cursor(1, 0));
+    assert_eq!(events[1].cursor, build_cursor(1, 950));
 
     // The first indexer's own retention defines `oldest`.
     assert!(!read_events(&mut create_reader(None, vec![vec![late]]), 1)[0].has_missing_credits);
+}
+
+#[test]
+fn late_cursor_outlasts_a_gap_at_the_first_indexer() {
+    let build_late = |next, time_ms| build_cursor(next, time_ms) + LATE_START_SUFFIX;
+    let build_gap_event = |next| FeedEvent { has_missing_credits: true, ..build_event(next, 0) };
+    let connections = vec![
+        vec![build_gap_event(1)],
+        vec![build_gap_event(9)],
+        vec![build_event(8, 950)],
+        // The gap is filled, and the stream then reaches that time.
+        vec![build_event(2, 0), build_event(3, 950)],
+    ];
+    let mut reader = create_reader(Some(build_late(7, 900)), connections);
+    let events = [0, 1, 3, 7].map(|time_s| {
+        *reader.source.time.lock() = Duration::from_secs(time_s);
+        let event = read_events(&mut reader, 1).remove(0);
+        (event.cursor, event.has_missing_credits)
+    });
+    let [first, second] = [build_late(7, 900), build_late(8, 950)].map(|cursor| (cursor, true));
+    assert_eq!(events, [first, second.clone(), second, (build_cursor(3, 950), false)]);
+    let late = Some(build_cursor(7, 900));
+    assert_eq!(
+        *reader.source.requests.lock(),
+        [(0, None), (0, late.clone()), (1, late), (0, Some(build_cursor(1, 0)))]
+    );
+}
+
+#[test]
+fn late_cursor_is_presented_only_after_the_stream_from_oldest_has_started() {
+    let cursor = build_cursor(7, 900);
+    let connections = vec![vec![], vec![build_event(8, 950)]];
+    let mut reader = create_reader(Some(cursor.clone() + LATE_START_SUFFIX), connections);
+    read_events(&mut reader, 1);
+    assert_eq!(*reader.source.requests.lock(), [(0, None), (1, Some(cursor))]);
 }
