@@ -377,6 +377,15 @@ impl<S: Store> WalletMachine<S> {
         self.start_query_requests();
     }
 
+    /// Continues after [`RestoreState::Unconfirmed`] as if no restore had been requested, unless that has found the
+    /// store outdated. The caller must know by other means that the store has never gone back.
+    pub fn withdraw_restore(&mut self) {
+        if !self.state.header.needs_restore {
+            (self.restore, self.state.is_restore_unconfirmed) = (RestoreState::NotNeeded, false);
+            self.request_state_query();
+        }
+    }
+
     /// Makes all changes durable, without starting an action.
     pub fn commit_changes(&mut self) -> Result<(), WalletError> {
         if !self.state.queue.get_stored().is_empty() {

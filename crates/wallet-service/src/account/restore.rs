@@ -49,6 +49,10 @@ impl Worker<'_> {
             }
             RestoreState::Needed => Err(progress.get_restore_error()),
             RestoreState::Unconfirmed { reply_count } => {
+                // After a rollback, only the absent validator may have the account's last transfer.
+                if self.view.get_rollback().is_accepted {
+                    self.machine.withdraw_restore();
+                }
                 let validator_count = self.accounts.network.get_committee().get_size();
                 Err(WalletError::RestoreUnconfirmed { reply_count, validator_count })
             }

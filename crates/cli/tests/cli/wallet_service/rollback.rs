@@ -316,8 +316,7 @@ async fn known_issue_snapshot_of_the_whole_machine_makes_a_failed_payment() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a refused restore has stopped the account")]
-async fn known_issue_refused_restore_stops_a_current_account() {
+async fn refused_restore_does_not_stop_a_current_account() {
     let service = TestService::start(1, None).await;
     assert_eq!(service.pay_order("first").await, "final");
     let validator = service.network.cluster.get_process(ProcessId::validator(3));
@@ -326,8 +325,8 @@ async fn known_issue_refused_restore_stops_a_current_account() {
         async || service.post_json("/v1/accounts/user-0/restore", &json!({})).await.1;
     wait_until(async || (restore_account().await["code"] == "restore_unconfirmed").then_some(()))
         .await;
+    assert_eq!(service.pay_order("second").await, "final");
     validator.start().unwrap();
     service.network.cluster.wait_until_ready().await.unwrap();
-    let status = service.pay_order("second").await;
-    assert_eq!(status, "final", "known issue: a refused restore has stopped the account");
+    assert_eq!(service.pay_order("third").await, "final");
 }
