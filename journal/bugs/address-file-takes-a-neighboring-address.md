@@ -18,6 +18,11 @@ The Swedish `250:-` was refused as negative, and is now a case of `amount_that_i
 ## Not changed
 
 - `Tom,no account` above the first address reads as a header, and an empty `Wallet` beside a `Victim wallet` selects the latter, as in 0.5.0. Valid files have both forms, so the command prints the header that it assumed.
-- A row that omits a leading cell, or has `Smith,John` and omits its last cell, moves another address into the column. Both have the form of a valid row: `known_issue_shifted_row_gives_another_address`.
+
+## Rows with an omitted cell
+
+A row that omits a leading cell, or has `Smith,John` and omits its last cell, moved another address into the column, and has the form of a valid row. Such a row is now an error if the shifted reading is plausible:
+another of its addresses would be the column's, and the cell in the column would come from one that has addresses in any row, or whose header names a party. `case,name,address,victim` with two addresses stays valid, because no name is an address.
+A single row under a header in another language still passes. The cases are in `row_without_its_own_address_is_named`, and the file is read once more.
 
 **Cost.** A list without the header `address` has its first 64 KiB read once for each of the four delimiters.

@@ -3,7 +3,7 @@
 //! Only whole cells of one column count, and each row below the header needs an address there. So no
 //! account that the file merely mentions is listed, and no damaged row is skipped.
 
-use std::{collections::BTreeSet, fs::File, io::Read, path::Path};
+use std::{cmp::Ordering, collections::BTreeSet, fs::File, io::Read, path::Path};
 
 use quorumpay_input::{read_to_limit, truncate_middle};
 use quorumpay_protocol::{Address, AddressPrefix};
@@ -20,6 +20,20 @@ use crate::{
 const MAX_FILE_BYTES: usize = 64 << 20;
 /// A header with one of these is that of an address column.
 const HEADER_WORDS: [&str; 3] = ["address", "account", "wallet"];
+/// A column whose header has one of these words, or one of [`HEADER_WORDS`], may have addresses too.
+const PARTY_WORDS: [&str; 11] = [
+    "beneficiary",
+    "counterparty",
+    "destination",
+    "from",
+    "owner",
+    "payee",
+    "payer",
+    "recipient",
+    "sender",
+    "to",
+    "victim",
+];
 /// No label has a word of this length, and a damaged address or a key does.
 const MIN_KEY_LENGTH: usize = 24;
 /// An address without its prefix has more bytes.
@@ -64,10 +78,11 @@ pub(crate) fn parse_address_list(
         }
         (None, None) => Column::find_by_values(start, prefix)?,
     };
+    let address_columns = column.find_address_columns(&text, prefix)?;
     let (mut addresses, mut errors) = (BTreeSet::new(), RowErrors::default());
     let mut rows = RowReader::new(text.as_slice(), column.delimiter);
     while let Some(row) = rows.read_row()? {
-        match column.parse_row(row, prefix) {
+        match column.parse_row(row, &address_columns, prefix) {
             Ok(address) => addresses.extend(address),
             Err(error) => errors.push(row.number, error),
         }
@@ -137,8 +152,65 @@ impl Column {
         mismatch.map_or(Ok(column), Err)
     }
 
+    /// Returns whether each column of the header has addresses, by its name or by any of its cells.
+    fn find_address_columns(
+        &self,
+        text: &[u8],
+        prefix: AddressPrefix,
+    ) -> Result<Vec<bool>, TableError> {
+        // With fewer columns, no shift moves two addresses.
+        let Some(count @ 3..) = self.cell_count else { return Ok(Vec::new()) };
+        let (mut rows, mut columns) = (RowReader::new(text, self.delimiter), vec![false; count]);
+        while let Some(row) = rows.read_row()? {
+            for (cell, has_addresses) in row.cells.iter().zip(&mut columns) {
+                *has_addresses = *has_addresses
+                    || match row.number.cmp(&self.header_row_number) {
+                        Ordering::Less => false,
+                        Ordering::Equal => names_party(&quote_cell(cell)),
+                        Ordering::Greater => resembles_address(cell, prefix),
+                    };
+            }
+        }
+        Ok(columns)
+    }
+
+    /// Fails if the row's address may be another column's, and another of its addresses this column's: after a
+    /// split cell if that one follows, or after omitted cells if it precedes.
+    fn check_other_addresses(
+        &self,
+        row: &Row,
+        address_columns: &[bool],
+        prefix: AddressPrefix,
+    ) -> Result<(), RowError> {
+        let has_address =
+            |index| row.cells.get(index).is_some_and(|cell| resembles_address(cell, prefix));
+        let is_shifted = |(origin, has_addresses): (usize, &bool)| {
+            let is_possible = match origin.cmp(&self.index) {
+                Ordering::Less => {
+                    origin > 0 && !has_address(origin) && !is_blank(&row.cells[origin])
+                }
+                Ordering::Equal => false,
+                Ordering::Greater => {
+                    row.cells.len() + (origin - self.index) <= address_columns.len()
+                }
+            };
+            *has_addresses
+                && is_possible
+                && (2 * self.index).checked_sub(origin).is_some_and(has_address)
+        };
+        match address_columns.iter().enumerate().any(is_shifted) {
+            true => Err(RowError::AmbiguousAddress),
+            false => Ok(()),
+        }
+    }
+
     /// Returns `None` for an empty row, a comment, a title and the header.
-    fn parse_row(&self, row: &Row, prefix: AddressPrefix) -> Result<Option<Address>, RowError> {
+    fn parse_row(
+        &self,
+        row: &Row,
+        address_columns: &[bool],
+        prefix: AddressPrefix,
+    ) -> Result<Option<Address>, RowError> {
         check_quotes(row, prefix)?;
         let iter_fields =
             || row.cells.iter().flat_map(|cell| cell.split(|byte| DELIMITERS.contains(byte)));
@@ -161,6 +233,7 @@ impl Column {
             Some(expected) => self.check_shift(row, expected, prefix)?,
             None => {}
         }
+        self.check_other_addresses(row, address_columns, prefix)?;
         Ok(Some(address))
     }
 
@@ -234,6 +307,12 @@ fn is_comment(row: &Row) -> bool {
 
 fn has_header_word(text: &str) -> bool {
     HEADER_WORDS.iter().any(|word| text.to_lowercase().contains(word))
+}
+
+fn names_party(header: &str) -> bool {
+    let header = header.to_lowercase();
+    has_header_word(&header)
+        || header.split(|c: char| !c.is_alphabetic()).any(|word| PARTY_WORDS.contains(&word))
 }
 
 /// Returns whether `text` can be a header, unlike a spreadsheet error, a key or a part of an address.

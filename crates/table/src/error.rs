@@ -97,6 +97,10 @@ pub enum RowError {
         "a delimiter inside a cell may have moved another address into the address column; quote that cell, or remove the space after the delimiter"
     )]
     ShiftedAddress,
+    #[error(
+        "an omitted cell may have moved another of its addresses into the address column; give the row a cell for each column, or remove its other addresses"
+    )]
+    AmbiguousAddress,
     #[error("it starts with `#`, but has an address; delete the row, or the `#`")]
     CommentedAddress,
     #[error("the amount is zero")]

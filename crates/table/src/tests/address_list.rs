@@ -42,6 +42,9 @@ fn mentioned_address_is_not_listed() {
         "address,note\n$A,paid by $B, in May",
         "name, city, address, victim\nAna, Lima, $A, $B",
         "name,victim,address\nAna,$B,$A,",
+        "case,name,address,victim\n1,Ana,$A,$B\n2,Ben,$A",
+        "victim,address,note\n$B,$A\n$B,$A,second",
+        "name,victim,address,beneficiary\nAna,$B,$A,$B\nBen,,$A,$B",
         "Victim:,,$B\nname,address\nAna,$A",
     ] {
         assert_eq!(parse_list(template, None), build_list(&[0]), "{template}");
@@ -76,6 +79,10 @@ fn row_without_its_own_address_is_named() {
         (&format!("{},$B", &address[..address.len() - 1]), "row 1: it has several addresses"),
         (&format!("Wallet,Victim wallet\n{}…,$B", &address[..12]), "row 2: it has several"),
         ("name,victim,address\nSmith, Jo,$B,unknown", "row 2: it has 4 cells"),
+        ("name,victim,address,note\nSmith,Jo,$B,$A", "row 2: an omitted cell"),
+        ("name,Opfer,address,note\nSmith,Jo,$B,$A\nAna,$B,$A,", "row 2: an omitted cell"),
+        ("name,address,victim\n$A,$B", "row 2: an omitted cell"),
+        ("case,address,Opfer\n1,$A,$B\n$A,$B", "row 3: an omitted cell"),
         ("$A (thief),$B", "row 1: it has several addresses"),
         (&format!("{},$B", &address[1..]), "row 1: it has several addresses"),
         ("wallet,victim\n,$B", "under \"victim\" in row 1, and not under \"wallet\""),
@@ -103,11 +110,4 @@ fn header_that_may_be_a_row_or_another_column_is_reported() {
         let expected = Some((row_number, text.into()));
         assert_eq!(parse_list(template, None).unwrap().assumed_header, expected);
     }
-}
-
-#[test]
-#[should_panic(expected = "known issue: a shifted row gives another address")]
-fn known_issue_shifted_row_gives_another_address() {
-    let result = parse_list("name,victim,address,note\nSmith,Jo,$B,$A", None);
-    assert!(result.is_err(), "known issue: a shifted row gives another address");
 }
