@@ -37,4 +37,4 @@ that bypasses them leaves one of the other validators briefly without an order. 
 
 - Former seizing keys can still seize, until a configuration has `--discard all`. They cannot move money or lift an order.
 - Release 0.5.0 cannot decode such a configuration.
-- A freeze that races with a configuration still ends.
+- A freeze that races with a configuration still ends, which [`submit` reports](configuration-undoes-a-freeze-silently.md).

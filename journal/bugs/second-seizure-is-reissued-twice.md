@@ -5,6 +5,11 @@ After a credit of 30, `recover --earlier-reissues 100` said to omit the option, 
 
 **Cause.** The command concluded from the stored configurations that no other treasury had been the first since the seizure. But `--discard all` drops those, with the earlier seizure.
 
-**Fix.** It accepts the option whenever a configuration has been dropped. Test: `second_seizure_after_a_discarded_one_counts_the_former_treasury`.
+**First fix.** It accepted the option whenever a configuration had been dropped, but did not require it, because that would stop every later recovery of such a network. A sum above the balance was then refused only after the seizure.
 
-**Limit.** It does not require the option then, because that would stop every later recovery of such a network. Nothing at the validators shows the earlier seizure, so `--keep` is the safer way to retain one.
+**Fix.** The configuration's [`SeizureHistory`](kept-seizure-loses-its-quorum.md) lists the ended seizures, also those of earlier histories, and names the first treasury if that has never changed.
+`recover` requires the option for exactly those accounts under another treasury. It compares the reissues with the amount that it would strand before it seizes.
+
+**Tests.** `second_seizure_after_a_discarded_one_counts_the_former_treasury`, `second_seizure_under_the_same_treasury_needs_no_earlier_sum`.
+
+**Limits.** A configuration of 0.5.0 lists nothing, and no draft lists a seizure that follows it. `submit` cannot refuse for that, because a thief with the seizing keys could then block it for ever.

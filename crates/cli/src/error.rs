@@ -191,9 +191,8 @@ fn classify_issuer_error(error: &quorumpay_issuer::Error) -> ErrorKind {
         NoQuorum { .. } => ErrorKind::Unavailable,
         Wallet(error) => classify_wallet_error(error),
         MissingTransfer { .. } => ErrorKind::NotConfirmed,
-        Entry(_) | NotSeized | InvalidRequest | OutdatedConfig | OutdatedBaseline(_) => {
-            ErrorKind::VerificationFailed
-        }
+        Entry(_) | NotSeized | InvalidRequest | OutdatedConfig | OutdatedBaseline(_)
+        | UndoneOrders(_) => ErrorKind::VerificationFailed,
         NoIssuer
         | Issuer(_)
         | quorumpay_issuer::Error::InvalidFile { .. }

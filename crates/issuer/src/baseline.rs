@@ -99,8 +99,8 @@ impl OrderIndex {
         if get_encoded_length(&lists) <= MAX_BASELINE_BYTES { lists } else { merge_lists(lists) }
     }
 
-    /// Counts the addresses whose order here would change their state in `baseline`.
-    pub(crate) fn count_changes(&self, baseline: &Self) -> usize {
+    /// Lists the addresses whose order here would change their state in `baseline`.
+    pub(crate) fn list_changes(&self, baseline: &Self) -> Vec<Address> {
         let is_changed = |(address, index): &(&Address, &usize)| {
             let order = self.lists[**index].order;
             match baseline.find_list(address).map(|list| list.order) {
@@ -108,6 +108,6 @@ impl OrderIndex {
                 None => order.state != OrderState::Unfrozen,
             }
         };
-        self.list_indexes.iter().filter(is_changed).count()
+        self.list_indexes.iter().filter(is_changed).map(|(address, _)| *address).collect()
     }
 }

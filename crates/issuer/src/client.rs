@@ -80,7 +80,11 @@ impl IssuerClient {
         let former = configs.filter(|config| config.treasuries.first() != Some(payer));
         let last_former_number = former.map(|config| config.number).max();
         self.table.iter_identified_entries().any(|(_, entry)| match entry {
-            NetworkEntry::IssuerConfig(signed) => signed.config.baseline.iter().any(is_seizure),
+            NetworkEntry::IssuerConfig(signed) => {
+                let mut history = signed.config.history.iter();
+                signed.config.baseline.iter().any(is_seizure)
+                    || history.any(|history| history.may_have_former_reissue(address, payer))
+            }
             NetworkEntry::Orders(signed) => {
                 is_seizure(&signed.list)
                     && orders.find_config(&signed.config_id).map(|config| config.number)
@@ -97,11 +101,13 @@ impl IssuerClient {
     }
 
     /// Hands `proposal` to the validators. Returns a quorum of acknowledgments for each address of its orders, whose
-    /// order is the proposed one unless a higher one is in force. For a configuration, it waits until a quorum has that.
+    /// order is the proposed one unless a higher one is in force. For a configuration, it waits until a quorum has that,
+    /// and fails if it has undone an order that arrived meanwhile.
     pub async fn submit_proposal(
         &mut self,
         proposal: &Proposal,
     ) -> Result<Vec<(Address, AcknowledgmentQuorum)>, Error> {
+        let earlier_lists = proposal.list_kept_freezes(&self.table);
         proposal.add_to_table(&self.connections.network, &mut self.table)?;
         let addresses = match proposal.find_config_id() {
             Some(_) => vec![Address([0; 32])],
@@ -111,8 +117,39 @@ impl IssuerClient {
         };
         self.store_seizure_bounds(&addresses).await?;
         let quorums = self.fetch_quorums(&addresses).await?;
+        if let Some(lists) = earlier_lists {
+            self.check_undone_orders(lists).await?;
+        }
         let results = addresses.into_iter().zip(quorums);
         Ok(results.filter(|_| proposal.find_config_id().is_none()).collect())
+    }
+
+    /// Fails if the configuration in force has undone an order that outranks `lists`, which preceded it. A quorum
+    /// that has acknowledged the order shares an honest validator with the one that answers here.
+    async fn check_undone_orders(&self, mut lists: Vec<OrderList>) -> Result<(), Error> {
+        let exchange = async |validator| {
+            self.submit_missing_entries(validator).await?;
+            match self.connections.send_request(validator, Request::ListUndoneOrders).await? {
+                Response::NetworkEntries { entries, .. } => Ok(entries),
+                _ => Err(INVALID_RESPONSE.into()),
+            }
+        };
+        let pages = self.connections.start_rounds().run_round(exchange, |_| true).await?;
+        let mut ids = BTreeSet::new();
+        for (_, entry) in pages.into_iter().flatten() {
+            if let NetworkEntry::Orders(signed) = entry
+                && let Some(config) = self.table.get_orders().find_config(&signed.config_id)
+                && !ids.contains(&signed.compute_id())
+                && signed.verify(config).is_ok()
+            {
+                ids.insert(signed.compute_id());
+                lists.push(signed.list.clone());
+            }
+        }
+        let addresses = OrderIndex::new(lists).list_changes(&self.build_order_index());
+        let texts =
+            Vec::from_iter(addresses.iter().map(|each| self.get_network().format_address(each)));
+        if texts.is_empty() { Ok(()) } else { Err(Error::UndoneOrders(texts)) }
     }
 
     /// Adds a [`SeizureBounds`] entry for those of `addresses` that are seized and have no bound. The next quorum

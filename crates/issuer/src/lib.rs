@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `proposal` | drafts orders and configurations, and collects their offline signatures |
 //! | `baseline` | the orders that are in force, with their references |
+//! | `history` | what a configuration keeps about the seizures of those that it discards |
 //! | `connections`, `client` | hand entries to the validators, and collect quorums of acknowledgments |
 //! | `circulation` | the supply outside treasuries and seized accounts |
 //! | `reissue` | pays a stranded amount from the treasury, once |
@@ -14,6 +15,7 @@ mod circulation;
 mod client;
 mod connections;
 mod file;
+mod history;
 mod proposal;
 mod reissue;
 
@@ -57,6 +59,13 @@ pub enum Error {
          would undo that; draft it again"
     )]
     OutdatedBaseline(usize),
+    #[error(
+        "the configuration is installed, but it has undone the orders that {} address(es) got after its \
+         draft; repeat those orders with the new keys:\n  {}",
+        .0.len(),
+        .0.join("\n  ")
+    )]
+    UndoneOrders(Vec<String>),
     #[error(
         "an order in force has the highest version; only a configuration that discards it can \
          change that address"

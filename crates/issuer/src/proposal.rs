@@ -13,7 +13,10 @@ use quorumpay_protocol::{
     limits::MAX_LIST_LENGTH,
 };
 
-use crate::{Discard, Error, OrderIndex, baseline::list_valid_lists, list_order_lists};
+use crate::{
+    Discard, Error, OrderIndex, baseline::list_valid_lists, history::draft_history,
+    list_order_lists,
+};
 
 /// What the issuer chooses for a new configuration.
 pub struct ConfigTerms {
@@ -92,8 +95,17 @@ impl Proposal {
         };
         let baseline = OrderIndex::new(lists).build_baseline();
         let keys = [&freezing.keys[..], &seizing.keys].concat();
-        let config =
-            IssuerConfig { number, freezing, seizing, treasuries, baseline, keeps_seizures_from };
+        let history =
+            (number > 1 && keeps_seizures_from.is_none()).then(|| draft_history(table, &baseline));
+        let config = IssuerConfig {
+            number,
+            freezing,
+            seizing,
+            treasuries,
+            baseline,
+            keeps_seizures_from,
+            history,
+        };
         config.check_limits()?;
         let signed =
             SignedConfig { config, signatures: Vec::new(), approvals: Approvals::default() };
@@ -208,6 +220,14 @@ impl Proposal {
         Ok(())
     }
 
+    /// Returns the freezes and unfreezes in `table`, if this proposes a successor that discards none.
+    pub(crate) fn list_kept_freezes(&self, table: &NetworkEntryTable) -> Option<Vec<OrderList>> {
+        let is_keeping =
+            self.discard == Discard::Nothing && table.get_orders().get_config().is_some();
+        (is_keeping && self.find_config_id().is_some())
+            .then(|| list_kept_freezes(table, self.discard))
+    }
+
     /// Fails if the proposed configuration would undo an order in `table` that its draft has not discarded.
     fn check_baseline(
         &self,
@@ -218,13 +238,17 @@ impl Proposal {
             let oldest_number = old.keeps_seizures_from.unwrap_or(old.number);
             let ends_seizures =
                 self.discard != Discard::All && !config.keeps_seizures_of(oldest_number);
-            if config.number < old.number || ends_seizures {
+            // Another configuration has ended that seizure since the draft, so its owner may have paid.
+            let mut bounds = config.history.iter().flat_map(|history| &history.bounds);
+            let has_ended_bound =
+                bounds.any(|(address, _)| table.get_seizure_bound(address).is_none());
+            if config.number < old.number || ends_seizures || has_ended_bound {
                 return Err(Error::OutdatedConfig);
             }
         }
-        let current = OrderIndex::new(list_kept_freezes(table, self.discard));
+        let current = OrderIndex::new(self.list_kept_freezes(table).unwrap_or_default());
         let baseline = OrderIndex::new(list_order_lists(self.entries.clone()));
-        match current.count_changes(&baseline) {
+        match current.list_changes(&baseline).len() {
             0 => Ok(()),
             count => Err(Error::OutdatedBaseline(count)),
         }

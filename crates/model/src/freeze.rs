@@ -71,6 +71,8 @@ pub enum Rule {
     SubtractPendingTotal,
     /// An acknowledgment omits a lock that a stored quorum has excluded. Recoveries spread such a lock.
     OmitExcludedLocks,
+    /// A baseline with a seizure has that seizure's stored quorum.
+    KeepBoundInBaseline,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -310,7 +312,11 @@ impl FreezeModel {
         let is_unbounded = self.has_rule(Rule::AbstentionIsUnbounded)
             && pair.iter().any(|each| each.locks.len() > 1);
         let bound = state.bound.filter(|bound| {
-            bound.sequence <= Some(lowest_sequence) && self.has_rule(Rule::OmitExcludedLocks)
+            let is_kept = pair[0].order == Some(bound.order as u8)
+                || self.has_rule(Rule::KeepBoundInBaseline);
+            is_kept
+                && bound.sequence <= Some(lowest_sequence)
+                && self.has_rule(Rule::OmitExcludedLocks)
         });
         let pending = self.select_transfers(|index, transfer| {
             ((is_unbounded && transfer.sequence == sequence)

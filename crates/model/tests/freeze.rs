@@ -34,6 +34,7 @@ const SKIPPED_CONFIG: FreezeModel =
 const EQUIVOCATION: FreezeModel = FreezeModel { transfers: ONE_SLOT, ..SEIZURE };
 const CLOSED_SLOTS: FreezeModel = FreezeModel { closable_count: 2, ..SEIZURE };
 const STORED_BOUND: FreezeModel = FreezeModel { stores_bound: true, ..SEIZURE };
+const KEPT_BOUND: FreezeModel = FreezeModel { stores_bound: true, ..NEW_CONFIG };
 const TWO_LOSSES: FreezeModel = FreezeModel { losses: &[0, 1], ..SEIZURE };
 
 fn check_model(model: FreezeModel) -> Outcome<Action> {
@@ -55,6 +56,7 @@ fn promises_hold_with_a_byzantine_validator_and_disk_losses() {
         EQUIVOCATION,
         CLOSED_SLOTS,
         STORED_BOUND,
+        KEPT_BOUND,
         TWO_LOSSES,
     ] {
         let outcome = check_model(model);
@@ -88,6 +90,7 @@ fn each_rule_is_needed() {
         (Rule::DiscardHighestBalances, SEIZURE, STRANDED_BALANCE),
         (Rule::SubtractPendingTotal, SEIZURE, STRANDED_BALANCE),
         (Rule::OmitExcludedLocks, STORED_BOUND, LASTING_STRANDED_AMOUNT),
+        (Rule::KeepBoundInBaseline, KEPT_BOUND, LASTING_STRANDED_AMOUNT),
     ] {
         let outcome = check_model(FreezeModel { removed_rule: Some(rule), ..model });
         assert_eq!(outcome.violated_invariant, Some(expected), "{rule:?}");

@@ -67,6 +67,7 @@ impl Request {
             | Self::ListDecisions { .. }
             | Self::SubmitNetworkEntries(_)
             | Self::ListNetworkEntries { .. }
+            | Self::ListUndoneOrders
             | Self::FindMissingEntries(_)
             | Self::QueryOrders(_)
             | Self::ListKeyChanges { .. }
@@ -131,7 +132,9 @@ fn estimate_reply_cost(request: &Request) -> usize {
         Request::FetchRecords(positions) | Request::FetchCompactRecords(positions) => {
             (positions.len() * RECORD_BYTES).min(TARGET_LIST_BYTES)
         }
-        Request::FetchChunk { .. } | Request::ListNetworkEntries { .. } => TARGET_LIST_BYTES,
+        Request::FetchChunk { .. }
+        | Request::ListNetworkEntries { .. }
+        | Request::ListUndoneOrders => TARGET_LIST_BYTES,
         // With 40 validators, one change has 2 KB and 28 signatures.
         Request::ListKeyChanges { .. } => KEY_CHANGE_PAGE_LENGTH << 11,
         Request::GetPadding { size_kib } => usize::from(*size_kib) << 10,

@@ -212,6 +212,8 @@ pub enum Request {
     AttestKey(Challenge),
     /// Answered by [`Response::ChangedKeys`].
     ListChangedKeys,
+    /// Lists the orders that the issuer's configuration has undone. Answered by [`Response::NetworkEntries`].
+    ListUndoneOrders,
 }
 
 impl Request {

@@ -15,8 +15,8 @@ use crate::{
     Address, EntryId, KeyChange, KeyChangeError, Network, NetworkId,
     codec::get_encoded_length,
     issuer::{
-        BoundTable, IssuerError, OrderTable, SeizureBound, SeizureBounds, SignedConfig,
-        SignedOrders,
+        BoundTable, IssuerError, OrderTable, SeizureBound, SeizureBounds, SeizureHistory,
+        SignedConfig, SignedOrders,
     },
     limits::{MAX_LIST_LENGTH, TARGET_LIST_BYTES},
 };
@@ -38,15 +38,20 @@ enum EncodedEntry {
     /// A configuration, and its `keeps_seizures_from`.
     KeepingConfig(Arc<SignedConfig>, u64),
     SeizureBounds(Arc<SeizureBounds>),
+    /// A configuration, and its `history`.
+    DiscardingConfig(Arc<SignedConfig>, SeizureHistory),
 }
 
 impl BorshSerialize for NetworkEntry {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let encoded = match self.clone() {
-            Self::IssuerConfig(signed) => match signed.config.keeps_seizures_from {
-                Some(number) => EncodedEntry::KeepingConfig(signed, number),
-                None => EncodedEntry::IssuerConfig(signed),
-            },
+            Self::IssuerConfig(signed) => {
+                match (signed.config.keeps_seizures_from, signed.config.history.clone()) {
+                    (Some(number), _) => EncodedEntry::KeepingConfig(signed, number),
+                    (None, Some(history)) => EncodedEntry::DiscardingConfig(signed, history),
+                    (None, None) => EncodedEntry::IssuerConfig(signed),
+                }
+            }
             Self::Orders(signed) => EncodedEntry::Orders(signed),
             Self::KeyChange(change) => EncodedEntry::KeyChange(change),
             Self::SeizureBounds(bounds) => EncodedEntry::SeizureBounds(bounds),
@@ -64,6 +69,10 @@ impl BorshDeserialize for NetworkEntry {
             EncodedEntry::SeizureBounds(bounds) => Self::SeizureBounds(bounds),
             EncodedEntry::KeepingConfig(mut signed, number) => {
                 Arc::make_mut(&mut signed).config.keeps_seizures_from = Some(number);
+                Self::IssuerConfig(signed)
+            }
+            EncodedEntry::DiscardingConfig(mut signed, history) => {
+                Arc::make_mut(&mut signed).config.history = Some(history);
                 Self::IssuerConfig(signed)
             }
         })
@@ -113,6 +122,9 @@ pub struct NetworkEntryTable {
     ids: HashSet<EntryId>,
     orders: OrderTable,
     bounds: BoundTable,
+    /// The newest page of the lists whose freezes or unfreezes the configuration in force has undone here, with
+    /// their former positions. They have no effect, and no snapshot has them.
+    undone_orders: Vec<(u64, NetworkEntry)>,
 }
 
 impl NetworkEntryTable {
@@ -122,7 +134,17 @@ impl NetworkEntryTable {
     }
 
     pub fn get_seizure_bound(&self, address: &Address) -> Option<SeizureBound> {
-        self.bounds.get_bound(address).filter(|_| self.orders.is_seized(address))
+        self.orders.is_seized(address).then_some(())?;
+        let kept = self
+            .orders
+            .iter_configs()
+            .filter_map(|config| config.history.as_ref()?.find_bound(address));
+        kept.chain(self.bounds.get_bound(address)).min_by_key(SeizureBound::get_pending_total)
+    }
+
+    /// Shows the submitter of a configuration the orders that have arrived since its last check.
+    pub fn get_undone_orders(&self) -> &[(u64, NetworkEntry)] {
+        &self.undone_orders
     }
 
     /// Returns the position of the next entry, which is 0 while the table is empty. It never decreases,
@@ -194,7 +216,16 @@ impl NetworkEntryTable {
         let superseded = match &entry {
             NetworkEntry::KeyChange(_) => Default::default(),
             NetworkEntry::IssuerConfig(signed) => {
-                let orders = self.orders.install_config(position, id, signed);
+                let (orders, undone) = self.orders.install_config(position, id, signed);
+                if let Some(positions) = undone {
+                    let entries = positions
+                        .into_iter()
+                        .rev()
+                        .filter_map(|position| Some((position, self.get_entry(position)?.clone())));
+                    let mut lists =
+                        entries.filter(|(_, entry)| matches!(entry, NetworkEntry::Orders(_)));
+                    self.undone_orders = NetworkEntry::take_page(&mut lists);
+                }
                 [orders, self.bounds.retain_configs(|id| self.orders.find_config(id).is_some())]
                     .concat()
             }

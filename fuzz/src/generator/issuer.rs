@@ -45,6 +45,7 @@ impl Generator<'_> {
     pub(super) fn generate_entry_request(&mut self) -> Request {
         match self.choose_index(6) {
             5 => self.generate_key_change_request(),
+            0 if self.choose_rarely(4) => Request::ListUndoneOrders,
             0 => Request::ListNetworkEntries { start: self.generate_integer() },
             1 => Request::FindMissingEntries(self.generate_list(|this| {
                 this.generate_network_entry().compute_id(TEST.network.get_id())

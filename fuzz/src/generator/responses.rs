@@ -120,11 +120,14 @@ impl Generator<'_> {
             Request::SubmitNetworkEntries(_) | Request::QueryOrders(_) => Response::Done,
             Request::SubmitKeyChanges(_) => Response::Done,
             Request::ListKeyChanges { .. } => Response::KeyChanges(self.generate_key_changes()),
-            Request::ListNetworkEntries { .. } => Response::NetworkEntries {
-                entries: self
-                    .generate_list(|this| (this.generate_integer(), this.generate_network_entry())),
-                next: self.generate_option(Self::generate_integer),
-            },
+            Request::ListNetworkEntries { .. } | Request::ListUndoneOrders => {
+                Response::NetworkEntries {
+                    entries: self.generate_list(|this| {
+                        (this.generate_integer(), this.generate_network_entry())
+                    }),
+                    next: self.generate_option(Self::generate_integer),
+                }
+            }
             Request::FindMissingEntries(ids) => {
                 Response::MissingEntries(self.generate_indexes(ids.len()))
             }

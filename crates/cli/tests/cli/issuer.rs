@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, fs, time::Duration};
 
 use quorumpay_harness::{cluster::ClusterOptions, faults::disk::wipe_data};
-use quorumpay_issuer::IssuerClient;
+use quorumpay_issuer::{Error, IssuerClient, IssuerFile};
 use quorumpay_protocol::{
     Amount, NetworkEntry, Sequence,
     message::{RefusalReason, Request, Response},
@@ -296,8 +296,68 @@ fn second_seizure_after_a_discarded_one_counts_the_former_treasury() {
     shell.run_command(&format!("{configure} --discard all --output next"));
     shell.run_command(&format!("issuer submit next {}", approve_config(&shell, "next")));
     shell.run_command(&format!("wallet pay {TREASURY} --to {lost} --amount 4"));
-    let result = shell.run_command(&format!("{recover} --wallet successor --earlier-reissues 10"));
-    assert_eq!(result["reissued"], "4.000000");
+    let recover = format!("{recover} --wallet successor");
+    assert!(shell.expect_error(11, &recover).contains("--earlier-reissues"));
+    // A later configuration of that kind still lists the ended seizure.
+    shell.run_command(&format!("{configure} --discard all --output last"));
+    shell.run_command(&format!("issuer submit last {}", approve_config(&shell, "last")));
+    assert!(shell.expect_error(11, &recover).contains("--earlier-reissues"));
+    assert!(
+        shell.expect_error(4, &format!("{recover} --earlier-reissues 15")).contains("not seized")
+    );
+    assert_eq!(
+        shell.run_command(&format!("issuer status {lost}"))["accounts"][0]["state"],
+        "frozen"
+    );
+    assert_eq!(
+        shell.run_command(&format!("{recover} --earlier-reissues 10"))["reissued"],
+        "4.000000"
+    );
+    let other = shell.create_funded_wallet("other", 1);
+    assert_eq!(shell.run_command(&recover.replace(&lost, &other))["reissued"], "1.000000");
+}
+
+#[test]
+fn second_seizure_under_the_same_treasury_needs_no_earlier_sum() {
+    let shell = Shell::start_devnet();
+    let [lost, recipient] = ["lost", "new"].map(|name| shell.create_funded_wallet(name, 10));
+    let recover =
+        format!("issuer recover {lost} --to {recipient} {KEYS} --reference case-18 {TREASURY}");
+    shell.run_command(&recover);
+    let treasury = shell.run_command(&format!("wallet address {TREASURY}"))["address"].clone();
+    let configure = build_configure_command(&shell, treasury.as_str().unwrap());
+    shell.run_command(&format!("{configure} --discard all --output next"));
+    shell.run_command(&format!("issuer submit next {}", approve_config(&shell, "next")));
+    shell.run_command(&format!("wallet pay {TREASURY} --to {lost} --amount 4"));
+    assert_eq!(shell.run_command(&recover)["reissued"], "4.000000");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn configuration_reports_a_freeze_that_arrives_after_its_check() {
+    let (test, shell) = (TestCluster::start(&[1000, 100, 100]).await, Shell::new());
+    configure_issuer(&test, &shell);
+    let [early, late] = [1, 2].map(|account| format_address(&test, account));
+    for command in ["freeze", "unfreeze"] {
+        shell.run_command(&format!("issuer {command} {early} --reference case-19 {KEYS}"));
+    }
+    let configure = build_configure_command(&shell, &format_address(&test, 0));
+    shell.run_command(&format!("{configure} --output next"));
+    let submit = format!("issuer submit next {}", approve_config(&shell, "next"));
+    let mut proposal = quorumpay_issuer::Proposal::load_file(&shell.get_path("next")).unwrap();
+    proposal.set_approvals(test.keys.approve(&proposal.find_config_id().unwrap().0));
+    let (network, credential) =
+        (test.cluster.get_network().clone(), test.cluster.load_auditor_credential().unwrap());
+    let mut client =
+        IssuerClient::connect(network, credential, Duration::from_secs(60)).await.unwrap();
+    shell.run_command(&format!("issuer freeze {late} --reference case-20 {KEYS}"));
+    let error = client.submit_proposal(&proposal).await.unwrap_err();
+    assert!(
+        matches!(&error, Error::UndoneOrders(addresses) if addresses == std::slice::from_ref(&late)),
+        "{error}"
+    );
+    assert!(shell.expect_error(4, &submit).contains(&late));
+    shell.run_command(&format!("issuer freeze {late} --reference case-20 {KEYS}"));
+    shell.run_command(&submit);
 }
 
 #[test]
@@ -382,8 +442,9 @@ async fn stranded_amount_outlasts_a_recovery_that_abstains() {
     }
     // The entries of single seizures are merged.
     for account in (1..2).chain(10..27) {
-        let address = format_address(&test, account);
-        shell.run_command(&format!("issuer seize {address} --reference case-16 {KEYS}"));
+        let (address, output) =
+            (format_address(&test, account), format!("--output seizure-{account}"));
+        shell.run_command(&format!("issuer seize {address} --reference case-16 {KEYS} {output}"));
     }
     for index in 0..4 {
         test.get_relay(index).start().unwrap();
@@ -405,6 +466,14 @@ async fn stranded_amount_outlasts_a_recovery_that_abstains() {
         _ => None,
     });
     assert_eq!(BTreeSet::from_iter(counts), [1, 17].into());
+
+    let configure = build_configure_command(&shell, &format_address(&test, 0));
+    for name in ["next", "last"] {
+        shell.run_command(&format!("{configure} --discard all --keep seizure-1 --output {name}"));
+        shell.run_command(&format!("issuer submit {name} {}", approve_config(&shell, name)));
+        let status = shell.run_command(&format!("issuer status {}", format_address(&test, 1)));
+        assert_eq!(status["accounts"][0]["stranded"], Amount(93).to_string(), "{name}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

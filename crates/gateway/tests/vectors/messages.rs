@@ -164,6 +164,7 @@ fn list_requests(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Requ
         Request::ListDecisions { start: 1 },
         Request::SubmitNetworkEntries(build_network_entries()),
         Request::ListNetworkEntries { start: 1 },
+        Request::ListUndoneOrders,
         Request::FindMissingEntries(vec![EntryId([5; 32])]),
         Request::QueryOrders(ReadRequest { nonce: [3; 16], addresses: vec![slot.sender] }),
         Request::ListKeyChanges { known: vec![build_key_change().proposal.compute_key_id()] },

@@ -13,7 +13,7 @@ use super::{
     PendingDebit, acknowledgment::verify_acknowledgments,
 };
 use crate::{
-    Address, Committee, Domain, EntryId, IncarnationVector, Sequence, Signature, Signed,
+    Address, Amount, Committee, Domain, EntryId, IncarnationVector, Sequence, Signature, Signed,
     ValidatorIndex,
     codec::{self, read_list, read_validator_list},
     message::ReadRequest,
@@ -46,7 +46,7 @@ pub struct SeizureBounds {
 }
 
 /// No transfer of a seized account from `sequence` on has a certificate, except for `pending` in that slot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SeizureBound {
     sequence: Sequence,
     pending: PendingDebit,
@@ -64,6 +64,10 @@ impl SeizureBound {
                 pending: if is_only { highest } else { PendingDebit::AtMost(highest.get_total()) },
             }
         })
+    }
+
+    pub(crate) fn get_pending_total(&self) -> Amount {
+        self.pending.get_total()
     }
 
     /// Returns what a validator acknowledges if its slot `next_sequence` has `pending`.

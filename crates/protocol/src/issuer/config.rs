@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{IssuerError, KeySignature, OrderList, OrderState, Signers};
+use super::{IssuerError, KeySignature, OrderList, OrderState, SeizureHistory, Signers};
 use crate::{
     Address, Approvals, Domain, EntryId, Network, NetworkId,
     codec::{self, read_validator_list},
@@ -26,6 +26,9 @@ pub struct IssuerConfig {
     /// also covers a configuration that was drafted at the same time. A [`crate::NetworkEntry`] encodes it.
     #[borsh(skip)]
     pub keeps_seizures_from: Option<u64>,
+    /// Only without `keeps_seizures_from`, and encoded like that. It counts toward [`MAX_BASELINE_BYTES`].
+    #[borsh(skip)]
+    pub history: Option<SeizureHistory>,
 }
 
 impl IssuerConfig {
@@ -33,6 +36,8 @@ impl IssuerConfig {
     pub fn compute_id(&self, network_id: &NetworkId) -> EntryId {
         let mut bytes = codec::encode(&(network_id, self));
         bytes.extend(self.keeps_seizures_from.into_iter().flat_map(u64::to_le_bytes));
+        // The prefix makes this longer than a number.
+        bytes.extend(self.history.iter().flat_map(|history| codec::encode(&(0_u64, history))));
         EntryId(Domain::IssuerConfig.hash(&[&bytes]))
     }
 
@@ -53,7 +58,8 @@ impl IssuerConfig {
         self.freezing.check_keys()?;
         self.seizing.check_keys()?;
         self.baseline.iter().try_for_each(OrderList::check_reference)?;
-        match codec::get_encoded_length(&self.baseline) {
+        let history_length = self.history.as_ref().map_or(0, codec::get_encoded_length);
+        match codec::get_encoded_length(&self.baseline) + history_length {
             ..=MAX_BASELINE_BYTES => Ok(()),
             length => Err(IssuerError::BaselineTooLarge(length)),
         }

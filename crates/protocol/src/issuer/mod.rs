@@ -6,6 +6,7 @@
 mod acknowledgment;
 mod bounds;
 mod config;
+mod history;
 mod order;
 mod signers;
 mod table;
@@ -20,6 +21,7 @@ pub use acknowledgment::{
 pub(crate) use bounds::BoundTable;
 pub use bounds::{MAX_BOUNDED_ADDRESSES, SeizureBound, SeizureBounds};
 pub use config::{IssuerConfig, MAX_BASELINE_BYTES, SignedConfig};
+pub use history::SeizureHistory;
 pub use order::{MAX_REFERENCE_BYTES, Order, OrderList, OrderState, SignedOrders};
 pub use signers::{KeySignature, MAX_SIGNER_KEYS, Signers};
 pub use table::OrderTable;

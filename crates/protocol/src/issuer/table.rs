@@ -1,7 +1,7 @@
 //! The configuration and the orders that are in force, whatever their order of arrival.
 
 use std::{
-    collections::{BTreeMap, HashMap, btree_map},
+    collections::{BTreeMap, BTreeSet, HashMap, btree_map},
     sync::Arc,
 };
 
@@ -54,6 +54,16 @@ impl OrderTable {
         current.or(self.earlier_configs.get(id)).map(|installed| &installed.signed.config)
     }
 
+    /// Iterates over the configuration in force, and the others whose seizures are.
+    pub fn iter_configs(&self) -> impl Iterator<Item = &IssuerConfig> {
+        self.config.iter().chain(self.earlier_configs.values()).map(|each| &each.signed.config)
+    }
+
+    pub fn iter_seized(&self) -> impl Iterator<Item = &Address> {
+        let seized = self.orders.iter().filter(|(_, (order, _))| order.state == OrderState::Seized);
+        seized.map(|(address, _)| address)
+    }
+
     pub fn get_order(&self, address: &Address) -> Option<&Order> {
         self.orders.get(address).map(|(order, _)| order)
     }
@@ -91,9 +101,8 @@ impl OrderTable {
     /// Returns whether a configuration with at least `number` has listed every seizure that it keeps. Without
     /// that one, its successor would end those seizures here.
     fn has_complete_baseline_from(&self, number: u64) -> bool {
-        let mut configs =
-            self.config.iter().chain(self.earlier_configs.values()).map(|each| &each.signed.config);
-        configs.any(|config| config.keeps_seizures_from.is_none() && config.number >= number)
+        self.iter_configs()
+            .any(|config| config.keeps_seizures_from.is_none() && config.number >= number)
     }
 
     fn is_highest_config(&self, id: EntryId, config: &IssuerConfig) -> bool {
@@ -110,19 +119,24 @@ impl OrderTable {
     }
 
     /// Adds a configuration with its baseline, of which an earlier one has only the seizures left. Returns the
-    /// positions of the entries that this supersedes.
+    /// positions of the entries that this supersedes and, if it takes effect, those whose freezes or unfreezes it undoes.
     pub(crate) fn install_config(
         &mut self,
         position: u64,
         id: EntryId,
         signed: &Arc<SignedConfig>,
-    ) -> Vec<u64> {
-        let (config, mut superseded) = (&signed.config, Vec::new());
+    ) -> (Vec<u64>, Option<BTreeSet<u64>>) {
+        let (config, mut superseded, mut freezes) = (&signed.config, Vec::new(), Vec::new());
         let installed = InstalledConfig { position, id, signed: signed.clone() };
         let is_highest = self.is_highest_config(id, config);
         let earlier = if is_highest { self.config.replace(installed) } else { Some(installed) };
         self.earlier_configs.extend(earlier.map(|each| (each.id, each)));
         if is_highest {
+            let orders = self
+                .orders
+                .iter()
+                .map(|(address, (order, position))| (*address, order.state, *position));
+            freezes.extend(orders.filter(|(_, state, _)| *state != OrderState::Seized));
             superseded = self.remove_ended_orders(config);
         }
         for list in &config.baseline {
@@ -130,7 +144,13 @@ impl OrderTable {
                 superseded.extend(self.insert_list(position, config.number, true, list));
             }
         }
-        superseded
+        freezes.retain(|(address, state, _)| {
+            self.get_order(address).map_or(OrderState::Unfrozen, |order| order.state) != *state
+        });
+        (
+            superseded,
+            is_highest.then(|| freezes.into_iter().map(|(.., position)| position).collect()),
+        )
     }
 
     /// Removes all but the seizures and configurations that `config` keeps. Returns the positions that lose their effect.

@@ -49,7 +49,13 @@ impl TestNetwork {
             treasuries: Vec::new(),
             baseline,
             keeps_seizures_from,
+            history: None,
         };
+        self.sign_config(config)
+    }
+
+    /// `config` has the keys of [`Self::sign_issuer_config`].
+    pub fn sign_config(&self, config: IssuerConfig) -> NetworkEntry {
         let id = config.compute_id(self.network.get_id());
         let approvals = self.approve(&id.0);
         let signatures = sign_id(&[1, 2, 3], &id);

@@ -116,9 +116,9 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
             (Anyone, Query, AnyPhase, Reads)
         }
         Request::SubmitNetworkEntries(_) => (Delegates, Query, AnyPhase, Writes),
-        Request::ListNetworkEntries { .. } | Request::FindMissingEntries(_) => {
-            (Delegates, Query, AnyPhase, Reads)
-        }
+        Request::ListNetworkEntries { .. }
+        | Request::ListUndoneOrders
+        | Request::FindMissingEntries(_) => (Delegates, Query, AnyPhase, Reads),
         // It promises to refuse votes, so it needs a log that will have the orders after a restart.
         Request::QueryOrders(_) => (Delegates, Query, Active, Writes),
         Request::GetCheckpointProgress => (Delegates, Query, Active, Reads),

@@ -8,9 +8,9 @@ use quorumpay_protocol::{
     codec::get_encoded_length,
     expiry::Certified,
     issuer::{
-        AccountAcknowledgment, OrderAcknowledgment, OrderState,
+        AccountAcknowledgment, IssuerConfig, OrderAcknowledgment, OrderState,
         OrderState::{Frozen, Permitted, Seized, Unfrozen},
-        PendingDebit, SeizureBounds, SeizureError, SeizureProof,
+        PendingDebit, SeizureBounds, SeizureError, SeizureHistory, SeizureProof,
     },
     message::{ReadRequest, RefusalReason, Rejection, Request, Response},
     proposal::{Ballot, Proposal, ProposalTerms, ProposedTransfer},
@@ -466,37 +466,54 @@ fn known_issue_abstention_before_a_seizure_withholds_the_whole_balance() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a configuration ends a freeze that follows its draft")]
-fn known_issue_configuration_ends_a_freeze_that_follows_its_draft() {
+fn validator_lists_the_orders_that_a_configuration_has_undone() {
     let (mut cluster, config) = start_cluster();
-    let next_config = cluster.test.sign_keeping_config(2, Some(1), Vec::new());
-    cluster.submit_order(&config, 1, Frozen);
-    cluster.submit_entry(&[0], &next_config);
-    assert_eq!(
-        cluster.get_order_state(0),
-        Some(Frozen),
-        "known issue: a configuration ends a freeze that follows its draft"
-    );
+    let freeze = cluster.sign_order(&config, 1, Frozen);
+    cluster.submit_entry(&[0, 1], &freeze);
+    for (index, baseline, expected) in [
+        (0, Vec::new(), vec![freeze]),
+        (1, vec![TestNetwork::build_order_list(1, Frozen, [0])], Vec::new()),
+    ] {
+        cluster.submit_entry(&[index], &cluster.test.sign_keeping_config(2, Some(1), baseline));
+        let Response::NetworkEntries { entries, .. } =
+            cluster.send_request(index, Request::ListUndoneOrders)
+        else {
+            panic!("expected entries");
+        };
+        assert_eq!(Vec::from_iter(entries.into_iter().map(|(_, entry)| entry)), expected);
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue: a seizure in a baseline loses its stored quorum")]
-fn known_issue_seizure_in_a_baseline_loses_its_stored_quorum() {
-    let (mut cluster, config) = start_cluster();
-    let seizure = cluster.sign_order(&config, 1, Seized);
-    cluster.submit_entry(&[0, 1], &seizure);
-    let [a, b] = [0, 1].map(|index| cluster.fetch_acknowledgment(index));
-    let c = cluster.forge_statement(3, &build_query().compute_hash(), a.body.clone());
-    let bounds = SeizureBounds::new(build_query(), [&a, &b, &c]);
-    cluster.collect_votes(&[2], &cluster.sign_transfer(0, BALANCE));
-    let list = TestNetwork::build_order_list(1, Seized, [0]);
-    let next_config = cluster.test.sign_issuer_config(3, vec![list]);
-    for entry in [seizure, NetworkEntry::SeizureBounds(bounds.into()), next_config] {
-        cluster.submit_entry(&[2], &entry);
+fn seizure_in_a_baseline_keeps_only_a_stored_quorum_that_the_configuration_has() {
+    for has_bound in [true, false] {
+        let (mut cluster, config) = start_cluster();
+        let seizure = cluster.sign_order(&config, 1, Seized);
+        cluster.submit_entry(&[0, 1], &seizure);
+        let [a, b] = [0, 1].map(|index| cluster.fetch_acknowledgment(index));
+        let c = cluster.forge_statement(3, &build_query().compute_hash(), a.body.clone());
+        let bounds = SeizureBounds::new(build_query(), [&a, &b, &c]);
+        cluster.collect_votes(&[2], &cluster.sign_transfer(0, BALANCE));
+        let mut table = NetworkEntryTable::default();
+        for entry in [config, seizure, NetworkEntry::SeizureBounds(bounds.into())] {
+            table.adopt_entry(&cluster.test.network, &entry).unwrap();
+            cluster.submit_entry(&[2], &entry);
+        }
+        let address = TestNetwork::derive_address(0);
+        let bound = has_bound.then(|| (address, table.get_seizure_bound(&address).unwrap()));
+        let history = SeizureHistory {
+            bounds: Vec::from_iter(bound),
+            ended_seizures: None,
+            sole_treasury: None,
+        };
+        let next_config = cluster.test.sign_config(IssuerConfig {
+            number: 3,
+            baseline: vec![TestNetwork::build_order_list(1, Seized, [0])],
+            history: Some(history),
+            ..table.get_orders().get_config().unwrap().1.clone()
+        });
+        cluster.submit_entry(&[2], &next_config);
+        let pending = cluster.fetch_acknowledgment(2).body.accounts[0].pending;
+        assert_eq!(pending == PendingDebit::None, has_bound);
     }
-    assert_eq!(
-        cluster.fetch_acknowledgment(2).body.accounts[0].pending,
-        PendingDebit::None,
-        "known issue: a seizure in a baseline loses its stored quorum"
-    );
 }

@@ -1,6 +1,6 @@
 //! `quorumpay issuer recover`.
 
-use std::{collections::BTreeSet, path::PathBuf};
+use std::{collections::BTreeSet, ops::RangeInclusive, path::PathBuf};
 
 use quorumpay_crypto::is_valid_public_key;
 use quorumpay_issuer::{Error, IssuerClient, IssuerFile, RecoveryRequest, Reissue};
@@ -97,7 +97,7 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
         if let Some(reference) = arguments.reference.as_ref().filter(|_| !is_seized) {
             let quote = session.wait_for(wallet, wallet.prepare_payment(recipient)).await??;
             let max_amount = quote.proven_balance.0.saturating_sub(quote.opening_fee.0).saturating_add(reissued.0);
-            seize_account(&mut client, address, reference, &keys, Amount(max_amount)).await?;
+            seize_account(&mut client, address, reference, &keys, reissued..=Amount(max_amount)).await?;
         }
         client.store_seizure_bounds(&[address]).await?;
         let (proof, quorum) = client.fetch_seizure_proof(address).await?;
@@ -156,13 +156,13 @@ fn explain_reservation(error: WalletError) -> CommandError {
 }
 
 /// Freezes the account if `keys` can, and seizes it unless that would strand a transfer that can still settle,
-/// or its stranded amount would exceed `max_amount`, which the treasury can replace.
+/// or its stranded amount would be outside `stranded_range`: from the earlier reissues to what the treasury can replace.
 async fn seize_account(
     client: &mut IssuerClient,
     address: Address,
     reference: &str,
     keys: &[SigningKey],
-    max_amount: Amount,
+    stranded_range: RangeInclusive<Amount>,
 ) -> CommandResult {
     let (addresses, orders) = (BTreeSet::from([address]), client.get_table().get_orders());
     let seizure = draft_orders(client, OrderState::Seized, reference, &addresses, keys)?;
@@ -193,7 +193,15 @@ async fn seize_account(
         ));
     }
     let withheld = account.locks.iter().map(|lock| lock.total).max().unwrap_or_default();
-    if account.balance.checked_sub(withheld) > Some(max_amount) {
+    let stranded = account.balance.checked_sub(withheld).unwrap_or_default();
+    let (reissued, max_amount) = stranded_range.into_inner();
+    if stranded < reissued {
+        let problem = format!(
+            "the account is not seized, because its earlier reissues of {reissued} exceed the amount that it would strand:\n{account}"
+        );
+        return Err(CommandError::new(ErrorKind::VerificationFailed, problem));
+    }
+    if stranded > max_amount {
         let problem = format!(
             "the account is not seized, because the treasury can reissue only {max_amount}:\n{account}"
         );
@@ -220,7 +228,7 @@ fn check_former_sum(
             )))
         }
         (false, None | Some(Amount::ZERO)) => Ok(Amount::ZERO),
-        // A configuration may have ended an earlier seizure of the account, which was reissued.
+        // A configuration of release 0.5.0 may have ended an earlier seizure, and does not list it.
         (false, Some(sum)) if client.has_dropped_config() => Ok(sum),
         (false, Some(_)) => Err(CommandError::new(
             ErrorKind::InvalidInput,

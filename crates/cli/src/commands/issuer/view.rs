@@ -64,6 +64,8 @@ pub struct ConfigView {
     treasuries: Vec<String>,
     /// The seizures of the configurations from this number on stay valid.
     keeps_seizures_from: Option<u64>,
+    /// The baseline's seizures that keep their stored quorum.
+    kept_bound_count: usize,
 }
 
 impl ConfigView {
@@ -82,6 +84,7 @@ impl ConfigView {
             seizing,
             treasuries,
             keeps_seizures_from: config.keeps_seizures_from,
+            kept_bound_count: config.history.as_ref().map_or(0, |history| history.bounds.len()),
         }
     }
 }
@@ -95,6 +98,13 @@ impl fmt::Display for ConfigView {
             write!(formatter, "\n{role}: {threshold} of\n  {}", keys.join("\n  "))?;
         }
         write!(formatter, "\ntreasuries:\n  {}", self.treasuries.join("\n  "))?;
+        if self.kept_bound_count > 0 {
+            write!(
+                formatter,
+                "\n{} seizure(s) keep their stranded amounts",
+                self.kept_bound_count
+            )?;
+        }
         self.keeps_seizures_from.iter().try_for_each(|number| {
             write!(formatter, "\nthe seizures of configuration {number} and later stay valid")
         })

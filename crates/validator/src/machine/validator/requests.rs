@@ -127,6 +127,10 @@ impl Validator {
                 let (entries, next) = context.ledger.get_network_entries().list_entries(start);
                 send_result(context, permit, Ok(Response::NetworkEntries { entries, next }));
             }
+            Request::ListUndoneOrders => {
+                let entries = context.ledger.get_network_entries().get_undone_orders().into();
+                send_result(context, permit, Ok(Response::NetworkEntries { entries, next: None }));
+            }
             Request::FindMissingEntries(ids) => {
                 send_result(context, permit, Ok(find_missing_entries(&context.ledger, &ids)))
             }
