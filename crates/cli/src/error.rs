@@ -85,6 +85,10 @@ impl CommandError {
         self.kind
     }
 
+    pub fn with_kind(self, kind: ErrorKind) -> Self {
+        Self { kind, ..self }
+    }
+
     /// Appends `note` to the message.
     pub fn with_note(self, note: impl Display) -> Self {
         Self { error: self.error.map(|error| anyhow::anyhow!("{error:#}. {note}")), ..self }

@@ -4,6 +4,7 @@
 //! Such files are recognized by their contents, so a link, a copy and another wallet are covered too.
 
 use std::{
+    collections::HashMap,
     fs::{self, File},
     io::{self, Read, Write},
     os::unix::fs::{MetadataExt, PermissionsExt, fchown},
@@ -52,7 +53,7 @@ pub struct OutputPathError(PathBuf, #[source] io::Error);
 
 /// Fails if `path` cannot be written. A command calls this before work that it cannot repeat.
 pub fn check_output_path(path: &Path) -> anyhow::Result<()> {
-    check_replaceable(path)?;
+    OutputFiles::default().check_replaceable(path)?;
     OutputFile::create(path, DEFAULT_MODE).map_err(|error| OutputPathError(path.into(), error))?;
     Ok(())
 }
@@ -199,13 +200,12 @@ fn is_descriptor(path: &Path) -> bool {
 
 /// Starts to replace `path`, unless it is protected. A new file gets `mode`, less the umask.
 pub fn create_output_file(path: &Path, mode: u32) -> anyhow::Result<OutputFile> {
-    check_replaceable(path)?;
-    OutputFile::create(path, mode).with_context(|| describe_failure(path))
+    OutputFiles::default().create_file(path, mode)
 }
 
 /// Writes `contents` to [`create_output_file`], and commits them.
 pub fn write_output_file(path: &Path, contents: impl AsRef<[u8]>) -> anyhow::Result<()> {
-    check_replaceable(path)?;
+    OutputFiles::default().check_replaceable(path)?;
     replace_protected_file(path, contents)
 }
 
@@ -234,22 +234,41 @@ fn describe_failure(path: &Path) -> String {
     format!("cannot write {}", path.display())
 }
 
-fn check_replaceable(path: &Path) -> anyhow::Result<()> {
-    let prefix = read_prefix(path).with_context(|| describe_failure(path))?;
-    match describe_protected_directory(path).or_else(|| describe_protected_contents(&prefix)) {
-        Some(description) => Err(ProtectedFileError { path: path.into(), description }.into()),
-        None => Ok(()),
+/// Creates many output files, and lists each of their directories only once.
+#[derive(Default)]
+pub struct OutputFiles {
+    /// The result of [`describe_protected_directory`] for each canonical path.
+    directories: HashMap<PathBuf, Option<&'static str>>,
+}
+
+impl OutputFiles {
+    /// Like [`create_output_file`].
+    pub fn create_file(&mut self, path: &Path, mode: u32) -> anyhow::Result<OutputFile> {
+        self.check_replaceable(path)?;
+        OutputFile::create(path, mode).with_context(|| describe_failure(path))
+    }
+
+    fn check_replaceable(&mut self, path: &Path) -> anyhow::Result<()> {
+        let prefix = read_prefix(path).with_context(|| describe_failure(path))?;
+        match self.describe_parent(path).or_else(|| describe_protected_contents(&prefix)) {
+            Some(description) => Err(ProtectedFileError { path: path.into(), description }.into()),
+            None => Ok(()),
+        }
+    }
+
+    fn describe_parent(&mut self, path: &Path) -> Option<&'static str> {
+        let entry = self.directories.entry(fs::canonicalize(path).ok()?.parent()?.into());
+        *entry.or_insert_with_key(|directory| describe_protected_directory(directory))
     }
 }
 
-fn describe_protected_directory(path: &Path) -> Option<&'static str> {
-    let path = fs::canonicalize(path).ok()?;
+fn describe_protected_directory(directory: &Path) -> Option<&'static str> {
     // The files of a validator that has recovered have a generation's suffix.
-    let disk = Arc::new(OsDisk::new(path.parent()?));
+    let disk = Arc::new(OsDisk::new(directory));
     let views = [Generations::for_log(disk.clone()), Generations::for_archives(disk)]
         .map(|generations| generations.open_view(generations.find_newest().unwrap_or(0)));
     let has_file = |name: &&str| {
-        path.with_file_name(name).is_file() || views.iter().any(|view| view.has_marker_file(name))
+        directory.join(name).is_file() || views.iter().any(|view| view.has_marker_file(name))
     };
     PROTECTED_DIRECTORIES
         .into_iter()
@@ -286,5 +305,23 @@ fn describe_protected_contents(prefix: &[u8]) -> Option<&'static str> {
         Some("a validator's watermark")
     } else {
         STORE_PREFIXES.iter().any(|magic| prefix.starts_with(magic)).then_some("a wallet's store")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A listing for each replaced file makes the repeat of a payroll quadratic.
+    #[test]
+    fn directory_is_checked_once_for_many_files() {
+        let (directory, mut files) = (tempfile::tempdir().unwrap(), OutputFiles::default());
+        let [first, second, marker] =
+            ["a", "b", "log.header"].map(|name| directory.path().join(name));
+        [&first, &second].iter().for_each(|path| fs::write(path, "").unwrap());
+        files.create_file(&first, DEFAULT_MODE).unwrap();
+        fs::write(marker, "").unwrap();
+        assert!(files.create_file(&second, DEFAULT_MODE).is_ok());
+        assert!(create_output_file(&second, DEFAULT_MODE).is_err());
     }
 }

@@ -76,7 +76,9 @@ pub fn find_split_value(
 /// Returns whether the cell `index` ends with a number that the next one continues, with a group of
 /// thousands or with cents.
 fn is_split_number(row: &Row, index: usize, separator: Option<DecimalSeparator>) -> bool {
-    let (first, second) = (get_text(row, index), get_text(row, index + 1));
+    // Digits of another script, as in `4,٢٠٠`, continue a number too, although no amount may have them.
+    let read_continuation = |index| get_text(row, index).replace(char::is_numeric, "1");
+    let (first, second) = (get_text(row, index), &read_continuation(index + 1));
     let (_, start, first_suffix) = split_affixes(first);
     let suffix = second.trim_start_matches(char::is_numeric);
     let digits = &second[..second.len() - suffix.len()];
@@ -86,12 +88,12 @@ fn is_split_number(row: &Row, index: usize, separator: Option<DecimalSeparator>)
         // `001-2027` and `101A` are references, but a memo may follow `200.50` or `200 `.
         3 => {
             is_joined(digits, separator.or(Some(DecimalSeparator::Point)))
-                && (suffix.starts_with(['.', '．', ' '])
+                && (suffix.starts_with(['.', '．', '٫', ' '])
                     || !suffix.contains(char::is_numeric) && has_number_end(second))
         }
         1 | 2 => {
             // In India, groups of two digits precede the last one.
-            let group = get_text(row, index + 2);
+            let group = read_continuation(index + 2);
             !suffix.contains(char::is_numeric)
                 && has_number_end(second)
                 && (is_joined(digits, separator) || is_joined(&format!("{digits},{group}"), None))

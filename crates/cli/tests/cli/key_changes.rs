@@ -2,7 +2,12 @@
 
 use std::{collections::HashMap, fs};
 
-use quorumpay_harness::cluster::{Ports, spawn_child};
+use quorumpay_client::Route;
+use quorumpay_harness::{
+    cluster::{Ports, spawn_child},
+    workload::{Behavior, FaultKind},
+};
+use quorumpay_monitor::latency::VoteLatencies;
 use quorumpay_protocol::{
     KeyProposal, Network, SigningKey, ValidatorIndex, limits::MAX_KEY_CHANGES, testing::TestNetwork,
 };
@@ -10,7 +15,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::{
-    network::wait_until,
+    network::{TestCluster, settle_transfer, wait_until},
     shell::{Background, Shell},
 };
 
@@ -227,6 +232,42 @@ fn approver_refuses_a_second_proposal_for_a_version_and_a_skipped_counter() {
     let message = shell.expect_error(4, &build_command("last", &last));
     assert!(message.contains("`counter` is 65535, expected 1"), "{message}");
     shell.run_command(&build_command("other", &sign_proposal(1, "other".into())));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn submit_does_not_count_a_validator_that_refuses_every_vote() {
+    let behavior = Behavior::RefuseEverything;
+    let test =
+        TestCluster::start_with_faults(4, &[100], &[(FaultKind::Byzantine { behavior }, 1)]).await;
+    test.cluster.set_behavior(1, Some(behavior)).unwrap();
+    let shell = Shell::new();
+    shell.write_file("current.toml", test.get_network().get_file().to_toml());
+    std::os::unix::fs::symlink(
+        test.cluster.get_network_path().parent().unwrap(),
+        shell.get_path("devnet"),
+    )
+    .unwrap();
+    let submission = approve_change(&shell, 2, "");
+    let (client, mut sequences) = (test.connect_client(Route::Gateways), 0..);
+    let mut pay = async || {
+        settle_transfer(&client, test.keys.sign_transfer(0, sequences.next().unwrap(), &[(0, 1)]))
+            .await
+    };
+    wait_until(async || {
+        pay().await;
+        VoteLatencies::fetch(test.get_network()).await.validators[1].is_refusing.then_some(())
+    })
+    .await;
+    // The gateway reports only on recent traffic.
+    let command = tokio::task::spawn_blocking(move || shell.expect_error(7, &submission));
+    while !command.is_finished() {
+        pay().await;
+    }
+    let message = command.await.unwrap();
+    assert!(
+        message.contains("2 other seats vote, expected 3. Wait for the seats [1]"),
+        "{message}"
+    );
 }
 
 #[tokio::test]

@@ -387,6 +387,19 @@ fn payment_without_a_key_is_retried_until_a_command_has_printed_it() {
     assert_eq!((&retry["is_repeat"], &retry["sequence"]), (&true.into(), &3.into()));
 }
 
+/// Returns a key that starts with `prefix`, and whose tag equals that of the run `may` only if `is_colliding`. A random
+/// key has that tag once in 32,768.
+fn find_laptop_key(shell: &Shell, prefix: &str, is_colliding: bool) -> String {
+    let address = WalletDirectory::open(shell.get_path("laptop")).unwrap().get_address();
+    let compute_tag = |name: &str| {
+        let [low, high, ..] = quorumpay_crypto::sha256(&[&address.0, name.as_bytes()]);
+        [low, high & 0x7f]
+    };
+    let run_tag = compute_tag("payroll-ee4d988c65de860fabbfbcd27f73d50b");
+    let mut keys = (0..).map(|index| format!("{prefix}-{index}"));
+    keys.find(|key| (compute_tag(key) == run_tag) == is_colliding).unwrap()
+}
+
 /// Returns the payee, after the device `phone` has missed two transfers. Validators serve only the last.
 /// `outage.toml` lists the indexers that `build_indexer_urls` derives from the real one.
 fn leave_device_behind(
@@ -399,8 +412,11 @@ fn leave_device_behind(
     for (number, name) in ["phone", "laptop"].iter().enumerate() {
         shell.run_command(&format!("wallet restore --wallet {name} --device {number} --yes"));
     }
-    for _ in 0..2 {
-        shell.run_command(&format!("wallet pay --wallet laptop --to {shop} --amount 1"));
+    for name in ["first", "second"] {
+        let key = find_laptop_key(shell, name, false);
+        shell.run_command(&format!(
+            "wallet pay --wallet laptop --to {shop} --amount 1 --idempotency-key {key}"
+        ));
     }
     let mut file =
         Network::load(&shell.get_path("devnet/network.toml")).unwrap().get_file().clone();
@@ -526,7 +542,8 @@ fn dry_run_of_an_outdated_copy_with_an_unfinished_payment_needs_a_restore() {
 fn prepare_device_payroll(shell: &Shell) -> (String, String) {
     let shop = leave_device_behind(shell, |url| vec![url.into()]);
     shell.write_file("may.csv", format!("address,amount\n{shop},40\n{shop},41\n"));
-    let pay = format!("wallet pay --wallet laptop --to {shop} --amount 50");
+    let key = find_laptop_key(shell, "third", false);
+    let pay = format!("wallet pay --wallet laptop --to {shop} --amount 50 --idempotency-key {key}");
     (shop, pay)
 }
 
@@ -555,6 +572,22 @@ fn payroll_reports_the_rows_that_it_has_paid_before_its_funds_ran_out() {
 }
 
 #[test]
+#[should_panic(expected = "a transfer of another device has just paid 1 row(s)")]
+fn known_issue_payment_with_the_tag_of_a_run_makes_its_row_a_possible_repeat() {
+    let shell = Shell::start_devnet();
+    let shop = leave_device_behind(&shell, |url| vec![url.into()]);
+    enqueue_rows(&shell, "phone", &shop, &[40]);
+    let key = find_laptop_key(&shell, "third", true);
+    shell.run_command(&format!(
+        "wallet pay --wallet laptop --to {shop} --amount 5 --idempotency-key {key}"
+    ));
+    shell.write_file("may.csv", format!("address,amount\n{shop},40\n"));
+    shell.run_command(
+        "wallet payroll may.csv --run-id may --wallet phone --expected-total 40 --yes",
+    );
+}
+
+#[test]
 fn payroll_that_pays_its_queued_rows_but_no_new_row_exits_with_1() {
     let shell = Shell::start_devnet();
     let (alice, bob) = (shell.create_funded_wallet("alice", 10), shell.create_wallet("bob"));
@@ -566,6 +599,21 @@ fn payroll_that_pays_its_queued_rows_but_no_new_row_exits_with_1() {
     assert!(message.contains("paid 9.000000 in 1 other row(s)"), "{message}");
     assert!(!message.contains("nothing was signed"), "{message}");
     shell.wait_for_balance("bob", 9);
+}
+
+/// An unfunded payment behind the queued row waits for a credit until after the timeout.
+#[test]
+fn payroll_that_has_paid_a_row_does_not_exit_as_not_sent() {
+    let shell = Shell::start_devnet();
+    let (alice, bob) = (shell.create_funded_wallet("alice", 10), shell.create_wallet("bob"));
+    enqueue_rows(&shell, "alice", &bob, &[5]);
+    enqueue_amounts(&shell, "alice", &bob, [("unfunded", Amount(100_000_000))]);
+    shell.write_file("may.csv", format!("address,amount\n{bob},5\n{alice},2\n"));
+    let payroll = "wallet payroll may.csv --run-id may --wallet alice --expected-total 7 --yes --only-new-rows --timeout 1 --results results.csv";
+    let output = shell.build_command(payroll).output().unwrap();
+    // On a slow machine, the timeout can also precede the first row.
+    let has_paid = shell.read_file("results.csv").contains("\"paid\"");
+    assert!(!has_paid || output.status.code() == Some(1), "{output:?}");
 }
 
 #[test]
@@ -781,6 +829,19 @@ fn next_command_completes_an_offline_cancellation() {
     assert!(report["resumed"][0]["reason"].as_str().unwrap().contains("was cancelled"), "{report}");
     // The key's generator owns slot 0, which the check closes.
     assert_eq!(report["next_sequence"], 1);
+}
+
+#[test]
+fn offline_cancellation_reports_a_final_payment_beside_an_unfinished_one() {
+    let mut shell = Shell::start_devnet();
+    let alice = shell.create_funded_wallet("alice", 100);
+    shell.run_command(&format!(
+        "wallet pay --wallet alice --to {alice} --amount 1 --idempotency-key paid"
+    ));
+    enqueue_payments(&shell, "alice", &alice, &["a"]);
+    shell.stop_devnet(Signal::TERM);
+    let message = shell.expect_error(17, "wallet cancel --wallet alice paid a");
+    assert!(message.contains("\"paid\" is final") && message.contains("cannot check"), "{message}");
 }
 
 #[test]

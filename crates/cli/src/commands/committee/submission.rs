@@ -8,7 +8,10 @@ use std::{
 use anyhow::Context;
 use futures::future::join_all;
 use quorumpay_client::{ValidatorConnection, fetch_key_changes};
-use quorumpay_monitor::status::{is_voting, request_status};
+use quorumpay_monitor::{
+    latency::VoteLatencies,
+    status::{is_voting, request_status},
+};
 use quorumpay_protocol::{Committee, KeyChange, KeyId, Network, ValidatorIndex};
 use serde::Serialize;
 use serde_json::json;
@@ -71,7 +74,8 @@ pub fn submit_change(arguments: &SubmitArguments, console: Console) -> CommandRe
         .add_key_change(&KeyChange { proposal, approvals })
         .map_err(|error| CommandError::new(ErrorKind::VerificationFailed, error))?;
     if id.version > previous.get_committee().get_key_version(id.seat) && !arguments.force {
-        require_reporters(committee, &answers, id.seat)?;
+        let votes = runtime.block_on(VoteLatencies::fetch(&previous));
+        require_reporters(committee, &answers, &votes, id.seat)?;
     }
     let changes = committee.list_required_changes([id]);
     let send_changes = async |seat| {
@@ -102,11 +106,14 @@ pub fn submit_change(arguments: &SubmitArguments, console: Console) -> CommandRe
 fn require_reporters(
     committee: &Committee,
     answers: &[Option<Answer>],
+    votes: &VoteLatencies,
     changed_seat: ValidatorIndex,
 ) -> CommandResult {
     let is_missing = |seat: &ValidatorIndex| {
-        *seat != changed_seat
-            && !answers[usize::from(*seat)].as_ref().is_some_and(|own| own.is_voting)
+        let index = usize::from(*seat);
+        let is_voting = answers[index].as_ref().is_some_and(|own| own.is_voting)
+            && !votes.validators.get(index).is_some_and(|vote| vote.is_refusing);
+        *seat != changed_seat && !is_voting
     };
     let missing = Vec::from_iter(committee.iter_indexes().filter(is_missing).map(|seat| seat.0));
     let (voting_count, quorum) = (committee.get_size() - 1 - missing.len(), committee.get_quorum());

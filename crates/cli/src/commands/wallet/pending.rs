@@ -96,6 +96,13 @@ pub fn cancel_payments(arguments: CancelArguments, console: Console) -> CommandR
     let mut machine = check_other_copies(machine, route)?;
     match machine.cancel_payments(&keys) {
         Ok(()) => {}
+        // Every other exit code would say that this wallet makes none of the named payments.
+        Err(error)
+            if result.as_ref().is_err_and(|first| first.get_kind() == ErrorKind::AlreadySigned) =>
+        {
+            result =
+                result.map_err(|first| first.with_note(format_args!("The other keys: {error}")));
+        }
         Err(WalletError::Indeterminate(_)) => {
             let message = format!(
                 "this wallet will not make the {} payment(s), but a missing transfer of another copy may have made some of them; check the account's history",

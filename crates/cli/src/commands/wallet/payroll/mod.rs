@@ -419,7 +419,7 @@ impl<'a> Run<'a> {
         if paid.row_count == 0 {
             return error;
         }
-        // Exit code 5 would say that nothing was signed.
+        // The exit codes 5, 7 and 14 would say that nothing was signed.
         let error = match error.get_kind() {
             ErrorKind::InsufficientFunds => CommandError::new(
                 ErrorKind::Other,
@@ -428,6 +428,7 @@ impl<'a> Run<'a> {
                     unpaid.row_count, unpaid.amount
                 ),
             ),
+            ErrorKind::NotSent | ErrorKind::Unavailable => error.with_kind(ErrorKind::Other),
             _ => error,
         };
         error.with_note(format_args!(

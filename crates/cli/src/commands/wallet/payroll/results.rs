@@ -9,7 +9,7 @@ use quorumpay_wallet::Receipt;
 use serde::Serialize;
 
 use crate::{
-    output_file::{DEFAULT_MODE, create_output_file},
+    output_file::{DEFAULT_MODE, OutputFiles, create_output_file},
     text::escape_memo_cell,
 };
 
@@ -70,6 +70,7 @@ pub fn write_certificates(
             rows.insert(*output_index, row_number);
         }
     }
+    let mut files = OutputFiles::default();
     for (certificate, rows) in transfers.into_values() {
         let mut certificate = (**certificate).clone();
         if !certificate.proof.attach_key_changes(network.get_committee()) {
@@ -84,7 +85,7 @@ pub fn write_certificates(
             if let Some(row_number) = rows.get(&output_index) {
                 let address = network.format_address(&payment.output.recipient);
                 let path = directory.join(format!("row-{row_number}-{address}.certificate"));
-                let mut file = create_output_file(&path, DEFAULT_MODE)?;
+                let mut file = files.create_file(&path, DEFAULT_MODE)?;
                 file.write_all(&CertificateFile::Payment(payment).encode())
                     .and_then(|()| file.replace_destination())
                     .with_context(|| format!("cannot write {}", path.display()))?;
